@@ -9,6 +9,7 @@ mod outputs;
 mod power_cuts;
 mod scripts;
 mod stage;
+mod taken;
 
 use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, Incarnation};

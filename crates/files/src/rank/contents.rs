@@ -107,16 +107,12 @@ fn change_now(
         }
         // A log is still a log when its mode has been changed.
         recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
-        if range.is_empty() {
-            recorder.note_access_to_watched(fd, false)?;
-        } else {
+        if !range.is_empty() {
             recorder.expect_write(file, range, false)?;
         }
         let result = leased(call)?;
         if range.is_empty() {
-            // If this fails, a spare copy of the file may be left needlessly.
-            let _ = recorder.note_access_to_watched(fd, true);
-            // Likewise. `touch` and `fallocate` move the time by which a rollback tells another program's later write.
+            // `touch` and `fallocate` move the time by which a rollback tells another program's later write.
             if Status::cached(fd).is_ok_and(|it| !subject.is_remote && it.modified_ns() == it.changed_ns()) {
                 let _ = recorder.expect_write(file, range, false);
             }

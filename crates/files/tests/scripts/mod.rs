@@ -16,7 +16,7 @@ struct Scene {
 impl Scene {
     /// The job has obeyed `saved` before snapshot 1, and `lost` after it.
     fn after_a_loss(saved: &[&str], lost: &[&str]) -> Self {
-        Self::on(Stage::with_inputs(0), saved, lost)
+        Self::on(Stage::with_inputs(0).redoing(), saved, lost)
     }
 
     fn on(stage: Stage, saved: &[&str], lost: &[&str]) -> Self {
@@ -103,30 +103,25 @@ fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() 
             scene.obey(&RECORDS[1..2]);
         }
         scene.obey(&RECORDS[2..]);
-        let spare = format!("hist.made-again-{}", 2 + u8::from(has_second_loss));
-        assert_eq!(scene.end(), [&*spare]);
+        assert_eq!(scene.end(), [""; 0]);
         fs::remove_file(scene.stage.path("hist")).unwrap();
-        assert_eq!(scene.read(&spare), "123");
-        assert!(scene.node.custodian.take_notices().concat().contains(&spare));
+        assert_eq!(scene.node.made_again(), ["hist 123"]);
     }
 }
 
 #[test]
-fn where_no_reader_can_be_seen_the_node_keeps_a_spare_copy_in_its_own_directory() {
+fn so_it_has_where_no_reader_can_be_seen() {
     for mounted in ["mount -t tmpfs -o noatime none $0", FUSE].into_iter().filter_map(Mounted::by) {
         let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &RECORDS[..1], &RECORDS[1..]);
         scene.obey(&RECORDS[1..]);
         assert_eq!(scene.end(), [""; 0]);
         fs::remove_file(scene.stage.path("hist")).unwrap();
-        let notices = scene.node.custodian.take_notices().join(" ");
-        let spares = notices.split(' ').find(|it| it.ends_with("/set-aside/made-again")).expect(&notices);
-        let spares = fs::read_dir(spares).unwrap().map(|it| fs::read_to_string(it.unwrap().path()).unwrap());
-        assert_eq!(Vec::from_iter(spares), ["123"]);
+        assert_eq!(scene.node.made_again(), ["hist 123"]);
     }
 }
 
 #[test]
-fn it_has_none_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goes_on_with_it() {
+fn it_has_none_beside_it_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goes_on_with_it() {
     let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
     scene.script(|_| ());
     scene.obey(&["consult hist", "read", "patch hist 0 1"]);
@@ -265,7 +260,7 @@ fn a_line_that_somebody_appends_to_a_log_is_no_such_edit() {
 
 #[test]
 fn files_that_a_power_cut_may_have_left_short_are_named_although_their_notes_are_lost() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.sharing_node();
     let mut rank = node.start(1, Epoch(0)).remove(0);
     ["patch copied 0 result", "patch taken 0 result"].iter().for_each(|order| drop(rank.ask(order)));

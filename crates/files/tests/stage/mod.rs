@@ -26,6 +26,7 @@ pub(crate) struct Stage {
     work: TempDir,
     journal: TempDir,
     precedent: Precedent,
+    stops_if_taken: bool,
 }
 
 impl Stage {
@@ -41,10 +42,19 @@ impl Stage {
 
     pub(crate) fn within(folder: &Path, seed: u64) -> Self {
         let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
-        let stage =
-            Self { work, journal, precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false } };
+        let stage = Self {
+            work,
+            journal,
+            precedent: Precedent { founded_unix_ms: u64::MAX, has_run: false },
+            stops_if_taken: true,
+        };
         stage.replace_disk(seed);
         stage
+    }
+
+    /// Its nodes have `--if-taken redo`.
+    pub(crate) fn redoing(self) -> Self {
+        Self { stops_if_taken: false, ..self }
     }
 
     /// Leaves only what every machine has when the job begins.
@@ -133,8 +143,15 @@ impl Stage {
         let working_folder = work.join(&places.working_folder).components().collect();
         let (own_folder, local_journal) = (store.path().into(), store.path().join("journal"));
         let kept_files = store.path().join("kept-files");
-        let places =
-            Places { job: JobId(7), own_folder, kept_files, local_journal, working_folder, ..places };
+        let places = Places {
+            job: JobId(7),
+            stops_if_taken: self.stops_if_taken,
+            own_folder,
+            kept_files,
+            local_journal,
+            working_folder,
+            ..places
+        };
         let custodian = Custodian::new(places.clone());
         let (incarnation, block, precedent) = (Incarnation(0), Block(0), self.precedent);
         let mut node = Node {
@@ -286,6 +303,20 @@ impl Node {
             String::from_utf8_lossy(&bytes).into_owned()
         };
         paths.iter().map(take).collect()
+    }
+
+    /// The names and the contents of the copies of files that were made again.
+    pub(crate) fn made_again(&self) -> Vec<String> {
+        let files = walk(&self.places.kept_files.join("made-again")).into_iter().filter(|it| it.is_file());
+        let show = |it: PathBuf| {
+            format!("{} {}", it.file_name().unwrap().display(), fs::read_to_string(&it).unwrap())
+        };
+        Vec::from_iter(BTreeSet::from_iter(files.map(show)))
+    }
+
+    /// A new agent, with `--if-taken redo`.
+    pub(crate) fn redoing(self) -> Self {
+        Self { places: Places { stops_if_taken: false, ..self.places }, ..self }.restart()
     }
 
     pub(crate) fn hosting(self, block: Block) -> Self {

@@ -95,8 +95,36 @@ impl Rank {
         self.stop_with(order, (call, None), makes_it);
     }
 
+    /// Stops it just after it has made or removed so many names, also in the journal. False if it is done sooner.
+    pub(crate) fn stop_after_name_changes(&mut self, order: &str, count: u32) -> bool {
+        use libc::{SYS_renameat, SYS_renameat2, SYS_symlinkat, SYS_unlink, SYS_unlinkat};
+        // Each call stops it twice: before and after.
+        let mut stops_left = 2 * count;
+        self.stop_when(order, false, |register| {
+            let call = register(libc::ORIG_RAX);
+            let creates = call == libc::SYS_openat && register(libc::RDX) & i64::from(libc::O_EXCL) != 0;
+            let changes =
+                [SYS_renameat, SYS_renameat2, SYS_symlinkat, SYS_unlink, SYS_unlinkat].contains(&call);
+            stops_left -= u32::from(creates || changes);
+            stops_left == 0
+        })
+    }
+
     /// If there is a `register`, only a call that has 1 in it counts.
     fn stop_with(&mut self, order: &str, (call, register): (libc::c_long, Option<i32>), makes_it: bool) {
+        let is_it = |read: &dyn Fn(i32) -> i64| {
+            read(libc::ORIG_RAX) == call && register.is_none_or(|it| read(it) == 1)
+        };
+        assert!(self.stop_when(order, makes_it, is_it), "no such call was made");
+    }
+
+    /// `is_it` can read the registers. False if the order has been carried out without such a call.
+    fn stop_when(
+        &mut self,
+        order: &str,
+        makes_it: bool,
+        mut is_it: impl FnMut(&dyn Fn(i32) -> i64) -> bool,
+    ) -> bool {
         let pid = self.process.id() as libc::pid_t;
         // SAFETY: none of these requests takes a pointer into our memory.
         let trace = |request, at: i32, data: i32| unsafe {
@@ -111,10 +139,10 @@ impl Rank {
         assert_eq!([trace(libc::PTRACE_SEIZE, 0, 0), trace(libc::PTRACE_INTERRUPT, 0, 0)], [0, 0]);
         let mut signal = next_signal();
         self.tell(order);
-        while trace(libc::PTRACE_PEEKUSER, libc::ORIG_RAX * 8, 0) != call
-            || register.is_some_and(|it| trace(libc::PTRACE_PEEKUSER, it * 8, 0) != 1)
-        {
-            assert_eq!(rustix::io::ioctl_fionread(self.answers.get_ref()), Ok(0), "no such call was made");
+        while !is_it(&|register| trace(libc::PTRACE_PEEKUSER, register * 8, 0)) {
+            if rustix::io::ioctl_fionread(self.answers.get_ref()) != Ok(0) {
+                return false;
+            }
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
             signal = next_signal();
         }
@@ -122,6 +150,7 @@ impl Rank {
             assert_eq!(trace(libc::PTRACE_SYSCALL, 0, signal), 0);
             next_signal();
         }
+        true
     }
 
     pub(crate) fn ask(&mut self, order: &str) -> String {

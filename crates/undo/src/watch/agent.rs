@@ -2,20 +2,19 @@
 
 use super::giving::{News, Use, gone_directory};
 use super::marks::{By, Kept, Mark, Stage, State, remove};
-use super::{Lease, Watch};
+use super::{Lease, Watch, Watched};
 use crate::disk::{self, entries, parent, unless_absent};
 use crate::identity::{Inode, Status, hash_path};
 use crate::rollback::Notice;
 use cutline_protocol::Epoch;
-use rustix::fs::StatVfsMountFlags;
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-/// A path is watched until the job has got no further there for so many seconds, and so many snapshots.
-pub(super) const PATIENCE: (u64, u64) = (3600, 3);
+/// A path is watched for so many snapshots after the job has caught up there. That only decides whether a file which is
+/// taken also comes back beside its name, since the agent has kept a copy by then.
+pub(super) const LINGER_SNAPSHOTS: u64 = 16;
 
 /// How long a script is given to clear a directory, before a file is put there. Its `rm -r` would fail.
 pub(super) const CLEARING_S: u64 = 60;
@@ -126,56 +125,35 @@ impl Watch {
             std::thread::sleep(QUIET.0);
         }
         // Another block may still be at work on it.
-        let is_done = |mark: &Mark| {
-            Ok(mark.state.closes_left == 0 && (self.was_read(mark)? || self.has_left_its_copy(mark)?))
-        };
+        let is_done = |mark: &Mark| Ok(mark.state.closes_left == 0 && self.has_left_its_copy(mark)?);
         self.each(lease, is_done, |mark| self.leave_copy(mark, lease))?;
         self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
     }
 
-    /// Comes after that. Returns the finished files that a script may be copying unseen, each with where the journal has
-    /// it. It will remove them when nobody is there to bring them back. Only one caller gets each.
-    pub fn hand_over(&self, lease: Lease) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-        let is_due = |mark: &Mark| {
-            let State { kept, was_seen_closed, is_handed_over, closes_left, .. } = mark.state;
-            let is_finished = kept.is_some_and(|it| !it.is_beside) && closes_left == 0;
-            Ok(is_finished && was_seen_closed && !is_handed_over && hides_readers(&mark.path))
-        };
-        let files = RefCell::new(Vec::new());
-        self.each(lease, is_due, |mark| {
-            let source = mark.state.kept.and_then(|it| self.source(it)).unwrap_or(mark.path.clone());
-            files.borrow_mut().push((mark.path.clone(), source));
-            self.save(mark, State { is_handed_over: true, ..mark.state })
-        })?;
-        Ok(files.into_inner())
+    /// How far the job has got with the file at `path`.
+    pub fn state_of(&self, path: &Path) -> io::Result<Watched> {
+        let Some(mark) = self.peek(hash_path(path))? else { return Ok(Watched::No) };
+        let Some(kept) = mark.state.kept else { return Ok(Watched::No) };
+        let is_done = kept.stage != Stage::Unfinished && mark.state.closes_left == 0;
+        // With nobody to write on, a file that has come out shorter this time may be finished too.
+        Ok(if is_done || kept.writers == 0 {
+            Watched::Closed(self.source(kept))
+        } else {
+            Watched::Unfinished
+        })
     }
 
-    /// Ends the watch on the paths at which no script can be at work any more. The journal has the times, because no
-    /// incarnation need last that long.
-    pub fn expire(&self, now_unix_s: u64, lease: Lease) -> io::Result<()> {
+    /// Comes when the snapshot `cut` is saved, and ends the watch where the job has long caught up with the lost work.
+    pub fn expire(&self, cut: Epoch, lease: Lease) -> io::Result<()> {
         let floor = self.journal.floor()?;
-        self.each(
-            lease,
-            |_| Ok(true),
-            |mark| {
-                let size_bytes = mark.occupant().ok().flatten().map_or(0, |it| it.status.size_bytes());
-                let now = (size_bytes.min(mark.state.size_bytes), mark.state.closes_left);
-                match mark.state.seen {
-                    Some((then, since_s, since)) if now.0 <= then.0 && now.1 >= then.1 => {
-                        let is_over = now_unix_s > since_s + PATIENCE.0 && floor.0 >= since.0 + PATIENCE.1;
-                        if is_over {
-                            self.leave_copy(mark, lease).and_then(|()| self.end_at(mark, lease))
-                        } else {
-                            Ok(())
-                        }
-                    }
-                    seen => {
-                        let furthest = (now.0.max(seen.map_or(0, |it| it.0.0)), now.1);
-                        self.save(mark, State { seen: Some((furthest, now_unix_s, floor)), ..mark.state })
-                    }
-                }
-            },
-        )
+        let is_due = |mark: &Mark| match mark.state.caught_up_at {
+            Some(since) => Ok(floor.0 >= since.0 + LINGER_SNAPSHOTS),
+            None => Ok(mark.has_caught_up()),
+        };
+        self.each(lease, is_due, |mark| match mark.state.caught_up_at {
+            Some(_) => self.leave_copy(mark, lease).and_then(|()| self.end_at(mark, lease)),
+            None => self.save(mark, State { caught_up_at: Some(cut), ..mark.state }),
+        })
     }
 
     /// For a file that no rollback can touch. False if the job has still to bring it to where the lost work had it.
@@ -200,7 +178,6 @@ impl Watch {
             notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| match news {
                 News::PutBack(path) => Notice::PutBack(path.to_path_buf()),
                 News::Displaced(path) => Notice::Displaced(path.to_path_buf()),
-                News::Spare(path) => Notice::Spare(path.to_path_buf()),
                 News::Beside(path) => Notice::Beside(path.to_path_buf()),
             }));
         }
@@ -230,9 +207,14 @@ impl Watch {
     }
 }
 
-/// Whether the file is on a file system on which its time of access does not show that it has been read.
-fn hides_readers(path: &Path) -> bool {
-    let has_no_times =
-        || rustix::fs::statvfs(path).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::NOATIME));
-    Inode::open(path).is_ok_and(|it| it.is_some_and(|it| it.file_system.is_remote() || has_no_times()))
+impl Mark {
+    fn has_caught_up(&self) -> bool {
+        let State { kept, closes_left, may_lack_closes, was_seen_closed, size_bytes, .. } = self.state;
+        let is_as_long =
+            || self.occupant().is_ok_and(|it| it.is_some_and(|it| it.status.size_bytes() >= size_bytes));
+        kept.filter(|_| closes_left == 0).is_some_and(|kept| {
+            let is_closed_for_good = kept.writers == 0 && was_seen_closed && !may_lack_closes;
+            kept.stage != Stage::Unfinished || is_closed_for_good || is_as_long()
+        })
+    }
 }

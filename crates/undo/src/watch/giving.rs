@@ -32,7 +32,6 @@ pub(super) enum News {
     PutBack(RawPath),
     Displaced(RawPath),
     Beside(RawPath),
-    Spare(RawPath),
 }
 
 impl Watch {
@@ -47,6 +46,7 @@ impl Watch {
         if how == Use::Asks && kept.repeats >= REPEATS_MAX {
             return Ok(false);
         }
+        self.journal.note_taken(&mark.path)?;
         if gone_directory(&mark.path).is_some() {
             // Only a rollback can tell whether the directory may be made again without its other files.
             return if kept.stage == Stage::Unfinished { Err(mark.taken()) } else { Ok(false) };
@@ -80,21 +80,17 @@ impl Watch {
             return if mark.state.stays_pinned { Ok(()) } else { Err(self.give_up(mark)) };
         }
         let (source, kept) = self.look_at_source(mark, kept)?;
-        if kept.is_beside { Ok(()) } else { self.give_beside(mark, kept, (&source, true), lease) }
+        if kept.is_beside { Ok(()) } else { self.give_beside(mark, kept, &source, lease) }
     }
 
-    /// Comes when the watch is about to end, and the job has not gone on with the file. A program that has read it half
-    /// made may still remove it, and then nobody will be there to bring it back.
+    /// Comes when the watch is about to end. What is at the name may be a script's conversion of the half-made file.
     pub(super) fn leave_copy(&self, mark: &mut Mark, lease: Lease) -> io::Result<()> {
         let Some(kept) = mark.state.kept.filter(|it| !it.is_beside) else { return Ok(()) };
-        let is_edited = self.has_left_its_copy(mark)?;
-        let is_due = is_edited || (mark.state.was_seen_closed && self.was_read(mark)?);
-        let file = if is_due && mark.missing()?.is_none() { Inode::open(&mark.path)? } else { None };
-        let Some(file) = file.filter(|it| it.id == kept.file) else { return Ok(()) };
-        // What is at the name may be a script's conversion by now.
-        let (source, kept) =
-            if kept.by == By::Nothing { (file, kept) } else { self.look_at_source(mark, kept)? };
-        self.give_beside(mark, kept, (&source, is_edited), lease)
+        if !self.has_left_its_copy(mark)? {
+            return Ok(());
+        }
+        let (source, kept) = self.look_at_source(mark, kept)?;
+        self.give_beside(mark, kept, &source, lease)
     }
 
     /// Whether another program has written into the file since the job finished it. It may have read it too early.
@@ -122,13 +118,7 @@ impl Watch {
         })
     }
 
-    fn give_beside(
-        &self,
-        mark: &mut Mark,
-        kept: Kept,
-        (source, is_taken): (&Inode, bool),
-        lease: Lease,
-    ) -> io::Result<()> {
+    fn give_beside(&self, mark: &mut Mark, kept: Kept, source: &Inode, lease: Lease) -> io::Result<()> {
         // A directory that has gone is not made again: a script would pack it again, without its other files.
         let path = gone_directory(&mark.path).and_then(|it| moved(&mark.path, it, &beside(it, "made-again")));
         let path = path.unwrap_or(mark.path.clone());
@@ -144,13 +134,13 @@ impl Watch {
             }
             io::Result::Ok(beside(&path, &suffix))
         };
-        // With a second link, `gzip` would refuse the file that still has its name.
-        let name = match (is_taken || source.id != kept.file).then(|| give(source)) {
-            Some(Err(error)) if error.raw_os_error().is_some_and(is_impossible) => None,
+        let name = match give(source) {
+            Err(error) if error.raw_os_error().is_some_and(is_impossible) => {
+                with_copy_beside(&anchor, mark.hash, source, give)
+            }
             given => given,
-        };
-        let name = name.unwrap_or_else(|| with_copy_beside(&anchor, mark.hash, source, give))?;
-        self.tell(mark, if is_taken { News::Beside } else { News::Spare }((&name).into()))?;
+        }?;
+        self.tell(mark, News::Beside((&name).into()))?;
         [&name, parent(&name), parent(parent(&name))].into_iter().try_for_each(disk::sync)?;
         self.keep(mark, Kept { is_beside: true, ..kept })
     }
@@ -203,7 +193,6 @@ impl Watch {
             News::PutBack(_) => "news.0",
             News::Displaced(_) => "news.1",
             News::Beside(_) => "news.2",
-            News::Spare(_) => "news.3",
         };
         self.set(&self.at(mark.hash, kind), &news)
     }

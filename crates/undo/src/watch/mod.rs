@@ -43,6 +43,16 @@ impl Taken {
     }
 }
 
+/// How far the job has got with a file that it is making again.
+#[derive(PartialEq)]
+pub enum Watched {
+    No,
+    /// The journal holds on to it while the job writes.
+    Unfinished,
+    /// With where the journal has it.
+    Closed(Option<PathBuf>),
+}
+
 pub struct Watch {
     journal: Journal,
     incarnation: Incarnation,

@@ -20,8 +20,6 @@ pub(crate) struct LostWork {
     pub closes: u32,
     /// A power cut may have taken the notes of its last closes.
     pub may_lack_closes: bool,
-    /// It had created the file, and a script has taken it already.
-    pub is_taken: bool,
     /// It had begun the file under another name.
     pub is_renamed: bool,
     /// No process had it open in the end, so a script may have taken it for finished.
@@ -59,8 +57,7 @@ impl Watch {
             closes_beyond: 0,
             may_lack_closes: mark.state.may_lack_closes || lost.may_lack_closes,
             counted,
-            seen: None,
-            is_handed_over: false,
+            caught_up_at: None,
             is_renamed_to: mark.state.is_renamed_to || lost.is_renamed,
             was_seen_closed: mark.state.was_seen_closed || lost.is_closed,
             has_other_writers: mark.state.has_other_writers || lost.has_other_writers,
@@ -71,6 +68,10 @@ impl Watch {
             ..mark.state
         };
         self.save(&mut mark, state)
+    }
+
+    pub(crate) fn has_mark(&self, path: &Path) -> bool {
+        self.peek(hash_path(path)).is_ok_and(|it| it.is_some())
     }
 
     /// Comes before a restore changes what is at these `files`, and at or below these `names`.
@@ -112,12 +113,7 @@ impl Watch {
     }
 
     /// Comes before a rollback gives the name `path` to the file at `source`.
-    pub(crate) fn adopt(
-        &self,
-        path: &Path,
-        (source, file): (&Path, FileId),
-        has_reader: bool,
-    ) -> io::Result<()> {
+    pub(crate) fn adopt(&self, path: &Path, (source, file): (&Path, FileId)) -> io::Result<()> {
         let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
         let file = Inode::open(source)?.filter(|it| it.id == file).ok_or(io::ErrorKind::NotFound)?;
         self.let_go(&mut mark)?;
@@ -126,9 +122,7 @@ impl Watch {
         }
         let state = State { replaced: mark.state.replaced.filter(|it| *it != file.id), ..mark.state };
         self.save(&mut mark, state).and_then(|()| self.pin(&mut mark, &file))?;
-        self.begin_counting(&mut mark, &file, 0)?;
-        // An archiver that had it open has its whole copy, and a viewer that looks again needs no spare one.
-        self.amend(&mut mark, |kept| kept.accessed_ns = kept.accessed_ns.filter(|_| !has_reader))
+        self.begin_counting(&mut mark, &file, 0)
     }
 
     /// Whether `occupant` is a copy that has been put back, and that nobody has changed.

@@ -1,4 +1,4 @@
-use super::agent::{CLEARING_S, PATIENCE};
+use super::agent::{CLEARING_S, LINGER_SNAPSHOTS};
 use super::job::CLOSES_BEYOND_MAX;
 use super::*;
 use crate::identity::Inode;
@@ -81,19 +81,20 @@ fn a_finished_file_comes_back_beside_its_name_once_the_script_has_had_time_to_cl
 }
 
 #[test]
-fn a_mark_expires_however_often_the_job_is_restored_and_takes_no_file_with_it() {
+fn a_mark_expires_only_once_the_job_has_caught_up_however_often_it_is_restored_and_takes_no_file_with_it() {
     let scene = Scene::after_a_loss();
-    scene.write("12");
-    fs::remove_file(scene.path("hist")).unwrap();
-    let hour_s = PATIENCE.0 + 1;
-    for (incarnation, now_s, floor) in [(2, 0, 0), (3, hour_s, PATIENCE.1 - 1), (4, hour_s - 1, PATIENCE.1)] {
+    let is_clean_after = |incarnation, cut| {
         let watch = scene.watch(incarnation);
-        scene.journal.forget_before(Epoch(floor)).and_then(|()| watch.expire(now_s, LEASE)).unwrap();
-        assert!(!scene.is_clean());
-    }
-    scene.watch(5).expire(hour_s, LEASE).unwrap();
-    assert!(scene.is_clean());
-    assert_eq!(fs::read(scene.path("hist.made-again-5")).unwrap(), b"12");
+        scene.journal.forget_before(Epoch(cut)).and_then(|()| watch.expire(Epoch(cut), LEASE)).unwrap();
+        scene.is_clean()
+    };
+    scene.write("12");
+    assert!(!is_clean_after(2, 1) && !is_clean_after(2, 100));
+    scene.write("1234");
+    fs::remove_file(scene.path("hist")).unwrap();
+    assert!(!is_clean_after(3, 101) && !is_clean_after(4, 100 + LINGER_SNAPSHOTS));
+    assert!(is_clean_after(5, 101 + LINGER_SNAPSHOTS));
+    assert_eq!(fs::read(scene.path("hist.made-again-5")).unwrap(), b"1234");
 }
 
 #[test]
@@ -182,7 +183,7 @@ fn a_scripts_edit_is_never_recorded_as_the_snapshots_whenever_it_comes() {
         let (path, questions_left) = (scene.path("hist"), Arc::new(AtomicI32::new(0)));
         fs::write(&path, "12").unwrap();
         let file = Inode::new(fs::File::open(&path).unwrap()).unwrap();
-        scene.watch(2).adopt(&path, (&path, file.id), false).unwrap();
+        scene.watch(2).adopt(&path, (&path, file.id)).unwrap();
         let meddler = Box::new(Meddler { path, questions_left: questions_left.clone() });
         let who = (Incarnation(2), Rank(0), Block(0));
         let mut recorder = Recorder::new(scene.journal.clone(), who, meddler).unwrap();

@@ -6,6 +6,7 @@
 //! Where both happen, a steering file differs from an answer in that the rank does not wait for it.
 
 use super::super::process::{hooks, page, settings};
+use super::second_answers;
 use crate::agent::{is_any_output, is_name_of_output};
 use crate::read_counts::{ANSWERS, AWAITED, GONE_ON, MADE, REPEATED};
 use cutline_guest::Shield;
@@ -28,8 +29,12 @@ pub(super) fn handle_new_file() {
 
 /// Finds out whether the rank makes its output although it keeps finding nothing at `name`.
 pub(super) fn handle_look(name: &Path, is_absent: bool) {
+    if !is_absent {
+        second_answers::handle_found(name, is_steering(name));
+    }
     let reads = &page().reads;
-    if !reads.has_counter(MADE.as_ref()) || !reads.has_counter(&name.join(AWAITED)) || is_steering(name) {
+    let is_awaited = || reads.has_counter(&name.join(AWAITED)) || second_answers::is_watched(name);
+    if !reads.has_counter(MADE.as_ref()) || !is_awaited() || is_steering(name) {
         return;
     }
     let made = if is_absent { reads.count(MADE.as_ref()) } else { 0 };
@@ -49,6 +54,7 @@ fn is_steering(name: &Path) -> bool {
 
 /// The redone work repeats a look for `name` that had found nothing.
 pub(super) fn handle_waiting(name: &Path, lost: &Lost) {
+    second_answers::watch(name, lost);
     if lost.own.has_lost_a_file() {
         watch(name, lost, WATCHED_VERSIONS);
     }
@@ -74,6 +80,11 @@ fn watch(name: &Path, lost: &Lost, versions: u64) {
 /// It repeats an open, and has found the bytes in a file with the status `now`.
 pub(super) fn handle_redone(name: &Path, lost: &Lost, now: Status) {
     let read = &lost.entry.read;
+    // A quick script has answered before the first look.
+    if lost.own.has_moved(&read.real) && !second_answers::is_watched(name) {
+        second_answers::watch(name, lost);
+        second_answers::handle_redone(name);
+    }
     if lost.own.has_lost_a_file() && (lost.own.has_moved(name) || lost.own.has_moved(&read.real)) {
         // Otherwise the second answer has come in time to take the place of the first.
         let is_first = now.modified_ns() == read.modified_ns;

@@ -11,6 +11,7 @@
 mod answers;
 mod edits;
 mod names;
+mod second_answers;
 mod tasks;
 
 pub(super) use edits::{check_read, watch_restored};
@@ -735,10 +736,7 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>) -> io::Result<Answer> {
         return Ok(Answer::AsItIs);
     }
     let is_gone_for_good = lost.was_delivered() && !now.as_ref().is_some_and(|(it, _)| is_at(lost, it));
-    // Another rank may have put the next of the job's outputs there, which this one's log does not show.
-    let is_displaced = lost.has_displaced_delivery()
-        || (lost.may_have_displaced_delivery()
-            && !crate::agent::is_name_of_output(&lost.journal, &read.real)?);
+    let is_displaced = lost.has_displaced_delivery() || lost.may_have_displaced_delivery();
     if is_gone_for_good || is_displaced {
         return Ok(Answer::Stop("another file was delivered under that name after the job had removed one"));
     }

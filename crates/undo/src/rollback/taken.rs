@@ -1,0 +1,87 @@
+//! Stops a rollback whose lost work another program has taken files from, and lists the files that are made again.
+
+use super::names::Names;
+use super::notice::Notice;
+use super::ownership::Ownership;
+use crate::RollbackError;
+use crate::disk::parent;
+use crate::journal::Journal;
+use crate::past::Past;
+use crate::records::Records;
+use crate::taken::{Output, Survey, TakenFiles};
+use crate::tree::Tree;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+
+/// Comes before the rollback writes down any finding, since those would be out of date when the user resumes.
+pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), RollbackError> {
+    let survey = || {
+        if !journal.stops_if_taken {
+            return Ok(Survey::default());
+        }
+        let past = Past::read(journal, epochs.to_vec(), &["name", "location", "inode"])?;
+        Survey::of_lost_work(journal, &past, &Tree::find(&past, true)?)
+    };
+    // A missing record could be an excuse, and has a message of its own.
+    check(journal, &survey().map_err(RollbackError::at::<io::Error>(&journal.directory))?)
+        .or_else(|taken| super::check_complete(journal, epochs).and(Err(taken)))
+}
+
+/// Fails if `survey` or an earlier note has a taken file, unless the user has accepted that.
+pub(super) fn check(journal: &Journal, survey: &Survey) -> Result<(), RollbackError> {
+    let failed = RollbackError::at::<io::Error>(&journal.directory);
+    if !journal.stops_if_taken {
+        return journal.forget_taken().map_err(failed);
+    }
+    let taken = &survey.taken() | &journal.noted_as_taken().map_err(failed)?;
+    if taken.is_empty() { Ok(()) } else { Err(RollbackError::Taken(TakenFiles(taken))) }
+}
+
+/// Comes last before the rollback changes anything, when the watch has its marks.
+pub(super) fn list_lost_work(
+    journal: &Journal,
+    names: &mut Names,
+    ownership: &Ownership,
+) -> Result<(), RollbackError> {
+    let failed = RollbackError::at::<io::Error>(&journal.directory);
+    let survey = Survey::of_lost_work(journal, &names.past, &names.tree).map_err(&failed)?;
+    let before = journal.read_redone().map_err(&failed)?;
+    let mut list = before.clone();
+    for output in survey.0.values().filter(|it| it.occupant.is_some() || !it.is_emptied) {
+        let is_written = |file| {
+            ownership.was_changed(file)
+                && !ownership.is_unwritten(file)
+                && ownership.held_open(file).is_none()
+        };
+        let needs_copy =
+            ownership.has_lost_power() || output.files.iter().copied().chain(output.occupant).any(is_written);
+        for path in BTreeSet::from([&output.path, &output.first_path]) {
+            // A watch ends when the job first removes or replaces the file.
+            let changes = ownership.count_name_changes(path);
+            let unwatched = if changes <= 1 && names.watch.has_mark(path) { 0 } else { changes + 1 };
+            let redone = list.entry(path.into()).or_default();
+            redone.needs_copy |= needs_copy;
+            (redone.unwatched_files, redone.done_at) = (redone.unwatched_files.max(unwatched), None);
+        }
+    }
+    (names.permit)()?;
+    if list != before {
+        journal.write_redone(&list).map_err(&failed)?;
+    }
+    note_missed(journal, &survey.taken())?;
+    let mut counts = BTreeMap::<PathBuf, usize>::new();
+    survey.taken().iter().for_each(|path| *counts.entry(parent(path).into()).or_default() += 1);
+    names
+        .notices
+        .extend(counts.into_iter().filter(|it| it.1 > 1).map(|(it, count)| Notice::TakenBefore(it, count)));
+    let is_expected = |it: &Output| it.occupant.is_some() && !it.is_emptied;
+    names.expected = survey.0.into_iter().filter(|(_, it)| is_expected(it)).map(|(name, _)| name).collect();
+    Survey::close(&names.past).map_err(failed)
+}
+
+/// For files that have gone since [`check_first`]. The rollback has begun, so it ends before the job stops.
+pub(super) fn note_missed(journal: &Journal, paths: &BTreeSet<PathBuf>) -> Result<(), RollbackError> {
+    let mut paths = paths.iter().filter(|_| journal.stops_if_taken);
+    paths.try_for_each(|path| journal.note_taken(path)).map_err(RollbackError::at(&journal.directory))
+}
