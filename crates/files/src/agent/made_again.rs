@@ -35,11 +35,19 @@ impl Custodian {
         let outputs =
             BTreeMap::from_iter(survey.0.values().flat_map(|it| [(&*it.first_path, it), (&*it.path, it)]));
         let (mut list, mut copied) = (before.clone(), BTreeSet::new());
+        // A file with several names changes under all of them.
+        let mut last_changes = BTreeMap::new();
+        for (file, epoch) in survey.0.values().filter_map(|it| it.occupant.zip(it.epochs.last().copied())) {
+            last_changes.entry(file).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
+        }
         let removed = follow_renames(&mut list, &outputs);
         for (path, redone) in list.iter_mut().filter(|(path, _)| !removed.contains(&***path)) {
             let (output, watched) = (outputs.get(&**path).copied(), watch.state_of(path)?);
             let path = output.map_or(&**path, |it| &it.path);
-            if let Some(source) = advance(redone, (path, output), &watched, cut)?
+            let last_change = (output.and_then(|it| it.epochs.last()))
+                .max(redone.file.and_then(|it| last_changes.get(&it)))
+                .copied();
+            if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
                 && copied.insert(path)
             {
                 keep_copy(&self.places.kept_files, path, &source, &|| self.permit(incarnation))?;
@@ -80,12 +88,11 @@ fn advance(
     redone: &mut Redone,
     (path, output): (&Path, Option<&Output>),
     watched: &Watched,
-    cut: Epoch,
+    (last_change, cut): (Option<Epoch>, Epoch),
 ) -> io::Result<Option<Inode>> {
-    let last_change = output.and_then(|it| it.epochs.last().copied());
-    if let Some(output) = output.filter(|_| last_change >= redone.copied.map(|it| it.1)) {
-        let is_own = |file: &FileId| output.taken_from.is_none() || output.files.contains(file);
-        (redone.file, redone.has_changed) = (output.occupant.filter(is_own), true);
+    if last_change.is_some() && last_change >= redone.copied.map(|it| it.1) {
+        let own = |it: &Output| it.occupant.filter(|file| it.taken_from.is_none() || it.files.contains(file));
+        (redone.file, redone.has_changed) = (output.map_or(redone.file, own), true);
     }
     let is_at_rest = last_change < Some(cut) && *watched != Watched::Unfinished;
     // Once the job has gone beyond the lost work, a script takes the file as in a plain run. So one that grows for weeks

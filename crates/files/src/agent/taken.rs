@@ -16,10 +16,10 @@ impl Custodian {
         let is_needed = may_warn || !list.is_empty();
         let survey =
             if is_needed { Survey::of_running_job(journal, incarnation)? } else { Survey::default() };
-        // Without a lease, it may have seen the work of the next rollback.
-        self.permit(incarnation)?;
-        check(journal, stops, (&survey, &list))?;
         let taken = TakenFiles(survey.taken());
+        // Without a lease, it may have seen the work of the next rollback.
+        taken.0.first().map_or(Ok(()), |_| self.permit(incarnation))?;
+        check(journal, stops, (&survey, &list))?;
         if let Some(first) = taken.0.first().filter(|_| may_warn) {
             self.has_warned_of_taking.store(true, SeqCst);
             self.add_notices(vec![Notice::TakenUnsettled(first.clone(), taken.0.len() - 1)]);

@@ -197,7 +197,7 @@ fn lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log() {
 #[test]
 fn a_private_directory_that_has_been_moved_away_is_neither_made_again_in_public_nor_replaced_by_theirs() {
     for is_replaced in [false, true].into_iter().filter(|_| is_root()) {
-        let stage = Stage::with_inputs(0);
+        let stage = Stage::with_inputs(0).redoing();
         set_mode(&stage.path("x"), 0o700);
         let mut node = stage.sharing_node();
         node.start(1, Epoch(0))[0].ask("patch x/a 0 text");

@@ -8,7 +8,7 @@ use crate::disk::parent;
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::records::Records;
-use crate::taken::{Output, Survey, TakenFiles};
+use crate::taken::{Survey, TakenFiles};
 use crate::tree::Tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -75,8 +75,16 @@ pub(super) fn list_lost_work(
     names
         .notices
         .extend(counts.into_iter().filter(|it| it.1 > 1).map(|(it, count)| Notice::TakenBefore(it, count)));
-    let is_expected = |it: &Output| it.occupant.is_some() && !it.is_emptied;
-    names.expected = survey.0.into_iter().filter(|(_, it)| is_expected(it)).map(|(name, _)| name).collect();
+    // The rollback itself moves directories and older files before it comes to their names.
+    let is_new_file = |name| {
+        names
+            .tree
+            .occupants
+            .get(name)
+            .is_some_and(|it| !it.status.is_directory() && names.past.original(it.id).is_none())
+    };
+    let expected = survey.0.iter().filter(|(name, it)| !it.is_emptied && is_new_file(*name));
+    names.expected = expected.map(|(name, _)| name.clone()).collect();
     Survey::close(&names.past).map_err(failed)
 }
 

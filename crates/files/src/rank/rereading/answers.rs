@@ -24,6 +24,7 @@ const GONE_ON_MAX: u64 = 1;
 
 /// The rank is about to make a file under a new name.
 pub(super) fn handle_new_file() {
+    second_answers::handle_new_file();
     page().reads.counter(MADE.as_ref()).count.fetch_add(1, SeqCst);
 }
 
@@ -80,11 +81,7 @@ fn watch(name: &Path, lost: &Lost, versions: u64) {
 /// It repeats an open, and has found the bytes in a file with the status `now`.
 pub(super) fn handle_redone(name: &Path, lost: &Lost, now: Status) {
     let read = &lost.entry.read;
-    // A quick script has answered before the first look.
-    if lost.own.has_moved(&read.real) && !second_answers::is_watched(name) {
-        second_answers::watch(name, lost);
-        second_answers::handle_redone(name);
-    }
+    second_answers::handle_redone(name, lost);
     if lost.own.has_lost_a_file() && (lost.own.has_moved(name) || lost.own.has_moved(&read.real)) {
         // Otherwise the second answer has come in time to take the place of the first.
         let is_first = now.modified_ns() == read.modified_ns;

@@ -21,6 +21,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 /// last file that has come.
 const STAGE: &str = "\0request";
 const LAST_FILE: &str = "\0last answer";
+/// The last incarnation in which the rank has made a file.
+const MADE_IN: &str = "\0made in";
 
 const WAS_AWAITED: u64 = 1;
 const WAS_ANSWERED: u64 = 2;
@@ -30,7 +32,7 @@ fn counter(key: &Path) -> Option<&'static AtomicU64> {
     Some(&page().reads.counter(key).count).filter(|_| page().reads.has_counter(key))
 }
 
-/// The redone work repeats a look for `name` that had found nothing, or reads a file there that it then removed.
+/// The redone work repeats a look for `name` that had found nothing.
 pub(super) fn watch(name: &Path, lost: &Lost) {
     if settings().stops_if_taken && lost.own.has_changed_a_file() {
         counter(&name.join(STAGE)).map(|it| it.fetch_max(WAS_AWAITED, SeqCst));
@@ -44,9 +46,20 @@ pub(super) fn handle_found(name: &Path, is_steering: bool) {
     }
 }
 
-/// An open has found there what the lost work had read.
-pub(super) fn handle_redone(name: &Path) {
-    if is_watched(name) {
+/// The rank is about to make a file under a new name.
+pub(super) fn handle_new_file() {
+    counter(MADE_IN.as_ref()).inspect(|it| it.store(settings().incarnation.0, SeqCst));
+}
+
+/// An open has found at `name` what the lost work had read. A quick script may have answered before the first look.
+pub(super) fn handle_redone(name: &Path, lost: &Lost) {
+    let may_have_asked =
+        || counter(MADE_IN.as_ref()).is_some_and(|it| it.load(SeqCst) == settings().incarnation.0);
+    if settings().stops_if_taken
+        && !is_watched(name)
+        && may_have_asked()
+        && lost.own.has_moved(&lost.entry.read.real)
+    {
         note_file(name, true, false);
     }
 }
