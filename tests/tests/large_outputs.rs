@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 /// A job whose files were open at its only snapshot, and still are.
 fn with_open_files(arguments: &str) -> (Job, Workload) {
     let workload = Workload::new(1, program("files/history")).args(arguments);
-    let mut job = workload.protected().interval("off").spares(2).start();
+    let mut job = workload.protected().options("--if-taken redo").interval("off").spares(2).start();
     job.prints("open");
     job.snapshot_now();
     (job, workload)

@@ -32,7 +32,7 @@ impl Model {
     }
 
     fn after_a_loss_of(workload: &Workload, sandbox: Sandbox, output: Option<&Path>) -> Self {
-        let mut model = Self::before_a_loss(workload.protected(), sandbox, output);
+        let mut model = Self::before_a_loss(workload.protected().options("--if-taken redo"), sandbox, output);
         model.lose_and_go_back_to(2);
         model
     }
@@ -191,7 +191,11 @@ fn the_closes_of_a_program_count_while_another_of_its_threads_is_writing() {
 fn a_file_that_is_deleted_in_the_instant_of_its_creation_is_created_again() {
     let workload = Workload::new(1, program("files/four_steps"));
     let tracing = "-f --seccomp-bpf -e trace=linkat -e inject=linkat:delay_enter=200ms -o ../tmp/links";
-    let mut model = Model::before_a_loss(workload.protected().traced(tracing), workload.sandbox(), None);
+    let mut model = Model::before_a_loss(
+        workload.protected().options("--if-taken redo").traced(tracing),
+        workload.sandbox(),
+        None,
+    );
     (2..=4).for_each(|step| fs::remove_file(model.job.sandbox.path(format!("cues/{step}"))).unwrap());
     model.job.kill_rank(0);
     model.job.next("restore_finished");
@@ -267,7 +271,8 @@ fn a_file_is_settled_only_when_it_is_finished_again_and_does_not_come_back_then(
 #[test]
 fn a_child_that_exits_without_closing_has_finished_its_file_all_the_same() {
     let workload = Workload::new(1, program("files/four_steps")).env("CHILD", "1");
-    let mut model = Model::before_a_loss(workload.protected(), workload.sandbox(), None);
+    let mut model =
+        Model::before_a_loss(workload.protected().options("--if-taken redo"), workload.sandbox(), None);
     let reader = fs::File::open(model.output.join("appended")).unwrap();
     model.lose_and_go_back_to(2);
     assert_eq!(std::io::read_to_string(reader).unwrap(), "#1234");
@@ -288,7 +293,12 @@ fn a_directory_that_is_deleted_half_filled_costs_one_more_restore() {
 
 /// Its snapshot has the days 1 and 2 of `jan`. It has written day 3 since, which `script` has seen.
 fn lose_a_node_after(script: &str) -> Job {
-    let mut job = Workload::new(1, program("files/days")).protected().interval("off").spares(2).start();
+    let mut job = Workload::new(1, program("files/days"))
+        .protected()
+        .options("--if-taken redo")
+        .interval("off")
+        .spares(2)
+        .start();
     job.prints("day 2");
     job.snapshot_now();
     job.cue("3");
@@ -325,8 +335,8 @@ fn on_a_machines_own_disk_they_come_back_and_go_on_to_the_spare() {
     if !in_namespaces() {
         return;
     }
-    let cluster =
-        Cluster::new(&Workload::new(2, program("files/four_steps")), 2, 2).options("--interval off");
+    let cluster = Cluster::new(&Workload::new(2, program("files/four_steps")), 2, 2)
+        .options("--interval off --if-taken redo");
     let views = cluster.sandbox.make_folder("views");
     (0..4).for_each(|machine| drop(cluster.sandbox.make_folder(format!("views/{machine}"))));
     let mut cluster = cluster.with_views(views.clone());

@@ -430,3 +430,24 @@ fn nor_is_one_that_it_had_made_before_a_cut_whose_snapshot_has_not_committed() {
         assert!(["patch new/restart 0 first"].iter().chain(rest()).all(|order| rank.survives(order)));
     }
 }
+
+#[test]
+fn a_waiting_delivery_is_not_skipped_under_a_name_that_has_been_an_outputs() {
+    for own in [&["append x/item own"][..], &["remove x", "mkdir x"]] {
+        let stage = Stage::apart_from_its_journal(0).redoing();
+        let mut node = stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        own.iter().for_each(|order| _ = ranks[0].ask(order));
+        fs::write(stage.path("x/item"), "February").unwrap();
+        crate::stage::cut(&mut ranks, Epoch(1));
+        node.save(Epoch(1));
+        node.custodian.committed(Epoch(1)).unwrap();
+        ["consult x/item", "remove x/item"].iter().for_each(|order| _ = ranks[0].ask(order));
+        fs::write(stage.path("x/item"), "March").unwrap();
+        drop(ranks);
+        stage.lose_power(Duration::ZERO, true);
+
+        node.rewind(Epoch(1)).unwrap();
+        assert!(!node.start(1, Epoch(1))[0].survives("consult x/item"), "{own:?}");
+    }
+}
