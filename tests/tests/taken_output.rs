@@ -89,7 +89,8 @@ fn kept_history(job: &mut Job) -> String {
 #[test]
 fn a_file_that_a_script_has_copied_half_made_and_unseen_is_whole_where_the_last_message_says() {
     let mut job = half_made(&plan(HISTORY));
-    let reader = fs::File::options().read(true).custom_flags(libc::O_NOATIME).open(job.sandbox.path("work/hist"));
+    let reader =
+        fs::File::options().read(true).custom_flags(libc::O_NOATIME).open(job.sandbox.path("work/hist"));
     assert_eq!(std::io::read_to_string(reader.unwrap()).unwrap(), "1\n");
     ["half", "lost"].iter().for_each(|cue| job.cue(cue));
     assert_eq!(kept_history(&mut job), "1\n2\n");

@@ -55,6 +55,23 @@ pub(crate) enum Command {
         #[command(flatten)]
         about: About,
     },
+    /// Run a command that only looks at the job's files, and give its answer once no rollback can undo what it saw
+    #[command(after_help = "Examples:\n  \
+        if cutline confirm -- test -e jan.done; then tar cf jan.tar jan && rm -r jan; fi\n  \
+        test -e request && cutline confirm --now -- cat request\n\n\
+        The command is run again after a restore. The exit code is its own, or 75 if the job has stopped unfinished.")]
+    Confirm {
+        // Shortens the wait from an interval to one snapshot. Off because each call then costs the job a
+        // snapshot; turn it on when the model waits for the script. See journal/confirm.md.
+        /// Ask for a snapshot, instead of waiting for the next
+        #[arg(long)]
+        now: bool,
+        #[command(flatten)]
+        about: About,
+        /// The command and its arguments
+        #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
+        words: Vec<OsString>,
+    },
     /// Watch the job live
     Top(About),
     /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines
@@ -100,7 +117,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         about: About,
     },
-    /// Manage the nodes of a job that runs on this one machine
+    /// Start a node of a job on this one machine, or say that a lost machine is off
     #[command(subcommand)]
     Node(NodeCommand),
     /// Make a job key, for `run --key`
@@ -123,6 +140,17 @@ pub(crate) enum NodeCommand {
     /// Add a node to the running job, or bring a dead one back on whatever its store holds
     Start {
         node: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Say that a lost machine is powered off, so that a restore stops waiting for its last rename or delete
+    #[command(
+        after_help = "If the machine is only cut off or paused, its request can later replace or delete a finished \
+        file. --dir may also be the job's undo journal, as in the restore's message."
+    )]
+    Off {
+        /// As the restore's message names it
+        machine: String,
         #[command(flatten)]
         about: About,
     },
@@ -221,7 +249,7 @@ pub(crate) struct Run {
     /// A rank or disk that hangs for this long has failed
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) rank_timeout: Duration,
-    /// Say so at each commit once every rank has waited this long for a message that does not come
+    /// Restore a job that has been deadlocked for this long; the second time, stop with 65
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) stall_timeout: Duration,
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less

@@ -34,7 +34,6 @@ pub struct History {
 /// What the ledger knows of a job's past, which a machine that has lost its disks does not.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Precedent {
-    pub founded_unix_ms: u64,
     /// Ranks have surely run. They may have even if not.
     pub has_run: bool,
 }
@@ -69,8 +68,6 @@ pub struct Figures {
     pub state_bytes: u64,
     pub channel_bytes: u64,
     pub toll: Toll,
-    /// For how long every rank had been waiting for a message in vain. `None` if all had exited.
-    pub waited_s: Option<u32>,
 }
 
 /// What a snapshot took from the ranks and the disks.
@@ -110,7 +107,6 @@ impl Figures {
             state_bytes: self.state_bytes + other.state_bytes,
             channel_bytes: self.channel_bytes + other.channel_bytes,
             toll: self.toll.plus(other.toll),
-            waited_s: self.waited_s.into_iter().chain(other.waited_s).min(),
             ..slowest
         }
     }
@@ -136,8 +132,7 @@ impl History {
     }
 
     pub fn precedent(&self) -> Precedent {
-        let founded_unix_ms = self.founded_unix_ms;
-        Precedent { founded_unix_ms, has_run: self.unsaved_since_unix_ms != founded_unix_ms }
+        Precedent { has_run: self.unsaved_since_unix_ms != self.founded_unix_ms }
     }
 
     pub fn newest_commit(&self) -> Option<(&Attempt, Figures)> {

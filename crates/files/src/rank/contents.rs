@@ -3,7 +3,7 @@
 use super::conflicts::Target;
 use super::kernel::{borrow, is_writable, path_to};
 use super::known::{self, Subject};
-use super::operation::{self, Stall, leased};
+use super::operation::{self, Stall};
 use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
 use super::{own_disk, readers, recorders};
@@ -113,7 +113,7 @@ fn change_now(
         if !range.is_empty() {
             recorder.expect_write(file, range, false)?;
         }
-        let result = leased(call)?;
+        let result = super::gates::change_inode(fd, subject, call)?;
         if range.is_empty() {
             // `touch` and `fallocate` move the time by which a rollback tells another program's later write.
             if Status::cached(fd).is_ok_and(|it| !subject.is_remote && it.modified_ns() == it.changed_ns()) {

@@ -23,15 +23,15 @@ const WATCHED_VERSIONS: u64 = 2;
 const GONE_ON_MAX: u64 = 1;
 
 /// The rank is about to make a file under a new name.
-pub(super) fn handle_new_file() {
-    second_answers::handle_new_file();
+pub(super) fn handle_new_file(name: &Path) {
+    second_answers::handle_putting(name);
     page().reads.counter(MADE.as_ref()).count.fetch_add(1, SeqCst);
 }
 
 /// Finds out whether the rank makes its output although it keeps finding nothing at `name`.
 pub(super) fn handle_look(name: &Path, is_absent: bool) {
     if !is_absent {
-        second_answers::handle_found(name, is_steering(name));
+        second_answers::handle_found(name, || is_steering(name));
     }
     let reads = &page().reads;
     let is_awaited = || reads.has_counter(&name.join(AWAITED)) || second_answers::is_watched(name);
@@ -55,7 +55,7 @@ fn is_steering(name: &Path) -> bool {
 
 /// The redone work repeats a look for `name` that had found nothing.
 pub(super) fn handle_waiting(name: &Path, lost: &Lost) {
-    second_answers::watch(name, lost);
+    second_answers::handle_waiting(name);
     if lost.own.has_lost_a_file() {
         watch(name, lost, WATCHED_VERSIONS);
     }

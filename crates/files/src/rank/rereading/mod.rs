@@ -126,6 +126,9 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     if flags.contains(OFlags::CREATE) {
         name_of(from, path).inspect(|name| names::note_creation(name, false));
     }
+    if flags.contains(OFlags::TRUNC) {
+        name_of(from, path).inspect(|name| second_answers::handle_putting(name));
+    }
     let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;
     if !flags.intersects(is_no_reading)
         && path.to_bytes().ends_with(b".pyc")
@@ -146,7 +149,9 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
 
 /// Comes before a `rename` or a link puts a file at `path`.
 pub(super) fn handle_filling(from: RawFd, path: &CStr) {
-    name_of(from, path).inspect(|name| names::note_creation(name, true));
+    name_of(from, path)
+        .inspect(|name| second_answers::handle_putting(name))
+        .inspect(|name| names::note_creation(name, true));
 }
 
 fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
