@@ -27,4 +27,6 @@ under the name. And a script that packs when the last day appears has been set o
 
 To hide the trigger alone is no cure either. The month's last days would then stay where the script has cleared them away, and one that packs `day*.nc` would put them into the next month's archive.
 
+**What was left open, since.** The run now stops by default, and the user says which kind of script it is: see [taken-output.md](taken-output.md).
+
 **Found by** the review of the rollback beside other programs, at 493d1ef.

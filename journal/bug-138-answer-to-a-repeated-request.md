@@ -1,4 +1,4 @@
-# B138: A script's second answer to a repeated request is taken for the answer to the next (open)
+# B138: A script's second answer to a repeated request is taken for the answer to the next
 
 **How it shows.** A model writes `request`, waits for a script to put `answer` in place, reads that and removes it. After a loss the redone work gets
 the old answer back at once, and writes the request again as well. The script answers it again, and the model takes that for the answer to its
@@ -19,5 +19,7 @@ delivers each file once, and for that one the file has to come back. It takes hi
 remove its request, which works today, then waited for ever. They were not kept.
 
 **What holds.** Answers that have the request's number in their name, or a model that waits for the script to remove the request.
+
+**What was left open, since.** The run now stops by default: see [taken-output.md](taken-output.md), which also has what remains a limit.
 
 **Found by:** not recorded.

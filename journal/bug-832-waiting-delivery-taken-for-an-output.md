@@ -15,4 +15,6 @@ Leaving the name out was tried first, and made a resume refuse the consumed inpu
 **Left open.** The name still counts as an output's if the job has ever left a file of its own there, or has made its directory between the same two snapshots. The case is
 `b832_delivery_in_a_new_directory_is_skipped.py`. Stopping for outputs' names too would close it, and widen the needless stop of [B471](bug-471-restart-file-replaced-by-another-rank.md). That was not built.
 
+**What was left open, since.** An output's name is no longer exempt. The [records of a name](taken-output.md) prove whether the job may have filled it again, so that does not widen B471, but ends it. The test is `a_waiting_delivery_is_not_skipped_under_a_name_that_has_been_an_outputs`.
+
 **Found by** an independent tester, with the extended check of the promises (seed 91120).

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! 0000000000000000.list   the `RedoneList`
+//! HASH.entry              a newer version of one of its entries, from a time when the disk was full
 //! HASH.taken              a path that was taken or answered since, until a run with `--if-taken redo` accepts that
 //! INCARNATION.BLOCK       that block has ended
 //! ```
@@ -15,10 +16,14 @@ use cutline_protocol::{Block, Epoch, Incarnation};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const LIST: &str = "0000000000000000.list";
+/// What is no longer than this is stored as a symbolic link.
+const LINK_BYTES_MAX: usize = 900;
 
 /// Every path at which lost work has left a file.
 pub type RedoneList = BTreeMap<RawPath, Redone>;
@@ -41,12 +46,28 @@ pub struct Redone {
 impl Journal {
     pub fn read_redone(&self) -> io::Result<RedoneList> {
         self.refresh_redone()?;
-        Ok(self.read_in_redone(LIST)?.unwrap_or_default())
+        let mut list: RedoneList = self.read_in_redone(LIST)?.unwrap_or_default();
+        for entry in self.all_in_redone(".entry")? {
+            list.extend(self.read_in_redone::<(RawPath, Redone)>(entry.name())?);
+        }
+        Ok(list)
     }
 
     /// Durably.
     pub fn write_redone(&self, list: &RedoneList) -> io::Result<()> {
-        self.write_in_redone(LIST, list)
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        match self.write_in_redone(LIST, list) {
+            // A short link takes no block, and the restore or the commit may be what makes room.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                let before = self.read_redone()?;
+                let mut changed = list.iter().filter(|(path, redone)| before.get(*path) != Some(redone));
+                changed
+                    .try_for_each(|it| self.write_in_redone(&format!("{:016x}.entry", hash_path(it.0)), &it))
+            }
+            written => {
+                written.and_then(|()| self.all_in_redone(".entry")?.try_for_each(|it| remove_tree(&it.path)))
+            }
+        }
     }
 
     /// Durably, for a taking of which no later look would find a trace.
@@ -56,11 +77,11 @@ impl Journal {
 
     pub fn noted_as_taken(&self) -> io::Result<BTreeSet<PathBuf>> {
         let read = |it: disk::Entry| self.read_in_redone::<RawPath>(it.name()).transpose();
-        self.notes_of_taken()?.filter_map(read).map(|it| Ok(it?.to_path_buf())).collect()
+        self.all_in_redone(".taken")?.filter_map(read).map(|it| Ok(it?.to_path_buf())).collect()
     }
 
     pub fn forget_taken(&self) -> io::Result<()> {
-        self.notes_of_taken()?.try_for_each(|it| remove_tree(&it.path))
+        self.all_in_redone(".taken")?.try_for_each(|it| remove_tree(&it.path))
     }
 
     /// Returns all the blocks that have said so.
@@ -81,15 +102,19 @@ impl Journal {
         [&self.directory, &self.redone_directory()].into_iter().try_for_each(refresh)
     }
 
-    fn notes_of_taken(&self) -> io::Result<impl Iterator<Item = disk::Entry> + use<>> {
+    fn all_in_redone(&self, suffix: &'static str) -> io::Result<impl Iterator<Item = disk::Entry> + use<>> {
         self.refresh_redone()?;
         let is_note =
-            |it: &disk::Entry| cutline_private::is_numbered(&it.path) && it.name().ends_with(".taken");
+            move |it: &disk::Entry| cutline_private::is_numbered(&it.path) && it.name().ends_with(suffix);
         Ok(entries(&self.redone_directory())?.into_iter().filter(is_note))
     }
 
     fn read_in_redone<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
-        let read = || fs::read(self.redone_directory().join(name));
+        let path = self.redone_directory().join(name);
+        let read = || match fs::read_link(&path) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => fs::read(&path),
+            target => Ok(cobs::decode_vec(target?.as_os_str().as_bytes()).unwrap_or_default()),
+        };
         // Another client of the file server may just have replaced it.
         let bytes = unless_absent(read()).or_else(|_| unless_absent(read()))?;
         bytes.map(|it| decode(&self.key, &format!("redone/{name}"), &it)).transpose()
@@ -100,9 +125,16 @@ impl Journal {
         let draft = directory.join(format!("{:016x}.draft", crate::records::random()?));
         make_directory(&directory)?;
         let write = || {
-            let file = open_or_create(&draft)?;
-            disk::write_all_at(&file, &encode(&self.key, &format!("redone/{name}"), value), 0)?;
-            rustix::fs::fsync(file)?;
+            let bytes = encode(&self.key, &format!("redone/{name}"), value);
+            if bytes.len() <= LINK_BYTES_MAX {
+                rustix::fs::symlink(
+                    OsStr::from_bytes(&cobs::encode_vec(&bytes)),
+                    &*Anchor::private(&draft)?,
+                )?;
+            } else {
+                let file = open_or_create(&draft)?;
+                disk::write_all_at(&file, &bytes, 0).and_then(|()| Ok(rustix::fs::fsync(&file)?))?;
+            }
             let draft = Anchor::private(&draft)?;
             fs::rename(&*draft, draft.with_file_name(name))
         };

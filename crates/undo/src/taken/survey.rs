@@ -114,11 +114,9 @@ impl Survey {
         let mut survey = Self::default();
         for ((name, claims), look) in claims.into_iter().zip(looks) {
             let Some((way, _, first_path)) = way_to(past, &name) else { continue };
-            let (mut is_emptied, mut may_be_any) = (false, false);
-            let mut files = BTreeSet::new();
+            let (mut is_emptied, mut may_be_any, mut files) = (false, false, BTreeSet::new());
             for (records, event) in claims.iter().chain(excuses_of(&name)) {
-                may_be_any |=
-                    event.shows_removal() || matches!(event, Event::Placed(None) | Event::ArrivingAgain);
+                may_be_any |= leaves_file_unknown(*event, &claims);
                 match (*event, &look) {
                     (Event::Placed(Some(file)) | Event::Arriving(file), _) => {
                         files.insert(past.successors.of(file, records.incarnation));
@@ -178,6 +176,16 @@ impl Tree {
         let mut tree = Self::default();
         tree.places.extend(past.locations.clone().into_iter().filter(|(id, _)| is_rooted(*id)));
         tree
+    }
+}
+
+/// Whether the job itself may have put another file at a name than those of its `claims` there.
+fn leaves_file_unknown(event: Event, claims: &[(&Records, Event)]) -> bool {
+    match event {
+        // Another rank may have given the old name to another file just before the rename, which then moved that one.
+        Event::Arriving(file) => claims.iter().all(|it| it.1 != Event::Placed(Some(file))),
+        Event::Placed(None) | Event::ArrivingAgain => true,
+        event => event.shows_removal(),
     }
 }
 

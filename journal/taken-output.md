@@ -1,0 +1,48 @@
+# Stopping when a script has taken lost output
+
+**The problem.** A rollback cannot undo what a script has done. With losses soon after a commit, a monthly packer lost days with exit code 0 in 20 runs
+of 20 ([B4](bug-004-directory-archived-twice.md)), and a model took a script's second answer for the next ([B138](bug-138-answer-to-a-repeated-request.md)).
+A harmless archiver makes the same calls as the packer, so only the user can tell them apart. Hence `--if-taken stop|redo`, with `stop` as the default.
+
+A stop needs better evidence than a warning. It must come when a script has taken a file, also after a power cut, and never when the job has removed the file itself.
+
+## Options for the evidence
+| Option | Result |
+|---|---|
+| The notes, as the old warning used them | They are not synced. A note of a removal that a power cut or a dead NFS client has lost makes the job's own removal look like a script's. With kills at chosen calls, the warning came falsely in five seeds. |
+| The notes, and no stop where they may be short | Never false, but blind after every power cut and every loss of an NFS client. Not built. |
+| The undo records alone | "Absent at the cut and absent now" is true of every temporary file. |
+| A record for each creation and each removal | A lock file that is made and removed in a loop fills the journal with inodes. Not built. |
+| A record for each name and file, removed before the file is | A rank can remove a file that another has just renamed there, without ever having seen it. Not built. |
+| **A few records for each name and epoch** | Chosen. They are symbolic links, which ext4 and XFS write in order with the calls, and a file server before it answers. |
+
+## The rule
+An excuse is recorded before its call (`emptied`, `arriving`), and a claim after it (`placed`). So at every instant a name with a claim and no excuse leads to the job's file.
+
+A name that the job removes and makes again would stay excused, so the call that fills it removes `emptied`. That is sound only if no other removal relies on the record.
+A second remover therefore leaves `emptied-again`, which stays, and the filler holds a lock from seeing the name empty until it has removed the record. A filler that finds a claimed
+name empty with no excuse records `missed`, since its own file is about to hide that.
+
+The same survey serves three moments: the rollback, each snapshot (for the early warning, and for files that are being made again), and the agent's patrol just after a restore.
+It reads claims before it looks and excuses after, so it holds while ranks run. The rollback checks before it writes down anything else. Its first findings about
+deliveries and edits stand when it is repeated, and they would be hours old when the user resumes.
+
+**Cost, counted and not timed.** One symbolic link for each new name, each removal, and each older file that is changed in an epoch; three for a rename; and three lookups for a creation.
+Where the journal is on another disk, or on a local file system other than ext4 and XFS, each of those is also synced once for a name and epoch. One agent reads these records at each snapshot.
+
+## Answers to a request that stays in place
+Nothing is taken then, so only the answers show. The first rule was: a name for which lost work had waited may bring one foreign file, and a second stops the run.
+It stopped two of the first three runs beside a script that waits for `cutline confirm`, which is the cure that the message names. Such a script answers only after a snapshot.
+So the rule now needs an answer that came with no snapshot since the rank last put a file in place.
+
+## What went wrong on the way
+- The rollback noted a name as taken if it was empty when its turn came. But the rollback moves directories back before that. The tests in which ranks change files at random found this at once, after their default had become `stop`.
+- `arriving` held the file that the rank had seen under the old name. Another rank can replace that just before the call. Now the file counts only if a claim confirms it.
+
+## Limits
+- A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
+- A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`, or if the model treats the answer like a steering file.
+  Nor is it if another rank wrote the request, if the request is appended to an existing file, or if the answer is written into a file that is always there.
+- A name stays excused for the rest of its epoch if two of the job's calls have raced to remove it, or one has failed to. It also is if the job has removed it in another epoch that is lost too, and,
+  after a power cut where records are not ordered, if the job has removed it and made it again.
+- A process that dies between a creation and its claim leaves that one name unclaimed. Between an interrupted rollback and its repetition, the first one's removals cannot be told from a script's.
