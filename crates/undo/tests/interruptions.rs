@@ -2,7 +2,9 @@
 
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
 use cutline_undo::identity::Inode;
-use cutline_undo::{Journal, Missing, Reach, Recorder, RollbackError, Writer, WriterState, roll_back};
+use cutline_undo::{
+    Changing, Journal, Missing, Reach, Recorder, RollbackError, WriteKind, Writer, WriterState, roll_back,
+};
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -81,6 +83,9 @@ impl Job {
         let (file, len_bytes) = (Inode::new(log.as_fd()).unwrap(), line.len() as u64);
         recorder.record_inode(&file, None).unwrap();
         recorder.begin_change(file.id, file.fd, true).unwrap();
+        let to = Changing { file: file.id, fd: file.fd, is_remote: false, reader: &|| unreachable!() };
+        let end = log.metadata().unwrap().len();
+        recorder.expect_write(to, end, &[line.as_bytes()], WriteKind::Append).unwrap();
         recorder.expect_append(file.id, len_bytes).unwrap();
         (&log).write_all(line.as_bytes()).unwrap();
         trouble.inspect(|it| it.store(true, SeqCst));
@@ -152,7 +157,7 @@ fn a_rollback_waits_for_a_write_that_is_still_under_way() {
     recorder.record_inode(&file, None).unwrap();
     let _ = recorder.save_bytes(file.id, &(0..8192), Reach::Exact, || Ok(file.fd)).unwrap();
     recorder.begin_change(file.id, file.fd, false).unwrap();
-    recorder.expect_write(file.id, &(0..8192), false).unwrap();
+    recorder.note_unknown(file.id, &(0..8192)).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| (&target).write_all(bytes).unwrap());
         faults.read_exact(&mut [0; 32]).unwrap();
@@ -275,6 +280,33 @@ fn lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_
         }
         let lost = Vec::from_iter((0..lines.get()).filter(|it| !text.contains(&format!("theirs {it}.\n"))));
         assert!(lost.is_empty(), "{is_new} {has_lost_power}: {lost:?} are not in {text}");
+    }
+}
+
+/// The colleague comes once the rollback has judged the log.
+#[test]
+fn what_another_writer_adds_or_overwrites_after_the_verdict_is_copied_before_the_log_is_cut_back() {
+    for offset in [4, 24] {
+        let job = Job::new();
+        job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
+        let (kept, has_come) = (job.journal.doubtful_directory(), std::cell::Cell::new(false));
+        let colleague = || {
+            if job.journal.directory.join("watched").exists() && !has_come.replace(true) {
+                let log = File::options().write(true).open(job.work.join("log")).unwrap();
+                std::os::unix::fs::FileExt::write_all_at(&log, b"theirs\n", offset).unwrap();
+                // In another tick of the clock, and no copy can be made.
+                log.set_modified(std::time::SystemTime::now()).and_then(|()| fs::write(&kept, "")).unwrap();
+            }
+            true
+        };
+        job.roll_back(2, colleague).unwrap_err();
+        assert!(fs::read_to_string(job.work.join("log")).unwrap().contains("theirs"));
+        fs::remove_file(&kept).unwrap();
+        job.roll_back(3, || true).unwrap();
+        let copies = fs::read_dir(&kept).into_iter().flatten().map(|it| it.unwrap().path());
+        assert!(
+            copies.chain([job.work.join("log")]).any(|it| fs::read_to_string(it).unwrap().contains("theirs"))
+        );
     }
 }
 
