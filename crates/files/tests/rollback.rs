@@ -10,6 +10,7 @@ mod power_cuts;
 mod receipts;
 mod scripts;
 mod stage;
+mod taken;
 
 use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, Incarnation};
@@ -305,7 +306,7 @@ fn a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore
 /// land. It is not made again, so a snapshot that commits has to have it, also when a script has taken the file.
 #[test]
 fn a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.sharing_node();
     let mut ranks = node.start(2, Epoch(0));
     let [first, second] = &mut ranks[..] else { unreachable!() };
@@ -781,7 +782,7 @@ fn a_blocks_first_file_is_not_settled_for_lying_in_a_directory_that_another_bloc
 
 #[test]
 fn a_snapshot_that_does_not_commit_does_not_forget_that_a_removed_directory_had_files() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.sharing_node();
     let mut ranks = node.start(1, Epoch(0));
     ["mkdir jan", "append jan/1 day"].iter().for_each(|order| drop(ranks[0].ask(order)));
