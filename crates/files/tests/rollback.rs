@@ -283,8 +283,18 @@ fn a_rank_that_has_not_cut_does_so_before_it_touches_what_another_changed_after_
 /// inside that call, a restore would raise the flag once more.
 #[test]
 fn a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore() {
+    an_answered_write_is_not_made_again(|| Stage::with_inputs(0));
+}
+
+#[test]
+fn nor_is_it_on_a_file_server() {
+    let Some(mounted) = scripts::Mounted::by(scripts::FUSE) else { return };
+    an_answered_write_is_not_made_again(|| Stage::within(mounted.0.path(), 0));
+}
+
+fn an_answered_write_is_not_made_again(new_stage: impl Fn() -> Stage) {
     for (after_the_cut, is_spoiled) in [("patch other 0 x", false), ("put 1 x", false), ("put 0 x", true)] {
-        let stage = Stage::with_inputs(0);
+        let stage = new_stage();
         fs::write(stage.path("flags"), "00").unwrap();
         let node = stage.sharing_node();
         let mut ranks = node.start(2, Epoch(0));

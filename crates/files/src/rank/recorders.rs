@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
+/// In whose name [`with_one_ahead`] makes its claims.
+pub(super) const NO_RANK: Rank = Rank(u32::MAX);
+
 pub(super) static RECORDERS: Part<BTreeMap<Domain, Recorder>> = Part::new(BTreeMap::new());
 
 struct ThisProcess(Domain);
@@ -70,7 +73,7 @@ pub(super) fn with_one_ahead(
     epoch: Epoch,
     work: impl FnOnce(&mut Recorder) -> io::Result<()>,
 ) -> io::Result<()> {
-    with(domain, |_| work(&mut new(domain, Rank(u32::MAX), Box::new(Ahead(epoch, ThisProcess(domain))))?))
+    with(domain, |_| work(&mut new(domain, NO_RANK, Box::new(Ahead(epoch, ThisProcess(domain))))?))
 }
 
 pub(super) fn journal(domain: Domain) -> io::Result<Journal> {

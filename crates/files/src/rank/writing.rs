@@ -81,9 +81,9 @@ impl Write<'_> {
     /// An error means that the snapshot has to be given up.
     fn is_undone(self, range: Range<u64>, epoch: Epoch) -> io::Result<bool> {
         let Some(Subject { file, domain, is_remote }) = known::subject(self.fd)? else { return Ok(false) };
-        // What another machine has saved may have come from its cache. Nor would it see a signal without a lock.
+        // Whoever claims the file from now on must find these bytes on the server.
         if is_remote {
-            return Ok(true);
+            contents::send(borrow(self.fd), format_args!("at the cut of snapshot {epoch}"))?;
         }
         let records = recorders::journal(domain)?.records(settings().incarnation, epoch);
         if !records.is_file_claimed(file)? {
@@ -97,26 +97,35 @@ impl Write<'_> {
                 None => return Err(io::Error::other("another rank is slow to record that file")),
             }
         };
+        let contested = || Err(io::Error::other("another rank has changed the same bytes after its own"));
         let is_contested = match range.end > size_bytes {
             // The size was read before the write, unless somebody has cut the bytes off again.
             true => Status::cached(borrow(self.fd))?.size_bytes() < range.end,
             false => records.claimant(file, Access::Write, &range, settings().rank)?.is_some(),
         };
         if is_contested {
-            return Err(io::Error::other("another rank has changed the same bytes after its own"));
+            return contested();
         }
-        // A rollback may build the file from that copy, which may be older than the write. Saved bytes are laid over it.
-        if range.end <= size_bytes && records.is_copy_claimed(file)? {
+        // A rollback may build the file from a copy that is older than the write, and another machine may yet save older
+        // bytes from its cache. Bytes that are saved now count before either.
+        if range.end <= size_bytes && (is_remote || records.is_copy_claimed(file)?) {
             if range.end - range.start > COPY_BYTES_MAX {
                 return Err(io::Error::other("another rank has closed that file after its own"));
             }
             recorders::with_one_ahead(domain, epoch, |recorder| {
                 let fd = borrow(self.fd);
                 contents::record(recorder, fd, Subject { file, domain, is_remote })?;
+                // Another machine may have answered the write before its cut.
+                if is_remote {
+                    Status::of(fd)?;
+                }
                 let reader = || readers::lend(file, fd);
                 while recorder.save_bytes(file, &range, Reach::Exact, reader)? == Progress::MoreToSave {}
                 Ok(())
             })?;
+            if is_remote && records.claimant(file, Access::Write, &range, recorders::NO_RANK)?.is_some() {
+                return contested();
+            }
         }
         Ok(range.end > size_bytes)
     }

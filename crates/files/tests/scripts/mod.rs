@@ -64,11 +64,11 @@ impl Scene {
 }
 
 /// A file system that only this thread and its children see.
-struct Mounted(tempfile::TempDir);
+pub(crate) struct Mounted(pub tempfile::TempDir);
 
 impl Mounted {
     /// `script` mounts it at `$0`. None without the right to.
-    fn by(script: &str) -> Option<Self> {
+    pub(crate) fn by(script: &str) -> Option<Self> {
         // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
         let is_private = unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0;
         let this = is_private.then(|| Self(tempfile::tempdir_in("/dev/shm").unwrap()))?;
@@ -88,7 +88,7 @@ impl Drop for Mounted {
     }
 }
 
-const FUSE: &str = "bindfs $0 $0";
+pub(crate) const FUSE: &str = "bindfs $0 $0";
 
 const RECORDS: [&str; 3] = ["patch hist 0 1", "patch hist 1 2", "patch hist 2 3"];
 
