@@ -32,10 +32,20 @@ signal twice. On a local disk, a write is now made again only if the rollback un
 write, so no rank can have seen the write before its cut. If another rank has claimed the same bytes after its cut, or has [copied the file](bug-690-copy-lacks-a-raced-write.md), the snapshot is given up. Any other write is part of the snapshot.
 The test is `a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore` in `crates/files/tests/rollback.rs`, which holds a rank up just after its write.
 
+## Signals on a file server
+There the write was at first still made again in every case. Another machine that later saves the same bytes may take them from its cache, so a rollback could undo a write that no claim
+showed to be contested. Three ways out were considered:
+
+| Way | Why, or why not |
+|---|---|
+| Give the snapshot up | Ranks that write separate parts of one file race at most cuts, so a model would commit nothing while it writes its output. |
+| Have every saver drop its cache first | `posix_fadvise` is only advice, and it would cost each first write a request or more. |
+| **The raced writer saves the bytes for the new epoch itself** | The first record of a range counts, so no stale copy can follow. This already existed, for a file that is being copied. |
+
+The writer sends its bytes, asks the server about the file in case another machine has answered them, saves the range, and then looks for claims once more. A claim gives the snapshot up.
+The test is `nor_is_it_on_a_file_server`, on FUSE with one cache. No test has two caches at that instant.
+
 ## Limits
-On a network file system the write is still made again, since what another machine has saved may have come from its cache. For the same reason a plain run cannot rely on such
-signals there. An append that fills the disk is finished when there is room, which is [B668](bug-668-line-inside-another-on-a-full-disk.md).
+An append that fills the disk is finished when there is room, which is [B668](bug-668-line-inside-another-on-a-full-disk.md).
 
 **Found by** the review of the rollback, at 493d1ef.
-
-The case that shows what is left is `b007_signal_is_given_twice_on_a_file_server.py`.

@@ -24,8 +24,6 @@ refused with 65. A run that takes an archive over says so there too, before it w
 (`node/fence.rs`). The tests are `nor_does_any_command_from_a_job_that_cannot_reach_its_archive`, in `identity.rs`, and
 `a_run_that_cannot_read_its_archive_learns_among_its_files_that_it_is_ousted`, in `node/claim.rs`.
 
-A run that stays frozen for longer than the journal lasts, and then cannot read its archive either, is a writer that comes back, as in B13.
+A run that stays frozen for longer than the journal lasts, and then cannot read its archive either, finds its [gate](fence-without-a-clock.md) gone, and stops with 65.
 
 **Found by** the review of commits, at 493d1ef.
-
-The case that shows what is left is `b025_frozen_run_thaws_without_its_archive.py`.

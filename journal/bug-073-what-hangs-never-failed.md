@@ -20,8 +20,7 @@ landing after a rollback. A first version took the list of file systems from the
 
 **What it cost.** Wire version 5. A thread on each node. One `fsync` every few seconds while something waits for a disk.
 
-**What is left.** If one machine's client of a file server hangs, and recovers after that machine was given up, the write
-that was stuck in it can land after the rollback. [protocol.md](../docs/protocol.md#the-fault-model) lists this, and
-[B100](bug-100-returning-nfs-client.md) has what is fenced on NFS, and what only the server could fence. Two machines whose ranks get stuck at once, for unrelated reasons, make the job wait.
+**What is left.** A call that was stuck when its machine was given up is kept from the restored files by [the gate](fence-without-a-clock.md). For a write on Lustre or GPFS
+that rests on their evicting the client. Two machines whose ranks get stuck at once, for unrelated reasons, make the job wait.
 
 **Found by** the review of hangs, at 493d1ef.

@@ -1,4 +1,6 @@
-# B100: A returning NFS client overwrites a shared log, or sends a rename again (open)
+# B100: A returning NFS client overwrites a shared log, or sends a rename again
+
+This page has the first attempt. [The fence without a clock](fence-without-a-clock.md) has replaced its gate, and has closed what it leaves open, but for the shared log and a late creation.
 
 **How it shows.** A client that was cut off sends its cached writes, or an unanswered rename or delete, after the rollback, and the job ends with 0.
 [`nfs_late_requests.rs`](../tests/tests/nfs_late_requests.rs) shows it on Linux's own NFS: it unplugs a client just as a rank enters a call, lets the job end on the

@@ -16,6 +16,16 @@ fn after_a_commit_and_more_steps(version: NfsVersion) -> (NfsCluster, usize) {
     (cluster, rank)
 }
 
+/// The other ranks finish their step first, so that this call is the only one under way. Returns the machine.
+fn unplug_in_call(cluster: &mut NfsCluster, rank: usize, calls: &str, path: &str) -> usize {
+    let victim = cluster.hold_in_call(rank, calls, path);
+    for other in (0..4).filter(|it| *it != rank) {
+        cluster.on_server(&format!("until grep -qs 'step 4' restart.{other}/new; do sleep 0.2; done"));
+    }
+    cluster.unplug_in_call(victim);
+    victim
+}
+
 fn ends_and_the_return_changes_nothing(cluster: &mut NfsCluster, victim: usize) {
     // It removes the names under which it has kept deleted files open.
     const SUMS: &str = "find . -type f ! -name '.nfs*' | sort | xargs md5sum";
@@ -31,7 +41,7 @@ fn ends_and_the_return_changes_nothing(cluster: &mut NfsCluster, victim: usize) 
 /// The client also has writes in its cache to a file with two names.
 fn the_restore_waits_for_the_call(version: NfsVersion, directory: &str) -> (NfsCluster, usize) {
     let (mut cluster, rank) = after_a_commit_and_more_steps(version);
-    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("{directory}.{rank}"));
+    let victim = unplug_in_call(&mut cluster, rank, CHANGES, &format!("{directory}.{rank}"));
     cluster.restore_waits_for(victim);
     (cluster, victim)
 }
@@ -39,6 +49,8 @@ fn the_restore_waits_for_the_call(version: NfsVersion, directory: &str) -> (NfsC
 fn ends_as_a_plain_run(mut cluster: NfsCluster, away: &[usize]) {
     cluster.is_restored();
     cluster.finish_without(away);
+    // A client that loses its power leaves the names under which it has kept deleted files open.
+    cluster.on_server("rm -f .nfs*");
     cluster.assert_as_plain();
 }
 
@@ -63,7 +75,7 @@ fn a_client_reboots_in_a_rename(version: NfsVersion) {
 
 fn a_client_dies_in_a_rename_and_is_said_to_be_off(version: NfsVersion) {
     let (mut cluster, rank) = after_a_commit_and_more_steps(version);
-    let victim = cluster.unplug_in_call(rank, CHANGES, &format!("restart.{rank}"));
+    let victim = unplug_in_call(&mut cluster, rank, CHANGES, &format!("restart.{rank}"));
     cluster.kill(victim);
     cluster.restore_waits_for(victim);
     ends_as_a_plain_run(cluster, &[victim]);
@@ -72,7 +84,7 @@ fn a_client_dies_in_a_rename_and_is_said_to_be_off(version: NfsVersion) {
 /// The machine still has its lease then, and all that it needs for the rename in its cache.
 fn a_rename_begins_after_the_cut(version: NfsVersion) {
     let (mut cluster, rank) = after_a_commit_and_more_steps(version);
-    let victim = cluster.unplug_in_call(rank, "faccessat,faccessat2", &format!("restart.{rank}"));
+    let victim = unplug_in_call(&mut cluster, rank, "faccessat,faccessat2", &format!("restart.{rank}"));
     ends_and_the_return_changes_nothing(&mut cluster, victim);
     cluster.assert_as_plain();
 }

@@ -194,10 +194,10 @@ impl NfsCluster {
         self.switch.plug_in(client);
     }
 
-    /// Lets the program take one more step, and unplugs the machine of `rank` just as that enters the first of `calls`
-    /// (as `strace` names them) that concerns `path`. Returns the machine.
+    /// Lets the program take one more step, and holds `rank` as it enters the first of `calls` (as `strace` names them)
+    /// that concerns `path`. Returns its machine.
     #[track_caller]
-    pub fn unplug_in_call(&mut self, rank: usize, calls: &str, path: &str) -> usize {
+    pub fn hold_in_call(&mut self, rank: usize, calls: &str, path: &str) -> usize {
         let client = self.client_of(rank);
         let pid = self.all("rank_started").iter().rfind(|it| it["rank"] == rank).unwrap()["pid"].to_string();
         let (log, path) = (self.sandbox.path("strace"), self.sandbox.path("work").join(path));
@@ -209,9 +209,13 @@ impl NfsCluster {
         ));
         self.allow_steps(1);
         self.wait_until("the call", |it| !it.sandbox.read("strace").is_empty());
+        client
+    }
+
+    /// Unplugs that machine, and lets the call go on.
+    pub fn unplug_in_call(&mut self, client: usize) {
         self.unplug(client);
         self.guest(client).run("read tracer </disk/tracer; kill -KILL $tracer");
-        client
     }
 
     /// Waits until a client that has been plugged in again has had answers from the server.
