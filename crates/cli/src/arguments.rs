@@ -12,7 +12,7 @@ pub(crate) const DEFAULT_DIR: &str = ".cutline";
 #[derive(Parser)]
 #[command(
     name = "cutline",
-    version,
+    version = crate::handover::VERSION,
     after_help = "Examples:\n  \
         cutline doctor                           is this machine fit?\n  \
         cutline run --interval 10s -n 8 ./model  start a job, or resume it\n  \
@@ -129,7 +129,7 @@ pub(crate) enum Command {
     Agent { dir: PathBuf, node: String },
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
-    Tether,
+    Tether { runtime: String },
     /// Works on the archive for a `cutline run`, which alone starts this
     #[command(hide = true)]
     Aide,
@@ -249,7 +249,7 @@ pub(crate) struct Run {
     /// A rank or disk that hangs for this long has failed
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) rank_timeout: Duration,
-    /// Say so at each commit once every rank has waited this long for a message that does not come
+    /// Restore a job that has been deadlocked for this long; the second time, stop with 65
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) stall_timeout: Duration,
     /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
