@@ -168,7 +168,10 @@ impl Gate {
         }
         let mut holders = self.halt_lock_holders(here)?;
         for ticket in self.tickets()? {
-            let holder = match ticket.holder(here)? {
+            // A thread whose lock does not show uses another client, which may be cut off like any other machine's.
+            let is_awaited =
+                ticket.kind == Kind::Destructive || holders.contains(&Holder::Thread(ticket.thread));
+            let holder = match ticket.holder(here)?.filter(|_| is_awaited) {
                 _ if ticket.kind == Kind::Probe => None,
                 Some(thread) => (!thread.halt(ticket.role)?).then_some(Holder::Thread(ticket.thread)),
                 None if ticket.is_spent(here)? => None,
