@@ -567,6 +567,30 @@ fn machines_that_have_returned_75_do_not_return_the_0_of_others_for_the_next_seg
     site.stop();
 }
 
+/// B913.
+#[test]
+fn machines_that_were_killed_return_69_for_a_job_that_others_have_finished_and_then_run_the_next() {
+    let cluster = Cluster::new(&model(), 2, 0).options("--archive ../archive");
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {}", site.url)).running();
+    cluster.cutline(0, "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    let disks = [0, 1].map(|machine| cluster.disk(machine));
+    // As a command leaves it that is killed just after its start.
+    disks.iter().for_each(|disk| cluster.sandbox.write(disk.join("exit-code-pending"), ""));
+    disks.iter().for_each(|disk| std::fs::rename(disk, disk.with_extension("away")).unwrap());
+    cluster.hurry();
+    all_run(&mut cluster, 2, 0);
+    for disk in disks {
+        std::fs::remove_dir_all(&disk).unwrap();
+        std::fs::rename(disk.with_extension("away"), disk).unwrap();
+    }
+    all_run(&mut cluster, 2, 69);
+    all_run(&mut cluster, 2, 0);
+    assert_eq!(cluster.sandbox.read("stdout"), "dt=1\ndt=1\n");
+    site.stop();
+}
+
 /// B910.
 #[test]
 fn a_spare_that_could_run_a_finished_job_again_by_itself_asks_what_is_meant() {
