@@ -8,7 +8,8 @@ use cutline_private::{Missing, OFlags, with_retries};
 use cutline_protocol::{Claim, JobId};
 use rustix::fd::OwnedFd;
 use rustix::io::Errno;
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const SIGN_OF_LIFE: &str = "coordinator-is-alive";
@@ -27,7 +28,7 @@ impl Fence {
     }
 
     pub(crate) fn is_ousted(&self, job: JobId, claim: Claim) -> bool {
-        self.journals(job).any(|(_, journal)| target(&journal, &ousted(claim)).is_some())
+        self.journals(job).any(|(_, journal)| target(&journal, &ousted(claim)).is_ok())
     }
 
     /// Shows that the job is running, to a command that would take it for dead by its archive.
@@ -46,12 +47,29 @@ impl Fence {
         self.journals(job).filter_map(|(_, journal)| time(journal).ok()).collect()
     }
 
-    /// Gives `question` to the first `candidate` that asks, for good. Any other is told the link that says so.
-    pub(crate) fn break_tie(&self, job: JobId, question: &str, candidate: &str) -> Result<(), PathBuf> {
-        let is_lost = |(_, journal): &(PathBuf, OwnedFd)| {
-            link(journal, question, candidate).is_some_and(|winner| winner != candidate)
+    /// Gives `question` to the first `candidate` that asks, for good. Any other is told why it has to wait, and so is one
+    /// that cannot write the answer down.
+    pub(crate) fn break_tie(&self, job: JobId, question: &str, candidate: &str) -> Result<(), String> {
+        let unsure = |path: &Path, error: io::Error| {
+            format!("this member goes on alone once it can note that in {}: {error}", path.display())
         };
-        self.journals(job).find(is_lost).map_or(Ok(()), |(path, _)| Err(path.join(question)))
+        // Otherwise an absent journal would not show that no rank has run.
+        let working = &self.0.working_folder;
+        working.metadata().map_err(|error| unsure(working, error))?;
+        for path in (Places { job, ..self.0.clone() }).journals_among_files() {
+            let winner = match cutline_private::directory(&path, Missing::Fail) {
+                Err(absent) if absent.kind() == io::ErrorKind::NotFound => continue,
+                journal => journal.and_then(|journal| link(&journal, question, candidate)),
+            };
+            if winner.map_err(|error| unsure(&path, error))? != candidate {
+                let link = path.join(question);
+                return Err(format!(
+                    "the other member has gone on without this one, says {}",
+                    link.display()
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Opening one makes a network file system ask its server what is new there. Where there is none, no rank has run.
@@ -67,19 +85,17 @@ fn ousted(claim: Claim) -> String {
 }
 
 /// Makes the link unless it is there, and returns what it then says.
-fn link(journal: &OwnedFd, name: &str, text: &str) -> Option<String> {
-    let made = with_retries(|| match rustix::fs::symlinkat(text, journal, name) {
+fn link(journal: &OwnedFd, name: &str, text: &str) -> io::Result<String> {
+    with_retries(|| match rustix::fs::symlinkat(text, journal, name) {
         Ok(()) | Err(Errno::EXIST) => Ok(rustix::fs::fsync(journal)?),
         Err(error) => Err(error.into()),
-    });
-    if let Err(error) = made {
-        tracing::warn!("cannot write {name} in the job's journal: {error}");
-    }
+    })
+    .inspect_err(|error| tracing::debug!("cannot write {name} in the job's journal: {error}"))?;
     target(journal, name)
 }
 
-fn target(journal: &OwnedFd, name: &str) -> Option<String> {
-    with_retries(|| Ok(rustix::fs::readlinkat(journal, name, Vec::new())?)).ok()?.into_string().ok()
+fn target(journal: &OwnedFd, name: &str) -> io::Result<String> {
+    with_retries(|| Ok(rustix::fs::readlinkat(journal, name, Vec::new())?.to_string_lossy().into_owned()))
 }
 
 #[cfg(test)]
@@ -92,6 +108,14 @@ pub(crate) mod tests {
         let places = Places { job, working_folder, shared, ..Places::default() };
         crate::Layout::create_private(&places.find_shared_journal().unwrap()).unwrap();
         Fence::new(places)
+    }
+
+    #[test]
+    fn a_candidate_that_cannot_write_its_link_does_not_win() {
+        let (directory, job) = (cutline_fuzz::scratch_folder(), JobId(7));
+        // No file system takes this name, whoever asks.
+        let outcome = fence_in(directory.path(), job).break_tie(job, &"1".repeat(300), "a");
+        assert!(outcome.is_err_and(|reason| reason.contains("once it can note that")));
     }
 
     #[test]

@@ -5,6 +5,8 @@
 
 use super::undo_log::{Journal, create_private, sync_path};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
+use cutline_protocol::is_io_failure;
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -43,12 +45,26 @@ impl Unfinished {
 
     /// Like [`Self::find`], but signs nothing.
     pub fn look(places: &Places) -> Option<Self> {
-        let (journals, autograph) = (journals_of_others(places), Autograph::of(places));
+        let (journals, autograph) = (journals_of_others(places).unwrap_or_default(), Autograph::of(places));
         let same = journals.iter().find(|journal| autograph.on(journal).exists());
         let beside = journals
             .iter()
             .find(|journal| journal.parent() == Some(&places.working_folder) && is_signed(journal));
         same.cloned().map(Self::SameCommand).or(beside.cloned().map(Self::Neighbour))
+    }
+
+    /// For a job that starts from the beginning, once it has signed. [`Self::find`] may have been unable to sign or to
+    /// look, and here an error counts.
+    pub(super) fn require_none(places: &Places) -> io::Result<()> {
+        let autograph = Autograph::of(places);
+        for journal in cutline_private::with_retries(|| journals_of_others(places))? {
+            match cutline_private::exists(&autograph.on(&journal)) {
+                Ok(true) => return Err(io::Error::other(Self::objection(&journal))),
+                Err(error) if is_io_failure(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Why a job does not start beside the `journal` of the same command.
@@ -64,7 +80,8 @@ impl Unfinished {
     ///
     /// Returns the journals that it has disowned. They stay, since another `--dir` may hold a commit that needs them.
     pub fn disown_all(places: &Places) -> Vec<PathBuf> {
-        let (mut journals, autograph) = (journals_of_others(places), Autograph::of(places));
+        let (mut journals, autograph) =
+            (journals_of_others(places).unwrap_or_default(), Autograph::of(places));
         journals.retain(|journal| fs::remove_file(autograph.on(journal)).is_ok());
         journals
     }
@@ -95,14 +112,27 @@ impl Autograph {
     }
 }
 
-fn journals_of_others(places: &Places) -> Vec<PathBuf> {
+fn journals_of_others(places: &Places) -> io::Result<Vec<PathBuf>> {
     let shared = Layout::find(places).journal(Domain::Shared);
     let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.directory.parent())];
-    let entries = folders.into_iter().flatten().flat_map(fs::read_dir).flatten().flatten();
     let is_another_job = |name: &str| {
         name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
     };
-    entries.filter(|it| it.file_name().to_str().is_some_and(is_another_job)).map(|it| it.path()).collect()
+    let mut journals = Vec::new();
+    for folder in BTreeSet::from_iter(folders.into_iter().flatten()) {
+        let entries = match fs::read_dir(folder) {
+            Err(error) if !is_io_failure(&error) => continue,
+            entries => entries?,
+        };
+        for entry in entries {
+            journals.extend(
+                Some(entry?)
+                    .filter(|it| it.file_name().to_str().is_some_and(is_another_job))
+                    .map(|it| it.path()),
+            );
+        }
+    }
+    Ok(journals)
 }
 
 #[cfg(test)]

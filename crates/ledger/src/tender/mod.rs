@@ -81,8 +81,8 @@ pub struct Settings {
 }
 
 /// Takes a question and a candidate, both fit to be a file's name. Of the nodes that could change the same files, it lets
-/// only one candidate have each question, and tells any other where that is written. It may wait for a disk.
-pub type TieBreak = Arc<dyn Fn(&str, &str) -> Result<(), PathBuf> + Send + Sync>;
+/// only one candidate have each question, and tells any other why it has to wait. It may wait for a disk.
+pub type TieBreak = Arc<dyn Fn(&str, &str) -> Result<(), String> + Send + Sync>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {

@@ -111,10 +111,7 @@ impl Usher {
                 known.own.council = Some(pair.next_generation(vec![seat]));
             }
             Ok(()) => {}
-            Err(link) => {
-                let link = link.display();
-                known.trouble = Some(format!("the other member has gone on without this one, says {link}"));
-            }
+            Err(reason) => known.trouble = Some(reason),
         });
     }
 
