@@ -624,6 +624,26 @@ fn a_backup_that_has_missed_a_whole_run_without_a_commit_rolls_that_back() {
 }
 
 #[test]
+fn a_copy_of_dir_is_not_resumed_beside_the_original() {
+    let mut job = model().protected().interval("off").start();
+    both_begin(&mut job, 1);
+    let copy_is_refused = |job: &Job| {
+        let mut command = job.sandbox.cutline();
+        model().append_to(command.args(["run", "--dir", "../copy"]), &job.sandbox);
+        job.sandbox.run(&mut command).exits_with(2).says("running from another copy");
+    };
+    shell(&job, "cd ..; until cp -a state copy; do rm -r copy; done");
+    copy_is_refused(&job);
+    suspend(&mut job);
+    job.run_again();
+    job.next("restore_finished");
+    shell(&job, "rm ../copy/config.json");
+    copy_is_refused(&job);
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+#[test]
 fn a_dir_with_an_etcd_may_be_moved_while_the_job_is_suspended_but_not_go_back() {
     let mut job = model().protected().interval("off").options("--ledger etcd").start();
     suspend(&mut job);
@@ -761,6 +781,7 @@ fn an_old_host_that_is_a_spare_with_a_new_dir_keeps_no_half_written_file() {
     cluster.cutline(0, "suspend").exits_with(0);
     cluster.all_exit_with(75);
     (0..2).for_each(|machine| cluster.wipe(machine));
+    let mut cluster = cluster.options("--start-anywhere");
     (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("new{machine}/run")));
     cluster.next("restore_finished");
     start_in(&mut cluster, 2, "old0/run");
@@ -788,10 +809,14 @@ fn an_archive_is_not_resumed_in_another_member_whose_name_comes_before_each_mach
     cluster.cutline(0, "suspend").exits_with(0);
     cluster.all_exit_with(75);
     (0..2).for_each(|machine| cluster.wipe(machine));
+    fs::remove_dir_all(cluster.sandbox.path("work/one")).unwrap();
     cluster.hurry();
-    start(&mut cluster, "two");
-    cluster.all_exit_with(2);
-    assert!(cluster.stderr(0).contains("/one/node0"));
+    // The second time, each `--dir` has the job's record.
+    for _ in 0..2 {
+        start(&mut cluster, "two");
+        cluster.all_exit_with(2);
+    }
+    assert!(cluster.stderr(0).contains("/one/node"));
     start(&mut cluster, "one");
     cluster.all_exit_with(0);
     assert_eq!(logs(&cluster), ONE_RUN.repeat(2));

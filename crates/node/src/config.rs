@@ -138,14 +138,6 @@ impl Config {
         self.places(job, "").find_shared_journal()
     }
 
-    /// Where the job's journal is or would be, if the working directory is this machine's own.
-    pub fn own_journal(&self, job: JobId) -> Option<PathBuf> {
-        let mut journals = self.places(job, "").journals_among_files().into_iter();
-        journals
-            .find(|it| it.parent() == Some(&self.working_folder))
-            .filter(|_| self.has_own_working_directory())
-    }
-
     pub fn fence(&self) -> crate::fence::Fence {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }

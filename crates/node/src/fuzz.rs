@@ -56,6 +56,7 @@ impl Obedient {
             store,
             is_store_in_memory: false,
             directories: Default::default(),
+            paths: Default::default(),
             memory_bytes,
             features,
         };

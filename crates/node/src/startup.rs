@@ -3,7 +3,7 @@
 use crate::{Config, Identity, LedgerChoice};
 use cutline_ledger::{Ledger, Tender, TieBreak};
 use cutline_net::{Key, Network};
-use cutline_protocol::{Directories, Life, Member};
+use cutline_protocol::{Directories, KnownPaths, Life, Member};
 use std::error::Error;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -60,7 +60,7 @@ pub(crate) fn open_ledger(
 fn tie_break(config: &Config) -> TieBreak {
     let (layout, fence) = (config.layout.clone(), config.fence());
     Arc::new(move |question, candidate| {
-        let record = crate::records::newest_on_disk(&layout).ok().flatten();
+        let record = crate::records::newest_on_disk(&layout).map_err(|error| error.to_string())?;
         record.map_or(Ok(()), |record| fence.break_tie(record.job, question, candidate))
     })
 }
@@ -80,6 +80,7 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         store: config.layout.node(&identity.name).display().to_string(),
         is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
         directories: lasting_directories(config),
+        paths: known_paths(config),
         memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
         features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }
@@ -100,9 +101,17 @@ fn lasting_directories(config: &Config) -> Directories {
     Directories(config.directories().0.iter().map(lasting).collect())
 }
 
-/// Whether `directory` is another one in the next allocation, in the same sense.
-pub fn is_of_one_allocation(directory: &Path) -> bool {
-    let name = directory.file_name().unwrap_or_default().to_string_lossy();
-    std::env::temp_dir().canonicalize().is_ok_and(|it| it == directory)
-        || crate::input_check::allocation_identifiers().iter().any(|identifier| name.contains(identifier))
+/// This machine's whole paths, in which those same parts may differ.
+pub fn known_paths(config: &Config) -> KnownPaths {
+    let temporary = std::env::temp_dir();
+    let temporary = temporary.canonicalize().unwrap_or(temporary);
+    let (literal, mut identifiers) = (config.directories(), crate::input_check::allocation_identifiers());
+    // A machine's full name begins with its short one.
+    identifiers.sort_by_key(|it| std::cmp::Reverse(it.len()));
+    let mask = |path: &String| {
+        let below = Path::new(path).strip_prefix(&temporary);
+        let path = below.map_or(path.clone(), |it| format!("$TMPDIR/{}", it.display()));
+        identifiers.iter().fold(path, |path, identifier| path.replace(identifier, "*"))
+    };
+    KnownPaths::of_machine(&literal, &Directories(literal.0.iter().map(mask).collect()))
 }

@@ -37,6 +37,7 @@ pub struct Member {
     pub is_store_in_memory: bool,
     /// Only the ends that another allocation would have too.
     pub directories: crate::Directories,
+    pub paths: crate::KnownPaths,
     pub memory_bytes: u64,
     pub features: Features,
 }

@@ -38,7 +38,7 @@ mod work;
 
 pub use bulletin::*;
 pub use coordinator::ledger_is_behind;
-pub use directories::Directories;
+pub use directories::{Directories, KnownPaths};
 pub use error_class::*;
 pub use event::*;
 pub use history::*;

@@ -21,6 +21,7 @@ pub struct Record {
     pub working_directory: Option<String>,
     /// What its first machines' directories have in common. `None` until it has had enough machines to tell.
     pub directories: Option<crate::Directories>,
+    pub known_paths: crate::KnownPaths,
     /// The unfinished job that this one was started in place of, with `--fresh`.
     pub discarded: Option<JobId>,
     /// The job was founded by a machine that may merely have been late for the last one. So its first start takes a

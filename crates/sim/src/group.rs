@@ -163,6 +163,7 @@ impl Group {
         let me = Member {
             is_store_in_memory: false,
             directories: Default::default(),
+            paths: Default::default(),
             name: machine.to_string(),
             life: Life { pid: pid.0 as u32, nonce: self.dice.u64(..) },
             address: machine.to_string(),

@@ -2,17 +2,46 @@
 
 use anyhow::{Context, bail, ensure};
 use cutline_node::{Config, Layout, records, say};
-use cutline_protocol::Record;
+use cutline_protocol::{JobId, Record};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The folder is ours for as long as this lives.
 pub(super) struct Claim {
     _lock: File,
+    journal_lock: Option<File>,
     /// What an earlier run left.
     pub(super) record: Option<Record>,
+}
+
+impl Claim {
+    /// For a job on one machine with no archive, whose claim would serve. A copy of its `--dir` has a lock and a ledger of
+    /// its own, and must not roll the files back under the original.
+    pub(super) fn exclude_copies(&mut self, config: &Config, job: JobId) -> anyhow::Result<()> {
+        let identity = |it: &Layout| it.lock().metadata().map(|it| (it.dev(), it.ino())).ok();
+        // The job's first command has had no journal to lock.
+        let original = config.layout.find_config()?.map(|it| it.layout);
+        let runs_in_original = original.is_some_and(|it| {
+            identity(&it) != identity(&config.layout)
+                && it.is_in_use()
+                && records::newest_on_disk(&it).is_ok_and(|record| record.is_some_and(|it| it.job == job))
+        });
+        let journal = config.find_shared_journal(job);
+        self.journal_lock = journal.and_then(|it| {
+            cutline_private::directory(&it, cutline_private::Missing::Fail).ok().map(File::from)
+        });
+        // Some file systems have no locks.
+        let is_locked = self.journal_lock.as_ref().is_some_and(|it| matches!(take(it), Ok(false)));
+        ensure!(
+            !(runs_in_original || is_locked),
+            "the job in {} is running from another copy of that directory; wait for it to end",
+            config.layout.0.display()
+        );
+        Ok(())
+    }
 }
 
 /// `lock` is from [`occupy`].
@@ -37,7 +66,7 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
             earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
         bail!("the job in {dir} was started with {before}; resume it the same way");
     }
-    Ok(Claim { _lock: lock, record })
+    Ok(Claim { _lock: lock, journal_lock: None, record })
 }
 
 /// Returns the lock. With `fresh`, the folder is emptied of any earlier job.

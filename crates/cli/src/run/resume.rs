@@ -70,7 +70,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         return Ok(Start::HasFinished(ended.exit_code, None));
     }
     here.iter().chain(&note).try_for_each(|held| check_working_directory(config, held))?;
-    if here.as_ref().is_some_and(|here| here.working_directory.is_none()) {
+    if here.as_ref().is_some_and(|here| here.working_directory.is_none() && !has_come_back(config, here)) {
         check_own_working_directory(config)?;
     }
     here.as_ref().or(note.as_ref()).map_or(Ok(()), |held| check_programs(config, held))?;
@@ -85,7 +85,6 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         if let Some(reason) = theirs.and_then(|theirs| theirs.objection(&config.settings.directories)) {
             bail!(reason);
         }
-        note.as_ref().map_or(Ok(()), |note| check_siblings(config, note))?;
     }
     if let Some((note, archive)) = note.as_ref().zip(config.archive.clone()) {
         ensure!(
@@ -184,6 +183,9 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     let journaled = config.places_with_key(known.job, &known.secret, "").newest_incarnation();
     config.settings.rerun.journaled =
         journaled.context("cannot read the undo journal")?.map(|it| (known.job, it));
+    if run.cluster.nodes.is_none() && config.archive.is_none() {
+        claim.exclude_copies(config, known.job)?;
+    }
     config.awaited_job = note.as_ref().filter(|note| note.ended().is_none()).map(|note| note.job);
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
     let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
@@ -222,6 +224,12 @@ fn check_working_directory(config: &mut Config, held: &Record) -> anyhow::Result
     Ok(())
 }
 
+/// Whether the last command was refused for its directory, and this one is where the job has run.
+fn has_come_back(config: &Config, here: &Record) -> bool {
+    let is_known = |it: &Config| here.known_paths.include(&cutline_node::known_paths(it));
+    is_known(config) && config.layout.find_config().is_ok_and(|last| last.is_some_and(|it| !is_known(&it)))
+}
+
 /// For a `--dir` that holds a job. On machines' own disks each has its own path, which the record does not know.
 pub(super) fn check_own_working_directory(config: &Config) -> anyhow::Result<()> {
     let earlier = config.layout.find_config()?;
@@ -235,39 +243,6 @@ pub(super) fn check_program_folders(config: &Config) -> anyhow::Result<()> {
     pairs
         .filter_map(|(ours, theirs)| ours.real_folder.as_ref().zip(theirs.real_folder.as_ref()))
         .try_for_each(|(ours, theirs)| require_directory(ours, theirs))
-}
-
-/// The record keeps only the end that all machines' paths have in common, which does not tell `member1/node0` from
-/// `member2/node0`. But a machine that has run the job in the first still has its journal there.
-fn check_siblings(config: &Config, note: &Record) -> anyhow::Result<()> {
-    let common = note.directories.as_ref().and_then(|it| it.0.first());
-    let Some(common) = common.filter(|_| note.working_directory.is_none() && !note.is_over()) else {
-        return Ok(());
-    };
-    let journal = config.own_journal(note.job);
-    let Some(journal) = journal.filter(|it| !it.exists()) else { return Ok(()) };
-    // Above the journal, the common end, and the name before that, which belongs to the machine.
-    for ours in journal.ancestors().skip(2 + Path::new(common).iter().count()) {
-        let (Some(parent), Ok(rest)) = (ours.parent(), journal.strip_prefix(ours)) else { continue };
-        // The members of an ensemble are the user's own directories, and outlast an allocation.
-        let is_own = |path: &Path| {
-            path.symlink_metadata().is_ok_and(|it| it.uid() == rustix::process::geteuid().as_raw())
-        };
-        if !is_own(ours) || cutline_node::is_of_one_allocation(ours) {
-            break;
-        }
-        let siblings = std::fs::read_dir(parent).into_iter().flatten().flatten().map(|it| it.path());
-        let mut siblings = siblings.filter(|it| is_own(it)).map(|it| it.join(rest));
-        if let Some(theirs) = siblings.find(|it| it.is_dir()) {
-            bail!(
-                "this job has run on this machine in {}, and this command is for {}; run it there, or give another \
-                 job a --key, a --dir and an --archive of its own. If it is the same job, add --start-anywhere",
-                theirs.with_file_name("").display(),
-                config.working_folder.display()
-            );
-        }
-    }
-    Ok(())
 }
 
 pub(super) fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()> {

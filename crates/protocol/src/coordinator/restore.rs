@@ -79,6 +79,12 @@ impl Coordinator {
                 if let Some(reason) = super::last_run::find_missed_end(&self.record, &self.members) {
                     return self.stop(now, Ending::InDoubt(reason));
                 }
+                if let Some(reason) = self.objection_to_paths() {
+                    if self.members.facts().all(|facts| facts.has_listed_holdings) {
+                        self.stop(now, Ending::Unsupported(reason));
+                    }
+                    return;
+                }
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
                 }
@@ -89,6 +95,7 @@ impl Coordinator {
                     // The user may have mended an input, and nothing has been computed from the old one.
                     if !self.members.facts().any(|facts| facts.has_seen_job_run) {
                         self.record.first_inputs.clear();
+                        self.record.known_paths = Default::default();
                     }
                 }
                 self.note_directories();
@@ -106,8 +113,19 @@ impl Coordinator {
         }
     }
 
-    /// One machine of several cannot tell which part of a path is its own.
+    /// A machine that has seen the job run, or that holds a piece of it, has already shown that it belongs to it.
+    fn objection_to_paths(&self) -> Option<String> {
+        let is_known = |facts: &crate::Facts| facts.has_seen_job_run || !facts.holdings.is_empty();
+        self.record
+            .commit
+            .as_ref()
+            .filter(|_| !self.settings.rerun.starts_anywhere && !self.members.facts().any(is_known))?;
+        self.record.known_paths.objection(&Vec::from_iter(self.members.facts().map(|it| &it.member.paths)))
+    }
+
     pub(super) fn note_directories(&mut self) {
+        self.record.known_paths.add(self.members.facts().map(|facts| &facts.member.paths));
+        // One machine of several cannot tell which part of a path is its own.
         let is_alone_in_group = self.settings.shape.blocks + self.settings.spares == 1;
         if self.record.directories.is_none() && (is_alone_in_group || !self.is_alone()) {
             let all = self.members.facts().map(|facts| &facts.member.directories);

@@ -256,6 +256,7 @@ impl World {
         let me = Member {
             is_store_in_memory: false,
             directories: Default::default(),
+            paths: Default::default(),
             name: machine.to_string(),
             life: Life { pid: computer.lives, nonce: machine.0 as u64 },
             address: machine.to_string(),
