@@ -14,6 +14,7 @@ impl Layout {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
     pub(crate) const NAMES: &[&str] = &[
         "config.json",
+        crate::seal::NAME,
         "ended.json",
         "exit-code-pending",
         "exit-code-returned",
@@ -113,7 +114,7 @@ impl Layout {
         ]
     }
 
-    fn config(&self) -> PathBuf {
+    pub(crate) fn config(&self) -> PathBuf {
         self.0.join("config.json")
     }
 

@@ -224,10 +224,7 @@ pub fn mark_finished(layout: &Layout, job: cutline_protocol::JobId) -> io::Resul
 
 /// Gives up this machine's share of the ledger. Pieces stay: they are still the job's, and may save reading the archive.
 pub fn forget_ledger(layout: &Layout) -> io::Result<()> {
-    let remove = |path: PathBuf| match cutline_private::remove_all(&path) {
-        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed,
-    };
+    let remove = |path: PathBuf| layout.remove(&path);
     for node in layout.node_names()? {
         cutline_ledger::give_up_ledger(&layout.etcd(&node))?;
         remove(layout.memory(&node))?;

@@ -73,14 +73,8 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
 pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
-    let exists = |path: &Path| cutline_private::exists(path).with_context(unwritable);
-    for path in layout.job_files() {
-        // The lock is made first, so another command that is starting here does not look like a stranger.
-        ensure!(
-            !exists(&path)? || exists(&layout.lock())?,
-            "{} is in the way, and is not cutline's; choose an empty --dir",
-            path.display()
-        );
+    if let Err(path) = layout.seal().with_context(unwritable)? {
+        bail!("{} is in the way, and is not cutline's; choose an empty --dir", path.display());
     }
     let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
     ensure!(
@@ -115,7 +109,7 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
     keep_set_aside(layout)?;
     records::newest_on_disk(layout).ok().flatten().inspect(|old| config.give_up(old.job));
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
-    layout.job_files().iter().rev().try_for_each(|path| remove(path))?;
+    layout.job_files().iter().rev().try_for_each(|path| layout.remove(path))?;
     File::open(&layout.0)?.sync_all()?;
     Layout::create_private(&layout.logs())
 }
@@ -125,7 +119,7 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
 pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
     for node in layout.node_names()? {
         let old = layout.node(&node).join("set-aside");
-        if !cutline_private::with_retries(|| has_files(&old))? {
+        if !cutline_private::with_retries(|| cutline_node::seal::has_files(&old))? {
             continue;
         }
         // At the top, because a full disk may have no room for another directory.
@@ -140,16 +134,6 @@ pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
         );
     }
     Ok(())
-}
-
-fn has_files(path: &Path) -> io::Result<bool> {
-    match path.symlink_metadata() {
-        Err(absent) if matches!(absent.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
-        Ok(status) if status.is_dir() => {
-            fs::read_dir(path)?.try_fold(false, |found, entry| Ok(found || has_files(&entry?.path())?))
-        }
-        status => status.map(|_| true),
-    }
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {

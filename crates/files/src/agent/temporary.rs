@@ -8,30 +8,68 @@
 use super::error::DiskError;
 use super::undo_log::unless_absent;
 use crate::places::{HIDDEN_PREFIX, Layout, Role};
-use cutline_private::{Anchor, Missing, is_taken};
+use cutline_private::{Anchor, Missing, OFlags, is_taken};
 use cutline_protocol::{Block, JobId};
 use cutline_undo::disk::Entry;
-use cutline_undo::identity::Inode;
-use std::fs;
+use cutline_undo::identity::{Inode, magic_link};
+use rustix::fd::{AsFd, OwnedFd};
+use std::fs::{self, FileTimes};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 const LINKS: &str = "/tmp";
+/// Named like a journal, so that nothing takes it for a file of the job's.
+const SEAL: &str = ".cutline-0000000000000000.seal";
 
 pub(super) fn random() -> u64 {
     std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
 }
 
-/// Fails if the directory has been removed since it was claimed, and another user has made it anew.
+/// Fails if the directory has been removed since it was claimed, and another user has made it anew or has given its
+/// name to a directory of this user's.
 pub(super) fn check(layout: &Layout) -> io::Result<()> {
     let Some(directory) = layout.directory(&Role::Temporary) else { return Ok(()) };
+    let taken = |cause| Err(DiskError::Taken { path: directory.path.to_path_buf(), cause }.into());
     match cutline_private::directory(&directory.path, Missing::Create) {
-        Err(cause) if is_taken(&cause) => {
-            Err(DiskError::Taken { path: directory.path.to_path_buf(), cause }.into())
-        }
-        result => result.map(drop),
+        Err(cause) if is_taken(&cause) => taken(cause),
+        top => match seal(&top?)? {
+            true => Ok(()),
+            false => taken(io::Error::other("it holds files that are not the job's")),
+        },
     }
+}
+
+/// Notes that what is named by a number in `top` is the job's, unless something had such a name before.
+fn seal(top: &OwnedFd) -> io::Result<bool> {
+    let path = magic_link(top.as_fd());
+    // In this order, since another node here makes its seal before its block's directory.
+    if cutline_undo::disk::entries(&path)?.iter().any(is_block) && !path.join(SEAL).try_exists()? {
+        return Ok(false);
+    }
+    let is_new = !path.join(SEAL).try_exists()?;
+    let seal = cutline_private::file_in(top, SEAL.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
+    if is_new {
+        Ok(rustix::fs::fsync(top)?)
+    } else {
+        seal.set_times(FileTimes::new().set_accessed(SystemTime::now()).set_modified(SystemTime::now()))
+    }
+    .map(|()| true)
+}
+
+/// Keeps a cleaner of `/tmp` from taking the seal for its age.
+pub(super) fn renew_seal(layout: &Layout) {
+    let Some(directory) = layout.directory(&Role::Temporary) else { return };
+    let _ = cutline_private::directory(&directory.path, Missing::Fail).and_then(|top| seal(&top));
+}
+
+fn name(entry: &Entry) -> String {
+    entry.path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+fn is_block(entry: &Entry) -> bool {
+    name(entry).parse::<u32>().is_ok()
 }
 
 /// Makes `directory` and the link to it, and returns the path that the ranks of `block` are to use.
@@ -71,9 +109,11 @@ pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
     let Some(anchor) = unless_absent(Anchor::direct(top))? else { return Ok(true) };
     let Some(opened) = Inode::open(&anchor)? else { return Ok(true) };
     let all = cutline_undo::disk::entries(&opened.magic_link())?;
-    let name = |it: &Entry| it.path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-    let is_ours = |it: &Entry| name(it).starts_with(HIDDEN_PREFIX) || name(it).parse::<u32>().is_ok();
-    all.iter().filter(|it| is_ours(it)).try_for_each(|it| remove_anchored(&it.path))?;
+    let is_sealed = all.iter().any(|it| name(it) == SEAL);
+    let blocks = all.iter().filter(|it| is_sealed && is_block(it));
+    blocks
+        .chain(all.iter().filter(|it| name(it).starts_with(HIDDEN_PREFIX)))
+        .try_for_each(|it| remove_anchored(&it.path))?;
     match unless_absent(fs::remove_dir(&*anchor)) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
         removed => removed.map(|_| true),

@@ -298,6 +298,18 @@ fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
     }
 }
 
+#[test]
+fn a_directory_of_the_users_that_is_given_the_temporary_directorys_name_keeps_its_numbered_files() {
+    let machine = Machine::new();
+    let custodian = machine.start();
+    let files = ["0/chapter", "2026/results"];
+    files.iter().for_each(|it| drop(cutline_private::create_file(&machine.usual_name().join(it)).unwrap()));
+    assert!(begin(&custodian).is_err());
+    assert!(custodian.remove_temporary_files().is_err());
+    let [kept] = &names_in(&machine.top.path().join("tmp"))[..] else { panic!("not one directory is left") };
+    assert_eq!(files.map(|it| kept.join(it).exists()), [true; 2]);
+}
+
 /// Sixteen digits are also a time in microseconds, and people keep directories under a commit's name.
 #[test]
 fn a_users_file_whose_name_has_something_like_a_hash_is_no_part_of_a_journal() {

@@ -72,8 +72,8 @@ impl Successor {
     pub(crate) fn make_way(&self, config: &Config, node: &str) -> io::Result<()> {
         self.ended.map_or(Ok(()), |ended| crate::ended::add(&config.layout, ended))?;
         self.given_up.into_iter().for_each(|job| config.give_up(job));
-        cutline_private::remove_all(&config.layout.logs())?;
-        cutline_private::remove_all(&config.layout.nodes())?;
+        config.layout.remove(&config.layout.logs())?;
+        config.layout.remove(&config.layout.nodes())?;
         self.rival.iter().try_for_each(|rival| rival.enrol(&config.layout.etcd(node)))
     }
 }
