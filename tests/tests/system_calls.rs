@@ -229,14 +229,21 @@ fn without_syscall_user_dispatch_code_that_makes_its_own_calls_is_refused_before
 }
 
 #[test]
-fn without_syscall_user_dispatch_generated_code_that_makes_calls_is_refused() {
-    let start = |how| as_on_an_old_kernel(&Workload::new(1, program("syscalls/generates")).arg(how)).start();
-    for how in ["sealed", "kept", "aliased", "unmapped", "replaced", "lasting"] {
-        let mut job = start(how);
-        job.wait().exits_with(2).says("has generated code").says("Linux 5.11");
-        assert!(how != "sealed" || !job.sandbox.path("work/unseen").exists());
+fn without_syscall_user_dispatch_generated_code_is_refused_before_it_runs() {
+    let workload = |how| Workload::new(1, program("syscalls/generates")).arg(how);
+    for how in ["sealed", "writable", "aliased", "patched"] {
+        let mut job = as_on_an_old_kernel(&workload(how)).start();
+        job.wait().exits_with(2).says("generated code").says("Linux 5.11");
+        assert!(!job.sandbox.path("work/unseen").exists());
     }
-    start("harmless").wait().exits_with(0);
+    let sandbox = workload("writable").sandbox();
+    let exclude = format!("--exclude {}", sandbox.path("bin/generates").display());
+    as_on_an_old_kernel(&workload("writable"))
+        .options(&exclude)
+        .interval("off")
+        .start_in(sandbox)
+        .wait()
+        .exits_with(0);
 }
 
 #[test]

@@ -77,43 +77,6 @@ pub(crate) fn calls_among_data(code: &[u8], address: usize) -> Vec<(usize, Optio
     calls.filter_map(call).collect()
 }
 
-/// How much [`generated_call`] looks at on either side.
-pub(crate) const CONTEXT_BYTES: usize = 256;
-
-/// Whether the two bytes at `at` are a call, and then its number if that is known. No table says where generated code
-/// begins, and it may lie among any data. So the call must follow the loading of its number and arguments, or be a
-/// function of its own, and all around it must make sense as instructions.
-pub(crate) fn generated_call(code: &[u8], at: usize) -> Option<Option<u32>> {
-    const LOADING_BYTES_MAX: usize = 80;
-    let decode = |from: usize, to: usize| Vec::from_iter(patch::decode(&code[from..to], from));
-    let loads = |it: &Instruction| {
-        use Mnemonic::{Lea, Mov, Movsxd, Movzx, Pop, Push, Xor};
-        it.mnemonic() == Push
-            || (matches!(it.mnemonic(), Mov | Movsxd | Movzx | Lea | Xor | Pop) && it.op0_register().is_gpr())
-    };
-    let from_number = |from: usize| {
-        let before = decode(from, at);
-        let (first, number) = (before.first()?, constant_in(Register::RAX, &before));
-        let is_number = [Register::EAX, Register::RAX].contains(&first.op0_register())
-            && (first.mnemonic() != Mnemonic::Push
-                && (first.mnemonic() != Mnemonic::Xor || number.is_some()))
-            && number.is_none_or(|it| (it as usize) < table::NUMBERS);
-        (is_number && before.iter().all(loads)).then_some((from, number))
-    };
-    let is_function = at.is_multiple_of(16) && code.get(at + SYSCALL.len()) == Some(&0xc3);
-    // The longest reading is the likeliest: the last byte of an argument may look like an instruction too.
-    let (from, number) = (at.saturating_sub(LOADING_BYTES_MAX)..at)
-        .find_map(from_number)
-        .or(is_function.then_some((at, None)))?;
-    // The decoder may begin and end in the middle of an instruction.
-    let is_code = |from: usize, to: usize| {
-        let inner = (from + PADDING_BYTES_MAX) as u64..to.saturating_sub(PADDING_BYTES_MAX) as u64;
-        !decode(from, to).iter().any(|it| it.is_invalid() && inner.contains(&it.ip()))
-    };
-    (is_code(at.saturating_sub(CONTEXT_BYTES), from) && is_code(at, code.len().min(at + CONTEXT_BYTES)))
-        .then_some(number)
-}
-
 /// For the instruction with this index.
 fn lead_in(function: &[Instruction], index: usize) -> Option<LeadIn> {
     let (before, call) = (&function[..index], function[index].ip());
@@ -210,25 +173,6 @@ mod tests {
     #[test]
     fn the_same_two_bytes_inside_another_instruction_are_no_call() {
         assert_eq!(in_function(&[0xb8, 0x0f, 0x05, 0, 0, 0xc3], AT), []);
-    }
-
-    #[test]
-    fn a_generated_call_is_found_after_any_padding_and_none_is_in_a_models_data() {
-        for padding in 0..4 {
-            let code = [&vec![0; padding][..], MOV_EAX_202, XOR_EDI_EDI, &SYSCALL, &[0xc3]].concat();
-            assert_eq!(generated_call(&code, padding + 7), Some(Some(202)));
-        }
-        let mut state = 1_u64;
-        for _ in 0..20_000 {
-            let mut random = || {
-                state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-                ((state >> 11) as f64 * 1e-13).to_ne_bytes()
-            };
-            let mut data = Vec::from_iter((0..65).flat_map(|_| random()));
-            let at = CONTEXT_BYTES + (state >> 40) as usize % 5;
-            data[at..at + 2].copy_from_slice(&SYSCALL);
-            assert_eq!(generated_call(&data, at), None);
-        }
     }
 
     #[test]

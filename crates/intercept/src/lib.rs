@@ -34,7 +34,6 @@ mod user_dispatch;
 
 #[doc(hidden)]
 pub use cutline_image::continuity;
-pub use generated_code::check_generated_code;
 pub use hooks::Hooks;
 pub use patch::PatchError;
 pub use user_dispatch::is_available as is_user_dispatch_available;
@@ -66,7 +65,7 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     if !user_dispatch::prepare() {
         rewrite.first_unaccounted().map_or(Ok(()), |offset| Err(InstallError::UnseenCall(offset)))?;
         code_check::install(&library)?;
-        generated_code::install();
+        generated_code::install(&library);
     }
     trap::install()?;
     library.while_writable(|| {

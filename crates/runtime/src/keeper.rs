@@ -268,7 +268,6 @@ impl Keeper {
                 if packing.advance() && files::hold().is_ok() {
                     // A long search is better made now than while other ranks have cut.
                     files::find_names();
-                    cutline_intercept::check_generated_code();
                     agent::tell(&FromRank::Prepared(epoch));
                     Step::Prepared { image, packing }
                 } else {
