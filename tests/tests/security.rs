@@ -494,6 +494,37 @@ fn links_to_where_tmpdir_leads_follow_its_files_and_read_as_they_were_made() {
 }
 
 #[test]
+fn an_excluded_static_program_starts_only_once_the_former_tmpdir_leads_to_the_jobs_files() {
+    let script = "echo ours >$TMPDIR/data; realpath $TMPDIR/data >path; : >made
+        until [ -e ../cues/go ]; do :; done; ../cues/show $(cat path) >result";
+    let cluster = Cluster::new(&Workload::new(1, "sh").arg("-c").arg(script), 1, 1);
+    let mut cluster = cluster
+        .after_shell("export TMPDIR=$(mktemp -d)")
+        .options("--interval off --shared . --exclude ../cues");
+    let show = "#include <fcntl.h>\n#include <unistd.h>
+        int main(int n, char **v) { char b[9]; return write(1, b, read(open(v[1], 0), b, 9)) < 0; }";
+    cluster.sandbox.write("cues/show.c", show);
+    cluster
+        .sandbox
+        .run(cluster.sandbox.command("cc").args(["-static", "../cues/show.c", "-o", "../cues/show"]))
+        .exits_with(0);
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the path", |cluster| cluster.sandbox.path("work/made").exists());
+    cluster.cutline(0, "suspend");
+    cluster.all_exit_with(75);
+    let former = std::path::PathBuf::from(cluster.sandbox.read("work/path").trim());
+    let top = former.ancestors().nth(2).unwrap();
+    fs::create_dir_all(former.parent().unwrap()).and_then(|()| fs::write(&former, "planted\n")).unwrap();
+    cluster.sandbox.write("cues/go", "");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(65);
+    fs::remove_dir_all(top).unwrap();
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!((&*cluster.sandbox.read("work/result"), top.is_symlink()), ("ours\n", false));
+}
+
+#[test]
 fn a_restored_rank_does_not_go_on_in_a_colleagues_directory() {
     if as_root() {
         let sandbox = Sandbox::default();

@@ -110,6 +110,11 @@ pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
     let Some(opened) = Inode::open(&anchor)? else { return Ok(true) };
     let all = cutline_undo::disk::entries(&opened.magic_link())?;
     let is_sealed = all.iter().any(|it| name(it) == SEAL);
+    // See `rank::former_temporary`.
+    let notes = all.iter().filter(|it| name(it).starts_with(HIDDEN_PREFIX) && name(it).ends_with(".former"));
+    for link in notes.filter_map(|it| fs::read_link(&it.path).ok()).filter(|it| is_ours(it)) {
+        unless_absent(fs::remove_file(link))?;
+    }
     let blocks = all.iter().filter(|it| is_sealed && is_block(it));
     blocks
         .chain(all.iter().filter(|it| name(it).starts_with(HIDDEN_PREFIX)))

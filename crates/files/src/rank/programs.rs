@@ -85,6 +85,7 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32, is_allowed:
         },
     };
     if is_allowed {
+        super::former_temporary::reserve_for(&path);
         return Ok(false);
     }
     let path = path.display();
