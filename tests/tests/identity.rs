@@ -143,6 +143,9 @@ fn nor_from_its_archive_by_machines_with_an_empty_dir() {
     cluster.all_exit_with(2);
     assert!(cluster.stderr(0).contains("this job runs in .../one,"));
     start(&mut cluster, "later", "one");
+    cluster.all_exit_with(2);
+    let mut cluster = cluster.options("--start-anywhere");
+    start(&mut cluster, "later", "one");
     cluster.all_exit_with(0);
     assert_eq!(
         cluster.sandbox.read("work/later0/one/log.0") + &cluster.sandbox.read("work/later1/one/log.0"),

@@ -45,23 +45,23 @@ pub(super) fn check(layout: &Layout) -> io::Result<()> {
 fn seal(top: &OwnedFd) -> io::Result<bool> {
     let path = magic_link(top.as_fd());
     // In this order, since another node here makes its seal before its block's directory.
-    if cutline_undo::disk::entries(&path)?.iter().any(is_block) && !path.join(SEAL).try_exists()? {
-        return Ok(false);
+    let has_blocks = cutline_undo::disk::entries(&path)?.iter().any(is_block);
+    if path.join(SEAL).try_exists()? {
+        return Ok(true);
     }
-    let is_new = !path.join(SEAL).try_exists()?;
-    let seal = cutline_private::file_in(top, SEAL.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
-    if is_new {
-        Ok(rustix::fs::fsync(top)?)
-    } else {
-        seal.set_times(FileTimes::new().set_accessed(SystemTime::now()).set_modified(SystemTime::now()))
+    if !has_blocks {
+        cutline_private::file_in(top, SEAL.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
+        rustix::fs::fsync(top)?;
     }
-    .map(|()| true)
+    Ok(!has_blocks)
 }
 
 /// Keeps a cleaner of `/tmp` from taking the seal for its age.
 pub(super) fn renew_seal(layout: &Layout) {
     let Some(directory) = layout.directory(&Role::Temporary) else { return };
-    let _ = cutline_private::directory(&directory.path, Missing::Fail).and_then(|top| seal(&top));
+    let now = FileTimes::new().set_accessed(SystemTime::now()).set_modified(SystemTime::now());
+    let _ = cutline_private::file(&directory.path.join(SEAL), OFlags::WRONLY)
+        .and_then(|seal| seal.set_times(now));
 }
 
 fn name(entry: &Entry) -> String {
