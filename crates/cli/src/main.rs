@@ -2,12 +2,14 @@
 
 mod answer;
 mod arguments;
+mod confirm;
 mod doctor;
 mod exit;
 mod job;
 mod manual;
 mod mpirun;
 mod nfs;
+mod node_off;
 mod progress;
 mod prune;
 #[cfg(test)]
@@ -37,6 +39,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Tether => run::ssh::be_tethered(),
         Command::Aide => done(cutline_node::aide::serve()),
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
+        Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
 
         Command::Snapshot(about) => wishes::make(&about, Then::Continue),
         Command::Suspend(about) => wishes::make(&about, Then::Suspend),
@@ -47,6 +50,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Status { exit_code: false, about } => done(status::show(&about)),
         Command::Snapshots(about) => done(snapshots::list(&about)),
         Command::Files { settled: _, about } => done(files::list_settled(&about)),
+        Command::Confirm { now, about, words } => confirm::confirm(&about, now, &words),
         Command::Top(about) => done(top::run(&about)),
         Command::Report { output, about } => done(report::write(&about, &output)),
         Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),

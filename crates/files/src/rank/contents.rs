@@ -3,7 +3,7 @@
 use super::conflicts::Target;
 use super::kernel::{borrow, is_writable, path_to};
 use super::known::{self, Subject};
-use super::operation::{self, Stall, leased};
+use super::operation::{self, Stall};
 use super::place::{is_programs_error, is_reserved};
 use super::process::{owns_memory, page};
 use super::{own_disk, readers, recorders};
@@ -105,14 +105,17 @@ fn change_now(
         if !range.is_empty() {
             recorder.claim_end(file)?;
         }
-        // A log is still a log when its mode has been changed.
-        recorder.begin_change(file, fd, range.is_empty() && was_open == Some(true))?;
+        match range.is_empty() {
+            // A log is still a log when its mode has been changed.
+            true => recorder.begin_change_of_attributes(file, fd, was_open == Some(true))?,
+            false => recorder.begin_change(file, fd, false)?,
+        }
         if range.is_empty() {
             recorder.note_access_to_watched(fd, false)?;
         } else {
             recorder.expect_write(file, range, false)?;
         }
-        let result = leased(call)?;
+        let result = super::gates::change_inode(fd, subject, call)?;
         if range.is_empty() {
             // If this fails, a spare copy of the file may be left needlessly.
             let _ = recorder.note_access_to_watched(fd, true);

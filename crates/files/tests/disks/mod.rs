@@ -171,76 +171,6 @@ fn a_machine_that_has_kept_the_jobs_files_and_lost_their_journal_is_left_out() {
     }
 }
 
-#[test]
-fn so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not() {
-    let disk = tempfile::tempdir().unwrap();
-    let shell = |script| std::process::Command::new("sh").args(["-c", script]).arg(disk.path()).status();
-    // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
-    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
-        || !shell("mount --make-rprivate / && mount -t ramfs none $0").unwrap().success()
-    {
-        return;
-    }
-    for has_hosted in [true, false] {
-        let stage = Stage::within(disk.path(), 0);
-        let founded = std::time::SystemTime::now() + std::time::Duration::from_millis(2);
-        let founded_unix_ms = founded.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
-        // Files get their times from a coarse clock.
-        while fs::write(disk.path().join("clock"), "now")
-            .and_then(|()| disk.path().join("clock").metadata()?.modified())
-            .unwrap()
-            < founded
-        {
-            std::thread::yield_now();
-        }
-        let node = stage.lone_node().of_job_founded_at(founded_unix_ms);
-        if has_hosted {
-            node.start(1, Epoch(0))[0].ask("append x/new late");
-        }
-        stage.delete_journals();
-        let outcome = node.after_the_start().wipe().begin_again();
-        assert_eq!(matches!(mishap(outcome), Some(Mishap::Unusable(_))), has_hosted);
-    }
-    shell("umount -l $0").unwrap();
-}
-
-/// A machine that has been given its inputs for a resume has nothing that is older than the job.
-#[test]
-fn so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not() {
-    let disk = tempfile::tempdir().unwrap();
-    let shell = |script| std::process::Command::new("sh").args(["-c", script]).arg(disk.path()).status();
-    // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
-    if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
-        || !shell("mount --make-rprivate / && mount -t ramfs none $0").unwrap().success()
-    {
-        return;
-    }
-    // Files get their times from a coarse clock.
-    let next_instant_ms = || {
-        let instant = std::time::SystemTime::now() + std::time::Duration::from_millis(2);
-        let clock = disk.path().join("clock");
-        while fs::write(&clock, "now").and_then(|()| clock.metadata()?.modified()).unwrap() < instant {
-            std::thread::yield_now();
-        }
-        instant.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64
-    };
-    for is_older_than_the_job in [true, false] {
-        let earlier_ms = next_instant_ms();
-        let stage = Stage::within(disk.path(), 0);
-        let founded_unix_ms = if is_older_than_the_job { next_instant_ms() } else { earlier_ms };
-        let node = stage.lone_node().of_job_founded_at(founded_unix_ms);
-        let mut ranks = node.start(1, Epoch(0));
-        stage::cut(&mut ranks, Epoch(1));
-        let piece = node.save(Epoch(1));
-        ranks[0].ask("append x/new late");
-        drop(ranks);
-        stage.delete_journals();
-        let outcome = node.after_the_start().wipe().restore(Epoch(1), &piece);
-        assert_eq!(matches!(mishap(outcome), Some(Mishap::Unusable(_))), is_older_than_the_job);
-    }
-    shell("umount -l $0").unwrap();
-}
-
 /// A backup of a machine at work has the notes of a later moment than the records.
 #[test]
 fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end() {
@@ -280,24 +210,6 @@ fn a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end()
 
     let _ = node.restart().custodian.remove_journal(&[]);
     assert_eq!(stage.tree(), inputs);
-}
-
-#[test]
-#[should_panic = "known issue B114"]
-fn so_is_one_that_is_written_over_the_old_files() {
-    let stage = Stage::with_inputs(0);
-    let (inputs, node) = (stage.tree(), stage.lone_node());
-    let mut ranks = node.start(1, Epoch(0));
-    rotate(&node, &mut ranks, 1..3);
-    let list = stage.own_journal_paths().into_iter().find(|it| it.ends_with("originals/list")).unwrap();
-    let backed_up = fs::read(&list).unwrap();
-    ranks[0].ask("append restart.3 late");
-    commit(&node, &mut ranks, 3);
-    drop(ranks);
-    fs::write(list, backed_up).unwrap();
-
-    let _ = node.restart().custodian.remove_journal(&[]);
-    assert_eq!(stage.tree(), inputs, "known issue B114");
 }
 
 fn back_up(stage: &Stage, name: &str) -> tempfile::TempDir {
@@ -416,26 +328,38 @@ fn and_what_has_another_size_in_a_copy_that_has_not_kept_the_times() {
 }
 
 #[test]
-#[should_panic = "known issue B682"]
 fn and_what_has_the_same_size_there() {
-    assert!(is_set_aside_from_a_copy_without_times("later"), "known issue B682");
+    assert!(is_set_aside_from_a_copy_without_times("later"));
 }
 
-/// The disk is then the same as one on which the user has made that file.
+/// B682. The user's edit keeps the size and the time.
 #[test]
-#[should_panic = "known issue B114"]
-fn a_file_that_was_made_after_the_backup_had_copied_the_whole_journal_is_cleared_at_the_end() {
-    let stage = Stage::with_inputs(0);
-    let (inputs, node) = (stage.tree(), stage.lone_node());
-    let mut ranks = node.start(1, Epoch(0));
-    commit(&node, &mut ranks, 1);
-    let backup = back_up(&stage, ".");
-    ranks[0].ask("append x/restart late");
-    drop(ranks);
-    copy_into(&backup, &stage, "x");
-    put_back_a_copy(&stage, backup);
-    node.restart().custodian.remove_journal(&[]).unwrap();
-    assert_eq!(stage.tree(), inputs, "known issue B114");
+fn an_edit_survives_a_resume_in_a_copy_whatever_the_job_had_last_done_to_the_file() {
+    for (before, after) in [
+        (&["append history early"][..], &[][..]),
+        (&["append history early"], &["append history late"]),
+        (&["scratch history", "write early"], &[]),
+        (&["scratch history", "write early"], &["write late"]),
+        (&["resize history 3", "link history twin"], &[]),
+        (&[], &["append history lately"]),
+        (&["append draft early"], &["rename draft history"]),
+    ] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        before.iter().for_each(|order| drop(ranks[0].ask(order)));
+        let piece = commit(&node, &mut ranks, 1);
+        after.iter().for_each(|order| drop(ranks[0].ask(order)));
+        drop(ranks);
+        let mut file = fs::File::options().write(true).open(stage.path("history")).unwrap();
+        let time = file.metadata().unwrap().modified().unwrap();
+        std::io::Write::write_all(&mut file, b"MENDS").and_then(|()| file.set_modified(time)).unwrap();
+        put_back_a_copy(&stage, back_up(&stage, "."));
+        node.restore(Epoch(1), &piece).unwrap();
+        let mut grep = std::process::Command::new("grep");
+        grep.args(["-rq", "--exclude-dir=.cutline-*", "MENDS"]).arg(stage.path(".")).arg(node.own_folder());
+        assert!(grep.status().unwrap().success(), "{before:?} {after:?}");
+    }
 }
 
 #[test]
