@@ -31,3 +31,5 @@ record and `member2/node0` on the machine, and a rule that refuses that refuses 
 `b023_member_above_each_machines_own_name.py`.
 
 **Found by** the review of commits, at 493d1ef.
+
+**Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).

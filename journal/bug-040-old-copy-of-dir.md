@@ -29,3 +29,5 @@ mark, once that record is sure to outlast a power cut (`undo/witness.rs`). A jou
 is `b040_backup_is_put_back_in_place.py`, which takes the attribute off.
 
 **Found by** the review of commits, at 493d1ef.
+
+**Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).

@@ -33,3 +33,5 @@ suspended would not help on the next allocation's machines. Leaving out every ma
 what the substitute is there to prevent. For the link's own name, see [B70](bug-070-cheap-denials.md).
 
 **Found by** the review of security, at 493d1ef.
+
+**Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).

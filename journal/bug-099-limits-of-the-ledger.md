@@ -38,3 +38,5 @@ exists: a directory that both can write, a site's etcd as the one ledger, or cou
 The harm is that the work is done twice. Neither half can touch the other's files, and each is history 1 or 2, which ends with a plain run's result.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
+
+**Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).

@@ -24,3 +24,5 @@ Only the kernel can see every call. A seccomp filter for those addresses would o
 The older check at each cut stays.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
+
+**Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).

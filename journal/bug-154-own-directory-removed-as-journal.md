@@ -20,3 +20,5 @@ journal that has been deleted is made anew by whoever writes next, without the m
 **Found by:** not recorded.
 
 The case that shows what is left is `b154_directory_is_given_the_name_of_dir.py`.
+
+**Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).

@@ -1,4 +1,4 @@
-# B451: After `chmod -R`, the `--dir` of a killed job is taken for a copy (open)
+# B451: After `chmod -R`, the `--dir` of a killed job is taken for a copy
 
 **How it showed.** A job on one machine with no archive was killed, and `chmod -R` went over its `--dir`. The same command stopped with 65. The commit was intact.
 
@@ -9,3 +9,5 @@ go by any of those would let that backup through, and double the output. The sto
 lets the job resume. The case is `b451_chmod_makes_dir_pass_for_a_copy.py`.
 
 **Found by:** not recorded.
+
+**Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).

@@ -11,3 +11,5 @@
 **Cost.** For such a job, a hidden file in the working directory, one sync of it for each commit, and an attribute that is set when undo records are synced.
 
 **Found by** an independent tester.
+
+**Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).

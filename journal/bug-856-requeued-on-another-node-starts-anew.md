@@ -14,3 +14,5 @@
 The case is `b856_other_variable_starts_anew.py`.
 
 **Found by** an independent tester.
+
+**Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).

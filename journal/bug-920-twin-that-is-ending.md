@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent tester who attacked the fix of B856.
+
+**Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).
