@@ -18,7 +18,7 @@ while the job stands still. One listed machine is proof enough, so the coordinat
 such a directory may come back to a listed path. The old comparison also dropped all that came before a machine's name, and so the member's name in `member1/HOST`. Now only the name itself is masked.
 
 **B154: seal only a directory with none of cutline's names.** A user who mounts a disk on `nodes/n1` beforehand would be refused. Empty directories lose nothing, so only files count.
-A first version also made the seal in `$TMPDIR` anew at each commit, against cleaners of `/tmp`. That put it back into a directory that another node was removing. Now it is only touched.
+A first version left the seal behind in `$TMPDIR`. We blamed a race with its renewal at each commit, wrongly: `remove_dir_all` removes no regular file, and its error passed for absence.
 
 **B61: leave the machine out if the name is taken.** The name can be taken a moment after the look, and a free name is no better for the program, which then misses its file. The link closes both. It is
 made only for a job that starts such a program, so no other job can be held up by taking the name.

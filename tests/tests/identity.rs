@@ -627,6 +627,22 @@ fn a_backup_that_has_missed_a_whole_run_without_a_commit_rolls_that_back() {
 }
 
 #[test]
+fn the_journal_of_a_read_only_working_directory_outlives_dir() {
+    let model = Workload::new(2, "bash").arg("-c").arg(&format!("cd out; {MODEL}"));
+    let (sandbox, plan) = (model.sandbox(), model.protected().interval("off"));
+    sandbox.make_folder("work/out");
+    sandbox.run(sandbox.command("chmod").args(["a-w", "."])).exits_with(0);
+    let mut job = plan.start_in(sandbox);
+    suspend(&mut job);
+    assert_eq!(find(&job.sandbox, ". -name .cutline*"), [] as [PathBuf; 0]);
+    job.next_allocation(&plan);
+    job.finish().exits_with(65).says("unfinished run of this command");
+    job.next_allocation(&plan.env("HOME", "."));
+    job.wait().exits_with(2).says("the undo journal has no place");
+    shell(&job, "chmod u+w .");
+}
+
+#[test]
 fn a_copy_of_dir_is_not_resumed_beside_the_original() {
     let mut job = model().protected().interval("off").start();
     both_begin(&mut job, 1);

@@ -119,6 +119,7 @@ pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
     blocks
         .chain(all.iter().filter(|it| name(it).starts_with(HIDDEN_PREFIX)))
         .try_for_each(|it| remove_anchored(&it.path))?;
+    unless_absent(fs::remove_file(opened.magic_link().join(SEAL)))?;
     match unless_absent(fs::remove_dir(&*anchor)) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
         removed => removed.map(|_| true),
