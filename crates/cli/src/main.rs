@@ -5,6 +5,7 @@ mod arguments;
 mod confirm;
 mod doctor;
 mod exit;
+mod handover;
 mod job;
 mod manual;
 mod mpirun;
@@ -28,15 +29,20 @@ use view::{files, metrics, report, snapshots, status, top};
 
 fn main() -> ExitCode {
     let command = arguments::parse(std::env::args_os().collect());
+    // SAFETY: no thread has been started.
+    unsafe { handover::load_runtime(matches!(command, Command::Run(_) | Command::Tether { .. })) };
     ExitCode::from(exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed)) as u8)
 }
 
 /// Returns the exit code.
 fn execute(command: Command) -> anyhow::Result<i32> {
+    hand_over(&command)?;
     match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Agent { dir, node } => run::local::be_node(dir, node),
-        Command::Tether => run::ssh::be_tethered(),
+        Command::Tether { runtime } => {
+            handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
+        }
         Command::Aide => done(cutline_node::aide::serve()),
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
         Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
@@ -60,6 +66,29 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Bench(options) => done(cutline_bench::run(&options)),
         Command::Key { file } => done(cutline_net::Key::create(file)),
         Command::Manual { prefix } => done(manual::install(&prefix)),
+    }
+}
+
+/// Returns unless another build has to answer. `run` works out its own directories first.
+fn hand_over(command: &Command) -> anyhow::Result<()> {
+    use Command::*;
+    match command {
+        Snapshots(about) | Status { about, .. } | Files { about, .. } | Report { about, .. } => {
+            handover::before_showing(&about.dir)
+        }
+        Snapshot(about)
+        | Suspend(about)
+        | Prune(about)
+        | Top(about)
+        | Confirm { about, .. }
+        | Drain { about, .. }
+        | Metrics { about, .. }
+        | Verify { about, .. }
+        | Node(NodeCommand::Start { about, .. } | NodeCommand::Off { about, .. }) => {
+            handover::before_using(&about.dir)
+        }
+        Doctor(options) => handover::before_using(&options.dir),
+        Run(_) | Agent { .. } | Tether { .. } | Aide | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
     }
 }
 
