@@ -10,7 +10,7 @@ the redone work needed.
 replayed. A rank and its children number their opens of each path, and the counts are in the image. Each version that they find is noted in
 the journal, with a copy if it is small. A rollback keeps these logs, and redone work gets the noted version, or stops and names the file.
 Looks that find nothing, and listings, are numbered and replayed in the same way, for other people's files only. A snapshot that is taken
-in the middle of the redoing holds the logs that are still due, and a commit removes the others; at most 32 are held.
+in the middle of the redoing holds the logs that are still due, and a commit removes the others.
 [replaced-inputs.md](../docs/replaced-inputs.md#redone-work) has the rules.
 
 **The tests** are in `redone_inputs`.
@@ -55,13 +55,12 @@ then lost up to 122 ms in one snapshot. Now it lost nothing in ten. The other co
 
 The slowest look took 36 ms. Nothing was measured on a file server, or with many ranks that all poll and wait for each other, whose delays may add up.
 
-**Left open.**
+**The guesses above were the remaining bugs, and have gone.** Every look is noted, wherever it is and however often it comes, and no cap drops a note. A note that cannot be written makes the call wait.
+The allowances have given way to [bounds on what a log can lose](lost-notes-of-reads.md). The watch on edits lasts until the file is closed and unmapped, and goes by all its stamps or a hash of all its bytes.
+A size that was only looked at, a name that was only listed, and a flag that the job has gone on to remove are now replayed too. The tests are in `redone_uses`.
 
-- Looks in such a directory, and for hidden names away from the inputs. The case is `b021_flag_beside_a_signal.py`.
-- The notes of opens and looks beyond their allowances, and of looks during a snapshot, are synced within 50 ms. The case is `b021_poll_just_before_a_power_cut.py`.
-  A sync after every write to the log (`Rereading::write`) was built, and closes that. But a look for a missing file went from 0.015 ms to between 0.26 and 2.7 ms, and a disk that takes 10 ms for a sync
-  would charge that for every `stat`. A start that looks at 20,000 paths would then take minutes, and a model that polls at each step would crawl.
-  Syncing only before the rank shows anything was not built. A message shows as much as a write does, since its receiver may print, so a model that looks and communicates at each step would still wait for a sync at each step.
+**Limits.**
+
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.
 - A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.

@@ -1,4 +1,4 @@
-# B911: Redone work read inputs whose directories somebody had exchanged after the rollback (open)
+# B911: Redone work read inputs whose directories somebody had exchanged after the rollback
 
 **How it showed.** A model renames `first/input` and then `second/input` to one name, and reads each there. After the rollback somebody exchanged the two directories. The redone work read the inputs in the other order, and ended with 0.
 
@@ -12,7 +12,7 @@ of the directories, and failed: the rollback records those anew, before the exch
 
 **Cost.** Some 20 bytes for each such directory in B808's record. The rollback reads the notes once more, and so does each of B808's comparisons if there are two such directories.
 
-**Left open.** The notes have resolved paths, so nothing is seen if symbolic links to the directories are exchanged: `b911_links_to_inputs_directories_are_exchanged.py`. Nor is it in a job that moves or removes a directory,
-if the lost work had taken nothing from one of the two, or if a power cut or a lost client of a file server has taken the notes. Nothing was tried for those.
+**The rest.** That missed exchanged links to the directories, and any job that moves a directory. Now the source of each `rename` and `link` is noted like an input, by the path as the program spells it.
+Redone work stops before it takes another file or directory from there, unless the job itself has put that in place. The test is in `redone_uses`.
 
 **Found by** an independent tester, who tried to break the fix of B808.

@@ -23,6 +23,10 @@ fn model(script: &str) -> Workload {
     Workload::new(1, "python3").arg("-Ic").arg(&format!("{TOOLS}{script}"))
 }
 
+fn plan(model: &Workload) -> Plan {
+    model.protected().spares(1).interval("off").options("--archive ../archive")
+}
+
 fn shell(sandbox: &Sandbox, script: &str) {
     sandbox.run(sandbox.command("sh").args(["-ec", script])).exits_with(0);
 }
@@ -30,7 +34,7 @@ fn shell(sandbox: &Sandbox, script: &str) {
 /// Starts the job, and saves it at `saved`.
 fn save(model: &Workload, sandbox: Sandbox) -> Job {
     shell(&sandbox, INPUTS);
-    let mut job = model.protected().interval("off").options("--archive ../archive").start_in(sandbox);
+    let mut job = plan(model).start_in(sandbox);
     job.prints("at saved");
     job.snapshot_now();
     job
@@ -141,6 +145,79 @@ fn a_hidden_flag_a_size_and_a_listing_are_seen_as_they_were() {
     shell(&job.sandbox, "touch ../.flag; echo 11 >in/a; rm in/b");
     finish(&mut job).exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "False 2 ['a', 'b']\nTrue 3 ['a']\n");
+}
+
+/// FUSE gets the same care as a file server. A rank that dies has its log sealed by its agent, and a node that dies cannot.
+#[test]
+fn on_a_file_server_only_the_log_of_a_dead_node_is_suspect() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    for is_node_lost in [false, true] {
+        let model = model(
+            "at('saved'); [exists('in/next') for n in range(200)]; at('lost'); [exists('in/next') for n in 'ab']",
+        );
+        let sandbox = model.sandbox();
+        let work = sandbox.path("work");
+        let mounted =
+            std::process::Command::new("bindfs").arg("-oattr_timeout=0").args([&work, &work]).status();
+        assert!(mounted.unwrap().success());
+        let mut job = save(&model, sandbox);
+        job.cue("saved");
+        job.prints("at lost");
+        if is_node_lost {
+            job.destroy_node(&job.node_of(0))
+        } else {
+            job.kill_rank(0)
+        }
+        job.next("restore_finished");
+        shell(&job.sandbox, "touch in/next");
+        let outcome = finish(&mut job);
+        rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+        outcome.exits_with(if is_node_lost { 65 } else { 0 });
+    }
+}
+
+#[test]
+fn a_command_that_the_model_has_removed_is_found_by_the_same_look_as_before() {
+    let obey = "for n in 1, 2:\n at(f'look{n}'); say(exists('command'))\nos.remove('command'); at('lost')";
+    let model = model(&format!("at('saved')\n{obey}"));
+    let mut job = save(&model, model.sandbox());
+    ["saved", "look1"].iter().for_each(|it| job.cue(it));
+    job.prints("at look2");
+    shell(&job.sandbox, "touch command");
+    job.cue("look2");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "False\nTrue\n");
+}
+
+/// B492. The power cut takes the notes that would show those files to be the job's own, so all the reads stay due.
+#[test]
+fn a_snapshot_of_redone_work_does_not_read_the_notes_again_for_each_lost_read() {
+    let step = "file = open('draft', 'w'); file.write(str(n)); file.close(); os.rename('draft', 'restart'); read('restart')";
+    let wait = "n == 200 and exists(os.environ['TEST_CUES'] + '/done') and at('half')";
+    let model = model(&format!("at('saved')\nfor n in range(400): {step}; {wait}\nat('lost')"));
+    let sandbox = model.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = save(&model, sandbox);
+    job.cue("saved");
+    job.prints("at lost");
+    shell(&job.sandbox, "sync . $(find . -name 'reads.*')");
+    job.kill_everything();
+    disk.lose_power();
+    job.cue("done");
+    job.run_instead(&plan(&model).traced("-f --seccomp-bpf -e trace=open,openat -o ../tmp/opens"));
+    job.prints("at half");
+    let opens = |job: &Job| job.sandbox.read("tmp/opens").matches("/notes.").count();
+    let before = opens(&job);
+    job.snapshot_now();
+    let opens = opens(&job) - before;
+    assert!((1..200).contains(&opens), "{opens} opens for 200 reads");
+    job.cue("half");
+    finish(&mut job).exits_with(0);
 }
 
 /// B911.

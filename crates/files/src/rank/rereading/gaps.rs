@@ -16,7 +16,7 @@ use crate::read_counts::{Counts, LOADS, Outcome, name_in_key};
 use crate::read_syncs::next_slack_max;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::identity::{FileId, RawPath, Status};
-use cutline_undo::reads::{Baseline, Gap, Handled, Kept, Lost, Own, Read};
+use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read};
 use cutline_undo::{Journal, disk};
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,23 +57,29 @@ fn all(first: Incarnation) -> io::Result<Vec<(Domain, Gap)>> {
 /// When a rank begins, or has been restored with `counts` that it had in incarnation `saved_in`.
 pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
     let (reads, doubt) = (&page().reads, &page().reads.doubt);
-    for (_, gap) in if settings().incarnation > Incarnation(1) { all(saved_in)? } else { Vec::new() } {
-        let (mut limits, mut new_paths) = (BTreeMap::new(), BTreeSet::new());
+    let gaps = if settings().incarnation > Incarnation(1) { all(saved_in)? } else { Vec::new() };
+    let mut new_paths = BTreeSet::new();
+    for (_, journal) in settings().layout.journals().filter(|_| !gaps.is_empty()) {
+        let is_first =
+            |it: &Entry| is_counted(&it.read) && it.numbers.start == 0 && reads.count(&it.read.path) == 0;
+        new_paths
+            .extend(journal.lost_reads(settings().rank, is_first)?.into_iter().map(|it| it.entry.read.path));
+    }
+    doubt.new_paths.fetch_add(new_paths.len() as u64, SeqCst);
+    for (_, gap) in gaps {
+        let mut limits = BTreeMap::new();
         if gap.incarnation == saved_in {
             limits.extend(counts.limits());
         }
         for entry in gap.entries(settings().rank)?.iter().filter(|it| is_counted(&it.read)) {
-            let place = reads.place_of(&entry.read.path);
-            limits.insert(place, entry.limit);
-            new_paths
-                .extend((entry.numbers.start == 0 && reads.count(&entry.read.path) == 0).then_some(place));
+            limits.insert(reads.place_of(&entry.read.path), entry.limit);
         }
         for (place, limit) in limits {
             reads.at(place).unsure_end.fetch_max(limit.end, SeqCst);
             reads.at(place).unsure_slack.fetch_max(limit.slack, SeqCst);
         }
         let _ = doubt.first_incarnation.compare_exchange(0, saved_in.0.max(1), SeqCst, SeqCst);
-        doubt.new_paths.fetch_add(new_paths.len() as u64 + gap.paths, SeqCst);
+        doubt.new_paths.fetch_add(gap.paths, SeqCst);
         if gap.paths > 0 {
             doubt.burst_found_in.store(settings().incarnation.0, SeqCst);
         }

@@ -13,7 +13,7 @@ use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::Shield;
 use cutline_protocol::Epoch;
 use cutline_undo::disk;
-use cutline_undo::identity::{Inode, RawPath, Status, hash_path};
+use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path};
 use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
@@ -308,6 +308,25 @@ impl Rereading {
         }
     }
 
+    /// Whether the lost work has gone on to see somebody else put `file` where it had found nothing. If the job has then
+    /// removed that, the rollback has put it back, and the name would pass for the job's own.
+    pub(super) fn has_come_from_outside(&mut self, key: &Path, file: Option<FileId>) -> io::Result<bool> {
+        let (number, all) = (page().reads.count(key), self.lost()?.get(key).into_iter().flatten());
+        let later =
+            all.clone().filter(|it| it.entry.numbers.start > number && it.entry.read.kept != Kept::Absence);
+        let Some(next) = later.min_by_key(|it| it.entry.numbers.start) else { return Ok(false) };
+        // Within one epoch, whose records would have had the name if the job had filled it.
+        let is_just_before = |it: &Lost| {
+            (it.entry.read.kept, it.incarnation, it.epoch, it.entry.numbers.end)
+                == (Kept::Absence, next.incarnation, next.epoch, next.entry.numbers.start)
+        };
+        let read = &next.entry.read;
+        Ok(Some(read.file) == file
+            && !read.is_own
+            && next.own.has_moved_file(read.file)
+            && all.clone().any(|it| is_just_before(it)))
+    }
+
     fn is_hidden(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
         let Some(lost) =
             self.covering(key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
@@ -322,6 +341,7 @@ impl Rereading {
         {
             return Ok(true);
         }
+        let file = found.as_ref().map(|it| it.0.id);
         let Some(now) = found.map(|it| it.1).or_else(|| Status::at(name).ok()) else { return Ok(false) };
         let known = (lost.entry.numbers.start, Some(stamp(now)));
         if let Some((.., answer)) = self.answers.get(key).filter(|it| (it.0, it.1) == known) {
@@ -329,6 +349,7 @@ impl Rereading {
         }
         let is_delivery = self.covering(name)?.is_some_and(|it| it.was_delivered());
         let is_hidden = is_delivery
+            || self.has_come_from_outside(key, file)?
             || !(OwnNames::read(&lost)?.include(name, &lost.entry.read.real) || lost.is_overtaken()?);
         // A program that keeps looking will soon find it.
         if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {

@@ -39,7 +39,14 @@ impl Rereading {
         let key = name.join(SOURCES);
         let found = super::what_is_named(name, follows)?;
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
-            let result = compare(name, &lost, found.as_ref())?.unwrap_or_else(|| stop(name, to));
+            let file = found.as_ref().map(|it| it.0.id);
+            let result = match lost.entry.read.kept == Kept::Absence
+                && !settings().is_begun_anew
+                && self.has_come_from_outside(&key, file)?
+            {
+                true => -libc::ENOENT as isize,
+                false => compare(name, &lost, found.as_ref())?.unwrap_or_else(|| stop(name, to)),
+            };
             self.count_redone(&key);
             return Ok(result);
         }

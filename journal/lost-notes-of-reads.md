@@ -1,0 +1,53 @@
+# Notes of reads that a crash can lose
+
+**The problem.** Redone work must get the answers that the lost work got, or stop ([B21](bug-021-redone-work-reads-other-inputs.md)). That needs a note of
+each use of a path, and a power cut takes the notes that are not synced. So does the death of a file server's client. Release 4b149fb3 synced within allowances
+of time, and its agent synced the rest every 50 ms. A flag that was polled in those 50 ms gave a wrong result with exit code 0, and a rank that polled caused about 30 syncs a second.
+
+## The options
+
+Syncs and seconds for one rank, from `scripts/count-read-syncs.py` on ext4. Each ran once, on a heavily loaded machine, so trust the counts and not the times.
+
+| Load | 4b149fb3 | A. Sync each new answer (44f3c8f0) | C. Bounds and baselines |
+|---|---|---|---|
+| Looks for 2,000 absent names | 90, 0.09 s | 2,000, 6.8 s | 37, 0.34 s |
+| Opens of 2,000 inputs | 171, 0.69 s | 4,000, 2.7 s | 38, 0.71 s |
+| Ten looks at each of 2,000 inputs | 384, 0.44 s | 18,000, 18 s | 39, 0.78 s |
+| An absent name every 10 ms, for 20 s | 666 | 50 | 8 |
+| An open of one file every 10 ms, for 20 s | 657 | 100 | 16 |
+
+**A. Sync each new answer,** and a repeated one when its count has grown by an eighth. It is simple and exact about first uses, but 4,000 ranks cannot pay for it. An open is a look
+and a read, and A synced both; with care its second row would be 2,000.
+
+**B. Sync nothing, and stop at any path that has changed since the cut,** or that is absent from a directory which has. This was worked through and not built, since it fails in three ways.
+
+- It never ends. Nothing tells how far the lost work had come, so a `STOP` or a delivery three days after a machine's death would stop the run.
+- A directory's time is moved by the job, by the rollback, and by the batch system's log. If the job's own record excuses it, a flag that a script removes beside the job's output goes unnoticed.
+  If not, an undisturbed job stops.
+- A cut has no time on the file server's clock, and the link that pins an open input moves its time of change at each snapshot.
+
+**C. B, within bounds that are on the disk.** This was chosen.
+
+- Each path has a *limit* on its count. Raising it takes a sync, and a path that reaches it within 10 s gets four times the slack. Limits are in the image, so a rank that polls for an absent name does not sync at a cut.
+- After 24 syncs in quick succession a rank opens a *burst*: a durable mark that so many paths may each be raised once more without a sync. Bursts grow fourfold from 16 to 4,096, and the agent ends one that has not been used for 5 s.
+- Before a first answer goes unsynced, its directory gets a *baseline*, one for all ranks in each epoch: its identity, its names, its links' targets, and a time from its own file system.
+  A rank syncs any answer that disagrees with the baseline. Redone work applies the same test, so agreement proves that the answer is the same. A change in the baseline's own tick counts as a change.
+- A use that finds one of the job's own files needs none of this.
+- The doubt ends for a path at its limit, and for all paths when the rank has used more new ones than its log and its burst allow.
+
+The clock only sets the width of a bound. It decides between a sync now and a possible stop later, and never between right and wrong.
+
+A log is suspect if its rank's mark is still there at the rollback, and the journal is on a file server or its disk has been mounted anew. An agent whose ranks have stopped syncs their logs and removes the marks.
+
+## Wrong guesses
+
+- One bound on all of a rank's uses looked enough. But a thread that polls would use it up while another thread is still behind.
+- With bursts alone, and no single syncs, a model that gets a delivery each month would stop at the first one after every machine's death.
+- A test in which redone work makes other calls showed that the source of a `rename` can be compared only if the job had not put it there itself.
+
+## What it costs
+
+After a cut, a rank's first use of each existing file that the job has not changed since waits for a sync or a baseline. Up to 24 of those syncs can fall into the snapshot, where they count as pause.
+Opens did that before, and looks did not. A polled path's sync, every 10 to 60 s, can fall there too. The pause was not measured on a quiet machine, and nothing was run on a real file server.
+
+After a crash in a burst, a rank that uses no new paths keeps its doubt for good. One rank then reads the name records at each commit, to keep the list of the job's own changes.
