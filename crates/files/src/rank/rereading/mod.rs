@@ -16,6 +16,7 @@ mod gaps;
 mod listed;
 mod names;
 mod noting;
+mod second_answers;
 mod sources;
 mod syncing;
 mod tasks;
@@ -135,6 +136,9 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     if flags.contains(OFlags::CREATE) {
         name_of(from, path).inspect(|name| names::note_creation(name, false));
     }
+    if flags.contains(OFlags::TRUNC) {
+        name_of(from, path).inspect(|name| second_answers::handle_putting(name));
+    }
     let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;
     if !flags.intersects(is_no_reading)
         && path.to_bytes().ends_with(b".pyc")
@@ -154,7 +158,9 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
 
 /// Comes before a `rename` or a link puts a file at `path`.
 pub(super) fn handle_filling(from: RawFd, path: &CStr) {
-    name_of(from, path).inspect(|name| names::note_creation(name, true));
+    name_of(from, path)
+        .inspect(|name| second_answers::handle_putting(name))
+        .inspect(|name| names::note_creation(name, true));
 }
 
 fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
@@ -660,10 +666,7 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
         return Ok(Answer::AsItIs);
     }
     let is_gone_for_good = lost.was_delivered() && !now.as_ref().is_some_and(|(it, _)| is_at(lost, it));
-    // Another rank may have put the next of the job's outputs there, which this one's log does not show.
-    let is_displaced = lost.has_displaced_delivery()
-        || (lost.may_have_displaced_delivery()
-            && !crate::agent::is_name_of_output(&lost.journal, &read.real)?);
+    let is_displaced = lost.has_displaced_delivery() || lost.may_have_displaced_delivery();
     if is_gone_for_good || is_displaced {
         return Ok(Answer::Stop("another file was delivered under that name after the job had removed one"));
     }
