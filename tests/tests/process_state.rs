@@ -152,8 +152,11 @@ fn regions(process: &Path) -> Vec<Region> {
     let hexadecimal = |word: &str| u64::from_str_radix(word, 16).unwrap();
     let numa_maps = fs::read_to_string(process.join("numa_maps")).unwrap_or_default();
     let (smaps, mut regions) = (fs::read_to_string(process.join("smaps")).unwrap(), Vec::<Region>::new());
-    let programs: BTreeSet<_> =
-        smaps.lines().filter(|it| it.contains(" r-xp ")).filter_map(|it| it.split(' ').next_back()).collect();
+    let programs: BTreeSet<_> = smaps
+        .lines()
+        .filter(|it| it.contains(" r-xp "))
+        .filter_map(|it| Some(&it[it.find('/')?..]))
+        .collect();
     for words in smaps.lines().map(|line| Vec::from_iter(line.split_whitespace())) {
         if words[0] == "VmFlags:" {
             let flags = words[1..].iter().map(|flag| (flag.to_string(), "set".into()));

@@ -1,10 +1,12 @@
 //! A job keeps the build that started it, whatever becomes of the install.
 
 use cutline_tests::{
-    Cluster, Job, Plan, Sandbox, Signal, Sshd, Workload, in_namespaces, patiently, program, released_build,
+    Cluster, Event, Job, Plan, Sandbox, Signal, Slurm, Sshd, Workload, as_root, in_namespaces, patiently,
+    program, released_build,
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -201,6 +203,58 @@ fn ssh_hosts_with_a_newer_build_are_sent_the_jobs() {
     assert!(job.next("restore_finished").snapshot().is_some());
     lose_a_childs_work(&mut job);
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_slurm_step_with_no_archive_finds_the_build_in_the_last_steps_directories() {
+    let sandbox = with_old_install(child_log().sandbox());
+    let slurm = Slurm::start(&sandbox);
+    let program = sandbox.install(&program("launch/child_log"));
+    let step = format!("srun cutline run --events ../events --interval off -n 2 {}", program.display());
+    sandbox.write("job.sh", format!("#!/bin/sh\n{step}; echo $? >../first; until [ -e ../go ]; do sleep 0.1; done; {step}; echo $? >../second"));
+    let job = slurm
+        .run("sbatch --parsable --nodes=2 --output=../stdout --error=../stderr ../job.sh")
+        .exits_with(0)
+        .stdout;
+    let await_file = |name| patiently(name, || Some(sandbox.read(name)).filter(|it| !it.is_empty()));
+    await_file("work/child.log");
+    slurm.run(&format!("scancel --signal=USR1 {}.0", job.trim())).exits_with(0);
+    assert_eq!(await_file("first"), "75\n", "{}", sandbox.read("stderr"));
+    upgrade(&sandbox);
+    ["cues/hurry", "go"].iter().for_each(|name| sandbox.write(name, ""));
+    assert_eq!(await_file("second"), "0\n", "{}", sandbox.read("stderr"));
+    let events = Event::parse_all(&sandbox.read("events"));
+    assert!(events.iter().any(|event| event.is("restore_finished") && event.snapshot().is_some()));
+    child_log().assert_as_plain(&sandbox.read("stdout"), &sandbox);
+}
+
+#[test]
+fn a_child_gets_the_library_also_if_its_environment_has_a_second_preload() {
+    let workload = Workload::new(1, program("launch/two_preloads")).args("/bin/cat /proc/self/maps");
+    let maps = workload.protected().run().exits_with(0).stdout;
+    assert!(maps.contains("libresolv.so") && maps.contains("libcutline.so"), "{maps}");
+}
+
+#[test]
+fn a_child_in_which_the_loader_would_ignore_the_library_is_refused() {
+    if !as_root() {
+        return;
+    }
+    let (sandbox, roots) = (Sandbox::default(), tempfile::tempdir().unwrap());
+    let mut command = sandbox.cutline();
+    command.uid(0).gid(0).current_dir(&roots).env("HOME", roots.path()).env("TMPDIR", roots.path());
+    command.args(["run", "-n", "1", "bash", "-c", "setpriv --euid 65534 true; :"]);
+    sandbox.run(&mut command).exits_with(2).says("another effective user");
+}
+
+#[test]
+fn what_a_child_starts_after_the_jobs_end_is_not_told_to_preload_the_library() {
+    let script = "setsid bash -c 'until [ -e ../go ]; do sleep 0.1; done; env >../env.new; mv ../env.new ../env' >/dev/null 2>&1 &";
+    let mut job = Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start();
+    job.wait().exits_with(0);
+    job.sandbox.write("go", "");
+    let environment = patiently("the child", || Some(job.sandbox.read("env")).filter(|it| !it.is_empty()));
+    assert!(!environment.contains("/proc/self/fd"), "{environment}");
 }
 
 /// A job that the release 4b149fb3 has suspended, from the install `old`. `new` ships that release, and is in use.

@@ -31,14 +31,18 @@ pub(crate) fn install() {
 /// # Safety
 /// The arguments must be right for the call.
 pub(crate) unsafe fn exec(number: libc::c_long, mut arguments: Arguments) -> isize {
-    if (hooks().has_job_ended)() {
-        // SAFETY: the program's own call.
-        return unsafe { syscall(number, arguments) };
-    }
     let (directory, path, environment) = match number {
         libc::SYS_execve => (libc::AT_FDCWD, arguments[0], 2),
         _ => (arguments[0] as i32, arguments[1], 3),
     };
+    if (hooks().has_job_ended)() {
+        // SAFETY: the program's own call, with its own list of settings or one that outlives the call.
+        return unsafe {
+            let (_settings, list) = without_library(arguments[environment] as *const *const c_char);
+            arguments[environment] = list.as_ptr() as usize;
+            syscall(number, arguments)
+        };
+    }
     // SAFETY: the program passes null or a terminated string, and null or a terminated list of them.
     let (gets_library, mended) = unsafe {
         let gets_library =
@@ -70,12 +74,10 @@ fn own_entry(preload: &[u8]) -> Option<&[u8]> {
 /// # Safety
 /// `environment` is null, or a list of terminated strings that ends with a null pointer.
 unsafe fn with_own_settings(environment: *const *const c_char) -> Option<(Vec<CString>, Vec<*const c_char>)> {
-    // SAFETY: the caller's list ends with a null pointer, and holds terminated strings until then.
-    let settings = || unsafe {
-        let pointers = (0..).take_while(|_| !environment.is_null()).map(|index| *environment.add(index));
-        pointers.take_while(|setting| !setting.is_null()).map(|setting| CStr::from_ptr(setting))
-    };
-    let theirs = settings().find_map(|setting| setting.to_bytes().strip_prefix(PRELOAD)).unwrap_or_default();
+    // SAFETY: the caller has promised it.
+    let settings = || unsafe { settings_in(environment) };
+    // The loader goes by the last one.
+    let theirs = settings().filter_map(|it| it.to_bytes().strip_prefix(PRELOAD)).last().unwrap_or_default();
     let own_path = OWN_PATH.get().filter(|_| own_entry(theirs).is_none());
     let names_host = |setting: &CStr| setting.to_bytes().starts_with(HOST_NAME_VARIABLE.as_bytes());
     let host = host_name::first_seen().filter(|_| !settings().any(names_host));
@@ -93,6 +95,35 @@ unsafe fn with_own_settings(environment: *const *const c_char) -> Option<(Vec<CS
     let list =
         kept.chain(added.iter().map(CString::as_c_str)).map(CStr::as_ptr).chain([std::ptr::null()]).collect();
     Some((added, list))
+}
+
+/// The settings without this library, for after the job's end. Nothing keeps the library's descriptor open then,
+/// and the loader would complain.
+///
+/// # Safety
+/// As for [`with_own_settings`].
+unsafe fn without_library(environment: *const *const c_char) -> (Vec<CString>, Vec<*const c_char>) {
+    let strip = |setting: &CStr| {
+        let Some(preload) = setting.to_bytes().strip_prefix(PRELOAD) else { return Some(setting.into()) };
+        let entries = preload.split(|byte| b": ".contains(byte));
+        let others = Vec::from_iter(entries.filter(|it| !it.is_empty() && *it != LIBRARY_PATH.as_bytes()));
+        CString::new([PRELOAD, &others.join(&b':')].concat()).ok().filter(|_| !others.is_empty())
+    };
+    // SAFETY: the caller has promised it.
+    let settings = Vec::from_iter(unsafe { settings_in(environment) }.filter_map(strip));
+    let list = settings.iter().map(|setting| setting.as_ptr()).chain([std::ptr::null()]).collect();
+    (settings, list)
+}
+
+/// # Safety
+/// As for [`with_own_settings`], for as long as the strings are used.
+unsafe fn settings_in<'a>(environment: *const *const c_char) -> impl Iterator<Item = &'a CStr> {
+    // SAFETY: the caller's list ends with a null pointer, and holds terminated strings until then.
+    unsafe {
+        let pointers =
+            (0..).take_while(move |_| !environment.is_null()).map(move |index| *environment.add(index));
+        pointers.take_while(|setting| !setting.is_null()).map(|setting| CStr::from_ptr(setting))
+    }
 }
 
 /// The C library keeps this signal for itself, and would refuse.

@@ -7,7 +7,7 @@ use cutline_undo::identity::kernel_name;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::{Errno, FdFlags};
-use rustix::process::{getgid, getuid};
+use rustix::process::{getegid, geteuid, getgid, getuid};
 use std::ffi::{CStr, CString};
 use std::io;
 
@@ -88,6 +88,10 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32, is_allowed:
             None if is_static(&head) == Some(true) => "is statically linked",
             None if !head.starts_with(b"\x7fELF") => return Ok(false),
             None if changes_ids => "is setuid or setgid",
+            // The loader ignores `LD_PRELOAD` then too.
+            None if (geteuid(), getegid()) != (getuid(), getgid()) => {
+                "would have another effective user or group"
+            }
             None if has_capabilities(&by_descriptor)? => "has file capabilities",
             None => return Ok(is_static(&head) == Some(false)),
         },
