@@ -249,12 +249,13 @@ fn a_child_in_which_the_loader_would_ignore_the_library_is_refused() {
 
 #[test]
 fn what_a_child_starts_after_the_jobs_end_is_not_told_to_preload_the_library() {
-    let script = "setsid bash -c 'until [ -e ../go ]; do sleep 0.1; done; env >../env.new; mv ../env.new ../env' >/dev/null 2>&1 &";
+    let script = "setsid bash -c ': >up; until [ -e ../go ]; do sleep 0.1; done; env >draft; mv draft ../env' \
+                  >/dev/null 2>&1 & until [ -e up ]; do sleep 0.1; done";
     let mut job = Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start();
     job.wait().exits_with(0);
     job.sandbox.write("go", "");
     let environment = patiently("the child", || Some(job.sandbox.read("env")).filter(|it| !it.is_empty()));
-    assert!(!environment.contains("/proc/self/fd"), "{environment}");
+    assert!(!environment.contains("LD_PRELOAD"), "{environment}");
 }
 
 /// A job that the release 4b149fb3 has suspended, from the install `old`. `new` ships that release, and is in use.
