@@ -318,7 +318,7 @@ fn exchange_inputs_after_a_rollback(script: &str, before: &[&str], after: &[&str
     for step in before.iter().chain(&[exchange]).chain(after) {
         match *step {
             "commit" => _ = job.snapshot_now(),
-            "saved" | "move" => {
+            "saved" => {
                 job.cue(step);
                 job.wait_until(step, |job| job.sandbox.path(format!("cues/{step}.done")).exists());
             }
@@ -338,9 +338,9 @@ fn inputs_that_the_job_renames_and_somebody_has_exchanged_since_the_rollback_sto
 }
 
 #[test]
-fn so_they_do_if_commits_come_before_the_exchange_or_between_the_renaming_and_the_read() {
+fn so_they_do_if_commits_come_before_the_exchange_or_between_that_and_the_renaming() {
     exchange_inputs_after_a_rollback(IN_TURN, &["saved", "commit"], &[]);
-    exchange_inputs_after_a_rollback(IN_TURN, &[], &["saved", "move", "commit", "commit"]);
+    exchange_inputs_after_a_rollback(IN_TURN, &[], &["saved", "commit", "commit"]);
 }
 
 #[test]
@@ -519,7 +519,7 @@ fn a_name_that_another_rank_has_removed_or_made_first_this_time_is_seen_as_it_is
 }
 
 #[test]
-fn a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_waits_for_signals_there() {
+fn a_flag_away_from_the_working_directory_is_seen_as_it_was_also_beside_one_that_the_rank_polls() {
     let look = "[ -e $OLDPWD/flags/warm ] && echo warm >&5; [ -e $OLDPWD/flags/wet ] && echo wet >&5";
     let signals =
         "for n in 1 2 3 4 5; do [ -e $OLDPWD/signals/stop ]; done; [ -e $OLDPWD/signals/go ] && echo go >&5";
@@ -533,7 +533,7 @@ fn a_flag_away_from_the_working_directory_is_seen_as_it_was_unless_the_rank_wait
     job.prints("at lost");
     shell(&job, "mv ../flags/warm ../flags/wet; touch ../signals/go");
     lose(&mut job);
-    assert_eq!(result(job), "warm\ngo\nlater\nwet\n");
+    assert_eq!(result(job), "warm\nlater\nwet\n");
 }
 
 /// The model asks a script twice. It is lost after the script has taken the first request, and perhaps `has_answered`.

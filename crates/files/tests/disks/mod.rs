@@ -379,7 +379,7 @@ fn a_working_directory_that_was_emptied_may_change_its_new_copies_of_the_inputs(
 
 #[test]
 fn files_that_were_wiped_from_under_their_journal_come_from_the_snapshot() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.lone_node();
     let mut ranks = node.start(1, Epoch(0));
     ranks[0].ask("append history early");
