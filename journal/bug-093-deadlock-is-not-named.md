@@ -17,8 +17,7 @@ time on those. The test is `a_deadlock_in_a_loop_of_tests_is_named_and_tests_bet
 **Several threads.** A rank waits if all the threads that have ever used MPI are in a blocking call. That costs three locked instructions for each such call, in programs with several of those threads only. The test is
 `a_deadlock_of_several_threads_is_named_only_when_all_of_them_wait`.
 
-**Left open.** The report comes with a commit, so under `--interval off` only after `cutline snapshot` (`limits/b093_deadlock_without_snapshots_is_not_named.py`). Carrying it in the statuses instead has not been tried.
-A thread that has used MPI and has ended, or waits for another thread, counts as being at work. So does a spin through a test in an interpreter.
-Time in the kernel is not counted as work. So if one rank does nothing but file calls and tests for all of `--stall-timeout`, while the others wait for it, the job is falsely said to have stalled.
+**What was left** is closed by [proving-a-deadlock.md](proving-a-deadlock.md), which replaced the above: the report came only with a commit, threads were judged by whether they had
+ever used MPI, and a rank that polled for a file passed for stalled.
 
 **Found by** the review of hangs, at 493d1ef.

@@ -194,12 +194,19 @@ impl Record {
         self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
     }
 
-    /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's.
+    /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's. What came before it is settled.
+    ///
+    /// One that is kept for fear of a deadlock does not count. The job may be waiting for a script, which would in turn
+    /// wait for its files to be settled.
     pub fn oldest_restore_point(&self) -> Epoch {
-        let (archived, older) =
-            (self.archive.iter().map(|it| it.noted), self.older.iter().map(|it| it.snapshot));
-        let fallback = self.archive.iter().flat_map(|it| &it.fallback).map(|it| it.snapshot);
-        archived.chain(fallback).chain(older).fold(self.restore_point(), Epoch::min)
+        let fallback = self.stalls.fallback.map(|(snapshot, _)| snapshot);
+        let older = self.older.iter().map(|it| it.snapshot).filter(|&it| Some(it) != fallback);
+        self.archive.iter().map(|it| it.noted).chain(older).fold(self.restore_point(), Epoch::min)
+    }
+
+    /// How far back the undo records must reach, for the sake of `--from`.
+    pub fn oldest_kept(&self) -> Epoch {
+        self.all_kept().map(|it| it.snapshot).fold(self.oldest_restore_point(), Epoch::min)
     }
 
     pub fn committed_piece(&self, block: Block) -> Option<(PieceName, Digest)> {

@@ -8,7 +8,7 @@ impl Agent {
         let (record, committed) = (&bulletin.record, bulletin.record.restore_point());
         let undecided_from = bulletin.orders.snapshot.map_or(record.last_snapshot.next(), |(open, _)| open);
         let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
-        let undo_from = record.oldest_restore_point();
+        let undo_from = record.oldest_kept();
         let own_surplus = bulletin.orders.surplus.iter().filter(|(_, life)| *life == self.facts.member.life);
         let surplus = own_surplus.map(|(piece, _)| *piece).collect();
         let keep = Keep { committed, older, undo_from, undecided_from, surplus };

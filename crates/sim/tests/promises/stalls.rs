@@ -132,6 +132,7 @@ fn a_wait_that_proves_nothing_keeps_one_older_commit_and_the_job_goes_on() {
         group.destroy(group.coordinator());
         assert!(group.next_commit().0 > good.0 + 20);
         assert_eq!(older(&group), [good]);
+        assert_eq!(group.record().unwrap().oldest_restore_point(), group.committed());
         group.release_first_rank();
         group.pass(secs(10));
         assert_eq!((older(&group), group.rollbacks()), (vec![], 0));
