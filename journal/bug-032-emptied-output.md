@@ -28,3 +28,5 @@ this side, and printing everything again would double it for all who append. On 
 `b032_resume_through_a_relay_loses_earlier_lines.py`. For a while it did not fail, because its relay had inherited an empty file as its standard output, which passed for the emptied log.
 
 **Found by** the review of hangs, at 493d1ef.
+
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.

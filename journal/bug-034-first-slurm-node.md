@@ -23,3 +23,5 @@ Returning 65 in place of 0 after any reader's death was built, and the case then
 A command that resumed the job still returned 0.
 
 **Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.
+
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.

@@ -5,6 +5,7 @@
 //! note-TERM-SEQUENCE-… the same, renamed for an end that a full disk had no room for; see [`End`]
 //! unnoted*             empty files, whose names say what a full disk had no room for
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
+//! logs/JOB/            the ranks' whole output, which stays after the job's end
 //! block-N/             an ordinary store, with that block's pieces
 //! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
 //! ```
@@ -68,8 +69,16 @@ impl Classified for ArchiveError {
 
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
-    pub(crate) const NAMES: &[&str] =
-        &["block-", crate::claim::PREFIX, crate::kept_files::NAME, "note-", "printed", ENDED, UNNOTED];
+    pub(crate) const NAMES: &[&str] = &[
+        "block-",
+        crate::claim::PREFIX,
+        crate::kept_files::NAME,
+        "logs",
+        "note-",
+        "printed",
+        ENDED,
+        UNNOTED,
+    ];
 
     /// A directory with a copy of what has been printed, in any allocation.
     pub fn printed_marks(&self) -> PathBuf {

@@ -77,6 +77,7 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
             return Ok(voice::conclude_without_lines(&config));
         }
         resume::Start::HasFinished(code, kept) => {
+            voice::name_logs(&config);
             voice::refill_emptied_file(&config, run.label, sizes)?;
             return Ok(exit::has_finished(code, kept));
         }

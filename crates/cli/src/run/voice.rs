@@ -7,7 +7,7 @@ use crate::nfs::Nfs4Mount;
 use crate::progress::Progress;
 use crate::units;
 use anyhow::Context;
-use cutline_node::output::{self, InitialSizes, Printer};
+use cutline_node::output::{self, InitialSizes, LogPlaces, Printer};
 use cutline_node::{Archive, Config, aide};
 use cutline_protocol::{Ending, Epoch, Event, Rank};
 use serde::Serialize;
@@ -123,7 +123,16 @@ pub(super) fn open_streams(
 ) -> anyhow::Result<Printer> {
     output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
-    Ok(Printer::new(&marks, &config.layout.unprinted(), is_labelled, sizes))
+    Ok(Printer::new(&marks, LogPlaces::of(config), is_labelled, sizes))
+}
+
+/// For a command that finds its job finished. Its reader may have emptied the log that the job was printed to.
+pub(super) fn name_logs(config: &Config) {
+    let here = cutline_node::records::newest_on_disk(&config.layout).ok().flatten();
+    let noted = config.archive.as_ref().and_then(|archive| archive.newest_note().ok()?);
+    if let Some(record) = noted.or(here) {
+        cutline_node::say!("cutline: {}", LogPlaces::of(config).describe(record.job));
+    }
 }
 
 /// For a command that finds its job finished, and whose `> run.log` has emptied the file that the job had printed to.

@@ -1,5 +1,6 @@
 //! This process's standard output and error: decides what of each batch to write there, and which notices.
 
+use super::kept_logs::LogPlaces;
 use super::pipeline::{Copies, Log};
 use super::redo_notice::RedoNotice;
 use super::sink::{self, InitialSizes, is_file};
@@ -43,6 +44,7 @@ pub(super) struct Console {
     has_complained: bool,
     /// Takes what cannot be written to standard output, if that is a file.
     unprinted: PathBuf,
+    logs: LogPlaces,
     has_lost_lines: Arc<AtomicBool>,
     /// This printer has lost lines, and has yet to note that for the job's later printers.
     owes_note_of_loss: bool,
@@ -65,7 +67,7 @@ struct Written<'a> {
 }
 
 impl Console {
-    pub(super) fn new(directory: PathBuf, unprinted: PathBuf, is_labelled: bool) -> Self {
+    pub(super) fn new(directory: PathBuf, logs: LogPlaces, is_labelled: bool) -> Self {
         Self {
             directory,
             is_labelled,
@@ -77,7 +79,8 @@ impl Console {
             has_given_notice: false,
             redo: None,
             has_complained: false,
-            unprinted,
+            unprinted: logs.layout.unprinted(),
+            logs,
             has_lost_lines: Arc::default(),
             owes_note_of_loss: false,
             is_printed_anew: [false; 2],
@@ -117,6 +120,10 @@ impl Console {
         }
         let is_restored = batch.incarnation > FIRST_INCARNATION;
         if batch.incarnation > self.incarnation {
+            // Nothing shows for sure what has become of the lines that an earlier command or coordinator printed.
+            if is_restored && self.incarnation == Incarnation(0) {
+                say(&self.logs.describe(batch.job));
+            }
             (self.incarnation, self.has_given_notice) = (batch.incarnation, false);
             self.offsets.clear();
             self.redo = is_restored.then(|| RedoNotice::new(Instant::now()));
@@ -356,22 +363,28 @@ impl Console {
                 .and_then(|mut it| it.write_all(bytes).and_then(|()| it.sync_data()));
             self.owes_note_of_loss |= !self.has_lost_lines.load(Relaxed);
             if !self.has_lost_lines.swap(true, Relaxed) {
-                let place = self.unprinted.display();
+                let (place, logs) = (self.unprinted.display(), self.whereabouts());
                 say(&match kept {
                     Ok(()) => {
-                        format!("warning: the job's output cannot be printed ({error}), and goes to {place}")
+                        format!(
+                            "warning: the job's output cannot be printed ({error}), and goes to {place}; {logs}"
+                        )
                     }
                     Err(other) => {
-                        format!("warning: the job's output cannot be printed ({error}), nor kept ({other})")
+                        format!(
+                            "warning: the job's output cannot be printed ({error}), nor kept ({other}); {logs}"
+                        )
                     }
                 });
             }
         } else if !std::mem::replace(&mut self.has_complained, true) {
             // A reader that has gone away is no reason to end a three-week run.
-            say(&format!(
-                "warning: the job's output cannot be printed ({error}); each rank's log under --dir has it all"
-            ));
+            say(&format!("warning: the job's output cannot be printed ({error}); {}", self.whereabouts()));
         }
+    }
+
+    fn whereabouts(&self) -> String {
+        self.logs.describe(self.job.expect("every batch names its job"))
     }
 
     fn limit_memory(&mut self) {
@@ -433,7 +446,9 @@ mod tests {
             fs::write(&precious, "precious").unwrap();
             fs::create_dir_all(path(link).parent().unwrap()).unwrap();
             std::os::unix::fs::symlink(path("home"), path(link)).unwrap();
-            let mut console = Console::new(path("printed"), path("unprinted"), false);
+            let logs =
+                LogPlaces { layout: crate::Layout(top.path().into()), archive: None, is_one_machine: true };
+            let mut console = Console::new(path("printed"), logs, false);
             console.begin_job(JobId(7));
             console.review_sink(JobId(7), Stream::BOTH[0], Some(0));
             assert!(path("home/thesis").exists() && precious.exists(), "{link}");

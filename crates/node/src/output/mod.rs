@@ -8,6 +8,7 @@
 mod console;
 mod forwarder;
 pub(crate) mod input;
+mod kept_logs;
 mod log;
 mod pipeline;
 mod printer;
@@ -22,6 +23,8 @@ pub(crate) mod transcript_files;
 pub use console::were_lines_lost;
 pub(crate) use forwarder::Forwarder;
 pub use input::{INPUT_GOES_ON, SpoolWriter, keeps_old_input, read as read_input, spool_input};
+pub(crate) use kept_logs::keep_logs;
+pub use kept_logs::{LogPlaces, has_only_copy_of_logs};
 pub(crate) use log::Log;
 pub use printer::Printer;
 pub(crate) use relay::Relay;

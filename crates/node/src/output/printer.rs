@@ -1,6 +1,7 @@
 //! Takes the nodes' batches and has them printed, for as long as this process is the one that prints.
 
 use super::console::Console;
+use super::kept_logs::LogPlaces;
 use super::sink::InitialSizes;
 use super::text::{Batch, Receipt};
 use crate::clock;
@@ -47,10 +48,10 @@ struct Shared {
 }
 
 impl Printer {
-    /// Keeps a copy of what it prints in `transcripts`, and what it cannot print in `unprinted`.
+    /// Keeps a copy of what it prints in `transcripts`, and what it cannot print beside the `logs` in `--dir`.
     /// With `is_labelled`, each line starts with its rank.
-    pub fn new(transcripts: &Path, unprinted: &Path, is_labelled: bool, initial_sizes: InitialSizes) -> Self {
-        let console = Console::new(transcripts.into(), unprinted.into(), is_labelled);
+    pub fn new(transcripts: &Path, logs: LogPlaces, is_labelled: bool, initial_sizes: InitialSizes) -> Self {
+        let console = Console::new(transcripts.into(), logs, is_labelled);
         let (has_lost_lines, console) = (console.has_lost_lines(), Mutex::new((console, FIRST_TERM)));
         let initial_sizes = Mutex::new(initial_sizes);
         let shared = Arc::new(Shared {
@@ -237,7 +238,7 @@ mod tests {
         let directory = cutline_fuzz::scratch_folder();
         let printer = Printer::new(
             &directory.path().join("printed"),
-            &directory.path().join("unprinted"),
+            LogPlaces { layout: crate::Layout(directory.path().into()), archive: None, is_one_machine: true },
             false,
             InitialSizes::default(),
         );
