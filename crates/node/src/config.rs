@@ -215,7 +215,7 @@ impl Config {
         let places = self.places(job, "");
         if places.has_nothing_to_undo()? {
             self.give_up(job);
-            Custodian::discard(&places)?;
+            Custodian::discard(&places, None)?;
         }
         Ok(())
     }
@@ -237,10 +237,13 @@ impl Config {
     }
 
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
-    pub(crate) fn discard_old_journals(&self, current: JobId) {
+    pub(crate) fn discard_old_journals(
+        &self,
+        current: JobId,
+        discard: impl Fn(&Places) -> std::io::Result<()>,
+    ) {
         let (note, old) = (self.layout.given_up(), self.given_up_job());
-        if let Some(Err(error)) =
-            old.filter(|old| *old != current).map(|old| Custodian::discard(&self.places(old, "")))
+        if let Some(Err(error)) = old.filter(|old| *old != current).map(|old| discard(&self.places(old, "")))
         {
             tracing::warn!("cannot remove the journals of the job that was given up: {error}");
         }
