@@ -24,7 +24,7 @@ use crate::arguments::Run;
 use crate::runtime::block_on;
 use crate::{exit, handover};
 use cutline_node::Archive;
-use cutline_node::output::InitialSizes;
+use cutline_node::output::{InitialSizes, LogPlaces};
 use voice::Voice;
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
@@ -93,7 +93,7 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
     let sizes = if place.is_some() { sizes.unless_appending() } else { sizes };
     // A cluster's command is its node, whose own threads write to the archive in any case.
     voice::engage_aide(&config, place.is_none())?;
-    let printer = voice::open_streams(&config, run.label, sizes)?;
+    let printer = voice::open_streams(&config, run.label, sizes, LogPlaces::of(&config))?;
     let (for_nodes, printed) = (config.clone(), printer.clone());
     let (job, code) = block_on(async {
         if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {

@@ -120,10 +120,11 @@ pub(super) fn open_streams(
     config: &Config,
     is_labelled: bool,
     sizes: InitialSizes,
+    logs: LogPlaces,
 ) -> anyhow::Result<Printer> {
     output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
-    Ok(Printer::new(&marks, LogPlaces::of(config), is_labelled, sizes))
+    Ok(Printer::new(&marks, logs, is_labelled, sizes))
 }
 
 /// For a command that finds its job finished. Its reader may have emptied the log that the job was printed to.

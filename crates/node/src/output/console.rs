@@ -447,7 +447,7 @@ mod tests {
             fs::create_dir_all(path(link).parent().unwrap()).unwrap();
             std::os::unix::fs::symlink(path("home"), path(link)).unwrap();
             let logs =
-                LogPlaces { layout: crate::Layout(top.path().into()), archive: None, is_one_machine: true };
+                LogPlaces { layout: crate::Layout(top.path().into()), archive: None, own: String::new() };
             let mut console = Console::new(path("printed"), logs, false);
             console.begin_job(JobId(7));
             console.review_sink(JobId(7), Stream::BOTH[0], Some(0));

@@ -1,7 +1,7 @@
 //! Keeps the ranks' logs beyond the job's end. Standard output is only a view of them, which its reader may lose.
 //!
 //! ```text
-//! DIR/logs/only-copy-BLOCK               the block's logs here are in no archive, so a Slurm step must leave them
+//! DIR/logs/only-copy-BLOCK               the block's logs here are in no archive, so they must outlast the directory
 //! ARCHIVE/logs/JOB/rank-N.out, .err      all that the rank wrote in the surviving run
 //! ARCHIVE/logs/JOB/.staging/INCARNATION  where they are written first
 //! ```
@@ -25,22 +25,30 @@ const UNSYNCED_BYTES_MAX: usize = 16 << 20;
 pub struct LogPlaces {
     pub(super) layout: Layout,
     pub(super) archive: Option<Archive>,
-    pub(super) is_one_machine: bool,
+    /// Where the ranks' own machines have them, in words.
+    pub(super) own: String,
 }
 
 impl LogPlaces {
     pub fn of(config: &Config) -> Self {
-        Self {
-            layout: config.layout.clone(),
-            archive: config.archive.clone(),
-            is_one_machine: config.is_local(),
-        }
+        let machine = if config.is_local() { "" } else { " (or its like on the rank's machine)" };
+        let own = format!("{}{machine}", config.layout.logs().display());
+        Self { layout: config.layout.clone(), archive: config.archive.clone(), own }
+    }
+
+    /// For the command that starts its nodes by ssh, whose own `--dir` has no logs.
+    #[must_use]
+    pub fn on_hosts(self, is_dir_named: bool) -> Self {
+        let own = match is_dir_named {
+            true => format!("{}/cutline-*/logs on its host", self.layout.0.display()),
+            false => "${TMPDIR:-/var/tmp}/cutline-*/logs on its host".into(),
+        };
+        Self { own, ..self }
     }
 
     /// A clause for a message.
     pub fn describe(&self, job: JobId) -> String {
-        let machine = if self.is_one_machine { "" } else { " (or its like on the rank's machine)" };
-        let own = format!("{}{machine}", self.layout.logs().display());
+        let own = &self.own;
         match &self.archive {
             Some(archive) => format!(
                 "each rank's whole output is kept in {} from the job's end on, and until then in {own}",

@@ -238,7 +238,7 @@ mod tests {
         let directory = cutline_fuzz::scratch_folder();
         let printer = Printer::new(
             &directory.path().join("printed"),
-            LogPlaces { layout: crate::Layout(directory.path().into()), archive: None, is_one_machine: true },
+            LogPlaces { layout: crate::Layout(directory.path().into()), archive: None, own: String::new() },
             false,
             InitialSizes::default(),
         );

@@ -8,7 +8,7 @@ use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume};
 use crate::{exit, runtime};
 use anyhow::{Context, ensure};
 use cutline_net::Key;
-use cutline_node::output::{InitialSizes, Printer};
+use cutline_node::output::{InitialSizes, LogPlaces, Printer};
 use cutline_node::{Config, Departure, records};
 use cutline_protocol::{Ending, Event, Record};
 use std::collections::BTreeMap;
@@ -89,6 +89,7 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
         );
         resume::check_own_working_directory(&config)?;
         resume::check_program_folders(&config)?;
+        say!("cutline: {}", LogPlaces::of(&config).on_hosts(run.dir.is_some()).describe(held.job));
         return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), code)?, None));
     }
     cleanup::begin(&config.layout)?;
@@ -96,8 +97,9 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     config.layout.write_config(&config)?;
     let briefing = brief(&config, &hosts, nodes)?;
     voice::engage_aide(&config, false)?;
+    let logs = LogPlaces::of(&config).on_hosts(run.dir.is_some());
     let (voice, printer) =
-        (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label, sizes)?);
+        (Voice::new(run.events.as_deref())?, voice::open_streams(&config, run.label, sizes, logs)?);
 
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
     let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();
