@@ -233,7 +233,12 @@ fn a_pnetcdf_writer_survives_ten_node_losses() {
 }
 
 fn follows_its_ranks(name: &str) {
-    let mut job = habit(name).input("disk/keep", "").protected().spares(4).options("--local disk").start();
+    let mut job = habit(name)
+        .input("disk/keep", "")
+        .protected()
+        .spares(4)
+        .options("--local disk --if-taken redo")
+        .start();
     for lost in [0, 2, 0, 2] {
         go_past_a_commit(&mut job);
         let node = job.node_of(lost);

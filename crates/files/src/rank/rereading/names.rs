@@ -144,7 +144,7 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
     let is_due = || match name.symlink_metadata() {
         Ok(_) => replaces,
         Err(_) => {
-            super::answers::handle_new_file();
+            super::answers::handle_new_file(name);
             page().reads.may_have_been_foreign(name) || was_taken()
         }
     };
