@@ -89,7 +89,10 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
         );
         resume::check_own_working_directory(&config)?;
         resume::check_program_folders(&config)?;
-        say!("cutline: {}", LogPlaces::of(&config).on_hosts(run.dir.is_some()).describe(held.job));
+        cutline_node::say!(
+            "cutline: {}",
+            LogPlaces::of(&config).on_hosts(run.dir.is_some()).describe(held.job)
+        );
         return Ok(exit::has_finished(cleanup::finish(&config, Some(held.job), code)?, None));
     }
     cleanup::begin(&config.layout)?;
