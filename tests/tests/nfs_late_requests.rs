@@ -69,6 +69,7 @@ fn a_rename_is_under_way(version: NfsVersion) {
 fn a_client_reboots_in_a_rename(version: NfsVersion) {
     let (mut cluster, victim) = the_restore_waits_for_the_call(version, "restart");
     cluster.kill(victim);
+    cluster.plug_in(victim);
     cluster.reboot(victim);
     ends_as_a_plain_run(cluster, &[]);
 }

@@ -35,6 +35,10 @@ impl Writer for ThisProcess {
         lease::hold()
     }
 
+    fn machine(&self) -> Option<&'static cutline_undo::gate::Machine> {
+        Some(&settings().machine)
+    }
+
     fn confirm_gate(&self) -> io::Result<()> {
         gates::confirm_open(self.0)
     }

@@ -5,6 +5,9 @@
 
 use super::machine::{Caller, Machine, Role, Thread};
 use super::{Closed, Gate};
+use crate::identity::Inode;
+use crate::journal::Journal;
+use cutline_protocol::Incarnation;
 use rustix::fd::AsFd;
 use rustix::fs::AtFlags;
 use rustix::io::{Errno, retry_on_intr};
@@ -84,6 +87,27 @@ impl<F: AsFd> Gate<F> {
             Ok(()) | Err(Errno::NOENT | Errno::STALE) => Ok(()),
             Err(errno) => Err(errno.into()),
         }
+    }
+}
+
+impl Journal {
+    /// For a change that cutline itself makes among the job's files, in a process of the job that runs on `machine`.
+    /// That is None in the agent, which has a ticket for all of its work.
+    pub(crate) fn with_ticket<T>(
+        &self,
+        (incarnation, machine): (Incarnation, Option<&Machine>),
+        change: Change,
+        work: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let Some(machine) = machine else { return work() };
+        // With `O_PATH`, so that closing it leaves the process's locks alone.
+        let opened = Inode::open(&self.gate_link(incarnation).join(".")).map_err(Closed::if_gone)?;
+        let Inode { fd, file_system, .. } = opened.ok_or_else(|| io::Error::other(Closed))?;
+        let gate = Gate { fd, file_system };
+        let (ticket, result) = (gate.take_ticket(machine, Role::Job, change)?, work());
+        // If this fails, the agent returns the ticket once the process has ended.
+        let _ = ticket.map(|it| gate.return_ticket(it));
+        result
     }
 }
 

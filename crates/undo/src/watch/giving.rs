@@ -4,6 +4,7 @@ use super::marks::{By, Kept, Mark, Stage, version};
 use super::{Lease, Watch};
 use crate::attributes::Attributes;
 use crate::disk::{self, is_first, parent, unless_absent};
+use crate::gate::Change;
 use crate::identity::{Inode, RawPath, Status, moved};
 use crate::record::Key;
 use crate::recorder::pins::is_impossible;
@@ -57,7 +58,7 @@ impl Watch {
         // The mark first, so that a call which is under way is made again, whatever becomes of this process.
         let give = |mark: &mut Mark, kept: Kept, file: &Inode| {
             self.keep(mark, kept).and_then(|()| lease())?;
-            while !is_first(link(file, &name))? {
+            while !self.with_ticket(Change::Creation(&mark.path), || is_first(link(file, &name)))? {
                 self.set_aside(mark)?;
             }
             Ok(())
@@ -129,7 +130,12 @@ impl Watch {
         let anchor = Anchor::direct(&path)?;
         let give = |file: &Inode| {
             let mut suffix = format!("made-again-{}", self.incarnation);
-            while !lease().and_then(|()| is_first(link(file, &beside(&anchor, &suffix))))? {
+            let create = |suffix: &str| {
+                self.with_ticket(Change::Creation(&beside(&path, suffix)), || {
+                    is_first(link(file, &beside(&anchor, suffix)))
+                })
+            };
+            while !lease().and_then(|()| create(&suffix))? {
                 suffix = format!("made-again-{}-{:08x}", self.incarnation, random()? as u32);
             }
             io::Result::Ok(beside(&path, &suffix))
@@ -184,7 +190,13 @@ impl Watch {
         self.tell(mark, News::Displaced((&aside).into()))?;
         let rename =
             |name: Anchor| fs::rename(&*name, name.with_file_name(aside.file_name().unwrap_or_default()));
-        unless_absent(Anchor::direct(&mark.path).and_then(rename)).map(drop)
+        self.with_ticket(Change::Destructive, || {
+            unless_absent(Anchor::direct(&mark.path).and_then(rename)).map(drop)
+        })
+    }
+
+    fn with_ticket<T>(&self, change: Change, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.journal.with_ticket((self.incarnation, self.machine), change, work)
     }
 
     /// Of each kind, only a mark's latest news waits.

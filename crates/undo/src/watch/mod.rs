@@ -19,6 +19,7 @@ mod rollback;
 mod tests;
 
 use crate::disk::{self, entries, unless_absent};
+use crate::gate::Machine;
 use crate::identity::Status;
 use crate::journal::Journal;
 pub(crate) use checked::Checked;
@@ -62,6 +63,8 @@ pub struct Watch {
     hashes: BTreeMap<u64, u64>,
     /// Read when they are first needed.
     paths: Option<Vec<PathBuf>>,
+    /// See [`Journal::with_ticket`].
+    machine: Option<&'static Machine>,
 }
 
 impl Watch {
@@ -73,7 +76,11 @@ impl Watch {
             u64::from_str_radix(path, 16).ok().zip(u64::from_str_radix(name, 16).ok())
         };
         let hashes = entries(&directory)?.iter().filter_map(hashes).collect();
-        Ok(Self { journal: journal.clone(), incarnation, hashes, paths: None })
+        Ok(Self { journal: journal.clone(), incarnation, hashes, paths: None, machine: None })
+    }
+
+    pub(crate) fn on(self, machine: Option<&'static Machine>) -> Self {
+        Self { machine, ..self }
     }
 
     /// The hashes of the last parts of the watched paths.
