@@ -22,5 +22,6 @@ a script takes the file as it would in a plain run. Such a file is still copied 
 
 The watch used to end after an hour without progress, also on an unfinished file. Never ending it was rejected too, since every snapshot and many file calls look at the marks, and
 84 losses of 4,000 ranks would leave some 100,000. It now ends 16 snapshots after the job has caught up. That number decides only whether a taken file also comes back beside its name.
+Under `--if-taken stop` it ends with the commit that has the file finished. Without that, a packer that waited for `confirm` got some 70 needless `.made-again` files in a run.
 
 **What went wrong on the way.** A file with two names was copied short under the one through which the job had not written. Changes now count by file as well as by name.

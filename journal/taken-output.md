@@ -42,7 +42,7 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 ## Limits
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
 - A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`, or if the model treats the answer like a steering file.
-  Nor is it if another rank wrote the request, if the request is appended to an existing file, or if the answer is written into a file that is always there.
+  A file that is always there, and is answered in place, is a steering file too. And a request that another rank wrote is like any output that other ranks write beside a script that waits for `confirm`.
 - A name stays excused for the rest of its epoch if two of the job's calls have raced to remove it, or one has failed to. It also is if the job has removed it in another epoch that is lost too, and,
   after a power cut where records are not ordered, if the job has removed it and made it again.
 - A process that dies between a creation and its claim leaves that one name unclaimed. Between an interrupted rollback and its repetition, the first one's removals cannot be told from a script's.

@@ -163,7 +163,8 @@ fn a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warning() {
         scene.restore();
         scene.commit();
         scene.node.custodian.finish(Block(0)).unwrap();
-        assert!(!scene.node.custodian.take_notices().concat().contains("--if-taken"), "{lost}");
+        let notices = scene.node.custodian.take_notices().concat();
+        assert!(!notices.contains("--if-taken") && !notices.contains(".made-again"), "{lost}: {notices}");
     }
 }
 

@@ -156,6 +156,19 @@ impl Watch {
         })
     }
 
+    /// Ends the watch on the finished files that a commit has, and of which the agent has therefore kept a copy. A script
+    /// that has waited for that commit takes them, and they must not come back.
+    pub fn end_where_committed(&self, lease: Lease) -> io::Result<()> {
+        let floor = self.journal.floor()?;
+        let is_due = |mark: &Mark| match (mark.state.kept, mark.state.caught_up_at) {
+            (Some(kept @ Kept { stage: Stage::Finished, .. }), Some(since)) if since <= floor => {
+                Ok(self.journal.recorded_from(floor, &[kept.file].into())?.is_empty())
+            }
+            _ => Ok(false),
+        };
+        self.each(lease, is_due, |mark| self.leave_copy(mark, lease).and_then(|()| self.forget(mark)))
+    }
+
     /// For a file that no rollback can touch. False if the job has still to bring it to where the lost work had it.
     /// Whoever takes a finished one from the list of settled files has it whole, so it need not come back.
     pub fn settle(&self, path: &Path) -> io::Result<bool> {

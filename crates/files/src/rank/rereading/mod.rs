@@ -126,7 +126,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     if flags.contains(OFlags::CREATE) {
         name_of(from, path).inspect(|name| names::note_creation(name, false));
     }
-    if flags.contains(OFlags::TRUNC) {
+    if flags.intersects(OFlags::RWMODE) {
         name_of(from, path).inspect(|name| second_answers::handle_putting(name));
     }
     let is_no_reading = OFlags::WRONLY | OFlags::TRUNC | OFlags::EXCL | OFlags::PATH | OFlags::DIRECTORY;

@@ -51,7 +51,7 @@ fn is_active() -> bool {
     settings().stops_if_taken && settings().incarnation.0 > 1
 }
 
-/// The rank is about to make, rewrite, rename or link a file, which may be a request.
+/// The rank is about to make, write, rename or link a file, which may be a request.
 pub(super) fn handle_putting(name: &Path) {
     let _shield = cutline_guest::Shield::raise();
     if is_active() && !settings().layout.excludes(name) {
