@@ -2,17 +2,46 @@
 
 use anyhow::{Context, bail, ensure};
 use cutline_node::{Config, Layout, records, say};
-use cutline_protocol::Record;
+use cutline_protocol::{JobId, Record};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The folder is ours for as long as this lives.
 pub(super) struct Claim {
     _lock: File,
+    journal_lock: Option<File>,
     /// What an earlier run left.
     pub(super) record: Option<Record>,
+}
+
+impl Claim {
+    /// For a job on one machine with no archive, whose claim would serve. A copy of its `--dir` has a lock and a ledger of
+    /// its own, and must not roll the files back under the original.
+    pub(super) fn exclude_copies(&mut self, config: &Config, job: JobId) -> anyhow::Result<()> {
+        let identity = |it: &Layout| it.lock().metadata().map(|it| (it.dev(), it.ino())).ok();
+        // The job's first command has had no journal to lock.
+        let original = config.layout.find_config()?.map(|it| it.layout);
+        let runs_in_original = original.is_some_and(|it| {
+            identity(&it) != identity(&config.layout)
+                && it.is_in_use()
+                && records::newest_on_disk(&it).is_ok_and(|record| record.is_some_and(|it| it.job == job))
+        });
+        let journal = config.find_shared_journal(job);
+        self.journal_lock = journal.and_then(|it| {
+            cutline_private::directory(&it, cutline_private::Missing::Fail).ok().map(File::from)
+        });
+        // Some file systems have no locks.
+        let is_locked = self.journal_lock.as_ref().is_some_and(|it| matches!(take(it), Ok(false)));
+        ensure!(
+            !(runs_in_original || is_locked),
+            "the job in {} is running from another copy of that directory; wait for it to end",
+            config.layout.0.display()
+        );
+        Ok(())
+    }
 }
 
 /// `lock` is from [`occupy`].
@@ -37,21 +66,15 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
             earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
         bail!("the job in {dir} was started with {before}; resume it the same way");
     }
-    Ok(Claim { _lock: lock, record })
+    Ok(Claim { _lock: lock, journal_lock: None, record })
 }
 
 /// Returns the lock. With `fresh`, the folder is emptied of any earlier job.
 pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
-    let exists = |path: &Path| cutline_private::exists(path).with_context(unwritable);
-    for path in layout.job_files() {
-        // The lock is made first, so another command that is starting here does not look like a stranger.
-        ensure!(
-            !exists(&path)? || exists(&layout.lock())?,
-            "{} is in the way, and is not cutline's; choose an empty --dir",
-            path.display()
-        );
+    if let Err(path) = layout.seal().with_context(unwritable)? {
+        bail!("{} is in the way, and is not cutline's; choose an empty --dir", path.display());
     }
     let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
     ensure!(
@@ -86,7 +109,7 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
     keep_set_aside(layout)?;
     cutline_node::runtime::Label::in_directory(layout).inspect(|old| config.give_up(old.job.id()));
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
-    layout.job_files().iter().rev().try_for_each(|path| remove(path))?;
+    layout.job_files().iter().rev().try_for_each(|path| layout.remove(path))?;
     File::open(&layout.0)?.sync_all()?;
     Layout::create_private(&layout.logs())
 }
@@ -96,7 +119,7 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
 pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
     for node in layout.node_names()? {
         let old = layout.node(&node).join("set-aside");
-        if !cutline_private::with_retries(|| has_files(&old))? {
+        if !cutline_private::with_retries(|| cutline_node::seal::has_files(&old))? {
             continue;
         }
         // At the top, because a full disk may have no room for another directory.
@@ -111,16 +134,6 @@ pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
         );
     }
     Ok(())
-}
-
-fn has_files(path: &Path) -> io::Result<bool> {
-    match path.symlink_metadata() {
-        Err(absent) if matches!(absent.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
-        Ok(status) if status.is_dir() => {
-            fs::read_dir(path)?.try_fold(false, |found, entry| Ok(found || has_files(&entry?.path())?))
-        }
-        status => status.map(|_| true),
-    }
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {
