@@ -13,13 +13,22 @@ fn plan(model: &Workload) -> Plan {
     model.protected().interval("off").options("--exclude ../cues")
 }
 
+/// For a test whose script takes files of the lost work.
+fn redoing(model: &Workload) -> Plan {
+    plan(model).options("--if-taken redo")
+}
+
 fn shell(job: &Job, script: &str) {
     job.sandbox.run(job.sandbox.command("sh").args(["-c", script])).exits_with(0);
 }
 
 /// Starts the job, saves it at `saved`, and lets it run on to `lost`.
 fn run_to_the_loss(model: &Workload) -> Job {
-    let mut job = plan(model).start();
+    run_plan_to_the_loss(&plan(model))
+}
+
+fn run_plan_to_the_loss(plan: &Plan) -> Job {
+    let mut job = plan.start();
     job.prints("at saved");
     job.snapshot_now();
     job.cue("saved");
@@ -446,7 +455,7 @@ fn a_command_that_the_model_has_deleted_after_a_later_cut_than_it_goes_back_to_i
 #[test]
 fn a_new_file_that_a_script_hands_back_under_another_name_and_the_model_deletes_is_rolled_back() {
     let ask = "echo 1 >draft; mv draft todo; at asked; until [ -e done ]; do sleep 0.02; done; cat done >&5; rm done";
-    let mut job = plan(&model(&format!("set -e; at saved; {ask}; at lost"))).start();
+    let mut job = redoing(&model(&format!("set -e; at saved; {ask}; at lost"))).start();
     job.prints("at saved");
     job.snapshot_now();
     job.cue("saved");
@@ -541,7 +550,7 @@ fn a_flag_away_from_the_working_directory_is_seen_as_it_was_also_beside_one_that
 fn repeat_a_request(has_answered: bool) -> Job {
     let ask = "ask() { echo $1 >draft; mv draft request; [ -e answer ] || echo waits $1
         until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
-    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; ask 2"))).start();
+    let mut job = redoing(&model(&format!("{ask}; at saved; ask 1; at lost; ask 2"))).start();
     job.prints("at saved");
     job.snapshot_now();
     job.cue("saved");
@@ -577,7 +586,7 @@ fn a_second_answer_to_a_repeated_request_stops_the_run() {
 fn so_does_one_that_was_written_before_the_loss() {
     let ask = "ask() { echo $1 >draft; mv draft request
         until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
-    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+    let mut job = redoing(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
     let take_request = "until mv request ../taken; do sleep 0.02; done";
     shell(&job, "for n in 1 2; do echo ok >../pool.$n; touch -d @$n ../pool.$n; done");
     job.prints("at saved");
@@ -599,7 +608,7 @@ fn so_does_one_that_was_written_before_the_loss() {
 fn and_one_with_two_names_behind_a_link_that_the_job_has_not_made() {
     let ask = "ask() { echo $1 >draft; mv draft request
         until [ -e box/answer ]; do sleep 0.02; done; cat box/answer >&5; rm box/answer; }";
-    let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+    let mut job = redoing(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
     let take_request = "until mv request ../taken; do sleep 0.02; done";
     shell(&job, "ln -s . box; for n in 1 2; do echo ok >../pool.$n; touch -d @$n ../pool.$n; done");
     job.prints("at saved");
@@ -627,7 +636,7 @@ fn an_input_that_the_job_links_into_place_is_no_answer_for_having_been_pinned() 
     let sandbox = model.sandbox();
     let inputs = "for n in 1 2 3 4; do head -c 1000000 /dev/zero >month$n; touch -d @$n month$n; done";
     sandbox.run(sandbox.command("sh").args(["-c", inputs])).exits_with(0);
-    let mut job = plan(&model).start_in(sandbox);
+    let mut job = redoing(&model).start_in(sandbox);
     ["at saved 0", "at saved 1"].iter().for_each(|line| job.prints(line));
     job.snapshot_now();
     job.cue("saved");
@@ -644,7 +653,7 @@ fn so_does_one_that_has_come_before_a_further_loss() {
     for has_committed in [false, true] {
         let ask = "ask() { echo $1 >draft; mv draft request
             until [ -e answer ]; do sleep 0.02; done; cat answer >&5; rm answer; }";
-        let mut job = plan(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
+        let mut job = redoing(&model(&format!("{ask}; at saved; ask 1; at lost; at again; ask 2"))).start();
         let take_request = |job: &Job| shell(job, "until mv request ../taken; do sleep 0.02; done");
         job.prints("at saved");
         job.snapshot_now();
@@ -741,7 +750,7 @@ fn a_steering_file_may_bring_the_same_command_twice_although_an_archiver_has_tak
     let step = "step() { echo $1 >out.$1; if [ -e command ]; then cat command >&5; rm command; fi; }";
     let steps =
         "at saved; for n in 1 2 3 4; do step $n; done; at lost; for n in 5 6; do at s$n; step $n; done";
-    let mut job = run_to_the_loss(&model(&format!("{step}; {steps}")));
+    let mut job = run_plan_to_the_loss(&redoing(&model(&format!("{step}; {steps}"))));
     shell(&job, "mv out.* ..");
     lose(&mut job);
     job.cue("lost");
@@ -773,8 +782,9 @@ fn a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_scri
 fn a_file_from_before_the_restore_is_no_answer_to_a_repeated_request() {
     let steps = "for n in 1 2; do mv staged.$n forcing; cat forcing >&5; done";
     for losses in [1, 2] {
-        let mut job =
-            run_to_the_loss(&model(&format!("at saved; echo 1 >out; [ -e forcing ]; at lost; {steps}")));
+        let mut job = run_plan_to_the_loss(&redoing(&model(&format!(
+            "at saved; echo 1 >out; [ -e forcing ]; at lost; {steps}"
+        ))));
         shell(&job, "for n in 1 2; do echo same >staged.$n; touch -d @$n staged.$n; done; mv out ..");
         let_the_files_clock_move_on(&job);
         (0..losses).for_each(|_| lose(&mut job));

@@ -30,7 +30,9 @@ pub(super) fn handle_new_file(name: &Path) {
 
 /// Finds out whether the rank makes its output although it keeps finding nothing at `name`.
 pub(super) fn handle_look(name: &Path, is_absent: bool) {
-    if !is_absent {
+    if is_absent {
+        second_answers::handle_absent(name);
+    } else {
         second_answers::handle_found(name, || is_steering(name));
     }
     let reads = &page().reads;

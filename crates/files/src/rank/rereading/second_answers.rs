@@ -22,6 +22,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 const PUT_AT: &str = "\0put at";
 /// For a name: that moment, as it was when the rank repeated a wait there.
 const ASKED_AT: &str = "\0asked at";
+/// How often it has looked there in vain since. A single look is no wait.
+const VAIN_LOOKS: &str = "\0vain looks";
 /// Whether a request that was lost may have been answered there, and the last file that has come.
 const STAGE: &str = "\0answered";
 const LAST_FILE: &str = "\0last answer";
@@ -82,6 +84,13 @@ pub(super) fn handle_found(name: &Path, is_steering: impl Fn() -> bool) {
     }
 }
 
+/// A look or an open has found nothing at `name`.
+pub(super) fn handle_absent(name: &Path) {
+    if is_watched(name) {
+        counter(&name.join(VAIN_LOOKS)).map(|it| it.fetch_add(1, SeqCst));
+    }
+}
+
 pub(super) fn is_watched(name: &Path) -> bool {
     is_active() && page().reads.has_counter(&name.join(ASKED_AT))
 }
@@ -109,7 +118,8 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     let Some((directory, last_part, file)) = open() else { return Ok(()) };
     let (key, asked_at) = (name.join(STAGE), value(&name.join(ASKED_AT)));
     // A script that waits for `cutline confirm` answers only after a snapshot, and so never a request that is lost.
-    if asked_at == moment() || (is_redone && is_since_restore(asked_at)) {
+    let is_awaited = is_due(&name.join(LOOKS)) || value(&name.join(VAIN_LOOKS)) > 1;
+    if (is_awaited && asked_at == moment()) || (is_redone && is_since_restore(asked_at)) {
         counter(&key)
             .map(|it| it.fetch_max(if is_redone { WAS_RECEIVED_BY_LOST_WORK } else { HAS_COME }, SeqCst));
     }
