@@ -17,3 +17,6 @@ because a handler may leave it by `longjmp`. `sigprocmask` uses option 2, since 
 **A wrong guess.** The first test blocked in a datagram socket, which a snapshot refuses. An `eventfd` loses its count in the same way.
 
 **Left.** Stacks in such a mapping, the alternate signal stack included, are a documented limit: the kernel writes there with no call.
+
+**A bug that this brought.** The clone hands its pages over with `vmsplice`, which is in the table, and it lets go of its own thread-local storage as it goes. In about one image of a hundred, on a loaded machine, it
+died of `SIGSEGV` while noting that call. The image crate's own calls now skip the note.

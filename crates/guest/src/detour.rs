@@ -27,6 +27,16 @@ pub unsafe fn syscall<const N: usize>(number: c_long, arguments: [usize; N]) -> 
     unsafe { crate::fence::calls::make(number, arguments) }
 }
 
+/// Likewise for a call that writes to no shared mapping. It uses no thread-local storage.
+///
+/// # Safety
+/// The arguments must be right for the call.
+#[inline]
+pub unsafe fn unfenced_syscall<const N: usize>(number: c_long, arguments: [usize; N]) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe { crate::syscall::bare(number, arguments) }
+}
+
 /// Turns the result of [`syscall`] into what a C caller expects: -1 and `errno` on failure.
 #[inline]
 pub fn c_result(result: isize) -> isize {

@@ -12,8 +12,11 @@ use std::ffi::{CStr, c_long};
 /// # Safety
 /// The arguments must be right for the call.
 pub(crate) unsafe fn call<const N: usize>(number: c_long, arguments: [usize; N]) -> io::Result<usize> {
+    // A call that must not be repeated would be noted in thread-local storage, which the clone may have let go of.
+    let is_repeatable = cutline_guest::fence::is_repeatable(number);
+    let make = if is_repeatable { syscall } else { cutline_guest::detour::unfenced_syscall };
     // SAFETY: the caller's promise.
-    match unsafe { syscall(number, arguments) } {
+    match unsafe { make(number, arguments) } {
         error @ -4095..0 => Err(Errno::from_raw_os_error(-error as i32)),
         result => Ok(result as usize),
     }
