@@ -21,6 +21,6 @@ such a directory may come back to a listed path. The old comparison also dropped
 A first version left the seal behind in `$TMPDIR`. We blamed a race with its renewal at each commit, wrongly: `remove_dir_all` removes no regular file, and its error passed for absence.
 
 **B61: leave the machine out if the name is taken.** The name can be taken a moment after the look, and a free name is no better for the program, which then misses its file. The link closes both. It is
-made only for a job that starts such a program, so no other job can be held up by taking the name.
+made only for a job that starts such a program, so no other job can be held up by taking the name. A link of the job's own that reaches the directory by another spelling than the plain one is refused.
 
 **B113: allow changes to any loaded library.** A program can then write code over its own. Only the C library, which MPI libraries patch, and stacks are left.

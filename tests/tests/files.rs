@@ -375,6 +375,32 @@ fn an_excluded_file_is_left_as_it_is() {
     assert_eq!((starts("work/brief.0"), starts("work/brief.1")), (1, 2));
 }
 
+/// The command is given in another directory than the one in which the ranks work.
+fn start_with_the_journal_elsewhere(workload: &Workload, sandbox: Sandbox) -> Job {
+    sandbox.make_folder("launch");
+    workload.protected().launched_by("env -C ../launch").options("--wdir ../work").start_in(sandbox)
+}
+
+#[test]
+fn a_restore_waits_for_room_in_a_journal_on_the_full_disk() {
+    if !in_namespaces() {
+        return;
+    }
+    let sandbox = Sandbox::default();
+    let work = sandbox.path("work");
+    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
+    let mut job = habit("append").protected().interval("off").start_in(sandbox);
+    job.prints("step 1 ");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
+    job.run_again();
+    job.next_where("warning", |event| event.text("message").contains("waits for room"));
+    fs::remove_file(work.join("hog")).unwrap();
+    job.ends_as_a_plain_run();
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
 #[test]
 fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
     if !in_namespaces() {
@@ -383,7 +409,7 @@ fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
     let sandbox = Sandbox::default();
     let work = sandbox.path("work");
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
-    let mut job = habit("append").protected().start_in(sandbox);
+    let mut job = start_with_the_journal_elsewhere(&habit("append"), sandbox);
     go_past_a_commit(&mut job);
     fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
     job.next_where("warning", |event| event.text("message").contains("waits for room"));
@@ -536,7 +562,8 @@ fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
     let sandbox = Sandbox::default();
     let work = sandbox.path("work");
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
-    let mut job = Workload::new(4, program("files/draft")).arg(STEPS).protected().start_in(sandbox);
+    let mut job =
+        start_with_the_journal_elsewhere(&Workload::new(4, program("files/draft")).arg(STEPS), sandbox);
     job.prints("step 1 ");
     go_past_a_commit(&mut job);
     // The room that the dead ranks' files give back is gone too.

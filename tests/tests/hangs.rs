@@ -53,7 +53,7 @@ fn a_node_whose_disk_hangs_is_replaced_and_later_taken_back() {
     let plan = ring().spares(2).options(IMPATIENT);
     let sandbox = Workload::new(2, program("ring")).sandbox();
     ["state", "state/nodes"].iter().for_each(|folder| _ = sandbox.make_folder(folder));
-    sandbox.write("state/lock", "");
+    sandbox.write("state/cutline-seal", "");
     let Some(disk) = Disk::forgetful(sandbox.make_folder("state/nodes/n1")) else { return };
     let mut job = plan.start_in(sandbox);
     job.fresh_commit();

@@ -494,6 +494,15 @@ fn links_to_where_tmpdir_leads_follow_its_files_and_read_as_they_were_made() {
 }
 
 #[test]
+fn a_link_that_leads_there_by_a_roundabout_way_is_refused() {
+    let script = "ln -s /.$(realpath $TMPDIR)/data link";
+    let mut cluster = Cluster::new(&Workload::new(1, "sh").arg("-c").arg(script), 1, 1);
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(2);
+    assert!(cluster.stderr(0).contains("begin its target with $TMPDIR"));
+}
+
+#[test]
 fn an_excluded_static_program_starts_only_once_the_former_tmpdir_leads_to_the_jobs_files() {
     let script = "echo ours >$TMPDIR/data; realpath $TMPDIR/data >path; : >made
         until [ -e ../cues/go ]; do :; done; ../cues/show $(cat path) >result";
@@ -533,6 +542,8 @@ fn a_restored_rank_does_not_go_on_in_a_colleagues_directory() {
         during_a_restore(&mut job, |sandbox| {
             sandbox.write("theirs/input", "planted");
             give_away(&sandbox.path("theirs"), 0o777);
+            // Without its journal, the job would stop before any rank is restored.
+            sandbox.run(sandbox.command("sh").args(["-c", "mv .cutline-* ../theirs"])).exits_with(0);
             renameat_with(CWD, sandbox.path("work"), CWD, sandbox.path("theirs"), RenameFlags::EXCHANGE)
                 .unwrap();
         });

@@ -5,7 +5,7 @@
 //! every machine checks. A mark in the spelling tells `readlink` to give back what the program had asked for.
 
 use super::kernel::{as_path, borrow};
-use super::process::settings;
+use super::process::{hooks, settings};
 use cutline_guest::Shield;
 use cutline_undo::identity::kernel_name;
 use rustix::fd::{AsFd, RawFd};
@@ -25,10 +25,18 @@ pub(super) fn lasting_target(target: &CStr, place: (RawFd, &CStr)) -> Option<CSt
     let (temporary, link) =
         (settings().layout.temporary_directory(settings().block)?, &settings().temporary_link);
     let (mark, start) = match as_path(target).is_absolute() {
-        true => (WAS_ABSOLUTE, temporary.clone()),
-        false => (WAS_RELATIVE, way_to(&temporary, place)?),
+        true => (WAS_ABSOLUTE, Some(temporary.clone())),
+        false => (WAS_RELATIVE, way_to(&temporary, place)),
     };
-    let rest = target.to_bytes().strip_prefix(start.as_os_str().as_bytes())?;
+    let rest = start.as_ref().and_then(|it| target.to_bytes().strip_prefix(it.as_os_str().as_bytes()));
+    let top = temporary.parent().and_then(Path::file_name);
+    if rest.is_none() && as_path(target).iter().any(|name| Some(name) == top) {
+        (hooks().refuse)(&format!(
+            "makes a symbolic link to {}, which may be another user's after a restore; begin its target with $TMPDIR",
+            target.to_string_lossy()
+        ));
+    }
+    let (start, rest) = start.zip(rest)?;
     // Where `/tmp` cannot be written to there is no link.
     (matches!(rest, [] | [b'/', ..]) && std::fs::read_link(&**link).ok()? == temporary).then_some(())?;
     let mut head = [link.as_os_str().as_bytes(), mark].concat();
