@@ -74,6 +74,6 @@ And 36 of the 121 tests in `rollback`, `late_archiver` and `outsiders` failed. T
 The second kind can be mended with time. But the design would put every restore at risk of a wrong answer, to help scripts for which `cutline files --settled` is safe already.
 It also hands a script the lost work's version for good, which is not the run's if the model is not deterministic.
 
-**What was left open, since.** Every file that is made again is now copied out, and the times of access, the hour and the limits below are gone: see [kept-files.md](kept-files.md).
+**What was left open, since.** Every file that is made again is now copied out, whatever its time of access, and the hour and the limits are gone: see [kept-files.md](kept-files.md).
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -111,7 +111,10 @@ fn change_now(
             false => recorder.begin_change(file, fd, false)?,
         }
         let result = if range.is_empty() {
-            super::gates::change_inode(fd, subject, call)?
+            recorder.note_access_to_watched(fd, false)?;
+            // If this fails, a spare copy of the file may be left needlessly.
+            super::gates::change_inode(fd, subject, call)
+                .inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
         } else {
             erase(recorder, (subject, fd), range, call)?
         };

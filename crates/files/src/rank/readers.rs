@@ -29,7 +29,9 @@ pub(super) struct Reader {
 pub(super) static READERS: Part<BTreeMap<FileId, Reader>> = Part::new(BTreeMap::new());
 
 fn open(fd: BorrowedFd) -> io::Result<OwnedFd> {
-    Ok(rustix::fs::open(magic_link(fd), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)
+    let reader = rustix::fs::open(magic_link(fd), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+    super::watched::hide_reads(reader.as_fd());
+    Ok(reader)
 }
 
 pub(super) fn keep(file: FileId, fd: BorrowedFd, reason: Reason) -> io::Result<()> {

@@ -103,8 +103,11 @@ fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() 
             scene.obey(&RECORDS[1..2]);
         }
         scene.obey(&RECORDS[2..]);
-        assert_eq!(scene.end(), [""; 0]);
+        let spare = format!("hist.made-again-{}", 2 + u8::from(has_second_loss));
+        assert_eq!(scene.end(), [&*spare]);
         fs::remove_file(scene.stage.path("hist")).unwrap();
+        assert_eq!(scene.read(&spare), "123");
+        assert!(scene.node.custodian.take_notices().concat().contains(&spare));
         assert_eq!(scene.node.made_again(), ["hist 123"]);
     }
 }

@@ -125,7 +125,9 @@ impl Watch {
             std::thread::sleep(QUIET.0);
         }
         // Another block may still be at work on it.
-        let is_done = |mark: &Mark| Ok(mark.state.closes_left == 0 && self.has_left_its_copy(mark)?);
+        let is_done = |mark: &Mark| {
+            Ok(mark.state.closes_left == 0 && (self.was_read(mark)? || self.has_left_its_copy(mark)?))
+        };
         self.each(lease, is_done, |mark| self.leave_copy(mark, lease))?;
         self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
     }
@@ -162,7 +164,7 @@ impl Watch {
         let floor = self.journal.floor()?;
         let is_due = |mark: &Mark| match (mark.state.kept, mark.state.caught_up_at) {
             (Some(kept @ Kept { stage: Stage::Finished, .. }), Some(since)) if since <= floor => {
-                Ok(self.journal.recorded_from(floor, &[kept.file].into())?.is_empty())
+                Ok(!mark.state.was_read && self.journal.recorded_from(floor, &[kept.file].into())?.is_empty())
             }
             _ => Ok(false),
         };
@@ -191,6 +193,7 @@ impl Watch {
             notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| match news {
                 News::PutBack(path) => Notice::PutBack(path.to_path_buf()),
                 News::Displaced(path) => Notice::Displaced(path.to_path_buf()),
+                News::Spare(path) => Notice::Spare(path.to_path_buf()),
                 News::Beside(path) => Notice::Beside(path.to_path_buf()),
             }));
         }

@@ -32,6 +32,7 @@ pub(super) enum News {
     PutBack(RawPath),
     Displaced(RawPath),
     Beside(RawPath),
+    Spare(RawPath),
 }
 
 impl Watch {
@@ -80,17 +81,21 @@ impl Watch {
             return if mark.state.stays_pinned { Ok(()) } else { Err(self.give_up(mark)) };
         }
         let (source, kept) = self.look_at_source(mark, kept)?;
-        if kept.is_beside { Ok(()) } else { self.give_beside(mark, kept, &source, lease) }
+        if kept.is_beside { Ok(()) } else { self.give_beside(mark, kept, (&source, true), lease) }
     }
 
-    /// Comes when the watch is about to end. What is at the name may be a script's conversion of the half-made file.
+    /// Comes when the watch is about to end, and the job has not gone on with the file. A program that has read it half
+    /// made may still remove it. The kept files have it in any case, but a reader that is seen gets a copy where the user will look.
     pub(super) fn leave_copy(&self, mark: &mut Mark, lease: Lease) -> io::Result<()> {
         let Some(kept) = mark.state.kept.filter(|it| !it.is_beside) else { return Ok(()) };
-        if !self.has_left_its_copy(mark)? {
-            return Ok(());
-        }
-        let (source, kept) = self.look_at_source(mark, kept)?;
-        self.give_beside(mark, kept, &source, lease)
+        let is_edited = self.has_left_its_copy(mark)?;
+        let is_due = is_edited || (mark.state.was_seen_closed && self.was_read(mark)?);
+        let file = if is_due && mark.missing()?.is_none() { Inode::open(&mark.path)? } else { None };
+        let Some(file) = file.filter(|it| it.id == kept.file) else { return Ok(()) };
+        // What is at the name may be a script's conversion by now.
+        let (source, kept) =
+            if kept.by == By::Nothing { (file, kept) } else { self.look_at_source(mark, kept)? };
+        self.give_beside(mark, kept, (&source, is_edited), lease)
     }
 
     /// Whether another program has written into the file since the job finished it. It may have read it too early.
@@ -118,7 +123,13 @@ impl Watch {
         })
     }
 
-    fn give_beside(&self, mark: &mut Mark, kept: Kept, source: &Inode, lease: Lease) -> io::Result<()> {
+    fn give_beside(
+        &self,
+        mark: &mut Mark,
+        kept: Kept,
+        (source, is_taken): (&Inode, bool),
+        lease: Lease,
+    ) -> io::Result<()> {
         // A directory that has gone is not made again: a script would pack it again, without its other files.
         let path = gone_directory(&mark.path).and_then(|it| moved(&mark.path, it, &beside(it, "made-again")));
         let path = path.unwrap_or(mark.path.clone());
@@ -134,13 +145,13 @@ impl Watch {
             }
             io::Result::Ok(beside(&path, &suffix))
         };
-        let name = match give(source) {
-            Err(error) if error.raw_os_error().is_some_and(is_impossible) => {
-                with_copy_beside(&anchor, mark.hash, source, give)
-            }
+        // With a second link, `gzip` would refuse the file that still has its name.
+        let name = match (is_taken || source.id != kept.file).then(|| give(source)) {
+            Some(Err(error)) if error.raw_os_error().is_some_and(is_impossible) => None,
             given => given,
-        }?;
-        self.tell(mark, News::Beside((&name).into()))?;
+        };
+        let name = name.unwrap_or_else(|| with_copy_beside(&anchor, mark.hash, source, give))?;
+        self.tell(mark, if is_taken { News::Beside } else { News::Spare }((&name).into()))?;
         [&name, parent(&name), parent(parent(&name))].into_iter().try_for_each(disk::sync)?;
         self.keep(mark, Kept { is_beside: true, ..kept })
     }
@@ -193,6 +204,7 @@ impl Watch {
             News::PutBack(_) => "news.0",
             News::Displaced(_) => "news.1",
             News::Beside(_) => "news.2",
+            News::Spare(_) => "news.3",
         };
         self.set(&self.at(mark.hash, kind), &news)
     }

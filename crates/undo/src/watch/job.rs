@@ -207,6 +207,22 @@ impl Watch {
         Ok(())
     }
 
+    /// Takes in the time of access. If that `is_own`, the job has just set it, and it does not show a read.
+    pub(crate) fn note_access(&self, file: &Inode<impl AsFd>, is_own: bool, lease: Lease) -> io::Result<()> {
+        let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
+        let was_read = if is_own { mark.state.was_read } else { self.was_read(&mark)? };
+        let now_ns = file.status()?.accessed_ns();
+        let kept = mark.state.kept.map(|it| Kept { accessed_ns: it.accessed_ns.and(Some(now_ns)), ..it });
+        let state = State { was_read, kept, ..mark.state };
+        self.save(&mut mark, state)
+    }
+
+    /// Comes before the job gives the file a second name. Its reads under that would pass for a script's.
+    pub(crate) fn before_link(&self, file: &Inode, lease: Lease) -> io::Result<()> {
+        self.lock_for(file, lease)?
+            .map_or(Ok(()), |mut mark| self.amend(&mut mark, |it| it.accessed_ns = None))
+    }
+
     /// Comes with each close that the notes count.
     pub(crate) fn note_close(&self, file: &Inode<impl AsFd>, lease: Lease) -> io::Result<()> {
         let Some(mut mark) = self.lock_for(file, lease)? else { return Ok(()) };
@@ -218,6 +234,7 @@ impl Watch {
         let state = State {
             closes_left: mark.state.closes_left.saturating_sub(1),
             closes_beyond: mark.state.closes_beyond + u16::from(is_beyond),
+            was_read: self.was_read(&mark)?,
             was_seen_closed: mark.state.was_seen_closed && kept.finished_bytes.is_none(),
             ..mark.state
         };

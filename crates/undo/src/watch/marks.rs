@@ -15,7 +15,7 @@
 use super::{Lease, Taken, Watch};
 use crate::codec::{decode, encode};
 use crate::disk::{is_first, parent, unless_absent};
-use crate::identity::{FileId, Inode, RawPath, Status, read_link};
+use crate::identity::{FileId, Inode, Medium, RawPath, Status, read_link};
 use crate::journal::DirectoryLock;
 use crate::recorder::pins::is_impossible;
 use crate::records::random;
@@ -65,6 +65,8 @@ pub(super) struct State {
     pub is_log: bool,
     /// The lost work had closed it, and the job has not changed it since it has caught up with that.
     pub was_seen_closed: bool,
+    /// Another program has read it while it was unfinished.
+    pub was_read: bool,
     /// The job has come back to a copy that stood in for its file, or to an edited file, which cost a restore.
     pub stays_pinned: bool,
     /// The job has renamed a directory to one above the path. What it had deleted there now seems to have had this name.
@@ -96,6 +98,8 @@ pub(super) struct Kept {
     /// Unless they have been counted from a rollback or from its creation, the number is too large ever to reach zero.
     pub writers: u32,
     pub left: Option<Version>,
+    /// Its time of access when it became unfinished, if only other programs move that.
+    pub accessed_ns: Option<u64>,
 }
 
 /// The part of a [`State`] that changes with each open and close. Its link is short enough to be kept in the inode. A
@@ -285,8 +289,13 @@ impl Watch {
         file: &Inode<impl AsFd>,
         writers: u32,
     ) -> io::Result<()> {
-        let left = version(file.status()?);
-        self.amend(mark, |kept| (kept.writers, kept.left) = (writers, (writers == 0).then_some(left)))
+        let (now, name_count) = self.journal.count_names(file)?;
+        // A file server moves the time for our own reads too, and a client's cache hides those of others.
+        let shows_reads = file.file_system.medium() == Medium::Attached && name_count <= 1;
+        self.amend(mark, |kept| {
+            (kept.writers, kept.left) = (writers, (writers == 0).then(|| version(now)));
+            kept.accessed_ns = shows_reads.then(|| now.accessed_ns());
+        })
     }
 
     /// Of the job's file, unless it is finished or only a copy is left, and whether the answer is sure to be up to date.
@@ -300,6 +309,15 @@ impl Watch {
                 file.map(|it| Ok((kept, it.status()?, it.file_system.has_fresh_status()))).transpose()
             }
         }
+    }
+
+    /// Whether another program has read the file while it was unfinished, and so may have a short copy.
+    pub(super) fn was_read(&self, mark: &Mark) -> io::Result<bool> {
+        let has_moved = |(kept, now, _): (Kept, Status, bool)| {
+            // The kernel reads a program when the job runs it.
+            kept.accessed_ns.is_some_and(|it| now.accessed_ns() > it) && now.mode() & 0o111 == 0
+        };
+        Ok(mark.state.was_read || self.status_if_unfinished(mark)?.is_some_and(has_moved))
     }
 
     /// Whether another program has written into the unfinished file since the job closed it.
@@ -334,11 +352,13 @@ impl Watch {
         let (finished_bytes, returns, repeats, version) =
             before.map(|it| (it.finished_bytes, it.returns, it.repeats, it.version)).unwrap_or_default();
         let same = before.filter(|it| it.file == file.id);
+        let accessed_ns = same.filter(|it| it.stage != Stage::Finished).and_then(|it| it.accessed_ns);
         let (file, stage, stands_for, is_beside, missed_s) = (file.id, Stage::Unfinished, None, false, None);
         let (writers, left) = same.map_or((u32::MAX, None), |it| (it.writers, it.left));
         let kept = Kept {
             writers,
             left,
+            accessed_ns,
             file,
             by,
             stage,
@@ -361,8 +381,8 @@ impl Watch {
 
     /// The mark stays.
     pub(super) fn let_go(&self, mark: &mut Mark) -> io::Result<()> {
-        let kept = mark.state.kept;
-        self.save(mark, State { kept: None, is_awaited: false, ..mark.state })?;
+        let (kept, was_read) = (mark.state.kept, self.was_read(mark)?);
+        self.save(mark, State { kept: None, is_awaited: false, was_read, ..mark.state })?;
         kept.map_or(Ok(()), |kept| self.discard(kept))
     }
 

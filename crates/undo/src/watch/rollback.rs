@@ -113,7 +113,12 @@ impl Watch {
     }
 
     /// Comes before a rollback gives the name `path` to the file at `source`.
-    pub(crate) fn adopt(&self, path: &Path, (source, file): (&Path, FileId)) -> io::Result<()> {
+    pub(crate) fn adopt(
+        &self,
+        path: &Path,
+        (source, file): (&Path, FileId),
+        has_reader: bool,
+    ) -> io::Result<()> {
         let Some(mut mark) = self.peek(hash_path(path))? else { return Ok(()) };
         let file = Inode::open(source)?.filter(|it| it.id == file).ok_or(io::ErrorKind::NotFound)?;
         self.let_go(&mut mark)?;
@@ -122,7 +127,9 @@ impl Watch {
         }
         let state = State { replaced: mark.state.replaced.filter(|it| *it != file.id), ..mark.state };
         self.save(&mut mark, state).and_then(|()| self.pin(&mut mark, &file))?;
-        self.begin_counting(&mut mark, &file, 0)
+        self.begin_counting(&mut mark, &file, 0)?;
+        // An archiver that had it open has its whole copy, and a viewer that looks again needs no spare one.
+        self.amend(&mut mark, |kept| kept.accessed_ns = kept.accessed_ns.filter(|_| !has_reader))
     }
 
     /// Whether `occupant` is a copy that has been put back, and that nobody has changed.

@@ -183,7 +183,7 @@ fn a_scripts_edit_is_never_recorded_as_the_snapshots_whenever_it_comes() {
         let (path, questions_left) = (scene.path("hist"), Arc::new(AtomicI32::new(0)));
         fs::write(&path, "12").unwrap();
         let file = Inode::new(fs::File::open(&path).unwrap()).unwrap();
-        scene.watch(2).adopt(&path, (&path, file.id)).unwrap();
+        scene.watch(2).adopt(&path, (&path, file.id), false).unwrap();
         let meddler = Box::new(Meddler { path, questions_left: questions_left.clone() });
         let who = (Incarnation(2), Rank(0), Block(0));
         let mut recorder = Recorder::new(scene.journal.clone(), who, meddler).unwrap();
