@@ -46,6 +46,6 @@ if it is the shipped library. The patch also adds `cutline label`, so the new bu
 Two more ways to start a child without the library, both with exit code 0: a second `LD_PRELOAD` at the end of the environment (we looked at the first,
 the loader takes the last), and an effective user other than the real one. A node's record of an unknown version counted as no record at all.
 
-## Not covered
-A command that starts during the moment in which an install has replaced the library and not yet the command takes the two for one runtime. An
-address-space limit with room for the C library but not for ours would also make the loader go on without it; that was not tried.
+An address-space limit with room for the C library but not for ours is a third way, and is refused. The library was first installed in
+`lib/cutline/current`, where a command that started in the middle of an upgrade could pair itself with the next build's. The directory now has the
+commit in its name, which leaves only two builds of one commit, or two without history.

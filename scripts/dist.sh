@@ -55,7 +55,7 @@ EOF
 }
 
 "$scripts/install.sh" "$built" "$tree"
-strip --strip-debug "$tree/bin/cutline" "$tree"/lib/cutline/current/*
+strip --strip-debug "$tree/bin/cutline" "$tree"/lib/cutline/build-*/*
 mkdir -p "$licences" "$out"
 add_etcd
 list_crates

@@ -14,8 +14,10 @@ elif [ "$("$prefix/bin/cutline" --version 2>/dev/null)" = "cutline 0.1.0" ]; the
     install -t "$lib" "$prefix/bin/cutline"
     echo "install: the release that was here is kept as $lib/cutline; resume its jobs with that" >&2
 fi
-install -D -t "$lib/current" "$built/libcutline.so" "$built/cutline-restorer"
+own=build-$("$built/cutline" --version | sed 's/.*(\(.*\))/\1/')
+install -D -t "$lib/$own" "$built/libcutline.so" "$built/cutline-restorer"
 install -D -t "$prefix/bin" "$built/cutline"
+find "$lib" -mindepth 1 -maxdepth 1 -name 'build-*' ! -name "$own" -exec rm -r {} +
 umask 022
 install -D -m 644 -t "$prefix/include" "$source"/crates/group/include/*
 install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/group/Cargo.toml"

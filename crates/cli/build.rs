@@ -16,8 +16,7 @@ fn main() {
         }
     }
     let archived = Some(ARCHIVED_COMMIT.to_owned()).filter(|it| !it.starts_with('$'));
-    let commit =
-        git(&["rev-parse", "HEAD"]).or(archived).map_or("unknown commit".into(), |it| format!("{it:.8}"));
+    let commit = git(&["rev-parse", "HEAD"]).or(archived).map_or("unknown".into(), |it| format!("{it:.8}"));
     println!("cargo::rustc-env=VERSION_AND_COMMIT={} ({commit})", env!("CARGO_PKG_VERSION"));
 }
 

@@ -51,7 +51,14 @@ fn install(sandbox: &Sandbox, tree: &str) {
             .unwrap()
             .success()
     );
-    copy(&original.path("bin"), &FILES[1..], &tree.join("lib/cutline/current"));
+    copy(&original.path("bin"), &FILES[1..], &library_directory(&tree));
+}
+
+fn library_directory(tree: &Path) -> PathBuf {
+    let version = Command::new(tree.join("bin/cutline")).arg("--version").output().unwrap().stdout;
+    let commit =
+        str::from_utf8(&version).unwrap().split(['(', ')']).nth(1).expect("--version names the commit");
+    tree.join(format!("lib/cutline/build-{commit}"))
 }
 
 fn with_old_install(sandbox: Sandbox) -> Sandbox {
@@ -122,7 +129,7 @@ fn a_running_job_is_not_touched_by_an_install_that_overwrites_its_files() {
     await_a_line(&mut job);
     job.snapshot_now();
     for name in &FILES[1..] {
-        fs::write(job.sandbox.path("old/lib/cutline/current").join(name), "").unwrap();
+        fs::write(library_directory(&job.sandbox.path("old")).join(name), "").unwrap();
     }
     upgrade(&job.sandbox);
     let added = job.cutline("node start --json").exits_with(0).json();
@@ -248,6 +255,12 @@ fn a_child_in_which_the_loader_would_ignore_the_library_is_refused() {
 }
 
 #[test]
+fn a_child_that_has_no_room_for_the_library_is_refused() {
+    let workload = Workload::new(1, "bash").arg("-c").arg("prlimit --as=5000000 true; :");
+    workload.protected().run().exits_with(2).says("no room for cutline's library");
+}
+
+#[test]
 fn what_a_child_starts_after_the_jobs_end_is_not_told_to_preload_the_library() {
     let script = "setsid bash -c ': >up; until [ -e ../go ]; do sleep 0.1; done; env >draft; mv draft ../env' \
                   >/dev/null 2>&1 & until [ -e up ]; do sleep 0.1; done";
@@ -259,7 +272,7 @@ fn what_a_child_starts_after_the_jobs_end_is_not_told_to_preload_the_library() {
 }
 
 /// A job that the release 4b149fb3 has suspended, from the install `old`. `new` ships that release, and is in use.
-fn suspended_by_the_release() -> Option<Job> {
+fn suspended_by_the_release(plan: Plan) -> Option<Job> {
     let (released, sandbox) = (released_build()?, child_log().sandbox());
     copy(&released, &FILES[..1], &sandbox.path("old/bin"));
     copy(&released, &FILES[1..], &sandbox.path("old/lib/cutline"));
@@ -270,7 +283,7 @@ fn suspended_by_the_release() -> Option<Job> {
     install(&sandbox, "new");
     copy(&released, &FILES, &sandbox.path("new/lib/cutline/4b149fb3"));
     switch_to(&sandbox, "old");
-    let mut job = archived().start_in(sandbox);
+    let mut job = plan.start_in(sandbox);
     suspend(&mut job);
     switch_to(&job.sandbox, "new");
     Some(job)
@@ -278,7 +291,7 @@ fn suspended_by_the_release() -> Option<Job> {
 
 #[test]
 fn a_job_of_the_release_resumes_through_a_loss_and_the_next_job_gets_the_new_build() {
-    let Some(mut job) = suspended_by_the_release() else { return };
+    let Some(mut job) = suspended_by_the_release(archived()) else { return };
     job.cutline("status --exit-code").exits_with(75);
     job.next_allocation(&archived());
     assert!(job.next("restore_finished").snapshot().is_some());
@@ -297,7 +310,7 @@ fn a_job_of_the_release_resumes_through_a_loss_and_the_next_job_gets_the_new_bui
 
 #[test]
 fn a_job_of_the_release_is_refused_until_its_library_is_back() {
-    let Some(mut job) = suspended_by_the_release() else { return };
+    let Some(mut job) = suspended_by_the_release(archived()) else { return };
     let (library, lines) =
         (job.sandbox.path("old/lib/cutline/libcutline.so"), job.sandbox.read("work/child.log"));
     fs::File::options().write(true).open(&library).unwrap().write_all_at(b"changed", 1 << 20).unwrap();
@@ -315,4 +328,15 @@ fn a_job_of_the_release_is_refused_until_its_library_is_back() {
     assert!(job.next("restore_finished").snapshot().is_some());
     lose_a_childs_work(&mut job);
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_job_of_the_release_that_has_lost_its_dir_is_not_started_again_on_top_of_its_files() {
+    let Some(mut job) = suspended_by_the_release(local()) else { return };
+    job.next_allocation(&local());
+    job.wait().exits_with(65).says("--fresh");
+    job.run_instead(&local().options("--fresh"));
+    job.finish().exits_with(0);
+    job.run_instead(&local());
+    job.wait().exits_with(0);
 }

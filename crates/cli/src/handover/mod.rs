@@ -6,13 +6,14 @@
 pub(crate) mod peers;
 pub(crate) mod ssh;
 
+use crate::exit::NotIntact;
 use anyhow::{Context, anyhow};
 use cutline_node::runtime::{self, Label, Runtime, released, storage};
 use cutline_node::{Archive, Config, Layout, LedgerChoice, records, say};
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
 pub(crate) const VERSION: &str = env!("VERSION_AND_COMMIT");
@@ -192,6 +193,25 @@ pub(crate) fn convert_finished_job(config: &Config) -> anyhow::Result<()> {
         records::replace_by_finished(layout, &label).with_context(unwritable)?;
     }
     Ok(())
+}
+
+/// For a job on one machine that starts from the beginning. The release may have left the same command unfinished among
+/// these files, in a `--dir` that is not here. Only that release can tell from its marks.
+pub(crate) fn check_released_marks(config: &Config) -> anyhow::Result<()> {
+    let mut names = std::fs::read_dir(&config.working_folder).into_iter().flatten().flatten();
+    let has_marks = names.any(|it| it.file_name().as_encoded_bytes().ends_with(b".serves.mark"));
+    let Some(Ok(release)) = has_marks.then(released::command) else { return Ok(()) };
+    let mut command = Command::new(release);
+    command.args(std::env::args_os().skip(1)).env("CUTLINE_ONLY_CHECK_MARKS", "1").stdin(Stdio::inherit());
+    match String::from_utf8_lossy(&command.output()?.stdout).trim() {
+        "" => Ok(()),
+        mark => Err(NotIntact(format!(
+            "an unfinished run of this command has left its files here, and its --dir is not {}; give that --dir to \
+             resume it, or start again with --fresh (its mark is {mark})",
+            config.layout.0.display()
+        ))
+        .into()),
+    }
 }
 
 /// Call it before a node starts in the locked `--dir`. A full disk stops no job, and this build needs no copy of itself.

@@ -86,6 +86,9 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
             return Ok(exit::has_finished(code, kept));
         }
     };
+    if place.is_none() && claim.record.is_none() {
+        handover::check_released_marks(&config)?;
+    }
     cleanup::begin(&config.layout)?;
     handover::store_runtime(&config.layout);
     let has_old_input = cutline_node::output::keeps_old_input(&config.layout.input_spool());

@@ -7,7 +7,7 @@ use cutline_undo::identity::kernel_name;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, FileType, Mode, OFlags};
 use rustix::io::{Errno, FdFlags};
-use rustix::process::{getegid, geteuid, getgid, getuid};
+use rustix::process::{Resource, getegid, geteuid, getgid, getrlimit, getuid};
 use std::ffi::{CStr, CString};
 use std::io;
 
@@ -92,6 +92,9 @@ fn check(directory: BorrowedFd, path: &CStr, interpreters_left: u32, is_allowed:
             None if (geteuid(), getegid()) != (getuid(), getgid()) => {
                 "would have another effective user or group"
             }
+            None if leaves_no_room(&head) == Some(true) => {
+                "has no room for cutline's library under its `ulimit -v` or `-d`"
+            }
             None if has_capabilities(&by_descriptor)? => "has file capabilities",
             None => return Ok(is_static(&head) == Some(false)),
         },
@@ -132,10 +135,25 @@ fn interpreter(head: &[u8]) -> Option<CString> {
 
 /// Whether a program that begins with `head` names no loader. None if it is no 64-bit ELF file.
 fn is_static(head: &[u8]) -> Option<bool> {
+    Some(segments(head, libc::PT_INTERP)?.next().is_none())
+}
+
+/// The loader goes on without a library that it cannot map.
+fn leaves_no_room(head: &[u8]) -> Option<bool> {
+    /// More than the library, the loader and the longest arguments take together.
+    const NEEDED_BYTES: u64 = 16 << 20;
+    let limit = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current).min()?;
+    let sizes =
+        segments(head, libc::PT_LOAD)?.filter_map(|it| Some(u64::from_le_bytes(*it[40..].first_chunk()?)));
+    Some(limit < sizes.fold(NEEDED_BYTES, u64::saturating_add))
+}
+
+/// The program headers of one type.
+fn segments(head: &[u8], kind: u32) -> Option<impl Iterator<Item = &[u8]>> {
     const HEADER_BYTES: usize = 56;
     head.strip_prefix(b"\x7fELF\x02")?;
     let start = usize::from_le_bytes(*head[32..].first_chunk()?);
     let count = usize::from(u16::from_le_bytes(*head[56..].first_chunk()?));
     let headers = head.get(start..)?.get(..count * HEADER_BYTES)?;
-    Some(!headers.chunks(HEADER_BYTES).any(|header| header.starts_with(&libc::PT_INTERP.to_le_bytes())))
+    Some(headers.chunks(HEADER_BYTES).filter(move |header| header.starts_with(&kind.to_le_bytes())))
 }

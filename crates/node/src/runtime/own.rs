@@ -53,7 +53,7 @@ pub fn own() -> io::Result<&'static Runtime> {
 
 impl Runtime {
     fn from_install(version: &str, starts_ranks: bool) -> io::Result<Self> {
-        let directory = find_library_directory()?;
+        let directory = find_library_directory(version)?;
         let paths = [
             (COMMAND, Some(EXECUTABLE.into())),
             (LIBRARY, Some(directory.join(LIBRARY))),
@@ -115,11 +115,17 @@ impl Runtime {
     }
 }
 
-/// Beside the command in a build tree or a stored runtime, and in `../lib/cutline/current` once installed.
-fn find_library_directory() -> io::Result<PathBuf> {
+/// Beside the command in a build tree or a stored runtime, and in `../lib/cutline/build-COMMIT` once installed. So a
+/// command that starts in the middle of an upgrade never finds the other commit's library.
+fn find_library_directory(version: &str) -> io::Result<PathBuf> {
+    let installed = format!("../lib/cutline/build-{}", version.split(['(', ')']).nth(1).unwrap_or_default());
     let command = std::env::current_exe()?;
-    let has = |directory: &Path, name| cutline_private::exists(&directory.join(name));
-    for directory in ["", "../lib/cutline/current"].map(|it| command.with_file_name(it)) {
+    // An install may have only just created it. Any other part of a program fails when it is read.
+    let has = |directory: &Path, name| match directory.join(name).metadata() {
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(false),
+        status => status.map(|it| it.len() > 0),
+    };
+    for directory in ["", &installed].map(|it| command.with_file_name(it)) {
         if has(&directory, LIBRARY)? && has(&directory, RESTORER)? {
             return Ok(directory);
         }
