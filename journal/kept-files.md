@@ -25,6 +25,7 @@ The watch used to end after an hour without progress, also on an unfinished file
 Under `--if-taken stop` it ends with the commit that has the file finished. Without that, a packer that waited for `confirm` got some 70 needless `.made-again` files in a run.
 
 **What went wrong on the way.** A file with two names was copied short under the one through which the job had not written. Changes now count by file as well as by name.
+A half-made copy for a snapshot that did not commit stood for the file after the next restore, whose epochs have lower numbers. A rollback now forgets the copies of what it undoes.
 
 The reading of times of access was deleted at first (694c6c8b), and has come back. A reproducer from outside, like a script that follows the released manual, looks for `NAME.made-again-N`
 beside a file that it has read half made. That copy is now only a second one, and no time of access decides whether a file survives.

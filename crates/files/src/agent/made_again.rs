@@ -40,6 +40,7 @@ impl Custodian {
         for (file, epoch) in survey.0.values().filter_map(|it| it.occupant.zip(it.epochs.last().copied())) {
             last_changes.entry(file).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
         }
+        let place = || Inode::open(parent(&self.places.kept_files)).ok().flatten().map(|it| it.id);
         let removed = follow_renames(&mut list, &outputs);
         for (path, redone) in list.iter_mut().filter(|(path, _)| !removed.contains(&***path)) {
             let (output, watched) = (outputs.get(&**path).copied(), watch.state_of(path)?);
@@ -47,10 +48,12 @@ impl Custodian {
             let last_change = (output.and_then(|it| it.epochs.last()))
                 .max(redone.file.and_then(|it| last_changes.get(&it)))
                 .copied();
+            redone.has_changed |= cut == THE_END && redone.place.is_some_and(|it| Some(it) != place());
             if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
                 && copied.insert(path)
             {
                 keep_copy(&self.places.kept_files, path, &source, &|| self.permit(incarnation))?;
+                redone.place = place();
             }
         }
         self.permit(incarnation)?;

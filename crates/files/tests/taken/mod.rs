@@ -266,3 +266,28 @@ fn the_copy_outlasts_any_number_of_commits_and_follows_what_the_job_itself_does_
         assert_eq!(scene.node.made_again().join(", "), copies, "{later}");
     }
 }
+
+#[test]
+fn a_copy_for_a_snapshot_that_did_not_commit_does_not_stand_for_the_file_that_is_made_once_more() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "append out 1; append out 2");
+    scene.restore();
+    scene.obey("append out 1");
+    stage::cut(&mut scene.ranks, Epoch(2));
+    scene.node.save(Epoch(2));
+    scene.restore();
+    scene.obey("append out 1; append out 2");
+    scene.node.custodian.finish(Block(0)).unwrap();
+    assert_eq!(scene.node.made_again(), ["out 12"]);
+}
+
+#[test]
+fn copies_that_have_gone_with_an_allocations_disk_are_made_again_at_the_end() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
+    scene.restore();
+    scene.obey("append out 1");
+    scene.commit();
+    scene.node = scene.node.wipe();
+    scene.restore();
+    scene.node.custodian.finish(Block(0)).unwrap();
+    assert_eq!(scene.node.made_again(), ["out 1"]);
+}

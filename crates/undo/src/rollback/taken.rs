@@ -8,7 +8,7 @@ use crate::disk::parent;
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::records::Records;
-use crate::taken::{Survey, TakenFiles};
+use crate::taken::{Redone, Survey, TakenFiles};
 use crate::tree::Tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -61,8 +61,11 @@ pub(super) fn list_lost_work(
             let changes = ownership.count_name_changes(path);
             let unwatched = if changes <= 1 && names.watch.has_mark(path) { 0 } else { changes + 1 };
             let redone = list.entry(path.into()).or_default();
-            redone.needs_copy |= needs_copy;
-            (redone.unwatched_files, redone.done_at) = (redone.unwatched_files.max(unwatched), None);
+            *redone = Redone {
+                needs_copy: redone.needs_copy || needs_copy,
+                unwatched_files: redone.unwatched_files.max(unwatched),
+                ..Redone::default()
+            };
         }
     }
     (names.permit)()?;

@@ -41,6 +41,8 @@ pub struct Redone {
     pub has_changed: bool,
     /// The file that was last copied, and the snapshot up to which that copy has the job's changes.
     pub copied: Option<(FileId, Epoch)>,
+    /// The directory of all jobs' kept files at that time. Another allocation or machine may have another.
+    pub place: Option<FileId>,
 }
 
 impl Journal {
