@@ -5,6 +5,7 @@
 //! note-TERM-SEQUENCE-… the same, renamed for an end that a full disk had no room for; see [`End`]
 //! unnoted*             empty files, whose names say what a full disk had no room for
 //! claim-N/OWNER        which run may write here; see [`crate::claim`]
+//! logs/JOB/            the ranks' whole output, which stays after the job's end
 //! cutline-runtime/JOB/ the build that the job runs with; see [`crate::runtime`]
 //! block-N/             an ordinary store, with that block's pieces
 //! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
@@ -81,6 +82,7 @@ impl Archive {
         "block-",
         crate::claim::PREFIX,
         crate::kept_files::NAME,
+        "logs",
         "note-",
         "printed",
         storage::DIRECTORY,
