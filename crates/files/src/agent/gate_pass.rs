@@ -11,7 +11,7 @@ pub(super) struct GatePass {
     machine: Machine,
     incarnation: Incarnation,
     journals: Vec<Journal>,
-    entered: Vec<(Gate, Caller, Option<Ticket>)>,
+    entered: Vec<(Gate, Option<Caller>, Option<Ticket>)>,
 }
 
 impl GatePass {
@@ -22,8 +22,8 @@ impl GatePass {
     /// For the calling thread. It does nothing if that is inside already.
     pub(super) fn enter(&mut self) -> io::Result<()> {
         for journal in &self.journals[self.entered.len()..] {
-            let (gate, caller) =
-                (journal.gate(self.incarnation)?, Caller::this_thread(&self.machine, Role::Agent));
+            let gate = journal.gate(self.incarnation)?;
+            let caller = gate.has_local_locks().then(|| Caller::this_thread(&self.machine, Role::Agent));
             gate.enter(caller)?;
             let ticket = gate.take_ticket(&self.machine, Role::Agent, Change::Destructive);
             let ticket = ticket.inspect_err(|_| gate.leave(caller))?;

@@ -22,6 +22,9 @@ pub(super) const ALL_BYTES: Range<u64> = 0..u64::MAX;
 
 /// Makes it safe to change the file's attributes and to append to it. Returns its size at the cut.
 pub(super) fn record(recorder: &mut Recorder, fd: BorrowedFd, subject: Subject) -> io::Result<u64> {
+    if !subject.is_remote {
+        super::gates::enter_with_lock(subject.domain)?;
+    }
     if recorder.size_at_cut(subject.file).is_none() {
         own_disk::allow_change_of(subject.domain, fd)?;
         recorder.record_inode(&Inode::new(fd)?, None)?;

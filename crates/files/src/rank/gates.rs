@@ -29,7 +29,8 @@ pub(super) static GATES: Part<BTreeMap<Domain, (Incarnation, Gate<Fd>)>> = Part:
 struct Entry {
     domain: Domain,
     gate: Gate<BorrowedFd<'static>>,
-    caller: Caller,
+    /// None if it holds no lock.
+    caller: Option<Caller>,
     /// The descriptor is not one of [`GATES`].
     is_owned: bool,
 }
@@ -53,13 +54,30 @@ pub(super) fn enter(domain: Domain) -> io::Result<Gate<BorrowedFd<'static>>> {
     }
     let slot = entered().entries.get(entered().count.get());
     let slot = slot.ok_or_else(|| io::Error::other("one call has to do with too many journals"))?;
-    let (is_owned, caller) = (!owns_memory(), Caller::this_thread(&settings().machine, Role::Job));
-    let entry =
-        Entry { domain, gate: if is_owned { open_apart(domain)? } else { open(domain)? }, caller, is_owned };
-    entry.gate.enter(caller).inspect_err(|_| leave(entry))?;
+    let is_owned = !owns_memory();
+    let gate = if is_owned { open_apart(domain)? } else { open(domain)? };
+    let entry = Entry { domain, gate, caller: gate.has_local_locks().then(this_thread), is_owned };
+    entry.gate.enter(entry.caller).inspect_err(|_| leave(entry))?;
     slot.set(MaybeUninit::new(entry));
     entered().count.update(|count| count + 1);
     Ok(entry.gate)
+}
+
+/// Likewise before a file on this machine's own disk is changed, which nothing but a lock would fence.
+pub(super) fn enter_with_lock(domain: Domain) -> io::Result<()> {
+    enter(domain)?;
+    for (slot, entry) in entered().entries.iter().zip(entries()) {
+        if entry.domain == domain && entry.caller.is_none() {
+            let caller = Some(this_thread());
+            entry.gate.enter(caller)?;
+            slot.set(MaybeUninit::new(Entry { caller, ..entry }));
+        }
+    }
+    Ok(())
+}
+
+fn this_thread() -> Caller {
+    Caller::this_thread(&settings().machine, Role::Job)
 }
 
 fn open(domain: Domain) -> io::Result<Gate<BorrowedFd<'static>>> {

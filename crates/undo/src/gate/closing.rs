@@ -4,7 +4,7 @@
 
 use super::machine::{Caller, Machine, Role, Thread};
 use super::ticket::{Kind, Ticket};
-use super::{CLOSING, Closed, Gate, LINK, control_lock, has_local_locks, open};
+use super::{CLOSING, Closed, Gate, LINK, control_lock, open};
 use crate::disk::{entries, unless_absent};
 use crate::identity::{Status, magic_link, read_link};
 use crate::journal::Journal;
@@ -18,6 +18,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 const AFTER_ALL: Incarnation = Incarnation(u64::MAX);
+/// How a file system says that it has no locks on directories.
+const NO_LOCKS: [i32; 5] = [libc::ENOSYS, libc::EOPNOTSUPP, libc::ENOLCK, libc::EINVAL, libc::EISDIR];
 
 /// Who keeps a gate from closing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -219,10 +221,14 @@ impl Gate {
     /// process is stuck in a call that has nothing to do with this gate.
     fn halt_lock_holders(&self, here: &Machine) -> io::Result<Vec<Holder>> {
         let (mut holders, mut unsearched) = (Vec::new(), Vec::new());
-        unsearched.extend(has_local_locks(self.file_system).then_some(0..i64::MAX));
+        unsearched.push(0..i64::MAX);
         while let Some(bytes) = unsearched.pop() {
             // The kernel names one lock at a time, and not the lowest first.
-            let lock = control_lock(self.fd.as_fd(), libc::F_GETLK, libc::F_WRLCK, bytes.clone())?;
+            let lock = match control_lock(self.fd.as_fd(), libc::F_GETLK, libc::F_WRLCK, bytes.clone()) {
+                // Nobody has been given one, then.
+                Err(error) if error.raw_os_error().is_some_and(|it| NO_LOCKS.contains(&it)) => break,
+                lock => lock?,
+            };
             if i32::from(lock.l_type) == libc::F_UNLCK {
                 continue;
             } else if lock.l_len != 1 {

@@ -61,22 +61,28 @@ pub struct Gate<F = OwnedFd> {
 }
 
 impl<F: AsFd> Gate<F> {
-    /// From now until [`leave`](Self::leave), no rollback begins on this machine while `caller` may make a call.
-    pub fn enter(&self, caller: Caller) -> io::Result<()> {
-        self.lock(caller, libc::F_RDLCK)?;
-        // A rollback sets the mode and then looks for locks. So at least one of us sees the other.
-        Self::check(Status::cached(&self.fd)).inspect_err(|_| self.leave(caller))
+    /// Whether a lock on it stays in this kernel, and so can be taken for every call. Ceph and GPFS, for two, would ask
+    /// their servers. Their own files are fenced without a lock, so it is taken there only for a file on a local disk.
+    pub fn has_local_locks(&self) -> bool {
+        self.file_system.medium() != Medium::Network || self.file_system.is_nfs()
     }
 
-    pub fn leave(&self, caller: Caller) {
+    /// Fails if a rollback has begun. With a `holder` of a lock, none begins on this machine while that thread may make
+    /// a call, until it has [left](Self::leave).
+    pub fn enter(&self, holder: Option<Caller>) -> io::Result<()> {
+        holder.map_or(Ok(()), |it| self.lock(it, libc::F_RDLCK))?;
+        // A rollback sets the mode and then looks for locks. So at least one of us sees the other. Lustre and GPFS take
+        // the mode from every client's cache before they change it, so there this sees other machines' rollbacks too.
+        let status = if self.file_system.accepts_stale_writes() { Status::cached } else { Status::of };
+        Self::check(status(&self.fd)).inspect_err(|_| self.leave(holder))
+    }
+
+    pub fn leave(&self, holder: Option<Caller>) {
         // It cannot fail, since it splits no lock.
-        let _ = self.lock(caller, libc::F_UNLCK);
+        let _ = holder.map(|it| self.lock(it, libc::F_UNLCK));
     }
 
     fn lock(&self, caller: Caller, kind: i32) -> io::Result<()> {
-        if !has_local_locks(self.file_system) {
-            return Ok(());
-        }
         // The agent's threads each open the gate for themselves. The job's share a descriptor, also with its children.
         let command = if caller.role == Role::Agent { libc::F_OFD_SETLK } else { libc::F_SETLK };
         control_lock(self.fd.as_fd(), command, kind, caller.byte()..caller.byte() + 1).map(drop)
@@ -96,11 +102,6 @@ impl<F: AsFd> Gate<F> {
         let is_open = status.links() > 0 && status.mode() & CLOSING.bits() == 0;
         if is_open { Ok(()) } else { Err(io::Error::other(Closed)) }
     }
-}
-
-/// Whether a lock on a directory stays in this kernel. Ceph and GPFS, for two, would ask their servers for each.
-fn has_local_locks(file_system: FileSystem) -> bool {
-    file_system.medium() != Medium::Network || file_system.is_nfs()
 }
 
 fn control_lock(

@@ -44,12 +44,12 @@ fn only_the_other_machine() -> BTreeSet<Holder> {
 fn a_gate_closes_only_once_a_running_thread_has_left_it_and_then_lets_nobody_in() {
     let scene = Scene::new();
     let caller = Caller::this_thread(&scene.here, Role::Agent);
-    scene.gate.enter(caller).unwrap();
+    scene.gate.enter(Some(caller)).unwrap();
     assert_eq!(scene.close().holders, [Holder::Thread(caller.thread)].into());
-    assert!(Closed::is_behind(&scene.journal.gate(OLD).unwrap().enter(caller).unwrap_err()));
-    scene.gate.leave(caller);
+    assert!(Closed::is_behind(&scene.journal.gate(OLD).unwrap().enter(Some(caller)).unwrap_err()));
+    scene.gate.leave(Some(caller));
     assert_eq!(scene.close().holders, [].into());
-    assert!(Closed::is_behind(&scene.gate.enter(caller).unwrap_err()));
+    assert!(Closed::is_behind(&scene.gate.enter(Some(caller)).unwrap_err()));
     assert!(Closed::is_behind(&scene.ticket(&other_machine(), Change::Destructive).unwrap_err()));
 }
 
@@ -57,7 +57,7 @@ fn a_gate_closes_only_once_a_running_thread_has_left_it_and_then_lets_nobody_in(
 fn every_thread_of_another_container_is_waited_for() {
     let scene = Scene::new();
     let caller = |thread| Caller { role: Role::Agent, namespaces: !scene.here.namespaces, thread };
-    [8, 7, 9].into_iter().for_each(|thread| scene.gate.enter(caller(thread)).unwrap());
+    [8, 7, 9].into_iter().for_each(|thread| scene.gate.enter(Some(caller(thread))).unwrap());
     assert_eq!(scene.close().holders, [7, 8, 9].map(Holder::Contained).into());
 }
 
@@ -65,7 +65,7 @@ fn every_thread_of_another_container_is_waited_for() {
 fn a_gate_that_has_gone_with_its_journal_is_closed() {
     let scene = Scene::new();
     assert!(crate::remove_journals_files(&scene.journal.directory, "").unwrap());
-    assert!(Closed::is_behind(&scene.gate.enter(Caller::this_thread(&scene.here, Role::Agent)).unwrap_err()));
+    assert!(Closed::is_behind(&scene.gate.enter(None).unwrap_err()));
 }
 
 #[test]
