@@ -220,6 +220,17 @@ fn a_snapshot_of_redone_work_does_not_read_the_notes_again_for_each_lost_read() 
     finish(&mut job).exits_with(0);
 }
 
+#[test]
+fn a_link_that_the_model_resolves_stops_the_run_if_it_was_pointed_elsewhere_until_it_is_excluded() {
+    let script = "at('saved'); say(read(os.path.realpath('first/a'))); at('lost')";
+    let mut job = restore(script);
+    shell(&job.sandbox, "ln -sfn other first");
+    finish(&mut job).exits_with(65).says("work/first, and that link has been changed");
+    job.run_instead(&plan(&model(script)).options("--exclude first"));
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "3\n");
+}
+
 /// B911.
 #[test]
 fn an_input_that_the_job_renames_stops_the_run_if_a_link_to_its_directory_was_exchanged() {

@@ -1,4 +1,4 @@
-//! Stops redone work that would rename or link another file than the lost work did.
+//! Stops redone work that would rename or link another file than the lost work did, or read another symbolic link.
 //!
 //! The source of a `rename` or a `link` is an input like any other. Its uses are numbered by the path as the program
 //! spells it, so it makes no difference whether somebody exchanges two files, their directories, or links to those.
@@ -16,6 +16,7 @@ use cutline_protocol::Epoch;
 use cutline_undo::identity::{FileId, Inode, Status};
 use cutline_undo::reads::{Kept, Lost, Own, Read, directory_of};
 use rustix::fd::{AsFd, RawFd};
+use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::io;
@@ -31,11 +32,28 @@ pub(in super::super) fn handle_source(
     follows: bool,
 ) -> isize {
     let Some(name) = name_of(from, path) else { return 0 };
-    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, to, follows))?))
+    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, Some(to), follows))?))
+}
+
+/// Likewise for `readlink`, by which `realpath` finds the input that a link is pointed at. It also asks about each
+/// directory on the way, and those need no note.
+pub(in super::super) fn handle_link_read(from: RawFd, path: &CStr) -> isize {
+    let Some(name) = name_of(from, path) else { return 0 };
+    let read = |it: &mut Rereading| {
+        let key = name.join(SOURCES);
+        let lost = is_due(&key).then(|| it.covering(&key)).transpose()?.flatten();
+        let was_link = lost.is_some_and(|it| FileType::from_raw_mode(it.entry.read.mode).is_symlink());
+        // Each machine points the link behind `$TMPDIR` at its own directory.
+        match (was_link || name.is_symlink()) && *name != *settings().temporary_link {
+            true => it.take(&name, None, false),
+            false => Ok(0),
+        }
+    };
+    operation::change(&[], || Ok::<_, Stall>(with(read)?))
 }
 
 impl Rereading {
-    fn take(&mut self, name: &Path, to: (RawFd, &CStr), follows: bool) -> io::Result<isize> {
+    fn take(&mut self, name: &Path, to: Option<(RawFd, &CStr)>, follows: bool) -> io::Result<isize> {
         let key = name.join(SOURCES);
         let found = super::what_is_named(name, follows)?;
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
@@ -100,6 +118,8 @@ fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Res
     let is_same = match found {
         // The job had put it there, and the rank that did so may be behind this time.
         _ if read.directory.is_none() => true,
+        // `--exclude` follows symbolic links to where they lead now.
+        _ if name.canonicalize().is_ok_and(|it| settings().layout.excludes(&it)) => true,
         // Its bytes are compared when it is read.
         Some((file, _)) if file.id == read.file || lost.was_rebuilt_as(file.id)? => true,
         Some((file, status)) if status.is_regular() => {
@@ -123,7 +143,8 @@ fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Res
     Ok((is_same || is_moved()?).then_some(0))
 }
 
-fn stop(name: &Path, (from, to): (RawFd, &CStr)) -> isize {
+fn stop(name: &Path, to: Option<(RawFd, &CStr)>) -> isize {
+    let Some((from, to)) = to else { return super::stop(name, "that link has been changed since") };
     (hooks().doubt)(&format!(
         "is redoing lost work that had moved or linked {0} to {1}, and somebody has exchanged or removed the first since; put \
          it back and run the same command again, or add --exclude {0} to have it take what is there, or start anew with --fresh",
