@@ -231,6 +231,24 @@ fn a_link_that_the_model_resolves_stops_the_run_if_it_was_pointed_elsewhere_unti
     assert_eq!(job.sandbox.read("work/result"), "3\n");
 }
 
+#[test]
+fn a_removal_a_chdir_and_a_lock_that_have_failed_fail_again() {
+    let tools = "def works(call, *words):\n try: call(*words); return True\n except OSError: return False";
+    let lock = "works(os.open, 'warm', os.O_CREAT | os.O_EXCL), works(os.mkdir, 'other')";
+    let calls = format!("say(works(os.remove, 'flag'), works(os.chdir, 'new/..'), {lock})");
+    let model = model(&format!("{tools}\nat('saved'); {calls}; at('released'); {calls}; at('lost')"));
+    let mut job = save(&model, model.sandbox());
+    job.cue("saved");
+    job.prints("at released");
+    shell(&job.sandbox, "rm -r warm other; touch flag; mkdir new");
+    job.cue("released");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "False False False False\nTrue True True True\n");
+}
+
 /// B911.
 #[test]
 fn an_input_that_the_job_renames_stops_the_run_if_a_link_to_its_directory_was_exchanged() {

@@ -9,9 +9,9 @@ use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
 use crate::identity::{FileId, Status};
 use crate::journal::Journal;
 use crate::past::Past;
-use crate::record::{Key, KeyHash};
+use crate::record::{Key, KeyHash, Name};
 use crate::records::{Records, random};
-use cutline_protocol::Epoch;
+use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io;
@@ -86,15 +86,34 @@ impl Lost {
 }
 
 impl Journal {
+    /// [`Self::has_record_of_name`] for any of the `paths`. Mostly the present `epoch` has the first, which is quick to find.
+    pub fn has_record_of_any<'a>(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        paths: impl Iterator<Item = &'a Path>,
+    ) -> io::Result<bool> {
+        let mut names = paths.filter_map(name_at).peekable();
+        if names.peek().map(|it| self.records(incarnation, epoch).entry(it)).transpose()?.flatten().is_some()
+        {
+            return Ok(true);
+        }
+        let epochs = self.epochs_from(Epoch(0))?;
+        names.map(|it| has_entry(&epochs, &it)).find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
+    }
+
     /// Whether any record that is still there says that the job has made, removed or renamed `path`.
     pub fn has_record_of_name(&self, path: &Path) -> io::Result<bool> {
-        let Some(name) = name_at(path) else { return Ok(false) };
-        for records in self.epochs_from(Epoch(0))? {
-            records.refresh(&Key::of_name(&name, "name"))?;
-            if records.entry(&name)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        name_at(path).map_or(Ok(false), |name| has_entry(&self.epochs_from(Epoch(0))?, &name))
     }
+}
+
+fn has_entry(epochs: &[Records], name: &Name) -> io::Result<bool> {
+    for records in epochs {
+        records.refresh(&Key::of_name(name, "name"))?;
+        if records.entry(name)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -4,13 +4,15 @@
 //! n-th open of a path finds what the n-th open has found before, and later ones find what is there. That is a plain
 //! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
 //!
-//! [`names`] does the same for looks, [`listed`] for listings, and [`sources`] for renames and links. [`edits`] covers the
+//! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
+//! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
 //! [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
+mod clashes;
 mod edits;
 mod gaps;
 mod listed;
@@ -21,13 +23,14 @@ mod sources;
 mod syncing;
 mod tasks;
 
+pub(super) use clashes::handle_creation;
 pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, watch_restored, watch_restored_mappings,
 };
 pub(super) use listed::listing;
-pub(super) use names::look;
+pub(super) use names::{enter, look};
 pub(super) use noting::handle_emptying;
-pub(super) use sources::handle_source;
+pub(super) use sources::{Purpose, handle_source};
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
 
@@ -133,6 +136,11 @@ enum Answer {
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
     let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
+    if flags.contains(OFlags::CREATE | OFlags::EXCL)
+        && let error @ ..0 = handle_creation(from, path)
+    {
+        return error;
+    }
     if flags.contains(OFlags::CREATE) {
         name_of(from, path).inspect(|name| names::note_creation(name, false));
     }

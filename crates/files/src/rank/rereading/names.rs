@@ -35,6 +35,13 @@ pub(super) enum Call<'a> {
     Reading,
     /// An open of a directory, or for writing. Nothing can stand in for its file.
     OtherOpen,
+    /// `chdir`, likewise.
+    Entering,
+}
+
+/// `chdir`.
+pub(in super::super) fn enter(path: &CStr, call: impl Fn() -> isize) -> isize {
+    name_of(libc::AT_FDCWD, path).map_or_else(&call, |name| counted(&name, Call::Entering, &call))
 }
 
 /// `stat` or `access`, which must show the file that the next open is going to find. `call` makes it for a path.
@@ -80,7 +87,7 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
         let may_differ = match kind {
             Call::Look(_) => result == ABSENT || result >= 0,
             Call::Reading => false,
-            Call::OtherOpen => result == ABSENT,
+            Call::OtherOpen | Call::Entering => result == ABSENT,
         };
         if may_differ && !is_hidden && is_due(&key) {
             let work = || {
@@ -113,7 +120,8 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
             0 => {}
             operation::JOB_HAS_ENDED => return result,
             error => {
-                (result >= 0 && call_for.is_none()).then(|| super::closing::close(result as RawFd));
+                (result >= 0 && matches!(kind, Call::Reading | Call::OtherOpen))
+                    .then(|| super::closing::close(result as RawFd));
                 return error;
             }
         }

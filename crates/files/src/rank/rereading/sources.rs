@@ -1,4 +1,4 @@
-//! Stops redone work that would rename or link another file than the lost work did, or read another symbolic link.
+//! Stops redone work that would rename, link or remove another file than the lost work did, or read another symbolic link.
 //!
 //! The source of a `rename` or a `link` is an input like any other. Its uses are numbered by the path as the program
 //! spells it, so it makes no difference whether somebody exchanges two files, their directories, or links to those.
@@ -12,8 +12,7 @@ use super::{Rereading, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, 
 use crate::agent::is_any_output;
 use crate::places::Domain;
 use crate::read_counts::SOURCES;
-use cutline_protocol::Epoch;
-use cutline_undo::identity::{FileId, Inode, Status};
+use cutline_undo::identity::{Inode, Status};
 use cutline_undo::reads::{Kept, Lost, Own, Read, directory_of};
 use rustix::fd::{AsFd, RawFd};
 use rustix::fs::FileType;
@@ -22,39 +21,39 @@ use std::ffi::CStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::atomic::Ordering::SeqCst;
 use xxhash_rust::xxh3::xxh3_128;
 
-/// Comes before the call, which `follows` a last symbolic link or not. Any result but 0 takes the place of the call's.
-pub(in super::super) fn handle_source(
-    (from, path): (RawFd, &CStr),
-    to: (RawFd, &CStr),
-    follows: bool,
-) -> isize {
-    let Some(name) = name_of(from, path) else { return 0 };
-    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, Some(to), follows))?))
+#[derive(Clone, Copy)]
+pub(in super::super) enum Purpose<'a> {
+    /// `rename` or `link`, which `follows` a last symbolic link or not.
+    Naming {
+        to: (RawFd, &'a CStr),
+        follows: bool,
+    },
+    Removal,
+    /// By `readlink`, `realpath` finds the input that a link is pointed at.
+    LinkRead,
 }
 
-/// Likewise for `readlink`, by which `realpath` finds the input that a link is pointed at. It also asks about each
-/// directory on the way, and those need no note.
-pub(in super::super) fn handle_link_read(from: RawFd, path: &CStr) -> isize {
+/// Comes before the call. Any result but 0 takes the place of the call's.
+pub(in super::super) fn handle_source(from: RawFd, path: &CStr, purpose: Purpose) -> isize {
     let Some(name) = name_of(from, path) else { return 0 };
-    let read = |it: &mut Rereading| {
-        let key = name.join(SOURCES);
-        let lost = is_due(&key).then(|| it.covering(&key)).transpose()?.flatten();
-        let was_link = lost.is_some_and(|it| FileType::from_raw_mode(it.entry.read.mode).is_symlink());
-        // Each machine points the link behind `$TMPDIR` at its own directory.
-        match (was_link || name.is_symlink()) && *name != *settings().temporary_link {
-            true => it.take(&name, None, false),
-            false => Ok(0),
-        }
-    };
-    operation::change(&[], || Ok::<_, Stall>(with(read)?))
+    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, purpose))?))
 }
 
 impl Rereading {
-    fn take(&mut self, name: &Path, to: Option<(RawFd, &CStr)>, follows: bool) -> io::Result<isize> {
-        let key = name.join(SOURCES);
+    /// `realpath` also asks about each directory on the way. Each machine points the link behind `$TMPDIR` at its own.
+    fn is_link_to_input(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
+        let lost = is_due(key).then(|| self.covering(key)).transpose()?.flatten();
+        let was_link = lost.is_some_and(|it| FileType::from_raw_mode(it.entry.read.mode).is_symlink());
+        Ok((was_link || name.is_symlink()) && *name != *settings().temporary_link)
+    }
+
+    fn take(&mut self, name: &Path, purpose: Purpose) -> io::Result<isize> {
+        let (key, follows) = (name.join(SOURCES), matches!(purpose, Purpose::Naming { follows: true, .. }));
+        if matches!(purpose, Purpose::LinkRead) && !self.is_link_to_input(name, &key)? {
+            return Ok(0);
+        }
         let found = super::what_is_named(name, follows)?;
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
             let file = found.as_ref().map(|it| it.0.id);
@@ -63,7 +62,9 @@ impl Rereading {
                 && self.has_come_from_outside(&key, file)?
             {
                 true => -libc::ENOENT as isize,
-                false => compare(name, &lost, found.as_ref())?.unwrap_or_else(|| stop(name, to)),
+                false => {
+                    compare(name, &lost, found.as_ref(), purpose)?.unwrap_or_else(|| stop(name, purpose))
+                }
             };
             self.count_redone(&key);
             return Ok(result);
@@ -78,7 +79,11 @@ impl Rereading {
                 (!is_placed_by_job(domain, [name, &real])?).then(|| directory_of(name)).flatten();
             if !status.is_regular() {
                 read.hash = hash_of_link(name);
-            } else if read.directory.is_some() && may_hash(read.size_bytes) {
+            } else if read.directory.is_some()
+                && (!matches!(purpose, Purpose::Removal)
+                    || read.size_bytes <= super::noting::COPY_BYTES_MAX[0])
+                && may_hash(read.size_bytes)
+            {
                 // A file can be moved that cannot be read.
                 let _ = readers::with(file.id, file.fd.as_fd(), |fd| read.take_hash(fd));
             }
@@ -89,18 +94,14 @@ impl Rereading {
     }
 }
 
-/// Whether the job has lately changed one of the `paths`, or a directory above it.
-fn is_placed_by_job(domain: Domain, paths: [&Path; 2]) -> io::Result<bool> {
-    let (journal, previous) =
-        (settings().layout.nearest(domain).1, Epoch(page().previous_epoch.load(SeqCst)));
-    for path in BTreeSet::from_iter(paths.into_iter().flat_map(Path::ancestors)).into_iter().rev() {
-        for epoch in BTreeSet::from([previous, page().epoch()]).into_iter().rev() {
-            if journal.records(settings().incarnation, epoch).has_changed(FileId(0), path)? {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
+/// Whether the job has, as far back as a rollback can go, changed one of the `paths`, or a directory above it.
+pub(super) fn is_placed_by_job(domain: Domain, paths: [&Path; 2]) -> io::Result<bool> {
+    let paths = BTreeSet::from_iter(paths.into_iter().flat_map(Path::ancestors));
+    settings().layout.nearest(domain).1.has_record_of_any(
+        page().epoch(),
+        settings().incarnation,
+        paths.into_iter().rev(),
+    )
 }
 
 fn hash_of_link(name: &Path) -> Option<u128> {
@@ -108,7 +109,12 @@ fn hash_of_link(name: &Path) -> Option<u128> {
 }
 
 /// None if the work has to stop.
-fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Result<Option<isize>> {
+fn compare(
+    name: &Path,
+    lost: &Lost,
+    found: Option<&(Inode, Status)>,
+    purpose: Purpose,
+) -> io::Result<Option<isize>> {
     let read = &lost.entry.read;
     if read.kept == Kept::Absence {
         let is_new = found.is_some() && !settings().is_begun_anew;
@@ -120,6 +126,13 @@ fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Res
         _ if read.directory.is_none() => true,
         // `--exclude` follows symbolic links to where they lead now.
         _ if name.canonicalize().is_ok_and(|it| settings().layout.excludes(&it)) => true,
+        // Scripts may do as they please with output that the job only clears away.
+        _ if matches!(purpose, Purpose::Removal)
+            && found.is_none_or(|it| it.0.id != read.file)
+            && OwnNames::read(lost)?.has_outputs_in(&read.real) =>
+        {
+            true
+        }
         // Its bytes are compared when it is read.
         Some((file, _)) if file.id == read.file || lost.was_rebuilt_as(file.id)? => true,
         Some((file, status)) if status.is_regular() => {
@@ -143,8 +156,14 @@ fn compare(name: &Path, lost: &Lost, found: Option<&(Inode, Status)>) -> io::Res
     Ok((is_same || is_moved()?).then_some(0))
 }
 
-fn stop(name: &Path, to: Option<(RawFd, &CStr)>) -> isize {
-    let Some((from, to)) = to else { return super::stop(name, "that link has been changed since") };
+fn stop(name: &Path, purpose: Purpose) -> isize {
+    let (from, to) = match purpose {
+        Purpose::Naming { to, .. } => to,
+        Purpose::Removal => {
+            return super::stop(name, "somebody has replaced or removed it before the job could");
+        }
+        Purpose::LinkRead => return super::stop(name, "that link has been changed since"),
+    };
     (hooks().doubt)(&format!(
         "is redoing lost work that had moved or linked {0} to {1}, and somebody has exchanged or removed the first since; put \
          it back and run the same command again, or add --exclude {0} to have it take what is there, or start anew with --fresh",
