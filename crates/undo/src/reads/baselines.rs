@@ -11,7 +11,7 @@ use crate::identity::{FileId, Inode, RawPath, Status, hash_path};
 use crate::journal::Journal;
 use crate::records::{Records, random};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -24,11 +24,13 @@ pub struct Baseline {
     since_ns: u64,
     /// Each with the hash of its target, if it is a symbolic link.
     names: BTreeMap<RawPath, Option<u64>>,
+    /// The inode numbers of those that earlier epochs had pinned. A commit unpins them, which moves their time of change.
+    pinned: BTreeMap<RawPath, u64>,
 }
 
 impl Baseline {
     /// `draft` has just been made in the journal.
-    fn take(path: &Path, draft: &Inode) -> io::Result<Self> {
+    fn take(path: &Path, draft: &Inode, pinned: &BTreeSet<u64>) -> io::Result<Self> {
         let directory = Inode::open(&path.join("."))?.ok_or(io::ErrorKind::NotFound)?;
         let (status, now) = (directory.status()?, draft.status()?);
         let all = entries(&directory.magic_link())?;
@@ -47,7 +49,10 @@ impl Baseline {
             let target = it.may_be_link().then(|| target_of(&it.path)).flatten();
             (it.path.file_name().unwrap_or_default().into(), target)
         };
-        Ok(Self { directory: directory.id, since_ns, names: all.iter().map(describe).collect() })
+        let pinned = all.iter().filter(|it| pinned.contains(&it.inode_number));
+        let pinned =
+            pinned.map(|it| (it.path.file_name().unwrap_or_default().into(), it.inode_number)).collect();
+        Ok(Self { pinned, directory: directory.id, since_ns, names: all.iter().map(describe).collect() })
     }
 
     pub fn names(&self) -> impl Iterator<Item = &Path> {
@@ -60,7 +65,8 @@ impl Baseline {
 
     /// Whether `path`, which ends in this directory, is as it was. It does not follow a last symbolic link.
     pub fn agrees_with(&self, path: &Path, journal: &Journal) -> io::Result<bool> {
-        let then = self.names.get(Path::new(path.file_name().unwrap_or_default()));
+        let name = Path::new(path.file_name().unwrap_or_default());
+        let then = self.names.get(name);
         let look = || {
             let Some(file) = Inode::open(path)? else { return Ok(then.is_none()) };
             let status = file.status()?;
@@ -68,6 +74,8 @@ impl Baseline {
                 && super::directory_of(path) == Some(self.directory)
                 && (!status.is_regular()
                     || status.changed_ns() < self.since_ns
+                    || (self.pinned.get(name) == Some(&status.inode().1)
+                        && status.modified_ns() < self.since_ns)
                     || journal.changed_ns_without_pins(&file, status) < self.since_ns
                     || journal.changed_ns_before_pins(&file, status)?.is_some_and(|it| it < self.since_ns)))
         };
@@ -117,8 +125,14 @@ impl Records {
     }
 
     fn write_baseline(&self, directory: &Path, draft: &Path, path: &Path) -> io::Result<bool> {
+        let (journal, mut pinned) = (Journal::at(disk::parent(&self.directory), self.key), BTreeSet::new());
+        for earlier in journal.all_epochs()?.iter().filter(|it| it.epoch < self.epoch) {
+            pinned.extend(
+                earlier.listing()?.iter().filter(|it| it.name().ends_with(".pin")).map(|it| it.inode_number),
+            );
+        }
         let file = Inode::new(open_or_create(draft)?)?;
-        let baseline = match Baseline::take(directory, &file) {
+        let baseline = match Baseline::take(directory, &file, &pinned) {
             Err(error) if is_out_of_reach(&error) => return Ok(false),
             baseline => baseline?,
         };

@@ -14,7 +14,7 @@ use super::baselines::Baseline;
 use super::handled::Handled;
 use super::{Entry, Kept};
 use crate::disk::{self, entries, is_first, make_directory, unless_absent};
-use crate::identity::{FileId, Status};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::{Journal, remove_tree};
 use crate::new_names::NewNames;
 use crate::record::Key;
@@ -96,7 +96,7 @@ pub struct Gap {
     /// Not 0 if it was in a [`Burst`].
     pub paths: u64,
     /// When the snapshot that it went back to was announced, by the journal's clock.
-    pub cut_ns: u64,
+    cut_ns: u64,
     epochs: Vec<Epoch>,
     lost: Records,
 }
@@ -106,6 +106,19 @@ impl Gap {
     pub fn baselines(&self, directory: &Path) -> io::Result<Vec<Baseline>> {
         let read = |epoch: &Epoch| self.lost.read_baseline(&self.lost.baseline_path(directory, *epoch));
         self.epochs.iter().filter_map(|it| read(it).transpose()).collect()
+    }
+
+    /// A directory's entries move both its times, and a rename of it only one.
+    pub fn has_come_since_cut(&self, file: &Inode, status: Status) -> bool {
+        let since_ns = match status.is_directory() && status.changed_ns() == status.modified_ns() {
+            true => status.born_ns().unwrap_or(status.changed_ns()),
+            false if status.is_regular() || status.is_directory() => {
+                self.journal.changed_ns_without_pins(file, status)
+            }
+            // Nothing accounts for the pins of a symbolic link.
+            false => status.born_ns().unwrap_or(status.modified_ns()),
+        };
+        since_ns >= self.cut_ns
     }
 
     pub fn handled(&self) -> io::Result<Handled> {
@@ -191,11 +204,9 @@ impl Journal {
                 is_first(rustix::fs::link(&baseline.path, lost.baselines_directory().join(baseline.name())))?;
             }
         }
-        // The marker is made just before the cut. A restored incarnation begins after its cut.
-        let begun = self.incarnation_directory(first.incarnation).join("cache");
-        let was_restored =
-            self.numbered("undone")?.iter().any(|(it, _)| *it == [first.incarnation.0, first.epoch.0]);
-        let made = unless_absent(Status::at(&if was_restored { begun } else { first.marker() }))?;
+        // The marker is made just before the cut. For a restored incarnation, the end of its rollback takes that place.
+        let undone = self.entrance().join(format!("undone.{}.{}", first.incarnation, first.epoch));
+        let made = unless_absent(Status::at(&undone).or_else(|_| Status::at(&first.marker())))?;
         let cut_ns = made.map_or(0, |it| it.born_ns().unwrap_or(it.modified_ns()));
         lost.create(
             &marks_key(),

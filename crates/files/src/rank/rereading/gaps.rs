@@ -148,12 +148,20 @@ impl Rereading {
             return Ok(());
         }
         // A new command that begins the work anew is meant to find the files that have come since.
+        let (mut changed, last) = (BTreeSet::new(), counter.outcome());
         for gap in gaps.iter_mut().filter(|_| read.is_file() || !settings().is_begun_anew) {
-            let changed = match read.kept {
-                Kept::Listing => gap.find_change_in_listing(&read.real, copy)?,
-                _ => gap.find_change(read, counter.outcome())?,
+            match read.kept {
+                Kept::Listing => changed.extend(gap.changes_in_listing(&read.real, copy)?),
+                _ => changed.extend(gap.has_changed(read, last)?.then(|| name_in_key(&read.path).into())),
+            }
+        }
+        // The oldest gap knows of all that the job has done since.
+        for (path, oldest) in changed.iter().filter_map(|it| Some((it, gaps.first()?))) {
+            let is_own = match read.kept {
+                Kept::Listing => oldest.is_own_name(path, 0)?,
+                _ => oldest.is_own_change(read, last)?,
             };
-            changed.inspect(|it| stop(it));
+            (!is_own).then(|| stop(path));
         }
         Ok(())
     }
@@ -190,27 +198,25 @@ impl OpenGap {
     }
 
     /// `last` is what the path's last use has found, which this one has not.
-    fn find_change(&mut self, read: &Read, last: Outcome) -> io::Result<Option<PathBuf>> {
-        let (name, kind) = (name_in_key(&read.path), FileType::from_raw_mode(read.mode));
-        let paths = Vec::from_iter(links_from(name));
+    fn has_changed(&mut self, read: &Read, last: Outcome) -> io::Result<bool> {
+        let paths = Vec::from_iter(links_from(name_in_key(&read.path)));
         let mut has_changed = match last {
             Outcome::UNKNOWN => false,
-            // The lists of outputs have only regular files, so nothing else says who has made this before the cut.
-            Outcome::ABSENT_BEFORE_CUT if read.kept != Kept::Absence && !kind.is_file() => {
-                Status::at(name).is_ok_and(|it| it.born_ns().unwrap_or(it.modified_ns()) >= self.gap.cut_ns)
-            }
-            Outcome::ABSENT_BEFORE_CUT => read.kept != Kept::Absence && !self.is_from_before_cut(&paths),
+            Outcome::ABSENT_BEFORE_CUT => read.kept != Kept::Absence && self.has_come_since_cut(&paths)?,
             _ => true,
         };
         for path in paths.iter().filter(|it| is_input(it)) {
             has_changed = has_changed || !self.agrees_with_baselines(path)?;
         }
-        if !has_changed {
-            return Ok(None);
-        }
+        Ok(has_changed)
+    }
+
+    fn is_own_change(&self, read: &Read, last: Outcome) -> io::Result<bool> {
+        let (name, kind) = (name_in_key(&read.path), FileType::from_raw_mode(read.mode));
+        let paths = Vec::from_iter(links_from(name));
         // The job has emptied this name, and that says nothing about the file that has come to it.
         let is_delivery = last == Outcome::ABSENT && kind.is_file() && paths.len() == 1;
-        let is_own = match is_delivery && !self.gap.journal.is_remote()? {
+        Ok(match is_delivery && !self.gap.journal.is_remote()? {
             true => {
                 self.is_own_file(read.file, name)? || self.is_own_name(&read.real, 1)? || {
                     // A rank notes a file as the job's only after it has made it.
@@ -223,31 +229,29 @@ impl OpenGap {
                 paths.iter().map(|it| &**it).chain([&*read.real]).try_fold(false, is_own)?
                     || (kind.is_file() && self.is_own_file(read.file, name)?)
             }
-        };
-        Ok((!is_own).then(|| name.into()))
+        })
     }
 
-    /// For a file behind symbolic links, which the job may have made before the cut.
-    fn is_from_before_cut(&self, paths: &[PathBuf]) -> bool {
-        let mut links = paths.iter().flat_map(|it| it.ancestors()).filter(|it| it.is_symlink()).peekable();
-        let is_old = |path: &Path| {
-            Status::at(path).is_ok_and(|it| it.born_ns().unwrap_or(it.modified_ns()) < self.gap.cut_ns)
-        };
-        links.peek().is_some() && links.chain(paths.last().map(|it| &**it)).all(is_old)
+    /// Whether the stamps say that anything on the way through `paths` has come to its name since the cut.
+    fn has_come_since_cut(&self, paths: &[PathBuf]) -> io::Result<bool> {
+        for path in BTreeSet::from_iter(paths.iter().flat_map(|it| it.ancestors())) {
+            if let Some((file, status)) = super::what_is_named(path, false)?
+                && !self.handled.has_file(file.id)
+                && self.gap.has_come_since_cut(&file, status)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    fn find_change_in_listing(&mut self, directory: &Path, entries: &[u8]) -> io::Result<Option<PathBuf>> {
+    fn changes_in_listing(&mut self, directory: &Path, entries: &[u8]) -> io::Result<BTreeSet<PathBuf>> {
         let (now, mut changed) = (BTreeSet::from_iter(listed::names_in(entries)), BTreeSet::new());
         for baseline in self.baselines(directory)? {
             changed
                 .extend(now.symmetric_difference(&baseline.names().collect()).map(|it| directory.join(it)));
         }
-        for path in changed {
-            if !self.is_own_name(&path, 0)? {
-                return Ok(Some(path));
-            }
-        }
-        Ok(None)
+        Ok(changed)
     }
 
     /// Whether the job or cutline has made or removed `path`, or a directory above it. The records of the `skipped` last
