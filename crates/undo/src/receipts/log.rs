@@ -16,7 +16,7 @@ use crate::journal::{Journal, remove_tree};
 use crate::past::Successors;
 use crate::records::Records;
 use cutline_protocol::{Block, Epoch, Incarnation, Secret};
-use rustix::fd::{AsFd, OwnedFd};
+use rustix::fd::{AsFd, AsRawFd, OwnedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
@@ -148,11 +148,20 @@ pub fn sync(
         let is_due = records.incarnation == incarnation && epochs.contains(&records.epoch);
         let logs = if is_due { entries(&directory)? } else { Vec::new() };
         if !logs.is_empty() {
+            logs.iter().for_each(|it| start_writing(&it.path));
             paths.extend(logs.into_iter().map(|it| it.path));
             paths.extend([directory, records.receipts_directory(), journal.directory.clone()]);
         }
     }
     disk::sync_all(&paths, &mut Default::default())
+}
+
+/// Each child process has a log. Once all are on their way to the disk, one commit of the file system serves them all.
+fn start_writing(path: &Path) {
+    if let Ok(file) = std::fs::File::open(path) {
+        // SAFETY: the call takes only numbers.
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+    }
 }
 
 /// Comes when the journal's floor has moved over the `committed` epochs. Their receipts stay, and older ones go.
