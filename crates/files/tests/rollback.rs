@@ -10,6 +10,7 @@ mod power_cuts;
 mod receipts;
 mod scripts;
 mod stage;
+mod taken;
 
 use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, Incarnation};
@@ -284,8 +285,18 @@ fn a_rank_that_has_not_cut_does_so_before_it_touches_what_another_changed_after_
 /// inside that call, a restore would raise the flag once more.
 #[test]
 fn a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore() {
+    an_answered_write_is_not_made_again(|| Stage::with_inputs(0));
+}
+
+#[test]
+fn nor_is_it_on_a_file_server() {
+    let Some(mounted) = scripts::Mounted::by(scripts::FUSE) else { return };
+    an_answered_write_is_not_made_again(|| Stage::within(mounted.0.path(), 0));
+}
+
+fn an_answered_write_is_not_made_again(new_stage: impl Fn() -> Stage) {
     for (after_the_cut, is_spoiled) in [("patch other 0 x", false), ("put 1 x", false), ("put 0 x", true)] {
-        let stage = Stage::with_inputs(0);
+        let stage = new_stage();
         fs::write(stage.path("flags"), "00").unwrap();
         let node = stage.sharing_node();
         let mut ranks = node.start(2, Epoch(0));
@@ -305,7 +316,7 @@ fn a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore
 /// land. It is not made again, so a snapshot that commits has to have it, also when a script has taken the file.
 #[test]
 fn a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.sharing_node();
     let mut ranks = node.start(2, Epoch(0));
     let [first, second] = &mut ranks[..] else { unreachable!() };
@@ -781,7 +792,7 @@ fn a_blocks_first_file_is_not_settled_for_lying_in_a_directory_that_another_bloc
 
 #[test]
 fn a_snapshot_that_does_not_commit_does_not_forget_that_a_removed_directory_had_files() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.sharing_node();
     let mut ranks = node.start(1, Epoch(0));
     ["mkdir jan", "append jan/1 day"].iter().for_each(|order| drop(ranks[0].ask(order)));

@@ -15,6 +15,7 @@ impl Layout {
     pub(crate) const NAMES: &[&str] = &[
         "config.json",
         crate::runtime::storage::DIRECTORY,
+        crate::seal::NAME,
         "ended.json",
         "exit-code-pending",
         "exit-code-returned",

@@ -197,7 +197,7 @@ fn lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log() {
 #[test]
 fn a_private_directory_that_has_been_moved_away_is_neither_made_again_in_public_nor_replaced_by_theirs() {
     for is_replaced in [false, true].into_iter().filter(|_| is_root()) {
-        let stage = Stage::with_inputs(0);
+        let stage = Stage::with_inputs(0).redoing();
         set_mode(&stage.path("x"), 0o700);
         let mut node = stage.sharing_node();
         node.start(1, Epoch(0))[0].ask("patch x/a 0 text");
@@ -296,6 +296,18 @@ fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
         let [kept] = &names_in(name.parent().unwrap())[..] else { panic!("not one directory is left") };
         assert_eq!(files.map(|it| kept.join(it).exists()), [true; 7], "{}", name.display());
     }
+}
+
+#[test]
+fn a_directory_of_the_users_that_is_given_the_temporary_directorys_name_keeps_its_numbered_files() {
+    let machine = Machine::new();
+    let custodian = machine.start();
+    let files = ["0/chapter", "2026/results"];
+    files.iter().for_each(|it| drop(cutline_private::create_file(&machine.usual_name().join(it)).unwrap()));
+    assert!(begin(&custodian).is_err());
+    assert!(custodian.remove_temporary_files().is_err());
+    let [kept] = &names_in(&machine.top.path().join("tmp"))[..] else { panic!("not one directory is left") };
+    assert_eq!(files.map(|it| kept.join(it).exists()), [true; 2]);
 }
 
 /// Sixteen digits are also a time in microseconds, and people keep directories under a commit's name.
