@@ -83,7 +83,13 @@ impl Job {
         let (file, len_bytes) = (Inode::new(log.as_fd()).unwrap(), line.len() as u64);
         recorder.record_inode(&file, None).unwrap();
         recorder.begin_change(file.id, file.fd, true).unwrap();
-        let to = Changing { file: file.id, fd: file.fd, is_remote: false, reader: &|| unreachable!() };
+        let to = Changing {
+            file: file.id,
+            fd: file.fd,
+            is_remote: false,
+            is_only_thread: true,
+            reader: &|| unreachable!(),
+        };
         let end = log.metadata().unwrap().len();
         recorder.expect_write(to, end, &[line.as_bytes()], WriteKind::Append).unwrap();
         recorder.expect_append(file.id, len_bytes).unwrap();

@@ -22,6 +22,7 @@ impl Custodian {
     ) -> io::Result<()> {
         let lease = || self.permit(incarnation);
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            let journal = journal.stopping_if_taken(self.places.stops_if_taken);
             let all = || Disk::of(&journal).running(incarnation);
             match cut {
                 None => receipts::check_at_end(&journal, incarnation, (block, &all), &lease)?,

@@ -15,7 +15,13 @@ pub(super) fn changing<T>(subject: Subject, fd: BorrowedFd, work: impl FnOnce(Ch
         let can_read = flags.contains(OFlags::RDWR) && !flags.contains(OFlags::DIRECT);
         if can_read { Ok(Box::new(fd)) } else { readers::lend(subject.file, fd) }
     };
-    work(Changing { file: subject.file, fd, is_remote: subject.is_remote, reader: &reader })
+    work(Changing {
+        file: subject.file,
+        fd,
+        is_remote: subject.is_remote,
+        is_only_thread: super::operation::is_the_only_one(),
+        reader: &reader,
+    })
 }
 
 /// The first `len` bytes of the program's `memory`. None if the kernel cannot read them all, and will say so to the program.

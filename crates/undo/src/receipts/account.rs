@@ -4,7 +4,7 @@ use super::checksum::{CELL_BYTES, Checksum, shares};
 use super::{Change, How};
 use cutline_protocol::Epoch;
 use rangemap::{RangeMap, RangeSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::ops::Range;
 
@@ -152,7 +152,7 @@ impl Account {
         self.origins == 1
             && self.unknown.is_empty()
             && self.unsummed.is_empty()
-            && self.pieces.iter().all(|it| it.old.is_some())
+            && self.pieces.iter().all(|it| it.old.is_some() && !it.how.may_race)
             && (self.took_turns() || !self.cells().any(|it| self.may_have_raced(it)))
     }
 
@@ -185,9 +185,16 @@ impl Account {
             let cell = now.cell(pieces[0].range.start)?;
             for mut group in overlapping(pieces.iter()) {
                 proved.extend(group.iter().filter(|it| cell.holds(it)).map(|it| it.range.clone()));
-                if group.iter().any(|it| proved.gaps(&it.range).next().is_some()) {
-                    group.sort_unstable_by_key(|it| std::cmp::Reverse(it.by.number));
-                    proved.extend(proved_together(&group, cell, at_cut.cell(pieces[0].range.start)?));
+                let span = group[0].range.start..group.iter().map(|it| it.range.end).fold(0, u64::max);
+                if proved.gaps(&span).next().is_none() {
+                    continue;
+                }
+                group.sort_unstable_by_key(|it| std::cmp::Reverse(it.by.number));
+                for made in histories(&group) {
+                    proved.extend(proved_together(&made, cell, at_cut.cell(span.start)?));
+                    if proved.gaps(&span).next().is_none() {
+                        break;
+                    }
                 }
             }
         }
@@ -250,7 +257,7 @@ impl Account {
             let is_exact = !self.unknown.overlaps(&whole)
                 && !self.unsummed.overlaps(&whole)
                 && (took_turns || !self.may_have_raced(pieces));
-            let add = |sum: Checksum, it: &Piece| Some(sum + it.new - it.old?);
+            let add = |sum: Checksum, it: &Piece| Some(sum + it.new - it.old.filter(|_| !it.how.may_race)?);
             let differs = match pieces.iter().try_fold(Checksum::OF_ZEROS, add).filter(|_| is_exact) {
                 Some(sum) => cell.sum(&whole) != sum,
                 None => self.lacks_write_in(pieces, cell, |_| true),
@@ -320,6 +327,17 @@ fn overlapping<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<Vec<&'a Piece
         end = end.max(piece.range.end);
     }
     groups
+}
+
+/// Which of `pieces`, the newest first, may have had an effect. Ranks that make the same change at once, as when all truncate
+/// a file, have it only once. And a process may have been killed between its last receipt and the write.
+fn histories<'a>(pieces: &[&'a Piece]) -> impl Iterator<Item = Vec<&'a Piece>> {
+    const KILLED_MAX: usize = 8;
+    let (mut distinct, mut seen) = (pieces.to_vec(), HashSet::new());
+    distinct.retain(|it| seen.insert((it.range.clone(), it.new, it.old)));
+    let lasts = BTreeMap::from_iter(pieces.iter().rev().map(|it| (it.by.writer, it.by)));
+    let without = |last| pieces.iter().copied().filter(|it| it.by != last).collect();
+    [pieces.to_vec(), distinct].into_iter().chain(lasts.into_values().take(KILLED_MAX).map(without))
 }
 
 /// For writes that have overwritten parts of one another, the newest first. The last few are proved together if they

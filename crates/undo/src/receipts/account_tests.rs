@@ -96,3 +96,18 @@ fn a_process_relies_on_its_bytes_until_it_closes_the_file_also_after_emptying_it
     model.account.add(1, Change::Closed);
     assert!(!model.judge().1[0]);
 }
+
+#[test]
+fn a_write_that_a_kill_has_prevented_or_that_two_ranks_make_at_once_spoils_no_proof() {
+    for is_made_twice in [false, true] {
+        let mut model = Model::new();
+        model.write(1, 0, b"........");
+        model.write(2, 1, b"a");
+        model.write(3, 4, b"b");
+        model.bytes[4] = b'.';
+        if is_made_twice {
+            model.write(4, 4, b"b");
+        }
+        assert_eq!(model.judge().0, [0; 0]);
+    }
+}

@@ -23,7 +23,7 @@ static KEYS: [u64; CELL_BYTES as usize / 8] = {
     keys
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Checksum(u128);
 
 impl Checksum {

@@ -142,7 +142,9 @@ fn draft_baseline(
         if it.is_log {
             bytes.size_bytes = account.own_lines_end(Inode::new(&file)?.file_system.is_remote());
         }
-        draft.add((it.file, &file), bytes, account.unknown())?;
+        if it.needs_baseline(bytes.size_bytes) {
+            draft.add((it.file, &file), bytes, account.unknown())?;
+        }
     }
     Ok(draft)
 }
@@ -240,7 +242,10 @@ pub(crate) fn write_baseline(
     for it in checked {
         let Some(file) = it.open()? else { continue };
         lease()?;
-        draft.add((it.file, &file), Bytes::of(&file, Status::of(&file)?.size_bytes()), &RangeSet::new())?;
+        let size_bytes = Status::of(&file)?.size_bytes();
+        if it.needs_baseline(size_bytes) {
+            draft.add((it.file, &file), Bytes::of(&file, size_bytes), &RangeSet::new())?;
+        }
     }
     draft.publish(target, lease)
 }

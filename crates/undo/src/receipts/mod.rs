@@ -53,6 +53,8 @@ pub(crate) struct How {
     pub is_relied_on: bool,
     /// No other process of the job was writing the file when this one began to.
     pub is_alone: bool,
+    /// Another thread may have changed the old bytes before this write came.
+    pub may_race: bool,
     /// It is no write of the job's, but a part of a baseline.
     pub is_baseline: bool,
 }

@@ -27,6 +27,8 @@ pub struct Changing<'a> {
     pub file: FileId,
     pub fd: BorrowedFd<'a>,
     pub is_remote: bool,
+    /// No other thread of the process is in a file call.
+    pub is_only_thread: bool,
     /// Lends a descriptor to read it.
     pub reader: &'a dyn Fn() -> io::Result<Box<dyn AsFd + 'a>>,
 }
@@ -98,8 +100,8 @@ impl Recorder {
             let zeros = Vec::from_iter(shares(&(range.start..end)).map(|_| Checksum::OF_ZEROS));
             self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
         }
-        self.log(to.file, Change::Erase { range: range.clone(), is_summed: end == erased.end, is_alone })
-            .map(|()| erased)
+        let is_summed = is_checked || (end == erased.end && to.is_only_thread);
+        self.log(to.file, Change::Erase { range: range.clone(), is_summed, is_alone }).map(|()| erased)
     }
 
     /// For bytes that no checksum can be had of: before they are mapped, or after a call has not done as expected.
@@ -153,6 +155,7 @@ impl Recorder {
             is_relied_on: kind == WriteKind::ByRank,
             // Another client may have written before, and this one still have older bytes in its cache.
             is_alone: is_alone && !to.is_remote,
+            may_race: !is_checked && !to.is_only_thread,
             is_baseline: false,
         };
         self.receipts.relied_on.extend(how.is_relied_on.then_some(to.file));

@@ -3,8 +3,12 @@
 use super::marks::{By, Mark, Stage};
 use super::{Lease, Watch};
 use crate::identity::FileId;
+use cutline_protocol::Epoch;
 use std::io;
 use std::path::PathBuf;
+
+/// See [`Checked::needs_baseline`].
+const OPEN_BYTES_MAX: u64 = 32 << 20;
 
 /// A file that a script may have seen finished, and so may edit while the job is making it again.
 pub(crate) struct Checked {
@@ -17,14 +21,27 @@ pub(crate) struct Checked {
     pub is_unfinished: bool,
     /// How many of the job's processes are writing it. None unless it has been watched since the rollback or its creation.
     pub writers: Option<u32>,
+    /// Its size in the lost work, if that is known not to have closed it.
+    left_open_at: Option<u64>,
     hash: u64,
 }
 
+impl Checked {
+    /// Whether all its present bytes are compared, and not only those that the job writes again. Every output is open at
+    /// a loss, and a restore cannot wait for them all to be read.
+    pub(crate) fn needs_baseline(&self, size_bytes: u64) -> bool {
+        self.left_open_at.is_none_or(|lost| size_bytes < lost.min(OPEN_BYTES_MAX))
+    }
+}
+
 impl Watch {
-    fn describe(&self, Mark { hash, path, state, .. }: Mark) -> Option<Checked> {
-        let may_be_taken =
-            state.minds_edits() || (state.may_lack_closes && !state.has_other_writers && !state.is_log);
-        let kept = state.kept.filter(|_| may_be_taken)?;
+    /// A program may also announce a file that it has only flushed, or end without closing it. Such a file counts until
+    /// the job has caught up there before the snapshot `open_until`. Without one, others may edit open files as they like.
+    fn describe(&self, Mark { hash, path, state, .. }: Mark, open_until: Option<Epoch>) -> Option<Checked> {
+        let is_redone = open_until.is_some_and(|floor| state.caught_up_at.is_none_or(|it| it >= floor));
+        // Others rotate a log that is held open.
+        let counts = state.minds_edits() || (is_redone && !state.has_other_writers && !state.is_log);
+        let kept = state.kept.filter(|_| counts)?;
         Some(Checked {
             path,
             file: kept.stands_for.unwrap_or(kept.file),
@@ -33,17 +50,25 @@ impl Watch {
             is_log: state.is_log,
             is_unfinished: kept.stage == Stage::Unfinished,
             writers: Some(kept.writers).filter(|it| *it < u32::MAX / 2),
+            left_open_at: (!state.was_seen_closed && !state.may_lack_closes).then_some(state.size_bytes),
             hash,
         })
     }
 
     pub(crate) fn all_checked(&self) -> io::Result<Vec<Checked>> {
-        self.peek_all().filter_map(|mark| mark.map(|it| self.describe(it)).transpose()).collect()
+        let floor = if self.is_empty() { Epoch(0) } else { self.journal.floor()? };
+        let describe = |mark: Mark| {
+            let counts_open = self.journal.stops_if_taken || mark.state.may_lack_closes;
+            self.describe(mark, counts_open.then_some(floor))
+        };
+        self.peek_all().filter_map(|mark| mark.map(describe).transpose()).collect()
     }
 
+    /// For a process of the job, which then reads all that it writes over.
     pub(crate) fn checked(&self, file: FileId) -> io::Result<Option<Checked>> {
         let Some(hash) = (if self.is_empty() { None } else { self.hash_of(file)? }) else { return Ok(None) };
-        Ok(self.peek(hash)?.and_then(|it| self.describe(it)).filter(|it| it.file == file))
+        let checked = self.peek(hash)?.and_then(|it| self.describe(it, Some(Epoch(u64::MAX))));
+        Ok(checked.filter(|it| it.file == file && it.left_open_at.is_none_or(|lost| lost < OPEN_BYTES_MAX)))
     }
 
     /// The error that asks for a restore, since somebody has edited the file. None if its watch has just ended.
