@@ -190,6 +190,7 @@ impl Account {
                     continue;
                 }
                 group.sort_unstable_by_key(|it| std::cmp::Reverse(it.by.number));
+                proved.extend(proved_around(&group, cell));
                 for made in histories(&group) {
                     proved.extend(proved_together(&made, cell, at_cut.cell(span.start)?));
                     if proved.gaps(&span).next().is_none() {
@@ -327,6 +328,25 @@ fn overlapping<'a>(pieces: impl Iterator<Item = &'a Piece>) -> Vec<Vec<&'a Piece
         end = end.max(piece.range.end);
     }
     groups
+}
+
+/// The rest of a write is proved if another inside it has found the bytes that complete it. That needs no order between
+/// ranks, as when they take turns at HDF5's metadata in the middle of a record.
+fn proved_around(pieces: &[&Piece], now: Cell) -> Vec<Range<u64>> {
+    const PIECES_MAX: usize = 256;
+    let (pieces, mut proved) =
+        (Vec::from_iter(pieces.iter().take(PIECES_MAX).map(|it| (it, now.sum(&it.range)))), Vec::new());
+    for (outer, outer_now) in &pieces {
+        for (inner, inner_now) in &pieces {
+            let parts = [outer.range.start..inner.range.start, inner.range.end..outer.range.end];
+            if inner.old == Some(outer.new - *outer_now + *inner_now)
+                && parts.iter().all(|it| it.start <= it.end)
+            {
+                proved.extend(parts.into_iter().filter(|it| !it.is_empty()));
+            }
+        }
+    }
+    proved
 }
 
 /// Which of `pieces`, the newest first, may have had an effect. Ranks that make the same change at once, as when all truncate

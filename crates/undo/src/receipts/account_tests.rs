@@ -111,3 +111,14 @@ fn a_write_that_a_kill_has_prevented_or_that_two_ranks_make_at_once_spoils_no_pr
         assert_eq!(model.judge().0, [0; 0]);
     }
 }
+
+#[test]
+fn a_record_is_proved_although_another_rank_has_written_into_it_before_and_after() {
+    let mut model = Model::new();
+    model.write(2, 4, b"a");
+    model.write(1, 0, b"....a...");
+    model.write(2, 4, b"b");
+    // The logs are read one after the other, and a long write does not read what it replaces.
+    (model.account.pieces[1].by.number, model.account.pieces[1].old) = (0, None);
+    assert_eq!(model.judge(), (Vec::new(), [false; 2]));
+}
