@@ -230,6 +230,8 @@ fn unproved(
     mut now: Bytes,
     mut at_cut: Bytes,
 ) -> io::Result<RangeSet<u64>> {
+    /// Comparing so many bytes at once is as quick as comparing one.
+    const CHUNK_BYTES: usize = 64;
     account.proved(&destroyed, &mut now, &mut at_cut)?.into_iter().for_each(|it| destroyed.remove(it));
     let mut parts = RangeSet::new();
     for share in destroyed.iter().flat_map(shares) {
@@ -237,8 +239,11 @@ fn unproved(
         let (present, old) = (now.cell(share.start)?.bytes(&share), at_cut.cell(share.start)?.bytes(&share));
         let differs = |at: &usize| present[*at] != old[*at];
         if present != old && present.iter().any(|it| *it != 0) {
-            let first = share.start + (0..old.len()).find(differs).unwrap_or(0) as u64;
-            let last = share.start + (0..old.len()).rfind(differs).unwrap_or(0) as u64;
+            let chunks = || present.chunks(CHUNK_BYTES).zip(old.chunks(CHUNK_BYTES));
+            let from = chunks().position(|(one, other)| one != other).unwrap_or(0) * CHUNK_BYTES;
+            let to = (chunks().rposition(|(one, other)| one != other).unwrap_or(0) + 1) * CHUNK_BYTES;
+            let first = share.start + (from..old.len()).find(differs).unwrap_or(0) as u64;
+            let last = share.start + (0..old.len().min(to)).rfind(differs).unwrap_or(0) as u64;
             // Zeros next to other new bytes are data too.
             parts.insert(if is_added {
                 first.min(at_cut.size_bytes.max(share.start))..share.end
