@@ -862,7 +862,7 @@ fn from_gives_up_no_commit_for_one_whose_files_have_been_removed() {
 /// Kills a step with no archive after a commit, lets `between` act, and runs the next to its end. Slurm is only its
 /// variables, and no directory is known to be shared. `addresses` end those of the nodes.
 fn resume_killed_step(addresses: [u8; 2], between: impl Fn(&Sandbox)) {
-    follow_killed_step(addresses, between, |_, _| (), 0);
+    follow_killed_step(addresses, between, |_, _| (), ONE_RUN);
 }
 
 /// Likewise, where `vary` adds to each step's command before the model's, and the next step is to return `code`.
@@ -870,7 +870,7 @@ fn follow_killed_step(
     addresses: [u8; 2],
     between: impl Fn(&Sandbox),
     vary: impl Fn(u32, &mut std::process::Command),
-    code: i32,
+    log: &str,
 ) {
     let sandbox = model().sandbox();
     let [.., high, low] = std::process::id().to_be_bytes();
@@ -901,10 +901,10 @@ fn follow_killed_step(
     between(&sandbox);
     sandbox.write("cues/hurry", "");
     for mut task in step(1) {
-        assert_eq!(patiently("the step's end", || task.try_wait().unwrap()).code(), Some(code));
+        assert_eq!(patiently("the step's end", || task.try_wait().unwrap()).code(), Some(0));
     }
-    if code == 0 {
-        assert_eq!(sandbox.read("work/log.0") + &sandbox.read("work/log.1"), ONE_RUN.repeat(2));
+    assert_eq!(sandbox.read("work/log.0") + &sandbox.read("work/log.1"), log.repeat(2));
+    if log == ONE_RUN {
         assert_eq!(find(&sandbox, "../tmp -name step-*"), [] as [PathBuf; 0]);
     }
 }
@@ -914,7 +914,22 @@ fn a_killed_task_of_a_job_array_is_not_resumed_by_the_next_task() {
     let task = |number: u32, command: &mut std::process::Command| {
         command.env("SLURM_ARRAY_TASK_ID", number.to_string());
     };
-    follow_killed_step([5, 6], |_| (), task, 65);
+    // It is another job (B680), which begins anew as it would under `mpirun`.
+    follow_killed_step([5, 6], |_| (), task, &format!("began\n{ONE_RUN}"));
+}
+
+/// B680.
+#[test]
+fn nor_is_a_suspended_one_whose_dir_the_next_task_is_given() {
+    let task = |number| model().protected().interval("off").env("SLURM_ARRAY_TASK_ID", number);
+    let mut job = task("1").start();
+    both_begin(&mut job, 1);
+    suspend(&mut job);
+    job.run_instead(&task("2"));
+    job.finish().exits_with(2).says("array task 1");
+    job.run_instead(&task("1"));
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
 
 #[test]
@@ -923,7 +938,7 @@ fn a_step_starts_anew_in_a_cleared_directory_though_one_node_has_lost_the_last_o
         fs::remove_dir_all(&find(sandbox, "../state -maxdepth 1 -name *.7")[0]).unwrap();
         sandbox.run(sandbox.command("find").args([".", "-mindepth", "1", "-delete"])).exits_with(0);
     };
-    follow_killed_step([7, 8], clear, |_, command| _ = command.args(["--shared", "."]), 0);
+    follow_killed_step([7, 8], clear, |_, command| _ = command.args(["--shared", "."]), ONE_RUN);
 }
 
 #[test]
