@@ -63,6 +63,22 @@ when it was written, at the commits that it names, and a design that lost can be
 | [printing-once](printing-once.md) | Printing each line once |
 | [comparing-output](comparing-output.md) | Comparing redone output by its content; committed output; children at the end |
 
+## Proofs in the place of guesses
+
+| | |
+|---|---|
+| [a-job-keeps-its-build](a-job-keeps-its-build.md) | Resuming under every later release, with no code for old formats |
+| [journal-beside-the-files](journal-beside-the-files.md), [stated-identity-and-seals](stated-identity-and-seals.md) | Which job a command means, and which directories are cutline's |
+| [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
+| [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
+| [receipts](receipts.md) | Whose bytes a rollback destroys |
+| [fence-without-a-clock](fence-without-a-clock.md) | Beginning a rollback only when no old call is in flight |
+| [taken-output](taken-output.md), [kept-files](kept-files.md), [confirm](confirm.md) | Scripts that act on work which is then lost |
+| [keeping-the-whole-log](keeping-the-whole-log.md) | Standard output as a view of a log that is kept |
+| [proving-a-deadlock](proving-a-deadlock.md) | Never committing a deadlock over the last good snapshot |
+| [calls-at-a-protected-mapping](calls-at-a-protected-mapping.md) | System calls that were made twice |
+| [launch-lines](launch-lines.md) | Slurm and PBS lines that did not run what they said |
+
 ## Storing
 
 | | |
@@ -125,46 +141,46 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 
 | | | |
 |---|---|---|
-| [B1](bug-001-archiver-takes-half-a-file.md) | An archiver took half a file after a rollback, and the rest was lost | partly fixed |
+| [B1](bug-001-archiver-takes-half-a-file.md) | An archiver took half a file after a rollback, and the rest was lost | [a limit](../docs/limits.md) is left |
 | [B2](bug-002-history-lacks-its-start.md) | A history file lacked its start | fixed |
 | [B3](bug-003-model-writes-into-converted-file.md) | The model wrote into a file that a script had converted | partly fixed |
 | [B4](bug-004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | partly fixed |
 | [B5](bug-005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
 | [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
-| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | partly fixed |
+| [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | fixed |
 | [B8](bug-008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
-| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | open |
+| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | fixed |
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
 | [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
-| [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | partly fixed |
+| [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | [a limit](../docs/limits.md) is left |
 | [B13](bug-013-thawed-writers.md) | A thawed rank, or a thawed rollback, changed the restored job's files | fixed |
 | [B14](bug-014-purge-by-age.md) | After a purge of old scratch files, commits could not be restored | fixed |
 | [B15](bug-015-settled-lists-half-a-file.md) | `files --settled` listed a half-written file | fixed |
 | [B16](bug-016-python-cache-keeps-a-directory.md) | Python's cache kept a directory through a rollback, and work was skipped | fixed |
 | [B17](bug-017-constructors-writes.md) | What a library's constructor wrote was doubled | fixed |
-| [B18](bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | partly fixed |
+| [B18](bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | [a limit](../docs/limits.md) is left |
 | [B19](bug-019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
 | [B20](bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | partly fixed |
 | [B21](bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | partly fixed |
 | [B22](bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
-| [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | partly fixed |
+| [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | [a limit](../docs/limits.md) is left |
 | [B24](bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | fixed |
-| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | partly fixed |
+| [B25](bug-025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | fixed |
 | [B26](bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | fixed |
 | [B27](bug-027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
 | [B28](bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | fixed |
 | [B29](bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | partly fixed |
 | [B30](bug-030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
-| [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | partly fixed |
-| [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | partly fixed |
-| [B33](bug-033-unsynced-output.md) | A power cut dropped printed lines | partly fixed |
-| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | partly fixed |
+| [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | fixed |
+| [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | [a limit](../docs/limits.md) is left |
+| [B33](bug-033-unsynced-output.md) | A power cut dropped printed lines | [a limit](../docs/limits.md) is left |
+| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | [a limit](../docs/limits.md) is left |
 | [B35](bug-035-unsynced-hooks.md) | job.sbatch marked unsynced work as done | fixed |
 | [B36](bug-036-chain-submitted-again.md) | The time limit in a hook ended a chain, and submitting it again repeated segments | fixed |
 | [B37](bug-037-job-runs-twice-by-ssh.md) | By ssh, a break near the end ran the whole job twice | fixed |
-| [B38](bug-038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | partly fixed |
-| [B39](bug-039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | partly fixed |
-| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | partly fixed |
+| [B38](bug-038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | [a limit](../docs/limits.md) is left |
+| [B39](bug-039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | [a limit](../docs/limits.md) is left |
+| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | [a limit](../docs/limits.md) is left |
 | [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | fixed |
 | [B42](bug-042-slow-reader.md) | A slow reader lost the last lines | fixed |
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
@@ -184,8 +200,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B57](bug-057-own-window.md) | A rank that polled its own window hung | fixed |
 | [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
 | [B59](bug-059-stack-growth.md) | The stack could not grow after a restore | fixed |
-| [B60](bug-060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | partly fixed |
-| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | partly fixed |
+| [B60](bug-060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | [a limit](../docs/limits.md) is left |
+| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | fixed |
 | [B62](bug-062-planted-chain-notes.md) | job.sbatch trusted notes that another user had planted | fixed |
 | [B63](bug-063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
 | [B64](bug-064-key-of-another-user.md) | Another user's key file was accepted | fixed |
@@ -197,7 +213,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B70](bug-070-cheap-denials.md) | Another user could stop or hang a job cheaply, in five ways | partly fixed |
 | [B71](bug-071-own-write-taken-for-an-edit.md) | The job's own write passed for an edit of an input | fixed |
 | [B72](bug-072-moved-directory-false-alarm.md) | A directory that a rollback moved back raised a false alarm | partly fixed |
-| [B73](bug-073-what-hangs-never-failed.md) | A hung disk, rank or image writer was never failed, nor named | partly fixed |
+| [B73](bug-073-what-hangs-never-failed.md) | A hung disk, rank or image writer was never failed, nor named | [a limit](../docs/limits.md) is left |
 | [B74](bug-074-one-bad-machine.md) | One bad machine ended the job, with good spares idle | fixed |
 | [B75](bug-075-warning-on-a-full-disk.md) | A warning on a full disk killed the job | fixed |
 | [B76](bug-076-chain-after-node-trouble.md) | A lost or hung node ended a chain, and a program's own 75 was requeued for ever | fixed |
@@ -217,14 +233,14 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B90](bug-090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
 | [B91](bug-091-long-piped-input.md) | Piped input over 1 GiB hung in silence | fixed |
 | [B92](bug-092-never-saved.md) | A rank with a lasting child was never saved, and never refused | partly fixed |
-| [B93](bug-093-deadlock-is-not-named.md) | A deadlock is not named | partly fixed |
+| [B93](bug-093-deadlock-is-not-named.md) | A deadlock is not named | fixed |
 | [B94](bug-094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
 | [B95](bug-095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
 | [B96](bug-096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut took longer the more ranks a client had | open |
-| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | partly fixed |
-| [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | partly fixed |
-| [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | partly fixed |
-| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | open |
+| [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | [a limit](../docs/limits.md) is left |
+| [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | [a limit](../docs/limits.md) is left |
+| [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | [a limit](../docs/limits.md) is left |
+| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | [a limit](../docs/limits.md) is left |
 | [B101](bug-101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | open |
 | [B102](bug-102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | open |
 | [B103](bug-103-old-disk-keeps-stale-files.md) | A machine that came back with an old disk kept stale restart files | fixed |
@@ -235,8 +251,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B108](bug-108-sync-by-name.md) | A file that was renamed away and back during a commit went unsynced | fixed |
 | [B109](bug-109-failed-open-drops-locks.md) | An `open` that failed dropped the program's locks | fixed |
 | [B110](bug-110-relinked-input.md) | An input that the job removed and linked again stopped a resume | fixed |
-| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | partly fixed |
-| [B114](bug-114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | open |
+| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | [a limit](../docs/limits.md) is left |
+| [B114](bug-114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | [a limit](../docs/limits.md) is left |
 | [B115](bug-115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` was rolled back | fixed |
 | [B116](bug-116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
 | [B117](bug-117-made-directory-left-behind.md) | A node was killed while it was clearing up | fixed |
@@ -251,7 +267,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B135](bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | partly fixed |
 | [B137](bug-137-delivery-of-a-later-epoch.md) | Redone work waited for ever for a delivery that the lost work had consumed | fixed |
-| [B138](bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | open |
+| [B138](bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | [a limit](../docs/limits.md) is left |
 | [B139](bug-139-rmtree-across-a-cut.md) | Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" | partly fixed |
 | [B145](bug-145-errno-at-the-start.md) | A rank's `main` began with `errno` set | fixed |
 | [B146](bug-146-id-across-exec.md) | A restored rank changed its id at `exec` | fixed |
@@ -260,13 +276,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B151](bug-151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
 | [B152](bug-152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
 | [B153](bug-153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
-| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | partly fixed |
+| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | [a limit](../docs/limits.md) is left |
 | [B155](bug-155-test-joined-two-files.md) | A test joined the last line of one file to the first line of the next | fixed |
 | [B310](bug-310-suspension-reaches-the-next-command.md) | `cutline suspend` also suspended the next command | fixed |
 | [B311](bug-311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |
 | [B312](bug-312-fallocate-on-a-log.md) | Room that the job had allocated in a log was kept as another writer's lines | fixed |
 | [B313](bug-313-deleted-file-in-a-renamed-directory.md) | A file that the job had deleted took the place of its output | fixed |
-| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | partly fixed |
+| [B314](bug-314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | fixed |
 | [B315](bug-315-rename-moves-another-file.md) | A rename that raced with another rank's was taken for a script's doing | fixed |
 | [B375](bug-375-job-script-refuses-fresh.md) | `job.sbatch --fresh` always gave a usage error | fixed |
 | [B390](bug-390-mremap-after-a-restore.md) | A mapping could not be grown after a restore | fixed |
@@ -280,21 +296,21 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B441](bug-441-clash-by-rename.md) | A file that was renamed to one of cutline's names was missing, with exit code 0 | fixed |
 | [B442](bug-442-static-child-forgotten.md) | A static child was forgotten, and a notice ended its work for good | fixed |
 | [B443](bug-443-names-like-a-hash.md) | A user's file with sixteen digits in its name passed for a journal's | fixed |
-| [B450](bug-450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | partly fixed |
-| [B451](bug-451-chmod-makes-dir-pass-for-a-copy.md) | After `chmod -R`, the `--dir` of a killed job is taken for a copy | open |
-| [B452](bug-452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | partly fixed |
+| [B450](bug-450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | [a limit](../docs/limits.md) is left |
+| [B451](bug-451-chmod-makes-dir-pass-for-a-copy.md) | After `chmod -R`, the `--dir` of a killed job is taken for a copy | fixed |
+| [B452](bug-452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | [a limit](../docs/limits.md) is left |
 | [B453](bug-453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | partly fixed |
 | [B460](bug-460-threads-make-their-file-again.md) | After a power cut, threads that made their file again stopped the run | fixed |
 | [B461](bug-461-needless-copies.md) | An ordinary loss kept copies of the job's own bytes, and warned of them | fixed |
 | [B470](bug-470-panic-in-a-container.md) | The command crashed at once in a container | fixed |
 | [B471](bug-471-restart-file-replaced-by-another-rank.md) | After a power cut, a restart file that another rank had replaced passed for a delivery | partly fixed |
 | [B472](bug-472-redone-work-sees-what-the-job-has-removed.md) | Redone work saw a file that another rank had removed | fixed |
-| [B473](bug-473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | open |
+| [B473](bug-473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | fixed |
 | [B480](bug-480-own-writes-pass-for-an-edit.md) | On FUSE, the job's own writes passed for a script's edit | fixed |
 | [B481](bug-481-open-made-twice.md) | An open that had made a read-only file failed after a restore | fixed |
 | [B490](bug-490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | fixed |
 | [B491](bug-491-thawed-machine-does-not-rejoin.md) | A machine that is frozen across a suspension does not rejoin the resumed job | fixed |
-| [B492](bug-492-ranks-stand-still-in-redone-work.md) | All ranks stood still for seconds at each snapshot of redone work | open |
+| [B492](bug-492-ranks-stand-still-in-redone-work.md) | All ranks stood still for seconds at each snapshot of redone work | fixed |
 | [B493](bug-493-needless-copies-and-warnings.md) | A rollback blames other programs where there were none | open |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | Snapshots stay in an archive that hangs at the job's end | open |
 | [B495](bug-495-wrong-sum-between-power-cuts.md) | After two restores, calls on a deleted directory were denied | fixed |
@@ -334,9 +350,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B673](bug-673-pipeline-is-taken-for-srun.md) | A pipeline within a Slurm task lost its lines when `srun` had gone | fixed |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | The same bytes, delivered twice beside an archiver, stop the run after a loss | open |
 | [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | open |
-| [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | partly fixed |
+| [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | fixed |
 | [B681](bug-681-step-splits-over-a-stale-link.md) | The nodes of a step did not meet after a killed one had been cleared away | fixed |
-| [B682](bug-682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | partly fixed |
+| [B682](bug-682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | fixed |
 | [B690](bug-690-copy-lacks-a-raced-write.md) | A file that was built from the journal's copy lacked a write from before the cut | fixed |
 | [B691](bug-691-write-outlasts-the-lease.md) | A frozen rank's long write could land after the rollback | fixed |
 | [B692](bug-692-slow-server-never-vouches.md) | On a slow file server, not even the first line after a snapshot was vouched for | fixed |
@@ -367,16 +383,16 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B792](bug-792-own-file-is-delivered-again.md) | After a power cut, redone work finds a file that the lost work made later | fixed |
 | [B793](bug-793-unsynced-old-bytes-pass-for-damage.md) | A power cut during a snapshot makes a sound journal pass for damaged | fixed |
 | [B805](bug-805-freeze-at-a-fault-point.md) | A node that a test had frozen at a fault point ran on past it | fixed |
-| [B806](bug-806-stale-copy-replaced-at-once.md) | A spare's stale copy passed if a true one took its place just after it was read | partly fixed |
+| [B806](bug-806-stale-copy-replaced-at-once.md) | A spare's stale copy passed if a true one took its place just after it was read | fixed |
 | [B807](bug-807-nodes-of-one-host-in-other-directories.md) | Nodes of one host, each in a directory of its own, read other inputs beside it | fixed |
 | [B808](bug-808-inputs-exchanged-after-a-rollback.md) | Redone work read inputs that somebody had exchanged after the rollback | fixed |
 | [B815](bug-815-second-answer-before-a-further-loss.md) | A script's second answer went unnoticed if a further loss came before it was read | fixed |
 | [B816](bug-816-restored-rank-gets-into-a-half-made-append.md) | A restored rank that had been waiting for room in another file got into a half-made append | fixed |
 | [B830](bug-830-input-in-shared-memory.md) | Redone work read a later version of an input that lay in /dev/shm | fixed |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
-| [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | partly fixed |
+| [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
-| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | open |
+| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | [a limit](../docs/limits.md) is left |
 | [B835](bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | open |
 | [B840](bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
@@ -391,7 +407,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B853](bug-853-old-archive-doubles-the-output.md) | An archive that is put back from a backup doubles the output of a job on one machine with `--local` | fixed |
 | [B854](bug-854-lost-lines-are-forgotten-by-a-suspension.md) | Lines that could not be written are forgotten by a suspension, and the resumed job returns 0 | fixed |
 | [B855](bug-855-second-task-on-a-node.md) | Under `srun`, a node's second task returned 0 although its job had never run | fixed |
-| [B856](bug-856-requeued-on-another-node-starts-anew.md) | A job on one machine whose `--dir` is not there starts anew among its own files, without a word | partly fixed |
+| [B856](bug-856-requeued-on-another-node-starts-anew.md) | A job on one machine whose `--dir` is not there starts anew among its own files, without a word | [a limit](../docs/limits.md) is left |
 | [B857](bug-857-suspended-machines-return-anothers-0.md) | With a site's etcd, machines on which a job had been suspended returned its 0 for the next segment | fixed |
 | [B858](bug-858-clearing-up-removes-what-was-set-aside.md) | What a rollback has set aside is deleted at exit 0 under Slurm, and by a loop's next command | fixed |
 | [B859](bug-859-input-of-another-command.md) | A job with no standard input read that of an earlier command which had never run | fixed |
@@ -406,18 +422,18 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B897](bug-897-host-that-missed-a-retry-ends-the-job.md) | A host that has missed a `--retry` ends the resumed job with the old exit code | fixed |
 | [B898](bug-898-retry-of-a-step-with-no-archive.md) | `--retry` does not find the commit of a Slurm step with no archive | fixed |
 | [B899](bug-899-verify-does-not-miss-the-journal.md) | `verify` says that all is well although the undo records are gone | fixed |
-| [B900](bug-900-renamed-input-is-edited-during-the-run.md) | A new command can still miss an edit of an input that the job has renamed, linked or given another mode | open |
-| [B901](bug-901-written-file-is-emptied.md) | A rollback can keep the lost work's bytes in a written file that another program has emptied | open |
+| [B900](bug-900-renamed-input-is-edited-during-the-run.md) | A new command can still miss an edit of an input that the job has renamed, linked or given another mode | fixed |
+| [B901](bug-901-written-file-is-emptied.md) | A rollback can keep the lost work's bytes in a written file that another program has emptied | fixed |
 | [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | On tmpfs, a restore can take a file that only the job has changed for an edited input | open |
 | [B905](bug-905-scattered-accumulate-is-overtaken.md) | An accumulate into many scattered cells was overtaken by the next one | fixed |
 | [B906](bug-906-long-fetch-of-pairs-on-mpich.md) | On MPICH, a long fetch of pairs lost its end | fixed |
 | [B910](bug-910-late-spare-runs-the-job-again.md) | A spare that came after the end of a resumed job ran it again | fixed |
-| [B911](bug-911-directories-of-inputs-exchanged.md) | Redone work read inputs whose directories somebody had exchanged after the rollback | open |
-| [B912](bug-912-second-task-with-other-inputs.md) | A node's second task still returned 0 if it differed only in its input or a variable, or came late | partly fixed |
-| [B913](bug-913-interrupted-machines-return-anothers-0.md) | With a site's etcd, machines that have left an unfinished job return its 0 for the next segment | open |
+| [B911](bug-911-directories-of-inputs-exchanged.md) | Redone work read inputs whose directories somebody had exchanged after the rollback | fixed |
+| [B912](bug-912-second-task-with-other-inputs.md) | A node's second task still returned 0 if it differed only in its input or a variable, or came late | fixed |
+| [B913](bug-913-interrupted-machines-return-anothers-0.md) | With a site's etcd, machines that have left an unfinished job return its 0 for the next segment | fixed |
 | [B914](bug-914-shared-input-behind-a-link.md) | A resume on one host stopped at a shared input behind a link | fixed |
 | [B915](bug-915-fresh-by-ssh-counts-twice.md) | By ssh, `--fresh` counted again for hosts that came back empty | fixed |
-| [B916](bug-916-size-of-a-stale-copy.md) | After a move, the size of a spare's stale file is not checked | open |
+| [B916](bug-916-size-of-a-stale-copy.md) | After a move, the size of a spare's stale file is not checked | fixed |
 | [B920](bug-920-twin-that-is-ending.md) | A job stopped because the same command beside it was just ending | fixed |
 | [B921](bug-921-stale-host-after-a-killed-command.md) | By ssh, a host that has missed a `--retry` can end the resumed job with the old exit code | open |
 | [B922](bug-922-link-to-another-known-directory.md) | A resumed job read another input through a link that led elsewhere | fixed |
@@ -431,16 +447,16 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B950](bug-950-link-to-a-dead-mount.md) | A link beside the working directory to a dead mount held up the first snapshot | fixed |
 | [B951](bug-951-link-repointed-after-the-first-snapshot.md) | A resumed job read old data through a link that had been pointed elsewhere | fixed |
 | [B952](bug-952-answer-with-two-names.md) | A second answer with two names passed behind anybody's link | fixed |
-| [B953](bug-953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | open |
+| [B953](bug-953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | fixed |
 | [B960](bug-960-mpich-4-0-is-no-longer-refused.md) | On MPICH 4.0 a long fetch of pairs lost its end again | fixed |
 | [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | open |
 | [B962](bug-962-two-links-to-a-shared-input.md) | A shared input behind two links stopped a job whose first tree had gone | fixed |
 | [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | A frozen disk passes for a slow one while any program calls `sync` | open |
 | [B971](bug-971-cluster-killed-at-its-end.md) | A cluster that dies at its very end keeps its journal | open |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | A node that is killed while it removes the journal leaves the rest | open |
-| [B973](bug-973-log-comes-after-the-last-copy.md) | After a power cut, a colleague's lines can be taken out of a log with no copy | open |
-| [B974](bug-974-own-file-comes-back.md) | Under heavy load on the disk, a job that shuffles its files got a wrong listing after a loss | open |
-| [B975](bug-975-own-file-edited-in-place.md) | Redone work once took a file that only the job writes for edited | open |
+| [B973](bug-973-log-comes-after-the-last-copy.md) | After a power cut, a colleague's lines can be taken out of a log with no copy | fixed |
+| [B974](bug-974-own-file-comes-back.md) | Under heavy load on the disk, a job that shuffles its files got a wrong listing after a loss | fixed |
+| [B975](bug-975-own-file-edited-in-place.md) | Redone work once took a file that only the job writes for edited | fixed |
 | [B976](bug-976-warming-takes-all-fragmented-memory.md) | On a machine with fragmented memory, a snapshot took 80 s and many times the rank's memory | fixed |
-| [B977](bug-977-rank-that-signals-itself-hangs.md) | A rank that keeps signalling its own threads hung once after four restores | open |
+| [B977](bug-977-rank-that-signals-itself-hangs.md) | A rank that keeps signalling its own threads hung once after four restores | fixed |
 | [B978](bug-978-disk-replaced-under-a-live-node.md) | A test could not remove a disk on which its first node was still writing | fixed |

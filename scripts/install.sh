@@ -25,6 +25,6 @@ install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/group/src/
 "$built/cutline" manual "$prefix"
 # As in the repository, so that the links between pages hold. The Slurm script is among the examples.
 mkdir -p "$docs"
-for part in README.md CONTRIBUTING.md LICENSE docs examples journal; do
+for part in README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples journal; do
     cp -R --no-preserve=mode "$source/$part" "$docs"
 done

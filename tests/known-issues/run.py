@@ -3,7 +3,7 @@
 
 Each drives the command that CUTLINE names, and ends with BROKEN (the bug is there), HELD (it did not show) or VOID (the
 scenario did not come about). Several depend on a race, so HELD and VOID fail the run only with --strict. It always fails
-if a case is missing, or its bug is not among the README's known issues. A bug that is fixed leaves, for a regression test.
+if a case is missing, or its bug is neither a known issue nor a limit. A bug that is fixed leaves, for a regression test.
 Those in `quiet/` judge by the clock, and are run by hand on a machine that does nothing else.
 """
 import os, re, subprocess, sys, tempfile
@@ -35,9 +35,10 @@ def run(bug, script, *arguments):
 def main():
     cases = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line.startswith("B")]
     known_issues = (HERE / "../../README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    known_issues += (HERE / "../../docs/limits.md").read_text()
     for bug, script, *_ in cases:
         if not (HERE / script).is_file() or not re.search(rf"\b{bug}\b", known_issues):
-            sys.exit(f"{bug} needs both {script} and an entry in the README's known issues")
+            sys.exit(f"{bug} needs both {script} and an entry in the README's known issues or docs/limits.md")
     wanted = set(sys.argv[1:]) - {"--strict"}
     cases = [case for case in cases if not wanted or case[0] in wanted]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 3)) as together, ThreadPoolExecutor(1) as in_turn:
