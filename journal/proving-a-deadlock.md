@@ -32,6 +32,7 @@ context switch in between, or be one of those that `MPI_Init` started. Deadlocks
 - **That commit does not hold back `--settled` and `confirm`.** At first it did, like any kept commit. But a model that polls for a file, from a script that waits for settled output, would then hang because of us.
 - **Nothing goes back to it by itself**, since the newer commit has been announced as saved.
 
-Processor time still tells a loop of tests from work, but decides only about the warning and the older commit. A bare `MPI_Test` took 0.4 µs in a debug build on a loaded machine. With the old bound of 1 µs, one test took 19 s to name its stall, so the bound is now 3 µs.
+Processor time still tells a loop of tests from work, but decides only about the warning and the older commit. A bare `MPI_Test` took 0.4 µs in a debug build on a loaded machine. One test took 19 s to name its stall. The first guess was the bound of 1 µs for a spin, but with 3 µs, which stays for its margin, it took 25 s.
+The cause was an average over the whole time without a message, in which earlier work hid the later wait. Each look now judges only the time since the last.
 
 The cost on the message path is one load and store for each frame, send, receive and completion. It has not been timed on a quiet machine.

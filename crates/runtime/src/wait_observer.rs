@@ -108,8 +108,9 @@ impl WaitObserver {
         }
         let now = Sample::take(pollers);
         let first = known.map_or(now, |it| it.first);
-        let is_working =
-            known.is_some() && pollers.iter().any(|it| it.call.is_none()) && now.has_worked_since(first);
+        let is_working = known.is_some()
+            && pollers.iter().any(|it| it.call.is_none())
+            && (now.polls == first.polls || known.is_some_and(|it| now.has_worked_since(it.last)));
         self.idle = Some(Idle { activity, first, last: now, is_working });
         let last = known.filter(|_| !is_working)?.last;
         let kind = match now.polls != last.polls && !has_used_files {
@@ -184,7 +185,7 @@ impl Sample {
 
     fn has_worked_since(self, then: Self) -> bool {
         let (polls, spent) = self.since(then);
-        polls == 0 || spent > NAP * polls + TICK
+        spent > NAP * polls + TICK
     }
 
     /// A program that spins has spent no more on a test than the MPI needs, and one that naps has hardly run at all.
