@@ -4,6 +4,7 @@ use super::marks::{By, Kept, Mark, Stage, version};
 use super::{Lease, Watch};
 use crate::attributes::Attributes;
 use crate::disk::{self, is_first, parent, unless_absent};
+use crate::gate::Change;
 use crate::identity::{Inode, RawPath, Status, moved};
 use crate::record::Key;
 use crate::recorder::pins::is_impossible;
@@ -32,6 +33,7 @@ pub(super) enum News {
     PutBack(RawPath),
     Displaced(RawPath),
     Beside(RawPath),
+    Spare(RawPath),
 }
 
 impl Watch {
@@ -57,7 +59,7 @@ impl Watch {
         // The mark first, so that a call which is under way is made again, whatever becomes of this process.
         let give = |mark: &mut Mark, kept: Kept, file: &Inode| {
             self.keep(mark, kept).and_then(|()| lease())?;
-            while !is_first(link(file, &name))? {
+            while !self.with_ticket(Change::Creation(&mark.path), || is_first(link(file, &name)))? {
                 self.set_aside(mark)?;
             }
             Ok(())
@@ -80,17 +82,21 @@ impl Watch {
             return if mark.state.stays_pinned { Ok(()) } else { Err(self.give_up(mark)) };
         }
         let (source, kept) = self.look_at_source(mark, kept)?;
-        if kept.is_beside { Ok(()) } else { self.give_beside(mark, kept, &source, lease) }
+        if kept.is_beside { Ok(()) } else { self.give_beside(mark, kept, (&source, true), lease) }
     }
 
-    /// Comes when the watch is about to end. What is at the name may be a script's conversion of the half-made file.
+    /// Comes when the watch is about to end, and the job has not gone on with the file. A program that has read it half
+    /// made may still remove it. The kept files have it in any case, but a reader that is seen gets a copy where the user will look.
     pub(super) fn leave_copy(&self, mark: &mut Mark, lease: Lease) -> io::Result<()> {
         let Some(kept) = mark.state.kept.filter(|it| !it.is_beside) else { return Ok(()) };
-        if !self.has_left_its_copy(mark)? {
-            return Ok(());
-        }
-        let (source, kept) = self.look_at_source(mark, kept)?;
-        self.give_beside(mark, kept, &source, lease)
+        let is_edited = self.has_left_its_copy(mark)?;
+        let is_due = is_edited || (mark.state.was_seen_closed && self.was_read(mark)?);
+        let file = if is_due && mark.missing()?.is_none() { Inode::open(&mark.path)? } else { None };
+        let Some(file) = file.filter(|it| it.id == kept.file) else { return Ok(()) };
+        // What is at the name may be a script's conversion by now.
+        let (source, kept) =
+            if kept.by == By::Nothing { (file, kept) } else { self.look_at_source(mark, kept)? };
+        self.give_beside(mark, kept, (&source, is_edited), lease)
     }
 
     /// Whether another program has written into the file since the job finished it. It may have read it too early.
@@ -118,7 +124,13 @@ impl Watch {
         })
     }
 
-    fn give_beside(&self, mark: &mut Mark, kept: Kept, source: &Inode, lease: Lease) -> io::Result<()> {
+    fn give_beside(
+        &self,
+        mark: &mut Mark,
+        kept: Kept,
+        (source, is_taken): (&Inode, bool),
+        lease: Lease,
+    ) -> io::Result<()> {
         // A directory that has gone is not made again: a script would pack it again, without its other files.
         let path = gone_directory(&mark.path).and_then(|it| moved(&mark.path, it, &beside(it, "made-again")));
         let path = path.unwrap_or(mark.path.clone());
@@ -129,18 +141,23 @@ impl Watch {
         let anchor = Anchor::direct(&path)?;
         let give = |file: &Inode| {
             let mut suffix = format!("made-again-{}", self.incarnation);
-            while !lease().and_then(|()| is_first(link(file, &beside(&anchor, &suffix))))? {
+            let create = |suffix: &str| {
+                self.with_ticket(Change::Creation(&beside(&path, suffix)), || {
+                    is_first(link(file, &beside(&anchor, suffix)))
+                })
+            };
+            while !lease().and_then(|()| create(&suffix))? {
                 suffix = format!("made-again-{}-{:08x}", self.incarnation, random()? as u32);
             }
             io::Result::Ok(beside(&path, &suffix))
         };
-        let name = match give(source) {
-            Err(error) if error.raw_os_error().is_some_and(is_impossible) => {
-                with_copy_beside(&anchor, mark.hash, source, give)
-            }
+        // With a second link, `gzip` would refuse the file that still has its name.
+        let name = match (is_taken || source.id != kept.file).then(|| give(source)) {
+            Some(Err(error)) if error.raw_os_error().is_some_and(is_impossible) => None,
             given => given,
-        }?;
-        self.tell(mark, News::Beside((&name).into()))?;
+        };
+        let name = name.unwrap_or_else(|| with_copy_beside(&anchor, mark.hash, source, give))?;
+        self.tell(mark, if is_taken { News::Beside } else { News::Spare }((&name).into()))?;
         [&name, parent(&name), parent(parent(&name))].into_iter().try_for_each(disk::sync)?;
         self.keep(mark, Kept { is_beside: true, ..kept })
     }
@@ -184,7 +201,13 @@ impl Watch {
         self.tell(mark, News::Displaced((&aside).into()))?;
         let rename =
             |name: Anchor| fs::rename(&*name, name.with_file_name(aside.file_name().unwrap_or_default()));
-        unless_absent(Anchor::direct(&mark.path).and_then(rename)).map(drop)
+        self.with_ticket(Change::Destructive, || {
+            unless_absent(Anchor::direct(&mark.path).and_then(rename)).map(drop)
+        })
+    }
+
+    fn with_ticket<T>(&self, change: Change, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.journal.with_ticket((self.incarnation, self.machine), change, work)
     }
 
     /// Of each kind, only a mark's latest news waits.
@@ -193,6 +216,7 @@ impl Watch {
             News::PutBack(_) => "news.0",
             News::Displaced(_) => "news.1",
             News::Beside(_) => "news.2",
+            News::Spare(_) => "news.3",
         };
         self.set(&self.at(mark.hash, kind), &news)
     }
