@@ -38,6 +38,7 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 ## What went wrong on the way
 - The rollback noted a name as taken if it was empty when its turn came. But the rollback moves directories back before that. The tests in which ranks change files at random found this at once, after their default had become `stop`.
 - `arriving` held the file that the rank had seen under the old name. Another rank can replace that just before the call. Now the file counts only if a claim confirms it.
+- A name was claimed as soon as its file had a record. Fortran opens inputs for writing too, so replacing one would have stopped the run. Now the first write claims it.
 
 ## Limits
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.

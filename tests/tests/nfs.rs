@@ -35,7 +35,11 @@ on_both_versions!(
 /// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
 /// last of them are still only in the clients' caches.
 fn after_a_commit_and_more_steps(version: NfsVersion) -> NfsCluster {
-    let workload = Workload::new(4, program("files/model_output")).arg("36");
+    likewise_with_if_taken("stop", version)
+}
+
+fn likewise_with_if_taken(choice: &str, version: NfsVersion) -> NfsCluster {
+    let workload = Workload::new(4, program("files/model_output")).arg("36").env("CUTLINE_IF_TAKEN", choice);
     let mut cluster = NfsCluster::running(&workload, version);
     cluster.allow_steps(4);
     cluster.snapshot();
@@ -96,7 +100,7 @@ fn the_server_restarts_and_then_a_client_is_lost(version: NfsVersion) {
 
 /// These files were open at the snapshot. The program must make them again, and the archived copies must stay.
 fn finished_files_are_archived_from_another_client_before_a_loss(version: NfsVersion) {
-    let mut cluster = after_a_commit_and_more_steps(version);
+    let mut cluster = likewise_with_if_taken("redo", version);
     let (spare, victim) = (cluster.spare(), cluster.worker());
     cluster.shell(spare, "mkdir old; gzip month0.0 month0.2; mv month0.1 month0.3 month0.*.gz old");
     cluster.kill(victim);

@@ -205,7 +205,7 @@ fn chunk_names_cannot_be_computed_from_the_jobs_number() {
 /// A job of one rank, which has taken a snapshot at its `await=cut`.
 fn obedient(orders: &str, sandbox: Sandbox) -> Job {
     let plan = Workload::new(1, program("files/obedient")).args(orders).protected();
-    let mut job = plan.interval("off").fault("rewound:freeze").start_in(sandbox);
+    let mut job = plan.interval("off").options("--if-taken redo").fault("rewound:freeze").start_in(sandbox);
     job.prints("awaits cut");
     job.snapshot_now();
     job

@@ -291,3 +291,10 @@ fn copies_that_have_gone_with_an_allocations_disk_are_made_again_at_the_end() {
     scene.node.custodian.finish(Block(0)).unwrap();
     assert_eq!(scene.node.made_again(), ["out 1"]);
 }
+
+#[test]
+fn an_input_that_is_merely_open_for_writing_is_no_file_of_the_lost_work() {
+    let mut scene = Scene::new(Stage::sharing_node, "edit a", "append out 1");
+    scene.script("cp b new; mv new a");
+    scene.restore();
+}

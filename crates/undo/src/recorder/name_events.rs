@@ -84,7 +84,17 @@ impl Recorder {
         lock.map_or(Ok(()), RefillLock::remove_emptied)
     }
 
-    pub(super) fn note_placed(&mut self, name: &Name, file: Option<FileId>) -> io::Result<()> {
+    /// For a recorded file that the process is writing. An input that is merely open for writing is not the job's.
+    pub(super) fn claim_home(&mut self, file: FileId) -> io::Result<()> {
+        let state = self.files.get(&file).filter(|_| !self.unwritten.contains(&file));
+        if let Some(home) = state.and_then(|it| it.unclaimed_home.clone()) {
+            self.note_placed(&home, Some(file))?;
+            self.files.entry(file).and_modify(|it| it.unclaimed_home = None);
+        }
+        Ok(())
+    }
+
+    fn note_placed(&mut self, name: &Name, file: Option<FileId>) -> io::Result<()> {
         let key = Event::Placed(file).key(name);
         self.output.records.create(&key, &(name, Event::Placed(file)))?;
         self.name_events.insert(key.name);
