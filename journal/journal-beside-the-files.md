@@ -22,11 +22,12 @@ them, the job is refused. The marks are gone: three files, of 379 lines. No timi
 ## What the move alone did not fix
 
 **An incarnation's number was used twice.** We expected an old `--dir` to stop at the journal's floor. It got past the rollback instead, and failed only when a block was loaded. Its ledger had
-chosen the number that the lost run had used, and the journal said that the rollback for that number was done. If the lost run has made no commit, that later check has nothing to object to. Now the command
+chosen the number that the lost run had used, and the journal said that the rollback for that number was done. If the lost run has made no commit, that later check has nothing to object to, and the output is doubled. Now the command
 reads the newest number in the journals, and the coordinator skips past it. The test is `a_backup_that_has_missed_a_whole_run_without_a_commit_rolls_that_back`.
 
 **A copy of `--dir` could be started beside the original.** One of the marks had prevented that in passing. A command that resumes now locks the journal's directory, and also looks at the lock of
-the `--dir` that its `config.json` names. Whether such locks reach another machine depends on the file system. An archive's claim always does.
+the `--dir` that its `config.json` names. Whether such locks reach another machine depends on the file system. An archive's claim always does. In one trial with this check turned off,
+the two runs closed each other's gates in turn, until the copy stopped with 65 and the original ended right. That is no proof: both may choose the same incarnation's number.
 
 **A backup that is copied over the working directory** used to resume, because it overwrote the marks. It now stops with 65, since the journal's newer entries stay, as any newer output does.
 

@@ -76,6 +76,11 @@ impl Plan {
         Self { wrapper: Some(words.into()), ..self }
     }
 
+    /// The command is given in `folder` of the sandbox, which so gets the undo journal. The ranks work where they always do.
+    pub fn journal_in(self, folder: &str) -> Self {
+        self.launched_by(&format!("env -C ../{folder}")).options("--wdir ../work")
+    }
+
     /// Makes an agent fail at an exact point; `crates/node/src/fault.rs` lists them.
     pub fn fault(self, fault: &str) -> Self {
         self.env("CUTLINE_FAULT", fault)

@@ -375,10 +375,9 @@ fn an_excluded_file_is_left_as_it_is() {
     assert_eq!((starts("work/brief.0"), starts("work/brief.1")), (1, 2));
 }
 
-/// The command is given in another directory than the one in which the ranks work.
-fn start_with_the_journal_elsewhere(workload: &Workload, sandbox: Sandbox) -> Job {
+fn start_with_the_journal_elsewhere(plan: Plan, sandbox: Sandbox) -> Job {
     sandbox.make_folder("launch");
-    workload.protected().launched_by("env -C ../launch").options("--wdir ../work").start_in(sandbox)
+    plan.journal_in("launch").start_in(sandbox)
 }
 
 #[test]
@@ -409,7 +408,7 @@ fn a_full_disk_makes_the_program_wait_with_a_warning_and_costs_no_byte() {
     let sandbox = Sandbox::default();
     let work = sandbox.path("work");
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
-    let mut job = start_with_the_journal_elsewhere(&habit("append"), sandbox);
+    let mut job = start_with_the_journal_elsewhere(habit("append").protected(), sandbox);
     go_past_a_commit(&mut job);
     fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
     job.next_where("warning", |event| event.text("message").contains("waits for room"));
@@ -445,7 +444,7 @@ fn long_lines_stay_whole(first: usize, commits_meanwhile: bool) {
     let work = sandbox.path("work");
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
     let workload = Workload::new(2, program("files/long_lines"));
-    let mut job = workload.protected().nodes(2).interval("off").start_in(sandbox);
+    let mut job = start_with_the_journal_elsewhere(workload.protected().nodes(2).interval("off"), sandbox);
     let size_bytes = || fs::metadata(work.join("log")).unwrap().len();
     job.prints("ready");
     job.snapshot_now();
@@ -562,8 +561,10 @@ fn a_restore_waits_for_room_to_make_an_unnamed_file_again() {
     let sandbox = Sandbox::default();
     let work = sandbox.path("work");
     rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
-    let mut job =
-        start_with_the_journal_elsewhere(&Workload::new(4, program("files/draft")).arg(STEPS), sandbox);
+    let mut job = start_with_the_journal_elsewhere(
+        Workload::new(4, program("files/draft")).arg(STEPS).protected(),
+        sandbox,
+    );
     job.prints("step 1 ");
     go_past_a_commit(&mut job);
     // The room that the dead ranks' files give back is gone too.

@@ -28,11 +28,11 @@ impl Model {
     fn after_a_loss_in(output: Option<&Path>) -> Self {
         let workload =
             Workload::new(1, program("files/four_steps")).args(output.map_or("", |it| it.to_str().unwrap()));
-        Self::after_a_loss_of(&workload, workload.sandbox(), output)
+        Self::after_a_loss_of(workload.protected(), workload.sandbox(), output)
     }
 
-    fn after_a_loss_of(workload: &Workload, sandbox: Sandbox, output: Option<&Path>) -> Self {
-        let mut model = Self::before_a_loss(workload.protected().options("--if-taken redo"), sandbox, output);
+    fn after_a_loss_of(plan: Plan, sandbox: Sandbox, output: Option<&Path>) -> Self {
+        let mut model = Self::before_a_loss(plan.options("--if-taken redo"), sandbox, output);
         model.lose_and_go_back_to(2);
         model
     }
@@ -177,7 +177,7 @@ fn the_files_may_be_on_another_file_system_than_the_journal() {
 #[test]
 fn the_closes_of_a_program_count_while_another_of_its_threads_is_writing() {
     let workload = Workload::new(1, program("files/four_steps")).env("BUSY", "1");
-    let mut model = Model::after_a_loss_of(&workload, workload.sandbox(), None);
+    let mut model = Model::after_a_loss_of(workload.protected(), workload.sandbox(), None);
     remove_all(&model.output);
     (3..=4).for_each(|step| model.step(step));
     assert_whole(&model.output);
@@ -213,7 +213,7 @@ fn either_disk_may_lose_its_power_after_the_script_has_deleted_them() {
         let sandbox = workload.sandbox();
         let disks = [sandbox.path("work"), sandbox.make_folder("state")].map(Disk::forgetful);
         let [Some(files), Some(journal)] = disks else { return };
-        let mut model = Model::after_a_loss_of(&workload, sandbox, None);
+        let mut model = Model::after_a_loss_of(workload.protected().journal_in("state"), sandbox, None);
         remove_all(&model.output);
         model.job.kill_everything();
         for (disk, keeps) in [&files, &journal].into_iter().zip(keeps) {
