@@ -36,5 +36,5 @@ Stores to a mapping have no receipts, so all that the lost work changed there is
 - Keeping all receipts of a file while it is being made again looked bounded. A file that comes out shorter is never finished, hence the baseline at each snapshot.
 - The first counts of false alarms were all zero because the tests run as another user, who could not write to the counting file.
 
-**Checked.** PnetCDF (collective, and independent with fill), parallel HDF5 and gfortran, five losses each, ended with a plain run's data and no alarm. Nor was there one for a program whose
+**Checked.** PnetCDF (collective, and independent with fill), parallel HDF5, gfortran, LAMMPS, SQLite and `tar`, five losses each, ended with a plain run's data and no alarm. (HDF5 was compared beyond its first 4 KiB, and LAMMPS's log differs.) Nor was there one for a program whose
 ranks, threads and children write over one another and truncate at random, through ten losses; its racing writes left seven needless copies.
