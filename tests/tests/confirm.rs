@@ -4,7 +4,8 @@ use cutline_tests::*;
 use std::process::{Child, Stdio};
 
 fn start() -> Job {
-    let mut job = Workload::new(2, program("ring")).arg("3000").protected().interval("off").start();
+    let mut job =
+        Workload::new(2, program("ring")).arg("3000").protected().interval("off").options("--keep 2").start();
     // Each look answers with its own number.
     job.sandbox.write("look.sh", "echo >>../looks; wc -l <../looks; exit 7");
     job.next("rank_started");

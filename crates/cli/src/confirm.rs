@@ -28,6 +28,9 @@ struct State {
     run: (JobId, Incarnation),
     phase: Phase,
     oldest_restore_point: Epoch,
+    newest_commit: Epoch,
+    /// `None` if the job has no archive.
+    archived: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,7 +79,10 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
         let verdict = wait_for(about, |now| {
             let verdict = judge(before, last_snapshot, now);
             // A request dies with the node that holds it, so it is made again each time.
-            if let Some(after) = last_snapshot.filter(|_| is_urgent && verdict.is_none()) {
+            if let Some(last) = last_snapshot.filter(|_| is_urgent && verdict.is_none()) {
+                // Further snapshots push out those of `--keep`, but do not hurry the archive.
+                let awaits_archive = now.archived.is_some_and(|archived| archived <= last);
+                let after = if awaits_archive { last } else { last.max(now.newest_commit) };
                 job::visit(&layout, &Request::Wish(Wish { after, then: Then::Continue }));
             }
             verdict
@@ -121,7 +127,8 @@ fn read_state(about: &About) -> anyhow::Result<Option<State>> {
         None => Phase::Stopped,
     };
     let (run, oldest_restore_point) = ((record.job, record.incarnation), record.oldest_restore_point());
-    Ok(Some(State { run, phase, oldest_restore_point }))
+    let (newest_commit, archived) = (record.restore_point(), record.archive.as_ref().map(|it| it.noted));
+    Ok(Some(State { run, phase, oldest_restore_point, newest_commit, archived }))
 }
 
 fn give(about: &About, seen: &Output) -> anyhow::Result<i32> {
@@ -148,6 +155,8 @@ mod tests {
             run: (JobId(job), Incarnation(incarnation)),
             phase,
             oldest_restore_point: Epoch(oldest),
+            newest_commit: Epoch(oldest),
+            archived: None,
         };
         let before = state(1, 3, Running, 4);
         // Snapshot 5 had begun by the end of the look.
