@@ -82,7 +82,9 @@ fn pack(device: u64, owner: u32) -> u64 {
 }
 
 fn writable_by_others(path: &Path, mode: Mode) -> io::Error {
-    Untrusted::WritableByOthers { path: path.into(), mode: mode.as_raw_mode() }.into()
+    // A path through one of our descriptors would mean nothing to the user.
+    let real = path.starts_with("/proc").then(|| path.canonicalize().ok()).flatten();
+    Untrusted::WritableByOthers { path: real.unwrap_or_else(|| path.into()), mode: mode.as_raw_mode() }.into()
 }
 
 /// A network file system may store this user's files under another number, as NFS does with root's.

@@ -15,7 +15,9 @@ pub enum Untrusted {
     MovableLink { path: PathBuf },
     #[error("{path} was exchanged for another file while it was being opened")]
     Exchanged { path: PathBuf },
-    #[error("other users can write to {path} (mode {mode:o}); name a new directory inside it")]
+    #[error(
+        "other users can write to {path} (mode {mode:o}); name a new directory inside it, or if it is cutline's own, take that right away with `chmod -R go-w`"
+    )]
     WritableByOthers { path: PathBuf, mode: u32 },
     #[error("other users can write to the directory of {path}, and one of them may have put it there")]
     PlantedEntry { path: PathBuf },
