@@ -34,3 +34,6 @@ the two runs closed each other's gates in turn, until the copy stopped with 65 a
 ## The limit
 
 If an old copy of the hidden journal is put back, alone or with `--dir`, while the files stay as they are, nothing may be left to object.
+
+**An old bug that the move exposed.** `files_at_random::through_power_cuts` ended with 0 and another line than the plain run. It looked like a rare race in the new code, since the other runs had timed out or stopped before they compared anything.
+But the line showed that `fstat` had given one link for a deleted file. A process hid our link only from files that it had deleted itself, and this test had never had its journal on the files' own disk, where links can be made. It now asks the kernel whether the name has gone.

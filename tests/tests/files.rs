@@ -857,6 +857,14 @@ if rank == 0: wait('changed2'); print('%o' % os.stat('.').st_mode, found.st_nlin
     assert_eq!(job.wait().exits_with(0).stdout, "deleted\n40753 0 7.0\n");
 }
 
+#[test]
+fn an_open_file_that_another_process_has_deleted_shows_no_link() {
+    let script = "import os
+held = os.open('old', os.O_RDONLY); os.system('rm old'); print(os.fstat(held).st_nlink)";
+    let workload = Workload::new(1, "python3").arg("-c").arg(script).input("old", "text");
+    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "0\n");
+}
+
 /// B314. Rank 1 has more memory, and so is mostly loaded after the rank that only holds the directory.
 #[test]
 fn a_deleted_directory_apart_from_the_journal_is_shared_after_a_restore_or_the_run_stops() {

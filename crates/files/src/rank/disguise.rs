@@ -208,8 +208,14 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
 /// The count of links without the journal's. `follows` says whether the call has followed a last symbolic link.
 fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
     let is_kept_alive = || ANY.load(SeqCst) && DISGUISES.lock().kept_alive.contains(&seen.real);
-    let may_count_ours =
-        seen.links > 1 || (seen.links == 1 && matches!(target, Target::Fd(_)) && is_kept_alive());
+    // Another process of the job may have deleted it.
+    let has_lost_its_name = |fd| {
+        let name = || cutline_undo::identity::kernel_name(super::kernel::borrow(fd));
+        FileType::from_raw_mode(seen.mode) == FileType::RegularFile
+            && name().is_ok_and(|it| it.as_os_str().as_encoded_bytes().ends_with(b" (deleted)"))
+    };
+    let may_count_ours = seen.links > 1
+        || (seen.links == 1 && matches!(target, Target::Fd(fd) if is_kept_alive() || has_lost_its_name(fd)));
     if FileType::from_raw_mode(seen.mode) == FileType::Directory || !may_count_ours {
         return Ok(seen.links);
     }
