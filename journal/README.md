@@ -149,7 +149,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
 | [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | fixed |
 | [B8](bug-008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
-| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | fixed |
+| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | partly fixed |
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
 | [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
 | [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | [a limit](../docs/limits.md) is left |
@@ -174,13 +174,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | fixed |
 | [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | [a limit](../docs/limits.md) is left |
 | [B33](bug-033-unsynced-output.md) | A power cut dropped printed lines | [a limit](../docs/limits.md) is left |
-| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | [a limit](../docs/limits.md) is left |
+| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | partly fixed |
 | [B35](bug-035-unsynced-hooks.md) | job.sbatch marked unsynced work as done | fixed |
 | [B36](bug-036-chain-submitted-again.md) | The time limit in a hook ended a chain, and submitting it again repeated segments | fixed |
 | [B37](bug-037-job-runs-twice-by-ssh.md) | By ssh, a break near the end ran the whole job twice | fixed |
 | [B38](bug-038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | [a limit](../docs/limits.md) is left |
 | [B39](bug-039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | [a limit](../docs/limits.md) is left |
-| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | [a limit](../docs/limits.md) is left |
+| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | partly fixed |
 | [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | fixed |
 | [B42](bug-042-slow-reader.md) | A slow reader lost the last lines | fixed |
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
@@ -201,7 +201,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
 | [B59](bug-059-stack-growth.md) | The stack could not grow after a restore | fixed |
 | [B60](bug-060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | [a limit](../docs/limits.md) is left |
-| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | fixed |
+| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | partly fixed |
 | [B62](bug-062-planted-chain-notes.md) | job.sbatch trusted notes that another user had planted | fixed |
 | [B63](bug-063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
 | [B64](bug-064-key-of-another-user.md) | Another user's key file was accepted | fixed |
@@ -240,7 +240,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | [a limit](../docs/limits.md) is left |
 | [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | [a limit](../docs/limits.md) is left |
 | [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | [a limit](../docs/limits.md) is left |
-| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | [a limit](../docs/limits.md) is left |
+| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | partly fixed |
 | [B101](bug-101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | open |
 | [B102](bug-102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | open |
 | [B103](bug-103-old-disk-keeps-stale-files.md) | A machine that came back with an old disk kept stale restart files | fixed |
@@ -251,7 +251,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B108](bug-108-sync-by-name.md) | A file that was renamed away and back during a commit went unsynced | fixed |
 | [B109](bug-109-failed-open-drops-locks.md) | An `open` that failed dropped the program's locks | fixed |
 | [B110](bug-110-relinked-input.md) | An input that the job removed and linked again stopped a resume | fixed |
-| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | [a limit](../docs/limits.md) is left |
+| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | partly fixed |
 | [B114](bug-114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | [a limit](../docs/limits.md) is left |
 | [B115](bug-115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` was rolled back | fixed |
 | [B116](bug-116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
@@ -276,7 +276,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B151](bug-151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
 | [B152](bug-152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
 | [B153](bug-153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
-| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | [a limit](../docs/limits.md) is left |
+| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | partly fixed |
 | [B155](bug-155-test-joined-two-files.md) | A test joined the last line of one file to the first line of the next | fixed |
 | [B310](bug-310-suspension-reaches-the-next-command.md) | `cutline suspend` also suspended the next command | fixed |
 | [B311](bug-311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |
