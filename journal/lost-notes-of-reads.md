@@ -44,6 +44,9 @@ A log is suspect if its rank's mark is still there at the rollback, and the jour
 - One bound on all of a rank's uses looked enough. But a thread that polls would use it up while another thread is still behind.
 - With bursts alone, and no single syncs, a model that gets a delivery each month would stop at the first one after every machine's death.
 - A test in which redone work makes other calls showed that the source of a `rename` can be compared only if the job had not put it there itself.
+- Each gap had to vouch for a change as the job's own. After two power cuts the newer gap could not, and `files_at_random` stopped. Now the oldest is asked.
+- Each cut renewed the single syncs. With snapshots back to back on a disk that took 125 ms for a sync, a rank of that test spent half its time in them. Now cuts within 10 s of each other do not, and
+  a rank in a burst does not sync during a snapshot for a name that it has itself made.
 
 ## What it costs
 

@@ -54,6 +54,7 @@ pub(crate) struct Syncs {
     ended: AtomicU32,
     /// When the single syncs so far will all be forgiven.
     forgiven_seconds: AtomicU32,
+    cut_seconds: AtomicU32,
     /// When the burst was last used.
     used_seconds: AtomicU32,
     is_marked: AtomicBool,
@@ -63,7 +64,12 @@ pub(crate) struct Syncs {
 
 impl Syncs {
     pub(crate) fn handle_cut(&self) {
-        self.forgiven_seconds.store(0, SeqCst);
+        // Snapshots that follow each other closely would keep a busy rank from ever opening a burst.
+        let (now, last) = (now_seconds(), self.cut_seconds.load(SeqCst));
+        if last == 0 || now >= last + SLACK_SECONDS[0] {
+            self.forgiven_seconds.store(0, SeqCst);
+        }
+        self.cut_seconds.store(now, SeqCst);
     }
 
     /// Comes before any note is left unsynced.
@@ -100,6 +106,12 @@ impl Syncs {
             self.used_seconds.store(now_seconds(), SeqCst);
         }
         is_covered
+    }
+
+    /// Keeps the agent from ending the burst.
+    pub(crate) fn stay_in_burst(&self) -> bool {
+        self.used_seconds.store(now_seconds(), SeqCst);
+        self.is_in_burst()
     }
 
     /// `epoch` is the rank's.

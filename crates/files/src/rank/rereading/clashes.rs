@@ -35,6 +35,7 @@ impl Rereading {
             };
             return self.note_name(&key, (status.inode(), 0, 0, 1), &[], describe).map(|()| 0);
         }
+        self.note_made(name);
         let may_be_redone = is_due(&key) && !settings().is_begun_anew;
         let lost = may_be_redone.then(|| self.covering(&key)).transpose()?.flatten();
         let Some(lost) = lost.filter(|it| it.entry.read.directory.is_some()) else { return Ok(0) };

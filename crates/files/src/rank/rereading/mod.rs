@@ -94,6 +94,8 @@ pub(super) struct Rereading {
     baselines: BTreeMap<(Domain, PathBuf), Option<Baseline>>,
     /// The hashes of the names in the last listing of each directory that has been listed more than once.
     listed: BTreeMap<PathBuf, BTreeSet<u64>>,
+    /// The hashes of names that this process has lately made, in whichever epoch.
+    made: BTreeSet<u64>,
     gaps: Option<Vec<gaps::OpenGap>>,
     lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
     /// For each path, the last answer, with the entry and the version that it was for.
@@ -316,7 +318,11 @@ pub(super) fn handle_restore() -> io::Result<()> {
     page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
     gaps::load(&state.counts, state.cut_in)?;
     *WATCH.lock() = edits::Watch::new();
-    *state = Rereading { taken_in_turns: std::mem::take(&mut state.taken_in_turns), ..Rereading::new() };
+    *state = Rereading {
+        taken_in_turns: std::mem::take(&mut state.taken_in_turns),
+        made: std::mem::take(&mut state.made),
+        ..Rereading::new()
+    };
     Ok(())
 }
 
@@ -485,6 +491,7 @@ impl Rereading {
             open: BTreeMap::new(),
             baselines: BTreeMap::new(),
             listed: BTreeMap::new(),
+            made: BTreeSet::new(),
             gaps: None,
             lost: None,
             answers: BTreeMap::new(),

@@ -150,8 +150,9 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
             .any(|it| it.was_taken(&real).unwrap_or(true))
     };
     let is_due = || match name.symlink_metadata() {
-        Ok(_) => replaces,
+        Ok(_) => replaces.then(|| with(|it| it.note_made(name))).is_some(),
         Err(_) => {
+            with(|it| it.note_made(name));
             super::answers::handle_new_file(name);
             page().reads.may_have_been_foreign(name) || was_taken()
         }

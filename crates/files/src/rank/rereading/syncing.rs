@@ -10,6 +10,7 @@ use super::{Place, Rereading, gaps, is_input};
 use crate::places::Domain;
 use crate::read_counts::{Counter, LOADS, Outcome, name_in_key};
 use crate::read_syncs::{next_slack, now_seconds};
+use cutline_undo::identity::hash_path;
 use cutline_undo::reads::{self, Baseline, Kept, Limit, RankLogs, Read};
 use std::io;
 use std::path::Path;
@@ -65,9 +66,15 @@ impl Rereading {
         self.check_gaps(domain, read, copy)?;
         let (counter, outcome) = (page().reads.counter(&read.path), gaps::outcome(read));
         let (last, syncs) = (counter.outcome(), page().reads.syncs(domain));
+        // Redone work takes a change at a name that the job has made for the job's own, so a sync would only allow a replay.
+        // That is not worth the wait while a snapshot keeps the disk busy.
+        let is_own_name = page().newest_prepared.load(SeqCst) > page().newest_ended.load(SeqCst)
+            && self.made.contains(&hash_path(name_in_key(&read.path)))
+            && syncs.stay_in_burst();
         let proof = match read.kept {
             Kept::Listing => Proof::Baseline,
             Kept::Absence if last.is_absence() => Proof::Nothing,
+            _ if is_own_name => Proof::Nothing,
             _ if ![Outcome::UNKNOWN, outcome].contains(&last) || self.may_be_delivery(domain, read)? => {
                 Proof::Sync
             }
@@ -98,7 +105,7 @@ impl Rereading {
             syncs.mark(|| logs(domain))?;
         }
         counter.set_limit(limit);
-        counter.set_outcome(outcome);
+        counter.set_outcome(if is_own_name { Outcome::UNKNOWN } else { outcome });
         Ok(place(offset))
     }
 
@@ -123,6 +130,13 @@ impl Rereading {
         !place.is_own
             && number >= counter.limit().end
             && (!counter.is_own() || key.ends_with(crate::read_counts::LISTINGS))
+    }
+
+    /// The process is about to make `name`. One that is forgotten only costs a sync.
+    pub(super) fn note_made(&mut self, name: &Path) {
+        const NAMES_MAX: usize = 4096;
+        (self.made.len() == NAMES_MAX).then(|| self.made.clear());
+        self.made.insert(hash_path(name));
     }
 
     /// Comes after a new limit has been written. True if that has taken a sync.
