@@ -275,6 +275,14 @@ fn an_edit_under_a_mapping_stops_the_run_although_it_keeps_the_size_and_the_time
     }
 }
 
+#[test]
+fn an_edit_of_an_open_file_that_is_never_read_again_does_not() {
+    let mut job = restore("held = open('in/a'); at('saved'); at('lost'); held.close()");
+    shell(&job.sandbox, "echo 9 >in/a");
+    job.snapshot_now();
+    finish(&mut job).exits_with(0);
+}
+
 /// B975.
 #[test]
 fn the_jobs_own_write_to_a_deleted_file_is_not_taken_for_an_edit_after_a_commit() {
@@ -292,13 +300,16 @@ fn the_jobs_own_write_to_a_deleted_file_is_not_taken_for_an_edit_after_a_commit(
 
 #[test]
 fn a_use_that_cannot_be_noted_on_a_full_disk_waits_for_room() {
-    for call in ["read('in/a')", "exists('flag')"] {
+    for call in ["read('table')", "burst(count=2000)"] {
         let model = model(&format!("at('saved'); {call}; at('lost')"));
         let sandbox = model.sandbox();
         let Some(_disk) = Disk::forgetful(sandbox.path("work")) else { return };
-        let mut job = save(&model, sandbox);
+        shell(&sandbox, "seq 40000 >table; sync -f .");
+        // With no commit, nothing frees any room.
+        let mut job = plan(&model).start_in(sandbox);
+        job.prints("at saved");
         let fill = "for size in 256M 16M 1M 64K 4K; do while fallocate -l $size filler.$((n = n + 1)); do :; done; done";
-        shell(&job.sandbox, &format!("n=0; {fill}"));
+        shell(&job.sandbox, &format!("sync -f .; n=0; {fill}"));
         job.cue("saved");
         job.wait_until("the warning", |job| job.stderr().contains("waits for room"));
         assert!(!job.stdout().contains("at lost"));

@@ -125,6 +125,7 @@ pub(super) fn become_descendant() {
     PROCESS.store(rustix::process::getpid().as_raw_pid(), SeqCst);
     IS_RANK.store(false, SeqCst);
     page().has_had_child.store(true, SeqCst);
+    page().reads.may_read_unseen.store(true, SeqCst);
     // Nobody takes this lock exclusively, so it is always granted.
     let _ = rustix::fs::fcntl_lock(journal_fd(), FlockOperation::NonBlockingLockShared);
 }

@@ -223,6 +223,7 @@ pub(super) fn copy(
     if !reads_file && !writes_file {
         return blocking(number, arguments);
     }
+    super::rereading::handle_kernel_copy();
     let may_wait = number == libc::SYS_sendfile
         || (number == libc::SYS_splice && arguments[5] as u32 & libc::SPLICE_F_NONBLOCK == 0);
     let from_offset = arguments[if number == libc::SYS_sendfile { 2 } else { 1 }];

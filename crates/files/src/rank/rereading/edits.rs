@@ -2,14 +2,15 @@
 //!
 //! A script that has seen the lost work get past a record may overwrite that record at any time after the restore. Reads
 //! and loads are not numbered, so nothing shows when the redone work is past that record too. A file that the lost work
-//! had open is therefore watched until it is closed and unmapped. Its stamp is compared after each read, at `close` and
-//! `munmap`, before each commit, and at the exit.
+//! had open is therefore watched until it is closed and unmapped. Its stamp is compared after each read. If it may
+//! have been read unseen, through a mapping, by a child or by a copy in the kernel, then also at `close` and `munmap`,
+//! before each commit, and at the exit.
 
 use super::super::kernel::{borrow, open_descriptors};
 use super::super::known::{self, Subject};
 use super::super::operation::{self, Stall};
-use super::super::process::{Part, hooks, is_rank, owns_memory, settings};
-use super::super::readers;
+use super::super::process::{Part, hooks, is_rank, owns_memory, page, settings};
+use super::super::readers::{self, Reason};
 use super::super::views::MAPPED;
 use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
 use crate::agent::is_any_output;
@@ -17,7 +18,7 @@ use cutline_guest::Shield;
 use cutline_guest::stack::with_room;
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
-use cutline_undo::identity::{FileId, Inode, Status, identify, kernel_name, magic_link};
+use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
 use cutline_undo::reads::{Own, Read};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
@@ -36,12 +37,27 @@ pub(in super::super) struct Watch {
     hashed_bytes: u64,
     /// Each with the last stamp at which it still had those bytes.
     files: BTreeMap<FileId, (Read, Stamp)>,
+    /// Those that are known not to have them any more.
+    edited: BTreeSet<FileId>,
 }
 
 impl Watch {
     pub(super) const fn new() -> Self {
-        Self { hashed_bytes: 0, files: BTreeMap::new() }
+        Self { hashed_bytes: 0, files: BTreeMap::new(), edited: BTreeSet::new() }
     }
+}
+
+/// Comes before `sendfile` and the like.
+pub(in super::super) fn handle_kernel_copy() {
+    let _shield = Shield::raise();
+    page().reads.may_read_unseen.store(true, SeqCst);
+}
+
+fn may_read_unseen() -> bool {
+    let _shield = Shield::raise();
+    page().reads.may_read_unseen.load(SeqCst)
+        || page().unguarded_end_ns.load(SeqCst) != 0
+        || page().unguarded.iter().any(|it| it.load(SeqCst) != 0)
 }
 
 pub(super) fn is_watching() -> bool {
@@ -53,6 +69,7 @@ pub(super) fn handle_open(fd: BorrowedFd, status: Status, read: Option<&Read>) -
     match read {
         Some(read) if owns_memory() => {
             let (file, mut watch) = (identify(fd)?, WATCH.lock());
+            watch.edited.remove(&file);
             watch.files.insert(file, (read.clone(), stamp(status)));
             IS_WATCHING.store(true, SeqCst);
         }
@@ -104,7 +121,9 @@ pub(in super::super) fn check_closed(fd: RawFd) {
         let _shield = Shield::raise();
         with_room(|| identify(borrow(fd))).ok().filter(|it| WATCH.lock().files.contains_key(it))
     };
-    if let Some(file) = (is_watching() && known::may_be_file(fd)).then(is_watched).flatten() {
+    if let Some(file) =
+        (is_watching() && may_read_unseen() && known::may_be_file(fd)).then(is_watched).flatten()
+    {
         operation::change(&[], || Ok::<_, Stall>(check(file, borrow(fd), Status::of).map(|()| 0)?));
     }
 }
@@ -132,7 +151,13 @@ pub(super) fn check_all() -> io::Result<()> {
         if let Some(file) = file.filter(|it| unseen.remove(&it.id)) {
             match journal_of(&file)? {
                 Some(journal) if !is_being_written(&journal, file.id)? => {
-                    check(file.id, file.fd.as_fd(), Status::of)?
+                    if may_read_unseen() || readers::is_kept(file.id, Reason::Mapped) {
+                        check(file.id, file.fd.as_fd(), Status::of)?;
+                    } else if !WATCH.lock().edited.contains(&file.id) {
+                        // The next read stops the run, if one comes.
+                        let edited = find_edit(file.id, file.fd.as_fd(), Status::of)?;
+                        WATCH.lock().edited.extend(edited.map(|_| file.id));
+                    }
                 }
                 _ => forget(file.id),
             }
@@ -159,19 +184,29 @@ fn check<'a>(
     fd: BorrowedFd<'a>,
     look: fn(BorrowedFd<'a>) -> io::Result<Status>,
 ) -> io::Result<()> {
-    let Some(then) = WATCH.lock().files.get(&file).map(|it| it.1) else { return Ok(()) };
+    find_edit(file, fd, look)?.inspect(|name| _ = stop(name, "that file has just been edited in place"));
+    Ok(())
+}
+
+/// Returns the file's name if somebody else has edited it.
+fn find_edit<'a>(
+    file: FileId,
+    fd: BorrowedFd<'a>,
+    look: fn(BorrowedFd<'a>) -> io::Result<Status>,
+) -> io::Result<Option<RawPath>> {
+    let Some(then) = WATCH.lock().files.get(&file).map(|it| it.1) else { return Ok(None) };
     let now = match look(fd) {
         // Another client of the file server has removed it, and the program's own reads say so.
-        Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => return Ok(None),
         now => now?,
     };
     let changed = (stamp(now) != then).then(|| WATCH.lock().files.get(&file).cloned()).flatten();
-    let Some((read, _)) = changed else { return Ok(()) };
+    let Some((read, _)) = changed else { return Ok(None) };
     let journal = match journal_of(&Inode::new(fd)?)? {
         Some(journal) if !is_being_written(&journal, file)? => journal,
         _ => {
             forget(file);
-            return Ok(());
+            return Ok(None);
         }
     };
     let has_old_bytes = readers::with(file, fd, |reader| match now.size_bytes() > read.size_bytes {
@@ -194,7 +229,7 @@ fn check<'a>(
         forget(file);
     // Unless a commit has come in between.
     } else if WATCH.lock().files.contains_key(&file) {
-        stop(&read.path, "that file has just been edited in place");
+        return Ok(Some(read.path));
     }
-    Ok(())
+    Ok(None)
 }

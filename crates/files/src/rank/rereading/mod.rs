@@ -25,7 +25,8 @@ mod tasks;
 
 pub(super) use clashes::handle_creation;
 pub(super) use edits::{
-    WATCH, check_closed, check_read, check_unmapped, watch_restored, watch_restored_mappings,
+    WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, watch_restored,
+    watch_restored_mappings,
 };
 pub(super) use listed::listing;
 pub(super) use names::{enter, look};
