@@ -2,10 +2,11 @@
 
 use crate::inputs::Input;
 use crate::worker::Workshop;
+use cutline_files::{KEPT_FILES_ROOM_TIMEOUT, RollbackError};
 use std::error::Error;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const RETRY: Duration = Duration::from_millis(500);
 const TRIES_PER_WARNING: usize = 120;
@@ -16,10 +17,14 @@ pub(crate) fn wait_for<T, E>(
     cause: impl Fn(&E) -> &(dyn Error + 'static),
     mut work: impl FnMut() -> Result<T, E>,
 ) -> Result<T, E> {
-    let mut tries = 0;
+    let (mut tries, began) = (0, Instant::now());
+    let may_pass = |error: &(dyn Error + 'static)| match error.downcast_ref() {
+        Some(RollbackError::NoRoom(_)) => began.elapsed() < KEPT_FILES_ROOM_TIMEOUT,
+        _ => is_full(error),
+    };
     loop {
         match work() {
-            Err(error) if is_full(cause(&error)) && !workshop.is_stopping.load(SeqCst) => {
+            Err(error) if may_pass(cause(&error)) && !workshop.is_stopping.load(SeqCst) => {
                 if tries % TRIES_PER_WARNING == 0 {
                     let warning =
                         format!("a disk is full, and the restore waits for room: {}", cause(&error));

@@ -12,8 +12,12 @@ use cutline_undo::identity::{FileId, Inode, hash_path};
 use cutline_undo::{Output, Redone, RedoneList, RollbackError, Survey, Watch, Watched, disk};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
+/// How long a copy waits for room among the kept files before the run stops, so that a disk which is full for a moment
+/// only delays the job.
+pub const KEPT_FILES_ROOM_TIMEOUT: Duration = Duration::from_secs(50);
 /// In the place of a snapshot, when all blocks have ended.
 pub(super) const THE_END: Epoch = Epoch(u64::MAX);
 /// Stands for the list among the journal's locks. Several nodes may share a disk.
@@ -160,19 +164,25 @@ pub(super) fn keep_copy(
         fs::rename(&*Anchor::private(&draft)?, &*Anchor::private(&target)?)?;
         sync_path(parent(&target))
     };
-    copy().map_err(|error| {
+    let began = Instant::now();
+    loop {
         use io::ErrorKind::{
             NotADirectory, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull,
         };
+        let Err(error) = copy() else { return Ok(()) };
         let _ = fs::remove_file(&draft);
         match error.kind() {
+            StorageFull | QuotaExceeded if began.elapsed() < KEPT_FILES_ROOM_TIMEOUT => {
+                permit()?;
+                std::thread::sleep(Duration::from_millis(500));
+            }
             StorageFull | QuotaExceeded | PermissionDenied | ReadOnlyFilesystem | NotADirectory => {
                 let (path, directory) = (path.into(), kept_files.into());
-                io::Error::other(RollbackError::CannotKeep { path, directory, cause: error })
+                return Err(io::Error::other(RollbackError::CannotKeep { path, directory, cause: error }));
             }
-            _ => error,
+            _ => return Err(error),
         }
-    })
+    }
 }
 
 fn remove_copy(kept_files: &Path, path: &Path) -> io::Result<()> {
