@@ -69,6 +69,19 @@ the median of four runs was 9.1 s with it (7.4 to 10.0) and 9.3 s without (9.0 t
 So the bar is met, and the cost is smaller than the scatter. [baseline.md](baseline.md) lists every run.
 An earlier trial at a load of 70 gave 4.68 s against 4.66 s, as medians of five runs that ranged from 4.1 to 7.9 s.
 
+Three runs of `cutline bench files` at a9af7fc, on an idle machine with 32 cores and ext4, alternated with the first design, 653b2d1:
+
+| Load | Goal | Measured | With the first design |
+|---|---|---|---|
+| The longest file call while snapshots are taken | 100 ms | 48 to 94 ms | 62 to 96 ms |
+| A solver that writes many small files, against stock MPI | 1.15 times | 1.21 to 1.22 (**missed**) | 2.4 to 4.3 |
+| Appending history, against stock MPI | 1.05 times | 1.02 to 1.04 | 1.00 to 1.02 |
+| Creating, renaming and deleting, as a share of the stock rate | 20% | 41 to 45% | 4 to 7% |
+| A restore after 10,000 temporary files | 1 s | 0.51 to 0.64 s | 14 to 18 s |
+
+The fixes for wrong results have since taken much of that gain back; [files.md](../docs/files.md#costs) has the current figures. Under `strace`, from 4b149fb3 to 3f4e48d8,
+a small write went from 13 system calls to 21, a `close` from 12 to 18, a `rename` of a new file from 71 to 153, and its `unlink` from 25 to 73. What each fix costs by itself was not measured.
+
 ## A path is only true while the log is held
 The first `make test` on a fresh Debian left a folder and a link behind after a rollback, in a test that had passed until
 then. A rank worked out a name's absolute path before it took the log. If another rank moved or replaced a folder on the
