@@ -102,8 +102,9 @@ impl Records {
         self.baselines_directory().join(format!("{:016x}.{epoch}", hash_path(directory)))
     }
 
+    /// None also if a power cut has torn it, since no rank has relied on it before it was synced.
     pub(super) fn read_baseline(&self, path: &Path) -> io::Result<Option<Baseline>> {
-        unless_absent(std::fs::read(path))?.map(|it| decode(&self.key, "baseline", &it)).transpose()
+        Ok(unless_absent(std::fs::read(path))?.and_then(|it| decode(&self.key, "baseline", &it).ok()))
     }
 
     /// The baseline of `directory` in this epoch, which is durable on return. None if the directory cannot be listed.
@@ -118,7 +119,6 @@ impl Records {
             if !written? {
                 return Ok(None);
             }
-            disk::sync(&all)?;
             is_first(rustix::fs::symlink("synced", &synced))?;
         }
         self.read_baseline(&path)
@@ -137,8 +137,13 @@ impl Records {
             baseline => baseline?,
         };
         write_all_at(&file.fd, &encode(&self.key, "baseline", &baseline), 0)?;
-        rustix::fs::fdatasync(&file.fd)?;
-        is_first(rustix::fs::link(draft, path)).map(|_| true)
+        // Where names are written in order, one sync of the file covers its new name too.
+        let is_ordered = file.file_system.orders_metadata();
+        if !is_ordered {
+            rustix::fs::fdatasync(&file.fd)?;
+        }
+        is_first(rustix::fs::link(draft, path))?;
+        disk::sync(if is_ordered { path } else { disk::parent(path) }).map(|()| true)
     }
 }
 
