@@ -117,6 +117,39 @@ fn so_it_does_if_the_job_has_made_the_next_file_of_that_name() {
     }
 }
 
+/// What the job does before the snapshot, before `out` is emptied, and afterwards.
+const DRAININGS: [(&str, &str, &str); 5] = [
+    ("", "append out 1", ""),
+    ("", "patch draft 0 1; rename draft out", ""),
+    ("truncate out", "child append out 1", ""),
+    ("", "append out 1", "append out 2"),
+    ("", "child append out 1", "child append out 2"),
+];
+
+#[test]
+fn so_does_a_closed_file_that_a_script_has_emptied() {
+    for (saved, lost, later) in DRAININGS {
+        let mut scene = Scene::new(Stage::sharing_node, saved, lost);
+        scene.script("touch -r out ../then; until [ out -nt ../then ]; do : >out; done");
+        scene.obey(later);
+        scene.stops_at("out");
+    }
+}
+
+#[test]
+fn a_file_that_the_job_or_a_power_cut_has_emptied_was_not_taken() {
+    for (saved, lost, _) in DRAININGS {
+        for emptying in ["truncate out", "child truncate out", "child truncate out; append out 2"] {
+            Scene::new(Stage::sharing_node, saved, &format!("{lost}; {emptying}")).restore();
+        }
+        let mut scene = Scene::new(Stage::sharing_node, saved, lost);
+        scene.ranks.clear();
+        scene.script(": >out");
+        scene.stage.lose_power(Duration::ZERO, false);
+        scene.restore();
+    }
+}
+
 #[test]
 fn a_file_that_is_taken_while_it_is_made_again_lets_no_snapshot_commit_and_no_job_end() {
     for is_ending in [false, true] {

@@ -18,23 +18,36 @@ use std::path::PathBuf;
 pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), RollbackError> {
     let survey = || {
         if !journal.stops_if_taken {
-            return Ok(Survey::default());
+            return Ok(BTreeSet::new());
         }
         let past = Past::read(journal, epochs.to_vec(), &["name", "location", "inode"])?;
-        Survey::of_lost_work(journal, &past, &Tree::find(&past, true)?)
+        let survey = Survey::of_lost_work(journal, &past, &Tree::find(&past, true)?)?;
+        Ok(&survey.taken() | &drained(&survey, &Ownership::read(journal, &past)?)?)
     };
     // A missing record could be an excuse, and has a message of its own.
     check(journal, &survey().map_err(RollbackError::at::<io::Error>(&journal.directory))?)
         .or_else(|taken| super::check_complete(journal, epochs).and(Err(taken)))
 }
 
-/// Fails if `survey` or an earlier note has a taken file, unless the user has accepted that.
-pub(super) fn check(journal: &Journal, survey: &Survey) -> Result<(), RollbackError> {
+/// The names from which another program has taken the bytes, and left the file.
+fn drained(survey: &Survey, ownership: &Ownership) -> io::Result<BTreeSet<PathBuf>> {
+    let mut paths = BTreeSet::new();
+    for output in survey.0.values() {
+        for file in output.files.iter().chain(output.occupant.iter().filter(|it| !output.files.contains(it)))
+        {
+            paths.extend(ownership.was_drained(*file, &output.path)?.then(|| output.path.clone()));
+        }
+    }
+    Ok(paths)
+}
+
+/// Fails if a taken file has been `found` or noted earlier, unless the user has accepted that.
+pub(super) fn check(journal: &Journal, found: &BTreeSet<PathBuf>) -> Result<(), RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     if !journal.stops_if_taken {
         return journal.forget_taken().map_err(failed);
     }
-    let taken = &survey.taken() | &journal.noted_as_taken().map_err(failed)?;
+    let taken = found | &journal.noted_as_taken().map_err(failed)?;
     if taken.is_empty() { Ok(()) } else { Err(RollbackError::Taken(TakenFiles(taken))) }
 }
 
@@ -72,7 +85,7 @@ pub(super) fn list_lost_work(
     if list != before {
         journal.write_redone(&list).map_err(&failed)?;
     }
-    note_missed(journal, &survey.taken())?;
+    note_missed(journal, &(&survey.taken() | &drained(&survey, ownership).map_err(&failed)?))?;
     let mut counts = BTreeMap::<PathBuf, usize>::new();
     survey.taken().iter().for_each(|path| *counts.entry(parent(path).into()).or_default() += 1);
     names
