@@ -813,6 +813,15 @@ wait('go'); os.fchmod(held, 0o500); os.utime(held); print('%o' % os.stat('.').st
 }
 
 #[test]
+fn the_listing_of_a_deleted_directory_ends_as_in_a_plain_run() {
+    let script = "import os
+os.mkdir('old'); open('old/a', 'w').close(); listing = os.scandir('old'); print(next(listing).name)
+os.remove('old/a'); os.rmdir('old'); print(list(listing))";
+    let mut job = Workload::new(1, "python3").arg("-c").arg(script).protected().interval("off").start();
+    assert_eq!(job.wait().exits_with(0).stdout, "a\n[]\n");
+}
+
+#[test]
 fn a_move_into_a_restored_deleted_directory_fails_as_in_a_plain_run() {
     let script = "import os, time
 os.mkdir('old'); held = os.open('old', os.O_RDONLY); os.rmdir('old'); os.mkdir('a'); print('deleted', flush=True)

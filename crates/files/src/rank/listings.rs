@@ -69,11 +69,16 @@ pub(super) fn read(arguments: Arguments) -> isize {
             return Ok(call());
         };
         let batch = listing.starts_from(start).take_while(|at| listing.end_of(*at) - start <= capacity);
-        let Some(last) = batch.last() else {
-            rustix::fs::seek(borrow(fd), SeekFrom::Start(offset))?;
+        let last = batch.last();
+        let next = last.map_or(offset, |it| listing.offset_after(it));
+        match rustix::fs::seek(borrow(fd), SeekFrom::Start(next)) {
+            // A deleted directory has lost its offsets, and the kernel ends its listing.
+            Err(_) if rustix::fs::fstat(borrow(fd))?.st_nlink == 0 => return Ok(call()),
+            moved => moved?,
+        };
+        let Some(last) = last else {
             return Ok(if start == listing.entries.len() { 0 } else { -libc::EINVAL as isize });
         };
-        rustix::fs::seek(borrow(fd), SeekFrom::Start(listing.offset_after(last)))?;
         listing.last = last;
         let batch = &listing.entries[start..listing.end_of(last)];
         // SAFETY: the program passes a buffer of that capacity.
