@@ -73,3 +73,6 @@ It goes strictly by what the bug's page shows:
 | [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
+| [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
+| [B981](bug-981-from-undoes-confirmed-files.md) | not reached | A cure is named, and has not been built. |
+| [B982](bug-982-open-input-grows.md) | not reached | Two cures are named, and neither has been built. |
