@@ -267,7 +267,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B135](bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | partly fixed |
 | [B137](bug-137-delivery-of-a-later-epoch.md) | Redone work waited for ever for a delivery that the lost work had consumed | fixed |
-| [B138](bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | [a limit](../docs/limits.md) is left |
+| [B138](bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | partly fixed |
 | [B139](bug-139-rmtree-across-a-cut.md) | Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" | partly fixed |
 | [B145](bug-145-errno-at-the-start.md) | A rank's `main` began with `errno` set | fixed |
 | [B146](bug-146-id-across-exec.md) | A restored rank changed its id at `exec` | fixed |
