@@ -286,7 +286,7 @@ fn an_edit_of_an_open_file_that_is_never_read_again_does_not() {
 /// B975.
 #[test]
 fn the_jobs_own_write_to_a_deleted_file_is_not_taken_for_an_edit_after_a_commit() {
-    let write = "file = open('in/a', 'r+'); file.write('9'); file.close(); os.remove('in/a')";
+    let write = "fd = os.open('in/a', os.O_WRONLY); os.write(fd, b'9'); os.close(fd); os.remove('in/a')";
     let mut job = restore(&format!(
         "held = open('in/a'); at('saved'); at('lost'); {write}; at('written'); say(held.read(1))"
     ));
