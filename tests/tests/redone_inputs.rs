@@ -702,7 +702,7 @@ fn a_write_to_a_file_that_the_job_has_made_and_opened_again_is_not_taken_for_an_
     job.cue("saved");
     job.prints("at lost");
     // The logs of the reads are on the disk, and the notes are not.
-    shell(&job, "sync . $(find . -name 'reads.*')");
+    shell(&job, "sync . .cutline-*/epoch.1.*/reads.*");
     job.kill_everything();
     disk.lose_power();
     job.run_again();

@@ -205,7 +205,7 @@ fn a_snapshot_of_redone_work_does_not_read_the_notes_again_for_each_lost_read() 
     let mut job = save(&model, sandbox);
     job.cue("saved");
     job.prints("at lost");
-    shell(&job.sandbox, "sync . $(find . -name 'reads.*')");
+    shell(&job.sandbox, "sync . .cutline-*/epoch.1.*/reads.*");
     job.kill_everything();
     disk.lose_power();
     job.cue("done");
