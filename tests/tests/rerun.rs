@@ -614,7 +614,7 @@ fn a_spare_that_could_run_a_finished_job_again_by_itself_asks_what_is_meant() {
 }
 
 #[test]
-fn hosts_keep_nothing_in_their_temporary_directories() {
+fn hosts_keep_only_logs_in_their_temporary_directories() {
     let sandbox = model().sandbox();
     Sshd::start(&sandbox, 2);
     sandbox.write("cues/hurry", "");
@@ -626,7 +626,10 @@ fn hosts_keep_nothing_in_their_temporary_directories() {
     command.args(["run", "--hostfile", "../sshd/hosts", "--ssh", "sh ../ssh.sh"]);
     model().append_to(&mut command, &sandbox);
     assert_eq!(sandbox.run(&mut command).exits_with(0).stdout, "dt=1\n");
-    assert_eq!(find(&sandbox, "../tmp -mindepth 1"), "");
+    assert_eq!(find(&sandbox, "../tmp -mindepth 2 -maxdepth 2 ! -name logs ! -name cutline-seal"), "");
+    // With no archive, the host whose rank has printed holds the only whole copy.
+    assert_eq!(find(&sandbox, "../tmp -mindepth 1 -maxdepth 1").lines().count(), 1);
+    assert_eq!(find(&sandbox, "../tmp -name rank-0.out -exec cat {} +"), "dt=1\n");
 }
 
 #[test]

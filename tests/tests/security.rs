@@ -651,12 +651,18 @@ fn a_host_whose_folder_is_taken_uses_another() {
             sandbox.run(command.arg(&tmp)).exits_with(0).stdout
         };
         let taken = Vec::from_iter(run().lines().map(|name| tmp.join(name)));
+        // The logs that were kept.
+        fs::read_dir(&tmp).unwrap().for_each(|it| fs::remove_dir_all(it.unwrap().path()).unwrap());
         for folder in &taken {
             fs::create_dir(folder).unwrap();
             rustix::fs::mkfifoat(CWD, folder.join("lock"), 0o666.into()).unwrap();
             give_away(folder, 0o777);
         }
         run();
-        assert_eq!(tree(&tmp).len(), 1 + 2 * taken.len());
+        assert!(taken.iter().all(|folder| tree(folder).len() == 2));
+        let mut others =
+            fs::read_dir(&tmp).unwrap().map(|it| it.unwrap().path()).filter(|it| !taken.contains(it));
+        assert!(others.next().unwrap().join("logs/rank-0.out").exists());
+        assert_eq!(others.next(), None);
     }
 }

@@ -31,7 +31,13 @@ fn the_journal_does_not_grow_with_commits_and_restores() {
         let piece = commit(&node, &mut ranks, Epoch(number));
         // The agent's copier may put a claim into an epoch that has just been removed. That goes with the next commit.
         let is_lasting = |it: &PathBuf| !it.is_dir() && !it.to_string_lossy().contains("/epoch.");
-        let files = Vec::from_iter(stage.journal_paths().into_iter().filter(is_lasting));
+        let (marks, files): (Vec<_>, Vec<_>) = stage
+            .journal_paths()
+            .into_iter()
+            .filter(is_lasting)
+            .partition(|it| it.parent().unwrap().ends_with("unsynced"));
+        // A rank that has used many paths has one for its counts, and one for each of two bursts that overlap.
+        assert!(marks.len() <= 3, "{marks:?}");
         let lists = files.iter().filter(|it| it.parent().unwrap().ends_with("disk"));
         sizes.push((files.len(), lists.map(|it| it.metadata().unwrap().len()).sum::<u64>()));
         let is_epoch = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("epoch.");
