@@ -148,13 +148,7 @@ fn comes_out_the_same(seed: u64, disks: Disks) {
         trial.job.wait_until("more steps", |job| steps(job) >= enough);
         trial.strike();
     }
-    // Snapshots follow each other closely, so the pace is the disk's. Only a job that makes no step is stuck.
-    trial.job.cue("hurry");
-    while !trial.job.has_ended() {
-        let done = steps(&trial.job);
-        patiently("a step or the end", || (trial.job.has_ended() || steps(&trial.job) > done).then_some(()));
-    }
-    trial.job.wait().exits_with(0);
+    trial.job.finish().exits_with(0);
     // The sums that the program prints would differ too, and say less.
     assert_same_text(&calls(&workload.plain().1), &calls(&trial.job.sandbox));
     trial.job.ends_as_a_plain_run_bar_repeats();
