@@ -43,7 +43,9 @@ fn round(job: &mut Job, victim: Victim, calls: &str, nth: usize) -> bool {
     job.next("restore_finished");
     reach(job, "work");
 
-    let (node, fault) = (job.node_of(0), format!("{calls}:signal=KILL:when={nth}"));
+    // A rank that dies twice between two commits moves to the spare, which so makes the next rollback.
+    let node = if job.node_of(0) == "n0" { "n1" } else { "n0" };
+    let fault = format!("{calls}:signal=KILL:when={nth}");
     let count =
         |job: &Job| job.all(if victim == Victim::Rank { "restore_started" } else { "node_lost" }).len();
     let before = count(job);
@@ -56,7 +58,7 @@ fn round(job: &mut Job, victim: Victim, calls: &str, nth: usize) -> bool {
         Victim::Agent => {
             pass(job, "work");
             reach(job, "done");
-            let injection = Injection::start(&[job.agent_of(&node)], &fault, &[]);
+            let injection = Injection::start(&[job.agent_of(node)], &fault, &[]);
             lose_work(job);
             (injection, "work")
         }
@@ -65,7 +67,7 @@ fn round(job: &mut Job, victim: Victim, calls: &str, nth: usize) -> bool {
     drop(injection);
     let has_struck = count(job) > before;
     if has_struck && victim == Victim::Agent {
-        job.start_node(&node);
+        job.start_node(node);
     }
     // An agent may also have been struck just after the goal, and then the work begins once more.
     job.wait_until("the round's end", |job| {
@@ -82,7 +84,7 @@ fn sweep(victim: Victim, calls: &str) {
         return;
     }
     let workload = Workload::new(1, program("files/renames_in_rounds"));
-    let mut job = workload.protected().nodes(1).spares(2).interval("off").start();
+    let mut job = workload.protected().nodes(1).spares(1).interval("off").start();
     let mut nth = 1;
     while round(&mut job, victim, calls, nth) {
         pass(&mut job, "checked");
