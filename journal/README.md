@@ -465,3 +465,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | open |
 | [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | open |
+| [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |

@@ -78,3 +78,4 @@ It goes strictly by what the bug's page shows:
 | [B981](bug-981-from-undoes-confirmed-files.md) | not reached | A cure is named, and has not been built. |
 | [B982](bug-982-open-input-grows.md) | not reached | Two cures are named, and neither has been built. |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | not reached | A cure is named, and has not been built. |
+| [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |

@@ -416,6 +416,19 @@ The fixes of B960, B962 and B976 came after this check, and nobody has attacked 
 Eleven testers who had written none of the code worked on this batch: three on the promises, the core and the operator's tools, and eight on its fixes and the last batch's. They found most of the bugs from B830 on, as each page says.
 Each round of attacks found bugs that the fixes had brought, the last one too: B960 to B962. Slurm and ssh were stand-ins, and file servers were not tried. `make test-nfs` as a whole, the real programs and a fresh Debian were not tried again.
 
+## After the seven rules
+A tester who had written none of the code ran the check on three builds, mostly on a heavily loaded machine.
+
+| Build | Seeds | Faults | Restores | Broken |
+|---|---|---|---|---|
+| b877b1ed | 34 | 237 | 85 | Seed 880012: a disk that was full for a few seconds had no room for a kept file, and the run stopped with 65. |
+| c3db060c | 37 | 270 | 96 | None |
+| 2b83b61e | 21 | 128 | 52 | None. P6, P10, P18 and Q6 were not tried. |
+
+A repeat of seed 880012 failed in the check itself, and so does not show its fix. By hand, a run outlasts a disk that is full for 10 s, and stops at 75 s.
+The tester's own cases found four wrong results. Three now stop the run: an emptied file, an answer that the lost work had not waited for, and a `mkdir` that had failed.
+The fourth is [B982](bug-982-open-input-grows.md). B979 to B984 come from this check.
+
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
 
