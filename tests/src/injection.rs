@@ -106,6 +106,12 @@ impl Drop for Injection {
     fn drop(&mut self) {
         // It has ended by itself if its processes have.
         _ = kill_process(Pid::from_child(&self.strace), Signal::TERM);
+        // It can wait for ever to detach from a process that is dying.
+        let asked = std::time::Instant::now();
+        patiently("strace to detach", || {
+            (self.strace.try_wait().unwrap().is_some() || asked.elapsed().as_secs() >= 30).then_some(())
+        });
+        _ = self.strace.kill();
         self.strace.wait().unwrap();
         self.failed_calls().take(10).for_each(|call| eprintln!("{call}"));
     }

@@ -24,10 +24,10 @@ fn pass(job: &mut Job, place: &str) {
 }
 
 /// Loses the work of a round that has got to its end. Returns once the rank has died.
-fn lose_work(job: &mut Job) {
+fn lose_work(job: &mut Job, signal: Signal) {
     reach(job, "done");
     let rank = job.pid_of(0);
-    job.kill_rank(0);
+    job.signal_rank(0, signal);
     let is_running = || std::fs::read(format!("/proc/{rank}/cmdline")).is_ok_and(|words| !words.is_empty());
     job.wait_until("the rank's death", |_| !is_running());
     pass(job, "done");
@@ -39,13 +39,12 @@ fn round(job: &mut Job, victim: Victim, calls: &str, nth: usize) -> bool {
     job.snapshot_now();
     pass(job, "cut");
     pass(job, "work");
-    lose_work(job);
+    // Two deaths by SIGKILL would move the rank to a spare, whose agent would then make the rollback.
+    lose_work(job, Signal::ALARM);
     job.next("restore_finished");
     reach(job, "work");
 
-    // A rank that dies twice between two commits moves to the spare, which so makes the next rollback.
-    let node = if job.node_of(0) == "n0" { "n1" } else { "n0" };
-    let fault = format!("{calls}:signal=KILL:when={nth}");
+    let (node, fault) = (job.node_of(0), format!("{calls}:signal=KILL:when={nth}"));
     let count =
         |job: &Job| job.all(if victim == Victim::Rank { "restore_started" } else { "node_lost" }).len();
     let before = count(job);
@@ -58,8 +57,8 @@ fn round(job: &mut Job, victim: Victim, calls: &str, nth: usize) -> bool {
         Victim::Agent => {
             pass(job, "work");
             reach(job, "done");
-            let injection = Injection::start(&[job.agent_of(node)], &fault, &[]);
-            lose_work(job);
+            let injection = Injection::start(&[job.agent_of(&node)], &fault, &[]);
+            lose_work(job, Signal::KILL);
             (injection, "work")
         }
     };
@@ -67,7 +66,7 @@ fn round(job: &mut Job, victim: Victim, calls: &str, nth: usize) -> bool {
     drop(injection);
     let has_struck = count(job) > before;
     if has_struck && victim == Victim::Agent {
-        job.start_node(node);
+        job.start_node(&node);
     }
     // An agent may also have been struck just after the goal, and then the work begins once more.
     job.wait_until("the round's end", |job| {
@@ -84,7 +83,7 @@ fn sweep(victim: Victim, calls: &str) {
         return;
     }
     let workload = Workload::new(1, program("files/renames_in_rounds"));
-    let mut job = workload.protected().nodes(1).spares(1).interval("off").start();
+    let mut job = workload.protected().nodes(1).spares(2).interval("off").start();
     let mut nth = 1;
     while round(&mut job, victim, calls, nth) {
         pass(&mut job, "checked");
