@@ -40,6 +40,7 @@ Counting any rank's output as a request would stop every job that deletes forcin
 The second rule asks for more: the rank has removed the first answer, and the job has withdrawn a file under a name of lost work. It judges only the first new file
 after a restore, and only if no snapshot came since the removal, which spares a script that waits for `confirm`.
 Its first form stopped a test in which forcing comes only after the restore, to a job with temporary files. So a first file that was born after the restore now counts as a delivery.
+It also once stopped a job that renames its own directories at random, with nobody else there. So both files must lie in the same directory.
 
 ## Emptying is taking
 `cat batch >>all && : >batch` leaves the name and the inode, so the survey saw nothing, and the batch came twice. The rollback's `Foreign` verdict would not do:

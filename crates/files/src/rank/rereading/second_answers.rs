@@ -30,9 +30,10 @@ const VAIN_LOOKS: &str = "\0vain looks";
 /// Whether a request that was lost may have been answered there, and the last file that has come.
 const STAGE: &str = "\0answered";
 const LAST_FILE: &str = "\0last answer";
-/// The moment at which the rank has removed another program's file from there, and that file.
+/// The moment at which the rank has removed another program's file from there, that file, and its directory.
 const REMOVED_AT: &str = "\0removed at";
 const REMOVED_FILE: &str = "\0removed answer";
+const REMOVED_FROM: &str = "\0removed from";
 /// The incarnation in which the next file has been judged.
 const JUDGED_IN: &str = "\0judged in";
 
@@ -112,6 +113,8 @@ pub(super) fn handle_removal(
     if is_active() && was_looked_at() && !is_judged() && foreign_place(name, file)?.is_some() {
         counter(&name.join(REMOVED_FILE))
             .inspect(|it| it.store(file.id.0, SeqCst))
+            .and_then(|_| counter(&name.join(REMOVED_FROM)).zip(directory_of(name)))
+            .inspect(|(it, directory)| it.store(directory.id.0, SeqCst))
             .and_then(|_| counter(&name.join(REMOVED_AT)))
             .inspect(|it| it.store(moment(), SeqCst));
     }
@@ -130,6 +133,8 @@ fn check_successor(name: &Path, is_steering: bool) -> io::Result<()> {
     counter(&name.join(JUDGED_IN)).inspect(|it| it.store(settings().incarnation.0, SeqCst));
     if removed_at == Some(moment())
         && !is_steering
+        // The job may have put another directory there, with the files in it.
+        && directory_of(name).is_some_and(|it| it.id.0 == value(&name.join(REMOVED_FROM)))
         && let Some((journal, path)) = foreign_place(name, &file)?
         && journal.may_have_withdrawn_request(settings().incarnation)?
     {
@@ -169,7 +174,7 @@ fn or_fail(name: &Path, work: impl FnOnce() -> io::Result<()>) {
 
 fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     let open = || {
-        let directory = Inode::open(&disk::parent(name).join(".")).ok()??;
+        let directory = directory_of(name)?;
         let file = Inode::open_in(&directory.fd, name.file_name()?.as_ref()).ok()??;
         Some((directory, file)).filter(|it| it.1.glance.is_regular())
     };
@@ -190,10 +195,13 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     foreign_place(name, &file)?.map_or(Ok(()), |(journal, path)| stop_unless_output(&journal, path))
 }
 
+fn directory_of(name: &Path) -> Option<Inode> {
+    Inode::open(&disk::parent(name).join(".")).ok().flatten()
+}
+
 /// The journal and the real path of `name`, unless the job may have put `file` there since its last commit.
 fn foreign_place(name: &Path, file: &Inode) -> io::Result<Option<(Journal, PathBuf)>> {
-    let directory = Inode::open(&disk::parent(name).join(".")).ok().flatten();
-    let Some((directory, last_part)) = directory.zip(name.file_name()) else { return Ok(None) };
+    let Some((directory, last_part)) = directory_of(name).zip(name.file_name()) else { return Ok(None) };
     let path = kernel_name(directory.fd.as_fd())?.join(last_part);
     let Some(domain) = domain_of_input(&path, file.file_system.medium()) else { return Ok(None) };
     let journal = settings().layout.nearest(domain).1;
