@@ -22,4 +22,8 @@ remove its request, which works today, then waited for ever. They were not kept.
 
 **What was left open, since.** The run now stops by default: see [taken-output.md](taken-output.md), which also has what remains a limit.
 
+**Still open.** A model that posts a request, computes on and collects later gets `1 1` for `1 2`, and so does one in which another rank asks.
+Commit c6a11845 stopped both: it looked for a removed answer, a withdrawn request and a new file, with no snapshot in between. It also stopped four of seven
+runs of a job that renames its own files at random through power cuts, with nobody else there. Asking for the same directory did not cure that, so it was reverted.
+
 **Found by:** not recorded.

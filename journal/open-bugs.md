@@ -41,7 +41,7 @@ It goes strictly by what the bug's page shows:
 | [B113](bug-113-raw-calls-on-old-kernels.md) | not reached | Fortran and MPI libraries write there, so a refusal was not built. |
 | [B123](bug-123-file-removed-during-a-restore.md) | not reached | Nothing was tried. |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | not reached | Argued only, in one sentence. |
-| [B138](bug-138-answer-to-a-repeated-request.md) | not reached | See [taken-output](taken-output.md) for the forms that are left. |
+| [B138](bug-138-answer-to-a-repeated-request.md) | **tried and failed** | A rule for it stopped sound runs. |
 | [B139](bug-139-rmtree-across-a-cut.md) | not reached | Only the last 32 directories are covered. Nothing was tried for more. |
 | [B154](bug-154-own-directory-removed-as-journal.md) | not reached | A seal that holds the job's number would tell. |
 | [B420](bug-420-loop-one-segment-behind.md) | not reached | Argued only: such a command looks like a replacement's. |

@@ -426,8 +426,8 @@ A tester who had written none of the code ran the check on three builds, mostly 
 | 2b83b61e | 21 | 128 | 52 | None. P6, P10, P18 and Q6 were not tried. |
 
 A repeat of seed 880012 failed in the check itself, and so does not show its fix. By hand, a run outlasts a disk that is full for 10 s, and stops at 75 s.
-The tester's own cases found four wrong results. Three now stop the run: an emptied file, an answer that the lost work had not waited for, and a `mkdir` that had failed.
-The fourth is [B982](bug-982-open-input-grows.md). B979 to B984 come from this check.
+The tester's own cases found four wrong results. Two now stop the run: an emptied file, and a `mkdir` that had failed.
+The others are [B138](bug-138-answer-to-a-repeated-request.md) and [B982](bug-982-open-input-grows.md). B979 to B984 come from this check.
 
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.

@@ -35,18 +35,6 @@ Nothing is taken then, so only the answers show. The first rule was: a name for 
 It stopped two of the first three runs beside a script that waits for `cutline confirm`, which is the cure that the message names. Such a script answers only after a snapshot.
 So the rule now needs an answer that came with no snapshot since the rank last put a file in place.
 
-That rule missed a model that posts a request, computes on and collects later, and one in which another rank asks. Both gave `1 1` for `1 2`.
-Counting any rank's output as a request would stop every job that deletes forcing which comes under one name, so that was not built.
-The second rule asks for more: the rank has removed the first answer, and the job has withdrawn a file under a name of lost work. It judges only the first new file
-after a restore, and only if no snapshot came since the removal, which spares a script that waits for `confirm`.
-Its first form stopped a test in which forcing comes only after the restore, to a job with temporary files. So a first file that was born after the restore now counts as a delivery.
-It also once stopped a job that renames its own directories at random, with nobody else there. So both files must lie in the same directory.
-
-## Emptying is taking
-`cat batch >>all && : >batch` leaves the name and the inode, so the survey saw nothing, and the batch came twice. The rollback's `Foreign` verdict would not do:
-it calls an empty new file the job's own, and it covers edits that a rollback mends rightly. So the rollback asks the notes whether the job closed the file with bytes in it,
-and whether it is empty now or was at the job's next write. A session is noted before the job's own truncation. A power cut can lose that note or the bytes, so it voids the evidence.
-
 ## What went wrong on the way
 - The rollback noted a name as taken if it was empty when its turn came. But the rollback moves directories back before that. The tests in which ranks change files at random found this at once, after their default had become `stop`.
 - `arriving` held the file that the rank had seen under the old name. Another rank can replace that just before the call. Now the file counts only if a claim confirms it.
@@ -54,13 +42,9 @@ and whether it is empty now or was at the job's next write. A session is noted b
 
 ## Limits
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
-- A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`,
+- A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`, if the lost work had not begun to wait, as for any delivery,
   or if the model treats the answer like a steering file.
-  A file that is always there, and is answered in place, is a steering file too.
-- Still open, if the lost work had not begun to wait or another rank asked: the first answer comes only after the restore, the job never removes or renames over its request, or its answer, or a snapshot falls between the rank's
-  removal of the first answer and its finding the second.
-- Emptying is not noticed if the loss is a power cut. Still open: the job has the file open, has since removed it or renamed another over it, or another of its processes
-  has since rewritten it; or the script leaves some bytes.
+  A file that is always there, and is answered in place, is a steering file too. And a request that another rank wrote is like any output that other ranks write beside a script that waits for `confirm`.
 - A name stays excused for the rest of its epoch if two of the job's calls have raced to remove it, or one has failed to. It also is if the job has removed it in another epoch that is lost too, and,
   after a power cut where records are not ordered, if the job has removed it and made it again.
 - A process that dies between a creation and its claim leaves that one name unclaimed. Between an interrupted rollback and its repetition, the first one's removals cannot be told from a script's.

@@ -7,12 +7,8 @@ use std::path::Path;
 
 /// One rank that runs `script`, in which `at NAME` prints that name and waits for its cue.
 fn plan(script: &str) -> Plan {
-    plan_for(1, script)
-}
-
-fn plan_for(ranks: usize, script: &str) -> Plan {
     let at = "at() { echo at $1; : >$TEST_CUES/at.$1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }";
-    let model = Workload::new(ranks, "bash").arg("-c").arg(&format!("{at}; {script}"));
+    let model = Workload::new(1, "bash").arg("-c").arg(&format!("{at}; {script}"));
     model.protected().interval("off").options("--exclude ../cues")
 }
 
@@ -66,52 +62,6 @@ fn a_second_answer_stops_the_run_although_the_script_leaves_the_request_and_no_t
     job.wait().exits_with(65).says("work/answer").says("--if-taken redo");
     job.run_again();
     job.wait().exits_with(65).says("work/answer");
-}
-
-const TAKE: &str = "await() { until [ -e $1 ]; do sleep 0.02; done; }
-    take() { await answer; cat answer >>result; rm $1 answer; }";
-
-fn deliver(job: &Job, text: &str) {
-    shell(job, &format!("echo {text} >../next; mv ../next answer"));
-}
-
-/// The first answer comes to the lost work, and the redone work has got as far as `at next`.
-fn answered_once(plan: &Plan) -> Job {
-    let mut job = start(plan);
-    job.wait_until("the request", |job| job.sandbox.path("work/request").exists());
-    deliver(&job, "1");
-    job.prints("at lost");
-    job.kill_rank(0);
-    job.next("restore_finished");
-    job.cue("lost");
-    job.prints("at next");
-    job
-}
-
-#[test]
-fn so_it_does_if_the_lost_work_had_not_begun_to_wait_or_another_rank_has_asked() {
-    let late = "at saved; echo 1 >request; at lost; take request; at next; take";
-    let other = "if [ ${PMI_RANK:-$PMIX_RANK} = 1 ]; then await $TEST_CUES/saved; echo 1 >request; await $TEST_CUES/next
-        else at saved; await request; take request; at lost; at next; take; fi";
-    for (ranks, script) in [(1, late), (2, other)] {
-        let mut job = answered_once(&plan_for(ranks, &format!("{TAKE}; {script}")));
-        deliver(&job, "1 again");
-        job.cue("next");
-        job.wait().exits_with(65).says("work/answer").says("--if-taken redo");
-    }
-}
-
-#[test]
-fn a_delivery_that_follows_a_snapshot_or_no_request_is_no_second_answer() {
-    for (request, is_confirmed) in [("request", true), ("", false)] {
-        let script = format!("{TAKE}; at saved; echo 1 >request; at lost; take {request}; at next; take");
-        let mut job = answered_once(&plan(&script));
-        is_confirmed.then(|| job.snapshot_now());
-        deliver(&job, "2");
-        job.cue("next");
-        job.wait().exits_with(0);
-        assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
-    }
 }
 
 /// The job has made half of `hist` again.

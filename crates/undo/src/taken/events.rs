@@ -1,13 +1,12 @@
 //! What the job has done with a name in one epoch. There is at most one record of each kind for a name.
 
 use crate::disk::unless_absent;
-use crate::identity::{FileId, RawPath, Status};
+use crate::identity::{FileId, Status};
 use crate::journal::Journal;
 use crate::record::{Entry, Key, Name};
 use crate::records::Records;
 use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::io;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,18 +32,17 @@ pub(crate) const PLACED: &str = "placed";
 pub(crate) const EMPTIED: &str = "emptied";
 pub(crate) const MISSED: &str = "missed";
 const ARRIVING: &str = "arriving";
-const ARRIVING_AGAIN: &str = "arriving-again";
 pub(super) const EMPTIED_AGAIN: &str = "emptied-again";
 pub(super) const REFILLED: &str = "refilled";
 /// The kinds that may explain why a placed file is not there.
-pub(super) const EXCUSES: [&str; 5] = [ARRIVING, ARRIVING_AGAIN, EMPTIED, EMPTIED_AGAIN, REFILLED];
+pub(super) const EXCUSES: [&str; 5] = [ARRIVING, "arriving-again", EMPTIED, EMPTIED_AGAIN, REFILLED];
 
 impl Event {
     pub(crate) fn key(self, name: &Name) -> Key {
         let kind = match self {
             Self::Placed(_) => PLACED,
             Self::Arriving(_) => ARRIVING,
-            Self::ArrivingAgain => ARRIVING_AGAIN,
+            Self::ArrivingAgain => "arriving-again",
             Self::Emptied => EMPTIED,
             Self::EmptiedAgain => EMPTIED_AGAIN,
             Self::Refilled { .. } => REFILLED,
@@ -109,22 +107,6 @@ impl Records {
 }
 
 impl Journal {
-    /// Whether `incarnation` has, since its last commit, removed or replaced a file of its own under a name of lost work.
-    pub fn may_have_withdrawn_request(&self, incarnation: Incarnation) -> io::Result<bool> {
-        let (mut placed, mut withdrawn) = (BTreeSet::new(), BTreeSet::new());
-        for records in self.epochs_from(Epoch(0))?.into_iter().filter(|it| it.incarnation == incarnation) {
-            for (name, event) in records.all::<(Name, Event)>(&[PLACED, EMPTIED, REFILLED, ARRIVING_AGAIN])? {
-                if matches!(event, Event::Placed(_)) { &mut placed } else { &mut withdrawn }.insert(name);
-            }
-        }
-        let last_parts = BTreeSet::from_iter(withdrawn.iter().map(|it| it.name.as_os_str()));
-        let is_withdrawn = |path: &RawPath| {
-            path.file_name().is_some_and(|it| last_parts.contains(it))
-                && crate::reads::name_at(path).is_some_and(|it| withdrawn.contains(&it))
-        };
-        Ok(self.read_redone()?.keys().any(is_withdrawn) || self.has_lost_any(&(&placed & &withdrawn))?)
-    }
-
     /// Whether `incarnation` may have put a file at `name`, in an epoch whose records are still there.
     pub fn may_have_filled(&self, incarnation: Incarnation, name: &Name) -> io::Result<bool> {
         let epochs = self.epochs_from(Epoch(0))?.into_iter().filter(|it| it.incarnation == incarnation);

@@ -36,11 +36,7 @@ pub(super) fn handle_look(name: &Path, is_absent: bool) {
         second_answers::handle_found(name, || is_steering(name));
     }
     let reads = &page().reads;
-    let is_awaited = || {
-        reads.has_counter(&name.join(AWAITED))
-            || second_answers::is_watched(name)
-            || second_answers::has_removed(name)
-    };
+    let is_awaited = || reads.has_counter(&name.join(AWAITED)) || second_answers::is_watched(name);
     if !reads.has_counter(MADE.as_ref()) || !is_awaited() || is_steering(name) {
         return;
     }

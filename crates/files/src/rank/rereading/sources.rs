@@ -29,7 +29,6 @@ pub(in super::super) enum Purpose<'a> {
     Naming {
         to: (RawFd, &'a CStr),
         follows: bool,
-        is_rename: bool,
     },
     Removal,
     /// By `readlink`, `realpath` finds the input that a link is pointed at.
@@ -56,10 +55,6 @@ impl Rereading {
             return Ok(0);
         }
         let found = super::what_is_named(name, follows)?;
-        let removes = matches!(purpose, Purpose::Removal | Purpose::Naming { is_rename: true, .. });
-        if let Some(file) = found.as_ref().filter(|it| it.1.is_regular() && removes) {
-            super::second_answers::handle_removal(name, file, is_due(&key))?;
-        }
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
             let file = found.as_ref().map(|it| it.0.id);
             let result = match lost.entry.read.kept == Kept::Absence
