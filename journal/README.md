@@ -466,3 +466,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | open |
 | [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |
+| [B985](bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
