@@ -25,5 +25,7 @@ remove its request, which works today, then waited for ever. They were not kept.
 **Still open.** A model that posts a request, computes on and collects later gets `1 1` for `1 2`, and so does one in which another rank asks.
 Commit c6a11845 stopped both: it looked for a removed answer, a withdrawn request and a new file, with no snapshot in between. It also stopped four of seven
 runs of a job that renames its own files at random through power cuts, with nobody else there. Asking for the same directory did not cure that, so it was reverted.
+One run then stopped under the older rule too. That knew the job's committed files only by their paths, which change when the job renames a directory.
+It now asks for the file's identity as well. The reverted rule has not been tried with that.
 
 **Found by:** not recorded.

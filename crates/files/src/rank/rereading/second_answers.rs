@@ -6,7 +6,7 @@
 
 use super::super::process::{hooks, page, settings};
 use super::{domain_of_input, is_due};
-use crate::agent::is_name_of_output;
+use crate::agent::{has_handled, is_name_of_output};
 use crate::read_counts::LOOKS;
 use cutline_guest::stack::with_room;
 use cutline_undo::identity::{Inode, kernel_name};
@@ -134,7 +134,10 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     let journal = settings().layout.nearest(domain).1;
     // In this order, since a name is listed before the commit that removes its records.
     let name = Name { directory: directory.id, name: last_part.into() };
-    if !journal.may_have_filled(settings().incarnation, &name)? && !is_name_of_output(&journal, &path)? {
+    if !journal.may_have_filled(settings().incarnation, &name)?
+        && !is_name_of_output(&journal, &path)?
+        && !has_handled(&journal, file.id)?
+    {
         journal.note_taken(&path)?;
         (hooks().doubt)(&format!("finds what may be a second answer, so {}", TakenFiles([path].into())));
     }
