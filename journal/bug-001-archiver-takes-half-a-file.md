@@ -32,7 +32,7 @@ half-made file is visible, only a copy that stays for good can help. To leave on
 
 **Fix, where the disk can tell.** The job's descriptors for such a file, and ours, get `O_NOATIME`, so its time of access moves only if another program reads it.
 If it has moved before the file is finished, and the job does not go on with the file, a spare copy stays as `NAME.made-again-N` when the job or the watch ends. Under `relatime`
-the first read always moves it, since the pin has just changed the file. The tests are the first two in `crates/files/tests/scripts`.
+the first read always moves it, since the pin has just changed the file. The tests are the first two in `crates/node/files/tests/scripts`.
 
 **Fix, where it cannot.** An NFS server moves the time for the job's reads too, and a client's cache hides a script's. So on a file server, and with `noatime`, each file that is
 still watched at the job's end is copied to `nodes/NODE/set-aside/made-again/` in `--dir`, with one warning. The job's own directories stay as in a plain run. The job's end waits for that, up to

@@ -18,6 +18,6 @@ its file put back. A child's exit now counts as closing its files.
 **A sixth way: renamed files.** A file that the job began under another name, renamed and went on writing was not watched. Now the first change after a rename is
 noted under the new name, and only the closes from then on are counted. The repeated rename hands the file to the mark. A first version kept the mark through
 every rename, and took ranks that raced for one name for scripts; it now does so once. The test is `a_file_that_the_job_renames_and_goes_on_writing_is_put_back`, in
-`crates/files/tests/scripts`. Several files of one name are still not watched: see [B1](bug-001-archiver-takes-half-a-file.md).
+`crates/node/files/tests/scripts`. Several files of one name are still not watched: see [B1](bug-001-archiver-takes-half-a-file.md).
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

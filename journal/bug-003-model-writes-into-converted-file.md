@@ -16,7 +16,7 @@ has left the file. If those differ when the job next changes it, or at a snapsho
 the last rollback has made. With no copy, as after a commit or for a large file, the run stops with 65, and the script's version is as it left it. Lines that are appended to a log
 do not count, nor do edits of a file in which the lost work had met them too.
 
-The tests are `an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_commits` and the two after it, in `crates/files/tests/scripts`.
+The tests are `an_edit_in_place_is_set_aside_by_another_restore_before_the_job_writes_or_commits` and the two after it, in `crates/node/files/tests/scripts`.
 A `touch` counts as an edit.
 
 **In a file that the job has open.** A process that finds another's write after its own last one ([B101](bug-101-others-bytes-in-an-open-file.md)) asks the mark. If no other process of the job has the file open,
@@ -30,7 +30,7 @@ The tests are `an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed
 [B541](bug-541-finished-file-is-edited.md).
 
 **What times and sizes missed** was a file open on a file server, an edit that keeps the size on FUSE, one within a tick of the clock (8 of 36 at random times), and files with several writers.
-[Receipts](receipts.md) now find those before a commit and at the end, and have replaced the look at an open file's time. The tests are in `crates/files/tests/receipts`.
+[Receipts](receipts.md) now find those before a commit and at the end, and have replaced the look at an open file's time. The tests are in `crates/node/files/tests/receipts`.
 
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 

@@ -14,7 +14,7 @@ Such a file is new only if no epoch that still counts has a record of it, whethe
 
 ## The test
 `an_old_file_does_not_pass_for_new_under_a_name_that_a_rank_in_another_epoch_has_used`, and `so_it_is_if_a_rank_has_missed_a_snapshot` with
-random changes, in `crates/files/tests/rollback.rs`.
+random changes, in `crates/node/files/tests/rollback.rs`.
 
 ## What it cost
 The first process to change another's new file lists the journal. On a file server that is a few more requests; they were not measured.

@@ -30,7 +30,7 @@ pieces. The test is `a_large_write_to_a_local_disk_is_made_in_one_call`. A snaps
 A write during which another rank had cut was always made again after a restore. If a third had seen those bytes before its own cut, and had answered by overwriting them, it got the
 signal twice. On a local disk, a write is now made again only if the rollback undoes it, which is when it reaches beyond the file's recorded size. That size was then read before the
 write, so no rank can have seen the write before its cut. If another rank has claimed the same bytes after its cut, or has [copied the file](bug-690-copy-lacks-a-raced-write.md), the snapshot is given up. Any other write is part of the snapshot.
-The test is `a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore` in `crates/files/tests/rollback.rs`, which holds a rank up just after its write.
+The test is `a_write_that_another_rank_may_have_answered_is_not_made_again_after_a_restore` in `crates/node/files/tests/rollback.rs`, which holds a rank up just after its write.
 
 ## Signals on a file server
 There the write was at first still made again in every case. Another machine that later saves the same bytes may take them from its cache, so a rollback could undo a write that no claim

@@ -16,7 +16,7 @@ if that is still owed. Both wait for room as any change does.
 
 ## The test
 `appends_that_could_not_be_noted_at_once_are_rolled_back` and `a_file_whose_creation_could_not_be_noted_at_once_is_rolled_back` in
-`crates/undo/tests/interruptions.rs`.
+`crates/node/undo/tests/interruptions.rs`.
 
 ## What it cost
 Appends now wait for room a few lines sooner.

@@ -12,7 +12,7 @@ restored files, so the second found no mark, and applied the old offsets to the 
 The saved lines and their mark are looked for in every epoch that is being undone.
 
 ## The test
-`a_rollback_that_is_repeated_just_before_its_end_keeps_another_writers_lines` in `crates/undo/tests/interruptions.rs`.
+`a_rollback_that_is_repeated_just_before_its_end_keeps_another_writers_lines` in `crates/node/undo/tests/interruptions.rs`.
 
 ## What it cost
 Nothing.

@@ -6,7 +6,7 @@ results than a plain run, with exit code 0.
 
 **The cause.** Listings handed out every entry, and changes inside a journal passed unrecorded.
 
-**The fix.** `crates/files/src/reserved.rs` says which paths are cutline's: the job's journals, other jobs' journals beside them, and the names that cutline
+**The fix.** `crates/node/files/src/reserved.rs` says which paths are cutline's: the job's journals, other jobs' journals beside them, and the names that cutline
 uses in `--dir` and in the archive. Every listing of a rank or a child leaves them out, and a call that would change one fails with `EACCES`. `--dir` and the
 archive themselves are left out too, unless they also hold files of the user's. So `--archive .`, or output beside the archive's notes, works as before.
 Only `cutline` itself, as a child, sees everything.

@@ -9,7 +9,7 @@ No machine was lost, and the job ended with 0 and other files than a plain run's
 modification and count of names are the same, if it looks through a descriptor or the count of our links has changed. Its own `rename`, `chmod` and the like
 end that. Showing the time of modification in its place would have been simpler, but would hide every `mv` and `chmod` from an incremental backup.
 
-**The test.** `a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does`, in `crates/files/tests/rollback.rs`.
+**The test.** `a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does`, in `crates/node/files/tests/rollback.rs`.
 
 **What it cost.** A lock in each `stat`. A process that holds a file open does not see another process's `mv` of it in its `ctime`.
 

@@ -11,7 +11,7 @@ The note that a block runs under a journal was written once for each incarnation
 Each snapshot renews the times of the journal's lasting files. It does not make a missing one again, which would hide a deletion.
 
 ## The test
-`a_purge_of_files_that_are_older_than_the_last_commit_costs_nothing` in `crates/files/tests/lost_records`.
+`a_purge_of_files_that_are_older_than_the_last_commit_costs_nothing` in `crates/node/files/tests/lost_records`.
 
 ## What it cost
 Seven system calls for each journal, block and snapshot.

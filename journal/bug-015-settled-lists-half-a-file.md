@@ -8,7 +8,7 @@ taken off that list, but only those of blocks that had a list themselves, and a 
 
 **Fix.** `settled_files` goes through every block of the newest commit.
 
-**Test.** `a_blocks_first_file_is_not_settled_for_lying_in_a_directory_that_another_block_has_made`, in `crates/files/tests/rollback.rs`.
+**Test.** `a_blocks_first_file_is_not_settled_for_lying_in_a_directory_that_another_block_has_made`, in `crates/node/files/tests/rollback.rs`.
 
 **Cost.** None to the job.
 

@@ -8,7 +8,7 @@ After a loss the directory stayed, empty but for `__pycache__`. The repeated wor
 **The fix.** A directory that has to go, and in which only that cache is left, goes with it. The rollback and the cleaning of a machine's own
 disk now share one function for this, `remove_unless_used`.
 
-**The test.** `pythons_cache_keeps_no_directory_through_a_rollback_or_a_cleaning`, in `crates/files/tests/disks`.
+**The test.** `pythons_cache_keeps_no_directory_through_a_rollback_or_a_cleaning`, in `crates/node/files/tests/disks`.
 
 **What it cost.** Nothing.
 

@@ -18,7 +18,7 @@ five lines at once, then for one in two seconds, and within 1% of the process's 
 
 ## The test
 `on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next two, in `tests/tests/undo_journal.rs`, and
-`a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed` in `crates/undo/tests/interruptions.rs`.
+`a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed` in `crates/node/undo/tests/interruptions.rs`.
 
 ## What it cost
 On a file server an ordinary loss may bring such a warning and a small file for each open log.

@@ -8,7 +8,7 @@ took for a sign that the journal had been removed already. And the list in `--di
 
 **Fix.** A spare waits too, and for up to ten seconds instead of two. The list is synced before it gets its name.
 
-**Tests.** `a_spare_leaves_the_shared_journal_until_the_hosts_have_listed_their_outputs`, in `crates/files/tests/disks`, and
+**Tests.** `a_spare_leaves_the_shared_journal_until_the_hosts_have_listed_their_outputs`, in `crates/node/files/tests/disks`, and
 `the_list_of_a_job_that_has_ended_outlasts_a_power_cut`, in `settled`.
 
 **Cost.** If a host dies just as the job ends, the others leave eight seconds later.

@@ -21,7 +21,7 @@ machine that never held the old one.
 **A machine with an empty `--dir`** was still recruited by a sibling that called its address, and returned that job's code. Two rules end that. A
 group's call recruits only a node that has no seeds but the caller's (`tender/gossip.rs`); any other calls its own seeds, and so finds its own group. And a
 machine whose directory is not the job's stops with 2 ([B23](bug-023-another-experiment-resumed.md)). A command with the same key, seeds, programs and
-directory is the same job by every sign. The tests are `but_not_one_that_has_been_given_the_seeds_of_another_job`, in `crates/ledger/tests/tender`, and
+directory is the same job by every sign. The tests are `but_not_one_that_has_been_given_the_seeds_of_another_job`, in `crates/node/ledger/tests/etcd_supervisor`, and
 `a_machine_in_a_siblings_directory_does_not_become_the_jobs_spare`.
 
 **Found by** the review of commits, at 493d1ef.

@@ -14,7 +14,7 @@ taken, the machine is left out. Removal no longer changes modes through links, a
 taken.
 
 **Test.** `temporary_files_get_another_directory_if_the_usual_name_is_taken` and
-`a_machine_is_left_out_if_a_temporary_name_is_taken_that_can_no_longer_change`, in `crates/files/tests/other_users`.
+`a_machine_is_left_out_if_a_temporary_name_is_taken_that_can_no_longer_change`, in `crates/node/files/tests/other_users`.
 
 **Cost.** Spares have an empty directory in `$TMPDIR` too.
 

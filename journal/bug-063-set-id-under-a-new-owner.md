@@ -10,7 +10,7 @@ travel. Root gives the file to its old owner. If the owner or the group cannot b
 the group cannot, the new group gets no more than all others had.
 
 **Test.** `a_colleagues_set_id_program_does_not_come_back_as_the_users` in `tests/tests/security.rs`, and
-`a_set_id_program_that_root_makes_again_keeps_its_owner` in `crates/files/tests/other_users`.
+`a_set_id_program_that_root_makes_again_keeps_its_owner` in `crates/node/files/tests/other_users`.
 
 **Cost.** Undo records have one more field. A colleague's file that is made again may have a narrower mode than before.
 

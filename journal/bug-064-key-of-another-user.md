@@ -9,7 +9,7 @@ closed the mode before it was looked at. They joined the job as a spare and were
 link. The `open` does not wait for a lease or for another user's pipe. `--key <(...)` still works. The examples keep the
 key in the home directory.
 
-**Test.** `a_key_that_another_user_owns_or_has_linked_to_is_refused` in `crates/net/tests/keys.rs`.
+**Test.** `a_key_that_another_user_owns_or_has_linked_to_is_refused` in `crates/node/net/tests/keys.rs`.
 
 **Cost.** A path to the key that leads through a colleague's symbolic link is refused, as it is for `--dir`.
 

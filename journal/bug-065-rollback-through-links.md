@@ -16,7 +16,7 @@ on the way, and for what it writes, the owner that it had or the user.
 **Test.** `a_rollback_changes_nothing_through_a_link_that_takes_a_name_at_any_of_its_steps`,
 `lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log` and
 `a_private_directory_that_has_been_moved_away_is_neither_made_again_in_public_nor_replaced_by_theirs` in
-`crates/files/tests/other_users`; `a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file` and
+`crates/node/files/tests/other_users`; `a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file` and
 `a_restored_rank_does_not_go_on_in_a_colleagues_directory` in `tests/tests/security.rs`.
 
 **Cost.** A few more system calls for each step of a rollback, and one for each open file in the pause. A job stops with

@@ -9,7 +9,7 @@ file with mode 0600 into a draft that they had made.
 checked first (`Anchor::private`): it is the user's, nobody else can write to it, and no link of another user's leads to
 it. Copies, which have no MAC, are read in the same way, and spent epochs are removed so.
 
-**Test.** `a_rank_puts_nothing_into_a_journal_that_has_been_exchanged` in `crates/files/tests/other_users`.
+**Test.** `a_rank_puts_nothing_into_a_journal_that_has_been_exchanged` in `crates/node/files/tests/other_users`.
 
 **Cost.** Five more system calls for each record. Its cost on a real file server has not been measured.
 

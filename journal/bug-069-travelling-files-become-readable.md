@@ -9,7 +9,7 @@ project's group, and a file in a private directory that only the first machine h
 directories are their owner's alone until they get these, by the rule of [B63](bug-063-set-id-under-a-new-owner.md). A
 file of another user's that is found at the name is replaced, and not filled.
 
-**Test.** `files_that_travel_are_open_to_the_same_users_as_before` in `crates/files/tests/other_users`.
+**Test.** `files_that_travel_are_open_to_the_same_users_as_before` in `crates/node/files/tests/other_users`.
 
 **Cost.** The list of files in a piece is version 2. Where the machines' groups differ, the group loses permissions.
 

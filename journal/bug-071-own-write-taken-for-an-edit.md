@@ -13,7 +13,7 @@ A rank reports the identity of each open file. The agent leaves out of the input
 answers for those.
 
 ## The test
-`a_file_that_one_rank_has_written_after_its_cut_is_no_open_input_of_a_rank_that_cuts_later` in `crates/files/tests/rollback.rs`.
+`a_file_that_one_rank_has_written_after_its_cut_is_no_open_input_of_a_rank_that_cuts_later` in `crates/node/files/tests/rollback.rs`.
 
 ## What it cost
 A few system calls for each open file in the pause, and a look into the journal for each open input in each snapshot. On a file server the

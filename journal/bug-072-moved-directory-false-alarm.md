@@ -12,7 +12,7 @@ Before a rollback moves a directory, it marks the watched files that are in it a
 watched again.
 
 ## The test
-`a_directory_that_a_rollback_moves_back_is_not_taken_for_a_removal_of_its_files` in `crates/files/tests/rollback.rs`.
+`a_directory_that_a_rollback_moves_back_is_not_taken_for_a_removal_of_its_files` in `crates/node/files/tests/rollback.rs`.
 
 ## What it cost
 Nothing.

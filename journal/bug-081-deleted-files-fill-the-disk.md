@@ -9,7 +9,7 @@ originals on an own disk, are filled with zeros to twice their size and 64 KiB m
 and after each commit. A reserve that is freed when needed would be taken by the waiting ranks. On a file server, the directories that a rank makes ahead of
 a cut are done without.
 
-**The test.** `deleted_files_that_fill_the_disk_do_not_keep_out_the_commit_that_frees_them`, in `crates/files/tests/disks`.
+**The test.** `deleted_files_that_fill_the_disk_do_not_keep_out_the_commit_that_frees_them`, in `crates/node/files/tests/disks`.
 
 **What it cost.** 64 KiB and twice the list for each block and journal, and as much again on an own disk. Each snapshot reads its block's list.
 

@@ -17,7 +17,7 @@ connection costs the snapshots that meet it. It is refused only after 30 s in a 
 made it could remove it. Now any new name there is judged at the cut. Whether a name is the job's is read from the node's journal, so all processes
 agree. A job that has been saved loses only the snapshots that meet such a file, and is refused after ten minutes of that, with its commit intact.
 What was there before the job still cannot be changed. Before the first snapshot, a new name outside a directory like `/tmp` is still refused at once,
-since that costs nothing. The test is `scratch_files_beside_the_working_directory_cost_only_the_snapshots_that_meet_them`, in `crates/files/tests/disks`.
+since that costs nothing. The test is `scratch_files_beside_the_working_directory_cost_only_the_snapshots_that_meet_them`, in `crates/node/files/tests/disks`.
 
 A result that is written to `/tmp` is now refused at a snapshot or at the end, and no longer at the call.
 

@@ -21,7 +21,7 @@ incarnations are removed. An `undone` link goes once a later one covers it.
 One thread at a time trims the journal, and one more at most waits to do so with the newest floor.
 
 ## The test
-`crates/files/tests/outputs/mod.rs`, and `commits_that_come_while_the_journal_is_being_trimmed_do_not_each_take_a_thread` in
+`crates/node/files/tests/outputs/mod.rs`, and `commits_that_come_while_the_journal_is_being_trimmed_do_not_each_take_a_thread` in
 `tests/tests/undo_journal.rs`.
 
 ## What it cost

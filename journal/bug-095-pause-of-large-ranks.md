@@ -35,7 +35,7 @@ began on cold memory. The meter's log was read by a script, with progress noted 
 | 256 MB, 8 cores | **161**, 11, 14, 13, 10, 15, 15, 0, 11, 31, 12, 11 | **23** in the first, then **44** to 61 | 23; 6.3 |
 | 256 MB, 32 cores | 0 but for one of 12 | 71 to 90 | 20; 5.5 |
 
-**Tests.** `a_large_process_shares_no_memory_with_its_clone_however_slow_the_disk` (`crates/restorer/tests/round_trip.rs`) and `delays_add_up_once_each_and_without_the_programs_own_calls`.
+**Tests.** `a_large_process_shares_no_memory_with_its_clone_however_slow_the_disk` (`crates/rank/restorer/tests/round_trip.rs`) and `delays_add_up_once_each_and_without_the_programs_own_calls`.
 The first proves nothing on a machine that has no huge page to give. Warming, the limit on the rate, and their end at a suspension have no test of their own.
 
 **Left open.**

@@ -12,7 +12,7 @@ and a warning names each.
 [An earlier attempt](set-aside-data-path.md) kept everything, and grew with each restore. Now an ordinary loss on a local disk keeps nothing.
 
 **The tests.** `what_somebody_else_writes_into_an_open_file_is_kept_and_named`, `nothing_is_kept_of_what_the_job_alone_has_written` and
-`what_somebody_else_writes_near_a_power_cut_is_kept_and_named`, in `crates/files/tests`.
+`what_somebody_else_writes_near_a_power_cut_is_kept_and_named`, in `crates/node/files/tests`.
 
 **What it cost.** One more small write for each of a file's first 32 new ranges in an epoch. Later spans are rounded more and more, so that a long output needs
 a few hundred notes at most, and one a second for the time. After a power cut, or the loss of a file server's client, the job's own last bytes may be kept and warned of.

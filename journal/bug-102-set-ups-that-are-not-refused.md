@@ -12,8 +12,8 @@ now misses the notes, and stops with 65.
 Before the first commit, a disk that cannot keep the attribute of its first use is searched. If it has a file that was written between the job's founding and this
 agent's start, the machine is left out.
 
-**The tests.** `records_that_are_purged_together_with_their_notes_are_missed` in `crates/undo/tests/interruptions.rs`, and
-`so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not` in `crates/files/tests/disks`.
+**The tests.** `records_that_are_purged_together_with_their_notes_are_missed` in `crates/node/undo/tests/interruptions.rs`, and
+`so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not` in `crates/node/files/tests/disks`.
 
 **What it cost.** One `mkdir` for each process that writes, in each epoch. Before the first commit, a replacement without extended attributes needs inputs that have
 kept their old times (`cp -p`).
@@ -25,7 +25,7 @@ is removed, since a lost record is then missed. The test is `a_power_cut_under_a
 `tests/tests/undo_journal.rs`. The cost is that on such a disk every power cut is a stop, and so is a clean reboot after the job was killed. The message says how to go on after the latter.
 
 **The wiped machine, once there is a commit,** is now searched too. It is left out if a file from the job's time lies beside something that is older than the job. A directory
-that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/files/tests/disks`.
+that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/node/files/tests/disks`.
 
 **Later,** the search by times was deleted, and a hidden ext4 came to count as one without a journal; see [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md).
 

@@ -15,7 +15,7 @@ in it and so had another cause; see [files-travelling-again](files-travelling-ag
 **The fix.** When the last rollback of a directory that no block uses any more fails, the names that the surviving records call new are cleared
 all the same. What the job made is deleted, and anything else is set aside. The warning stays. In 600 further copies 34 had such a journal.
 
-**The test.** `a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end`, in `crates/files/tests/disks`.
+**The test.** `a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_at_the_end`, in `crates/node/files/tests/disks`.
 
 **What it cost.** Nothing. The same experiment found [B114](bug-114-backup-across-a-commit.md).
 

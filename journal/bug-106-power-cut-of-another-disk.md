@@ -16,7 +16,7 @@ people's lines are kept, since the notes are whole.
 
 ## The test
 `a_log_of_equal_lines_outlives_a_power_cut_of_a_disk_that_is_not_the_journals` in `tests/tests/undo_journal.rs`, and
-`a_line_that_the_logs_disk_has_lost_is_not_taken_for_an_older_one_like_it` in `crates/files/tests/power_cuts`.
+`a_line_that_the_logs_disk_has_lost_is_not_taken_for_an_older_one_like_it` in `crates/node/files/tests/power_cuts`.
 
 ## What it cost
 One more link in the journal for each incarnation, and a few system calls for each file in a rollback.

@@ -13,7 +13,7 @@ After a power cut of its disk (see B106), an empty file counts as the job's. So 
 is no log, and is no longer than the job has known it.
 
 ## The test
-`a_truncation_that_the_disk_finishes_when_it_is_next_mounted_is_the_jobs` in `crates/files/tests/power_cuts`.
+`a_truncation_that_the_disk_finishes_when_it_is_next_mounted_is_the_jobs` in `crates/node/files/tests/power_cuts`.
 
 ## What it cost
 Somebody else's edit that does not lengthen such a file, in those two minutes, is now rolled back and not set aside. On the journal's own

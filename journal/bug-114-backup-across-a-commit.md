@@ -13,7 +13,7 @@ holds the snapshot. The restore then undid too little, and what the job had appe
 (`undo/new_names.rs`). A link beside it holds the log's identity, so a copy is known for one. A copy never holds a snapshot: its block's files come from the piece, and its
 inputs are compared as a spare's are. After its rollback, what the log names and nothing else accounts for is moved into the node's `set-aside`, with a warning.
 
-**The tests,** in `crates/files/tests/disks`: `a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end`, which now copies the disk as a backup does,
+**The tests,** in `crates/node/files/tests/disks`: `a_backup_that_was_made_across_a_commit_is_cleared_of_old_results_at_the_end`, which now copies the disk as a backup does,
 and `a_backup_whose_files_are_newer_than_its_journal_gets_them_from_the_snapshot`.
 
 **The cost.** One more small write for each name that the job makes on an own disk, and up to 2 MiB. A suspended job whose own directory has been copied gets its files from the snapshot, as on a spare.

@@ -10,7 +10,7 @@ A's word would not do. A and B could have committed the removal while C lagged, 
 
 **Two wrong guesses.** An etcd that starts without a quorum answers no client, so the question goes to its peer port. And that port can take 5 s to hang up after its answer.
 
-**The tests.** `a_member_that_is_lost_while_it_removes_another_does_not_stop_the_ledger` in `crates/ledger/tests/tender`, and `one_of_three_goes_alone_only_if_its_own_member_has_removed_the_third`.
+**The tests.** `a_member_that_is_lost_while_it_removes_another_does_not_stop_the_ledger` in `crates/node/ledger/tests/etcd_supervisor`, and `one_of_three_goes_alone_only_if_its_own_member_has_removed_the_third`.
 
 **If C lost its power as well,** within 2 s of an earlier change of members, it still waited: a tender writes its progress down only that often, so C's list was not believed. Now such a tender reads how far its
 member has got from etcd's own log (`tender/etcd_log.rs`). If that cannot be understood, it waits as before. The test is `nor_does_it_if_the_survivor_had_not_yet_written_its_progress_down`.

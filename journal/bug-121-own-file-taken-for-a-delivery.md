@@ -7,7 +7,7 @@ delivered as `field.locktest.7`. That is Open MPI's own. The bug came with the f
 
 **The fix.** After a power cut, the lack of a note is not taken to mean anything. Redone work that meets another version of a file that it had read still stops.
 
-**The test.** `a_file_whose_creation_is_missing_from_the_notes_is_not_taken_for_a_delivery`, in `crates/files/tests/power_cuts`.
+**The test.** `a_file_whose_creation_is_missing_from_the_notes_is_not_taken_for_a_delivery`, in `crates/node/files/tests/power_cuts`.
 
 **A second mend.** That fix took every file which the job had moved or removed for its own, so after a power cut an input that was read and then moved away was not replayed, and a
 delivery that was waiting was passed over. Both could give the next month's input in its place. The note of a read now says whether the file was somebody else's, and is then synced. So is a

@@ -9,7 +9,7 @@
 
 **Fix.** The rollback pins every file as soon as it has decided, before it changes any. A file that was there when an attempt looked, and then goes, only fails that attempt.
 
-**Test.** `a_script_may_remove_a_file_at_any_step_of_a_rollback`, in `crates/undo/tests/interruptions.rs`.
+**Test.** `a_script_may_remove_a_file_at_any_step_of_a_rollback`, in `crates/node/undo/tests/interruptions.rs`.
 
 **Cost.** One more link for each file that is rolled back.
 

@@ -6,7 +6,7 @@
 
 **Fix.** After a power cut, the rollback also names each file that has a record, since those are durable. A restore lists every file that it places from the snapshot.
 
-**Tests.** `files_that_a_power_cut_may_have_left_short_are_named_although_their_notes_are_lost` and `a_settled_file_that_comes_back_from_the_snapshot_is_listed_again`, in `crates/files/tests/scripts`. The seeds were not run again.
+**Tests.** `files_that_a_power_cut_may_have_left_short_are_named_although_their_notes_are_lost` and `a_settled_file_that_comes_back_from_the_snapshot_is_listed_again`, in `crates/node/files/tests/scripts`. The seeds were not run again.
 
 **Cost.** That warning may name temporary files too.
 

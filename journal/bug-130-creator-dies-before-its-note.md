@@ -10,8 +10,8 @@ and needed no second rank, since it is not empty when it gets its name.
 
 **The fix.** A new file that a process of the job has found empty is judged like one that the job has created. The short file is noted before it gets its name.
 
-**The tests.** `so_is_one_that_another_rank_has_written_after_its_creator_died_without_noting_it` in `crates/undo/tests/interruptions.rs`, and
-`a_rank_that_dies_as_it_cuts_a_large_file_short_leaves_nothing_behind` in `crates/files/tests/rollback.rs`.
+**The tests.** `so_is_one_that_another_rank_has_written_after_its_creator_died_without_noting_it` in `crates/node/undo/tests/interruptions.rs`, and
+`a_rank_that_dies_as_it_cuts_a_large_file_short_leaves_nothing_behind` in `crates/node/files/tests/rollback.rs`.
 
 **What it cost.** If an outsider creates an empty file under a name that the job has freed, and the job writes to it, a rollback deletes it and no longer
 sets it aside. An outsider's later edit is noticed as in any file of the job's.

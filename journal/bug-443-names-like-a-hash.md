@@ -7,7 +7,7 @@
 
 **Fix.** At the top of a journal, and in `inputs`, only the forms count that cutline makes, such as `own.HASH` and `HASH.7`.
 
-**Test.** `a_users_file_whose_name_has_something_like_a_hash_is_no_part_of_a_journal`, in `crates/files/tests/other_users`.
+**Test.** `a_users_file_whose_name_has_something_like_a_hash_is_no_part_of_a_journal`, in `crates/node/files/tests/other_users`.
 
 **Cost.** A new name with a hash at the top of a journal has to be added to the list too.
 

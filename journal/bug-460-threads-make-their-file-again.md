@@ -10,7 +10,7 @@ confirmation of its own. And a thread could judge the file between its creation 
 **The fix.** Only the same verdict confirms. A file is noted before it is written to, so an empty one is judged again, for up to ten seconds. To take every file under a name that the
 job has made for the job's would have been shorter, but a script's answer under such a name would then pass unnoticed.
 
-**The test.** `threads_may_make_their_file_again_together_although_its_notes_are_lost`, in `crates/files/tests/power_cuts`.
+**The test.** `threads_may_make_their_file_again_together_although_its_notes_are_lost`, in `crates/node/files/tests/power_cuts`.
 
 **What it cost.** If the empty file really is somebody else's, the stop comes ten seconds later.
 

@@ -8,7 +8,7 @@ And `futimens` or `fallocate` moved the time of modification with no note, so it
 
 **The fix.** Only the doubtful parts decide whether a piece is kept. A call that has moved the time of modification renews the time in the notes.
 
-**The tests.** `nor_of_what_it_has_written_between_two_holes` and `nor_of_an_open_file_that_it_has_touched_well_after_its_last_write`, in `crates/files/tests/rollback.rs`.
+**The tests.** `nor_of_what_it_has_written_between_two_holes` and `nor_of_an_open_file_that_it_has_touched_well_after_its_last_write`, in `crates/node/files/tests/rollback.rs`.
 
 **What it cost.** One `statx` for each change of a file's attributes.
 

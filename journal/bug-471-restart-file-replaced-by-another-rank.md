@@ -8,7 +8,7 @@ The bug came with the second mend of [B121](bug-121-own-file-taken-for-a-deliver
 
 **The fix.** It now goes by the name. Any process writes the note before it renames over an existing file, or makes one where the journal says that the job has taken one away.
 
-**The test.** `a_restart_file_that_one_rank_has_read_and_another_has_replaced_is_not_taken_for_a_delivery`, in `crates/files/tests/power_cuts`.
+**The test.** `a_restart_file_that_one_rank_has_read_and_another_has_replaced_is_not_taken_for_a_delivery`, in `crates/node/files/tests/power_cuts`.
 
 **The cost.** One more sync for each name that a process replaces between two snapshots. Each creation of a file looks up two records.
 

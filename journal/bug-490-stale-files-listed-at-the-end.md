@@ -7,7 +7,7 @@ and its own exit, `cutline files --settled` listed history files of the lost wor
 
 **Fix.** A disk that is about to be cleaned of such files adds nothing to the list. The condition is that of the cleaning.
 
-**Test.** `a_machine_whose_block_has_ended_elsewhere_lists_none_of_its_old_files`, in `crates/files/tests/disks`. It fails without the fix. The seed depends on timing, and was not run again.
+**Test.** `a_machine_whose_block_has_ended_elsewhere_lists_none_of_its_old_files`, in `crates/node/files/tests/disks`. It fails without the fix. The seed depends on timing, and was not run again.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ Its neighbour waited in `flock`, and meanwhile held the mutex that its own next 
 
 **Fix.** The wait asks every millisecond whether the incarnation is still running, and ends with it. So does the wait for a rollback's lock, which had the same shape and has no test of its own.
 
-**Test.** `a_frozen_neighbour_that_holds_the_disks_lock_holds_up_nothing_after_its_incarnation`, in `crates/files/tests/disks`. It fails without the fix. The freeze was
+**Test.** `a_frozen_neighbour_that_holds_the_disks_lock_holds_up_nothing_after_its_incarnation`, in `crates/node/files/tests/disks`. It fails without the fix. The freeze was
 repeated 107 times with the fix, which is too few to prove anything, and never hung.
 
 **Cost.** Up to a millisecond more, when two nodes want the lock at once.

@@ -13,7 +13,7 @@ journal, replacing one took five to ten times as long as replacing a short one.
 - Until then, the counts that change with each open and close are in a link of their own, which is short enough for the inode.
 - A call that finds the job's file under its name takes no lock. Only a first write and its close do.
 
-**Tests.** `the_watch_ends_when_the_job_goes_on_in_a_file_that_does_not_grow` and `an_open_and_a_close_write_no_link_that_takes_a_block`, in `crates/undo/src/watch/tests.rs`.
+**Tests.** `the_watch_ends_when_the_job_goes_on_in_a_file_that_does_not_grow` and `an_open_and_a_close_write_no_link_that_takes_a_block`, in `crates/node/undo/src/watch/tests.rs`.
 The test that showed it is unchanged. With the fix it took 27 to 39 s on a busy disk, with four times as many processes ready to run as there were cores.
 
 **What it cost.** After a power cut, a file of fixed length whose lost notes had over 1,024 closes is not watched to its end. The restore names it.

@@ -7,7 +7,7 @@ the reading, the journal dropped its copy, and the last records were lost with e
 
 **Fix.** When the watch or the job ends, a finished file that differs from the journal's copy has that given back as `NAME.made-again-N`. On a file server only the size is compared, and a log may have grown.
 
-**Test.** `a_file_that_is_edited_once_it_is_finished_again_comes_back_beside_its_name`, in `crates/files/tests/scripts`.
+**Test.** `a_file_that_is_edited_once_it_is_finished_again_comes_back_beside_its_name`, in `crates/node/files/tests/scripts`.
 
 **Cost.** A script that edits or touches such a file in good time causes a copy too, as one that replaces it always has.
 

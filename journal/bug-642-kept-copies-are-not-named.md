@@ -5,7 +5,7 @@ own last bytes came first, and only twenty were named. The last line said that t
 
 **Fix, of the warning alone.** These copies are counted apart from other notices. Those of logs are named first, and the last line names their directory. Every spare copy of a file that was made again is named.
 
-**Test.** `copies_that_are_too_many_to_name_are_counted_with_their_directory`, in `crates/files/tests/power_cuts`.
+**Test.** `copies_that_are_too_many_to_name_are_counted_with_their_directory`, in `crates/node/files/tests/power_cuts`.
 
 **Cost.** A longer warning: up to twenty more lines for these copies, and one for each spare copy.
 

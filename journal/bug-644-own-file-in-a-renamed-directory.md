@@ -7,7 +7,7 @@ After a power cut every resume stopped with 65, saying that another file had bee
 
 **The fix.** The note has the directory's identity.
 
-**The test** is `a_file_that_the_job_has_made_while_its_directory_had_another_name_is_not_taken_for_a_delivery`, in `crates/files/tests/power_cuts`.
+**The test** is `a_file_that_the_job_has_made_while_its_directory_had_another_name_is_not_taken_for_a_delivery`, in `crates/node/files/tests/power_cuts`.
 
 **Cost.** The path is resolved and its directory opened at each such call, and not only at the first. One more sync if the path has come to lead into another directory.
 

@@ -9,7 +9,7 @@ SIGUSR1 or `cutline suspend` did worse, and suspended the resumed job.
 **Fix.** The record says after which of its writes the job was last resumed. A node that has such a wish, and knows of nothing later, is not taken into the roster. It leaves
 with 75 at the first bulletin, as the others did.
 
-**Test.** `a_machine_that_has_slept_through_the_suspension_it_asked_for_leaves_the_resumed_job_alone`, in `crates/sim/tests/promises/ending.rs`. The seed depends on timing.
+**Test.** `a_machine_that_has_slept_through_the_suspension_it_asked_for_leaves_the_resumed_job_alone`, in `tools/sim/tests/promises/ending.rs`. The seed depends on timing.
 
 **Cost.** One more number in the record. If the others stopped without a coordinator, no suspension is recorded, and the machine is taken for one that is shut down alone.
 

@@ -9,7 +9,7 @@ edit. With a copy it set the whole log aside, and without one it stopped. After 
 **Fix.** For a log, and after a power cut for any file whose notes are missing, the rollback also records the size and a hash of the first and last 64 KiB. If the job has not changed the file since, it has
 grown, and those are the same, the new bytes are a colleague's lines, and stay.
 
-**Test.** `a_colleague_may_append_to_a_restored_log_before_the_job_does_however_often_it_is_restored_again`, in `crates/files/tests/power_cuts`.
+**Test.** `a_colleague_may_append_to_a_restored_log_before_the_job_does_however_often_it_is_restored_again`, in `crates/node/files/tests/power_cuts`.
 
 **Cost.** Two reads and a record for each such file. An edit in the middle of such a file that also lengthens it passes for an append, as it does once the job has written to a log.
 

@@ -8,7 +8,7 @@ the snapshot's version in its place, without a word.
 **Fix.** They still are, since the user's change cannot be told from a late one of the job's. But a file that is newer than the job's last sign of life is first moved into the
 node's `set-aside`, and a warning names it.
 
-**Test.** `what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_copy`, in `crates/files/tests/disks`.
+**Test.** `what_the_user_has_written_over_a_finished_file_is_kept_when_the_disk_is_a_copy`, in `crates/node/files/tests/disks`.
 
 **A second fix.** Those signs come every ten seconds, so a change within eleven seconds of the last counted as the job's, and so did any in a copy that had not kept the files' times.
 Now a file that was closed at the last snapshot is also set aside if the lists of outputs do not have it with that size and time, or with that size if the times are lost.

@@ -8,7 +8,7 @@ The write landed, the snapshot committed, and a script took the file. The rollba
 **The fix.** Whoever makes a copy claims it before reading. A rank whose write has raced a cut now looks for that claim too, and gives the snapshot up.
 Since [B771](bug-771-separate-records-cost-a-snapshot.md) it saves its bytes instead, unless they are over 4 MiB.
 
-**The test.** `a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it` in `crates/files/tests/rollback.rs`.
+**The test.** `a_write_that_is_not_made_again_is_not_lost_with_a_copy_that_was_taken_before_it` in `crates/node/files/tests/rollback.rs`.
 
 **What it cost.** A snapshot, when one rank's write lasts from before another's first change after its cut until that one has closed the same file.
 

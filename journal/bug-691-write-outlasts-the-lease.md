@@ -7,7 +7,7 @@ wrote only what differed, and so took no lock.
 
 **The fix.** On a local disk, a rollback that has bytes to compare first sets the file's size, even if that is right. The kernel makes that call wait for the write.
 
-**The test.** `a_rollback_waits_for_a_write_that_is_still_under_way` in `crates/undo/tests/interruptions.rs`. It needs `userfaultfd`, and does nothing without.
+**The test.** `a_rollback_waits_for_a_write_that_is_still_under_way` in `crates/node/undo/tests/interruptions.rs`. It needs `userfaultfd`, and does nothing without.
 
 **What it cost.** One call for each file that has been overwritten.
 

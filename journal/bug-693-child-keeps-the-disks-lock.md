@@ -8,7 +8,7 @@ that another thread has just forked shares the lock until its `exec`. That this 
 
 **The fix.** The lock is released before it is closed.
 
-**The test.** `a_child_that_has_inherited_the_lock_does_not_keep_it` in `crates/files/src/agent/disk.rs`.
+**The test.** `a_child_that_has_inherited_the_lock_does_not_keep_it` in `crates/node/files/src/agent/disk.rs`.
 
 **Cost.** One system call.
 

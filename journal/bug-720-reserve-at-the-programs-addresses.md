@@ -8,7 +8,7 @@ It died of signal 11 after the cut, and after every restore from that commit, so
 **The fix.** The reserve, and the pages that warm memory for it, lie some terabytes above the restorer's addresses, where the kernel puts nothing by itself.
 If the program has mapped all four places there, it gets no reserve.
 
-**The test.** `addresses_that_the_program_has_given_up_are_left_to_it` (`crates/image/src/memory/reserve.rs`). The first program now survives a kill after that snapshot.
+**The test.** `addresses_that_the_program_has_given_up_are_left_to_it` (`crates/rank/image/src/memory/reserve.rs`). The first program now survives a kill after that snapshot.
 
 **Cost.** A program that has mapped all four gets no reserve, and so a longer pause.
 

@@ -7,7 +7,7 @@ smaller than the rank: on cold memory it ends at about 2 GB. A rank of 40 GB on 
 
 **The fix.** The limit ends once as many bytes have been read as the reserve held. So it never costs more than two minutes.
 
-**The test.** `only_as_much_as_the_clone_has_copied_is_read_slowly` (`crates/node/src/crew/throttle.rs`).
+**The test.** `only_as_much_as_the_clone_has_copied_is_read_slowly` (`crates/node/agent/src/supervisor/throttle.rs`).
 
 **Cost.** The rest of such an image is saved at full speed, which takes more of a busy core.
 

@@ -10,7 +10,7 @@ request that was under way. Its write was acknowledged on one disk.
 **Fix.** The member that is to settle a write is first asked how many voters there are (`check_disks` in `ledger/src/etcd.rs`). With one, in a group of several machines, nothing is settled, and so
 nothing is acknowledged or read. The answer cannot go stale unnoticed: the voters come down to one only by a restart, which begins a new term, and a write that meets a new term is repeated.
 
-**Test.** `a_lone_voter_acknowledges_nothing_to_a_client_that_takes_it_for_one_of_two` in `crates/ledger/tests/tender/one_disk.rs`. Without the fix its swap is applied. The test that showed the bug is unchanged.
+**Test.** `a_lone_voter_acknowledges_nothing_to_a_client_that_takes_it_for_one_of_two` in `crates/node/ledger/tests/etcd_supervisor/one_disk.rs`. Without the fix its swap is applied. The test that showed the bug is unchanged.
 
 The same lag between etcd and its tenders was behind [B751](bug-751-promotion-that-no-tender-wrote-down.md) and [B752](bug-752-ledger-known-to-its-founder-alone.md).
 

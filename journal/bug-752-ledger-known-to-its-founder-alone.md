@@ -8,7 +8,7 @@ took the founder's disk, all machines would be blank. They would found an empty 
 **Fix.** A member's tender writes the key `cutline/founded` once it hears a majority of the voters, and all that it hears have the open council on their disks. Nothing is settled without that key. It is in etcd and not in the tenders' gossip,
 because most machines of a large group do not hear the members.
 
-**Test.** `a_new_ledger_acknowledges_nothing_while_only_its_founder_has_written_it_down` in `crates/ledger/tests/tender/one_disk.rs`. Without the fix its swap is applied.
+**Test.** `a_new_ledger_acknowledges_nothing_while_only_its_founder_has_written_it_down` in `crates/node/ledger/tests/etcd_supervisor/one_disk.rs`. Without the fix its swap is applied.
 
 **Cost.** A job's first write waits for a round of the tenders, about a quarter of a second.
 

@@ -7,7 +7,7 @@ and `d1/f2` now led to the new file. That had no note of its creation ([B121](bu
 
 **The fix.** The note of such a read has the directory's identity, and a delivery is only suspected under a name, in that very directory, at which one has been read.
 
-**The test** is `the_jobs_own_file_is_not_taken_for_a_delivery_because_its_directory_has_changed_places_with_an_inputs`, in `crates/files/tests/power_cuts`. It was made from the calls in that seed's record; the seed itself does not fix the timing.
+**The test** is `the_jobs_own_file_is_not_taken_for_a_delivery_because_its_directory_has_changed_places_with_an_inputs`, in `crates/node/files/tests/power_cuts`. It was made from the calls in that seed's record; the seed itself does not fix the timing.
 
 **Cost.** One more look at that directory, for an open that waits for a sync anyway.
 

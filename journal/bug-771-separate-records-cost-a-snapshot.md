@@ -8,7 +8,7 @@ in mid-write is enough for that.
 **Fix.** The rank saves the bytes that it has just written among the new epoch's old bytes, and syncs them, before it cuts. A rollback lays saved bytes over any copy, so the write is not lost. It claims
 them first, in no rank's name, so any other write to them from before the cut still gives the snapshot up. So does a write of more than 4 MiB.
 
-**Tests.** `and_it_costs_no_snapshot` in `crates/files/tests/rollback.rs`. B690's test before it now gets its commit, and checks the file that is made again.
+**Tests.** `and_it_costs_no_snapshot` in `crates/node/files/tests/rollback.rs`. B690's test before it now gets its commit, and checks the file that is made again.
 
 **Cost.** Such a rank cuts a few syncs later.
 

@@ -11,7 +11,7 @@ Only a look that is not replayed finds it: one whose note the power cut has take
 
 **The fix.** The rollback asks by the directory's identity and the name: those in the file's own record if the job has changed it, and otherwise those in the log of the read.
 
-**The test** is `nor_is_one_that_it_had_made_before_a_cut_whose_snapshot_has_not_committed`, in `crates/files/tests/power_cuts`. It also reads the file through a symbolic link.
+**The test** is `nor_is_one_that_it_had_made_before_a_cut_whose_snapshot_has_not_committed`, in `crates/node/files/tests/power_cuts`. It also reads the file through a symbolic link.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ saved bytes, and takes their wrong checksum for damage, although it will only re
 
 **Fix.** That comparison counts old bytes that it cannot read as different. A rollback that needs them still finds the damage, and stops.
 
-**Test.** `old_bytes_that_a_power_cut_has_taken_are_missed_only_if_the_rollback_needs_them`, in `crates/files/tests/power_cuts`.
+**Test.** `old_bytes_that_a_power_cut_has_taken_are_missed_only_if_the_rollback_needs_them`, in `crates/node/files/tests/power_cuts`.
 
 **Cost.** The rollback may keep a copy of such a file, as it does of any whose bytes may be somebody else's.
 

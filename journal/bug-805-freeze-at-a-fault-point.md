@@ -9,7 +9,7 @@ reached in other threads. At `files_saved` the input had been pinned in 3 freeze
 **Fix.** The thread then changes its signal mask and changes it back, which makes the kernel give it the signal at once. None of 80 freezes came late. The tests that use these points are unchanged.
 B20's case had a second race, in which the coordinator froze before it had told the other host of the end. It now freezes that host, and showed its bug 40 times of 40.
 
-**Test.** `the_thread_that_freezes_a_node_goes_no_further` in `crates/node/src/fault.rs`.
+**Test.** `the_thread_that_freezes_a_node_goes_no_further` in `crates/node/agent/src/fault.rs`.
 
 **Cost.** None.
 

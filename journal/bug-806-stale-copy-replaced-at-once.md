@@ -7,7 +7,7 @@ the true version there, with its old time. The run ended with 0, and had compute
 
 **Fix.** Once the ranks have read a path, only that version can settle it. The same run now stops with 65 and names the file, three times of three.
 
-**Test.** `a_file_that_has_replaced_the_copy_which_was_read_does_not_vouch_for_it` in `crates/node/src/input_check/elsewhere.rs`.
+**Test.** `a_file_that_has_replaced_the_copy_which_was_read_does_not_vouch_for_it` in `crates/node/agent/src/input_check/elsewhere.rs`.
 
 **Cost.** A true copy that is replaced within that time stops the run, as one that is removed does.
 

@@ -8,7 +8,7 @@
 **Fix.** A name from which a block has only taken a file away is listed with a mark in the place of a version. The run then stops with 65, as it does after a kill.
 Leaving the name out was tried first, and made a resume refuse the consumed input as changed.
 
-**Test.** `a_delivery_that_was_waiting_at_a_snapshot_is_no_output_and_does_not_hide_the_next`, in `crates/files/tests/power_cuts`.
+**Test.** `a_delivery_that_was_waiting_at_a_snapshot_is_no_output_and_does_not_hide_the_next`, in `crates/node/files/tests/power_cuts`.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@ Nor did it look before it deleted a log that the job had begun, or one that it h
 
 **Fix.** Just before it shortens or deletes a file that may be a log, the rollback reads what has been appended since it first looked. It keeps that as another copy, `NAME.HASH`, with the usual warning.
 
-**Test.** `lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_in_a_copy`, in `crates/undo/tests/interruptions.rs`.
+**Test.** `lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_in_a_copy`, in `crates/node/undo/tests/interruptions.rs`.
 
 **Cost.** One more `stat` for each such file, and three syncs if it has grown.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The links are only read.
 
-**Test.** `the_links_beside_a_directory_are_read_and_not_followed`, in `crates/node/src/input_check/copies/mod.rs`.
+**Test.** `the_links_beside_a_directory_are_read_and_not_followed`, in `crates/node/agent/src/input_check/copies/mod.rs`.
 
 **Cost.** None.
 

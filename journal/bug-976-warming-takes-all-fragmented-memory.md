@@ -6,7 +6,7 @@
 
 **Fix.** With over 4 GiB of such memory nothing is warmed, and the reserve takes cold huge pages as they come.
 
-**Test.** `memory_is_not_warmed_on_a_machine_whose_free_memory_lies_in_small_pieces`, in `crates/image/src/memory/reserve.rs`.
+**Test.** `memory_is_not_warmed_on_a_machine_whose_free_memory_lies_in_small_pieces`, in `crates/rank/image/src/memory/reserve.rs`.
 
 **Cost.** On such a virtual machine each cold page takes a core for 5 to 10 ms before the cut, which may slow a rank that shares it. That was not measured.
 

@@ -44,7 +44,7 @@ example about four more writes a round, and is the next thing to try for the poi
 
 ## Long messages over TCP
 
-`crates/channel/benches/speed.c`, two runs each. Stock ran 3.9-4.7 GB/s, 218-250 µs and 487-599 µs.
+`crates/rank/channel/benches/speed.c`, two runs each. Stock ran 3.9-4.7 GB/s, 218-250 µs and 487-599 µs.
 
 | Option | Streamed (GB/s) | One 1 MB (µs) | Swapping 1 MB (µs) |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 This is the first round. [The second](channel-overhead.md) built both of the things that were not tried here.
 
-**Measure.** `crates/channel/benches/speed.c` under `cutline run --interval off` and under Open MPI 4.1.4 (`ob1`),
+**Measure.** `crates/rank/channel/benches/speed.c` under `cutline run --interval off` and under Open MPI 4.1.4 (`ob1`),
 alternating, five runs each; the median is given. A 32-core VM, shared with other work (load 50-100), nothing pinned.
 Runs fall into a fast and a twice slower mode, for both alike, so differences under 20% mean little.
 

@@ -3,7 +3,7 @@
 **Problem.** The same loop has to be as fast as spinning when a rank has its own core, let 48 ranks share two, and keep
 going beside a process that only computes, as an agent does while it hashes a snapshot.
 
-**Measure.** Microseconds for a 4 KB halo exchange and an allreduce (`crates/channel/benches/speed.c`), on two cores and two
+**Measure.** Microseconds for a 4 KB halo exchange and an allreduce (`crates/rank/channel/benches/speed.c`), on two cores and two
 nodes; the range of two or three runs. A *hog* is a shell loop on each core. The machine had other work too.
 
 | Policy | 4 ranks | 48 ranks | 4, with hogs | 48, with hogs |

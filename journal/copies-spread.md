@@ -2,7 +2,7 @@
 
 **Problem.** A node's whole piece goes to one peer, and a restore takes it from one. Several might be quicker.
 
-**Measured** with the real store and its copies, but without the coordinator: `crates/store/examples/spread.sh` in
+**Measured** with the real store and its copies, but without the coordinator: `crates/node/store/examples/spread.sh` in
 `7aba6a7`. Five network namespaces hang on a bridge by links of 1 Gbit/s each way. Four nodes copy 192 MiB each, all at
 once, to one neighbour or a third to each of three. Then a spare fetches one node's. One run each, in seconds:
 

@@ -20,5 +20,5 @@ Collection needs no care at all.
 One subtlety remained. A writer may freeze between its rename and its sync, and a reader must not act on what a power
 cut could take back. A reader therefore syncs the baton's folder the first time that it sees a new entry.
 
-`crates/ledger/tests/embedded.rs` has four processes swap flat out, and sixty times freezes them all, swaps past
+`crates/node/ledger/tests/embedded.rs` has four processes swap flat out, and sixty times freezes them all, swaps past
 them, kills one and thaws the rest. No number was won twice.

@@ -4,7 +4,7 @@
 
 Nearly every decoder is private to its crate. A separate fuzzing crate, as `cargo fuzz` makes, would have needed a public
 door into ten of them, or a feature that gives the tests and the release different builds. So a target is a unit test, and
-`crates/fuzz` either mutates its seeds or hands it to libFuzzer's driver. `scripts/fuzz.sh` sets the compiler's coverage
+`tools/fuzz` either mutates its seeds or hands it to libFuzzer's driver. `scripts/fuzz.sh` sets the compiler's coverage
 flags itself, on stable Rust, with no sanitizer.
 
 A target must accept its seeds, or it would prove nothing. Where a checksum guards the body, the target mends it: what is
@@ -67,7 +67,7 @@ The assertion now asks only that the parts fit.
 - Messages between agents are decoded, but not then given to a `Node`: their sender has proved the key.
 - Undo records and travelling files are decoded but not applied, since that would write wherever the fuzzer says.
 - For an image it is the judgement that is fuzzed. The system calls that follow have fourteen damaged images in
-  `crates/restorer/tests`, run on the real program.
+  `crates/rank/restorer/tests`, run on the real program.
 
 ## loom
 

@@ -7,7 +7,7 @@ memory, a snapshot would have to chase. And every rank of a thousand pays for th
 `true` with it preloaded: 0.21, 0.21, 0.20), spent in the constructors of drivers that also take over signal handlers.
 Exporting its functions from our library does not stop it being loaded. So our library takes its *soname*, and the loader
 looks no further. It has to declare libfabric's symbol versions or the loader warns, and Intel MPI, which asks for exact
-versions with `dlvsym`, needs aliases as well (`crates/runtime/build.rs`).
+versions with `dlvsym`, needs aliases as well (`crates/rank/preload/build.rs`).
 
 **PMI.** A server in the agent would put a socket and a barrier outside the cut. Instead each rank keeps the keys, and the
 barrier is a tree of messages on our own channels. For MPICH, which wants a descriptor, the options were a socket pair with

@@ -3,7 +3,7 @@
 **Problem.** After a plain clone the program copies each page as it first writes to it, at 3 µs for 4 KiB: five to ten `memcpy`s
 of its state. The bar is four, with at most half the state held twice.
 
-**Five designs** were built side by side in one small program (`crates/image/designs.c` in 7282694, removed in 1cd3ba1). Eight ranks
+**Five designs** were built side by side in one small program (`crates/rank/image/designs.c` in 7282694, removed in 1cd3ba1). Eight ranks
 rewrite 512 MB each without rest, and drain through pipes at a set rate. A quiet 32-core EPYC; medians of three runs, in ms for each
 snapshot; one `memcpy` by all ranks at once takes 115 (92-185). After the plus is the time that it takes to make huge pages again, which is
 background work. With 8 cores the ranks leave none for anything else.

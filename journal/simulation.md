@@ -82,7 +82,7 @@ failing seeds (of 4,000), and whether the exhaustive search failed, where it run
 
 \* No script caught it at first, so one was written.
 
-Plain sums are enough while channels lose nothing, and simulated ones never do; `crates/protocol/tests/cut.rs` catches
+Plain sums are enough while channels lose nothing, and simulated ones never do; `crates/core/protocol/tests/cut.rs` catches
 that bug. Two other plants changed nothing that could be seen: restoring an uncommitted piece *without* also keeping it
 (it has been collected by then), and believing an old incarnation's "stopped" (any stop ends all ranks). Leases are the
 thinnest spot: about one seed in a thousand reached them at first. The oracle now counts a running rank that holds a

@@ -3,7 +3,7 @@
 **Problem.** A node saves 16 GB a snapshot and takes as much again from a peer, beside a model that owns the
 memory and a ledger that needs quick `fsync`s on the same disk.
 
-**Measure.** `crates/store/examples/throughput.rs`: 8 threads, 256 MiB each, hashing included, until sealed. A
+**Measure.** `crates/node/store/examples/throughput.rs`: 8 threads, 256 MiB each, hashing included, until sealed. A
 32-core VM with ext4, shared with other builds (load 3-7). A second process did a small write and `fsync` every
 20 ms meanwhile. Every run is listed.
 

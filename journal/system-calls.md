@@ -36,7 +36,7 @@ library at launch would cost each process the time to read all of its code, and 
 instruction is rewritten after its sixteenth trap, if its call only waits, wakes or yields.
 
 ## What it costs
-These are nanoseconds for one call, from [`benches/calls.c`](../crates/intercept/benches/calls.c), each the least of 600 rounds. They are
+These are nanoseconds for one call, from [`benches/calls.c`](../crates/rank/intercept/benches/calls.c), each the least of 600 rounds. They are
 rough: the machine had a load of about 28 on 32 cores, and the earlier cutline (653b2d1) was built with less optimisation.
 
 | | Plain | Before | Now |

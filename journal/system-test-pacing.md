@@ -36,7 +36,7 @@ when the 180 s for its end ran out. It makes some 35,000 syncs, and had taken fr
 
 We first let it run alone (95f3b50). A second reader rejected that, since a fault test without its neighbours is milder. Now each hundred steps has the 180 s,
 **so its deadline is looser**, and another test bounds what the deadline had loosely bounded: the syncs that the program waits for, those of saving and restoring,
-and those of whole disks. A slowdown that makes no syncs is left to [`calls.c`](../crates/files/benches/calls.c), which times creating and deleting but not this workload.
+and those of whole disks. A slowdown that makes no syncs is left to [`calls.c`](../crates/node/files/benches/calls.c), which times creating and deleting but not this workload.
 
 ## Finding leftovers
 

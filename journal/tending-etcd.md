@@ -1,7 +1,7 @@
 # Keeping an etcd alive with nobody attending
 
 A three-week run loses 84 machines, and some of them hold etcd members. Everything below was measured with Debian's
-etcd 3.4.23 on loopback, on a shared 32-core machine, by the tests in `crates/ledger/tests/tender`.
+etcd 3.4.23 on loopback, on a shared 32-core machine, by the tests in `crates/node/ledger/tests/etcd_supervisor`.
 
 ## Who tends
 The first plan was for the coordinator to replace lost members. But a coordinator is elected in the ledger, so it is

@@ -27,7 +27,7 @@ each of which has a notice of its own: ${Built-Using}\n' etcd-server >>"$licence
 
 list_crates() {
     cargo tree --manifest-path "$scripts/../Cargo.toml" --locked --edges normal,no-proc-macro --prefix none \
-        --format '{p}: {l}' -p cutline -p cutline-runtime -p cutline-restorer >"$scratch/crates"
+        --format '{p}: {l}' -p cutline -p cutline-preload -p cutline-restorer >"$scratch/crates"
     grep -v '^cutline\|(\*)$\|^$' "$scratch/crates" | sort -u >"$licences/rust-crates"
 }
 

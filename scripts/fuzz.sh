@@ -1,7 +1,7 @@
 #!/bin/sh
 # fuzz.sh [SECONDS [WORD]]: runs every fuzz target, or those with WORD in their test's name, under libFuzzer.
 # Logs, corpora and failing inputs go to target/fuzz. Once a failure is cured, keep its input as
-# crates/fuzz/found/TARGET/what-it-was.
+# tools/fuzz/found/TARGET/what-it-was.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -10,7 +10,7 @@ RUSTFLAGS=-Cpasses=sancov-module
 for wish in level=4 inline-8bit-counters pc-table trace-compares; do
     export RUSTFLAGS="$RUSTFLAGS -Cllvm-args=-sanitizer-coverage-$wish"
 done
-packages=$(grep -l '^cutline-fuzz' crates/*/Cargo.toml | xargs grep -h -m 1 '^name' | sed 's/name = "\(.*\)"/--package=\1/')
+packages=$(grep -l '^cutline-fuzz' crates/*/*/Cargo.toml tools/*/Cargo.toml | xargs grep -h -m 1 '^name' | sed 's/name = "\(.*\)"/--package=\1/')
 mkdir -p "$FUZZ_FOLDER"
 
 # Naming the platform keeps the counters out of build scripts.

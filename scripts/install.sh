@@ -19,9 +19,9 @@ install -D -t "$lib/$own" "$built/libcutline.so" "$built/cutline-restorer"
 install -D -t "$prefix/bin" "$built/cutline"
 find "$lib" -mindepth 1 -maxdepth 1 -name 'build-*' ! -name "$own" -exec rm -r {} +
 umask 022
-install -D -m 644 -t "$prefix/include" "$source"/crates/group/include/*
-install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/group/Cargo.toml"
-install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/group/src/lib.rs"
+install -D -m 644 -t "$prefix/include" "$source"/crates/api/group/include/*
+install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/api/group/Cargo.toml"
+install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/api/group/src/lib.rs"
 "$built/cutline" manual "$prefix"
 # As in the repository, so that the links between pages hold. The Slurm script is among the examples.
 mkdir -p "$docs"

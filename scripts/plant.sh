@@ -4,12 +4,12 @@
 set -eu
 cd "$(dirname "$0")/.."
 copy="${PLANTED:-$PWD/build/planted}"
-rm -rf "$copy/crates" "$copy/tests" "$copy/logs"
+rm -rf "$copy/crates" "$copy/tools" "$copy/tests" "$copy/logs"
 mkdir -p "$copy/logs"
 git ls-files -z | tar --create --null --files-from - | tar --extract --touch --directory "$copy"
 cd "$copy"
 git init --quiet
-git add crates
+git add crates tools
 export CARGO_TARGET_DIR="$copy/target" CARGO_PROFILE_DEV_DEBUG=0
 status=0
 
@@ -30,6 +30,6 @@ for patch in tests/planted/*"${1:-}"*.patch; do
         log="logs/$bug.${arguments##* }"
         try $arguments
     done <logs/tests
-    git checkout --quiet -- crates
+    git checkout --quiet -- crates tools
 done
 exit $status

@@ -34,7 +34,7 @@ pub(crate) fn program_for(mpi: Mpi, name: &str) -> PathBuf {
         .find(|(source, _)| source.exists())
         .unwrap_or_else(|| panic!("there is no program {name} in {}", sources.display()));
 
-    let include = repository().join("crates/group/include");
+    let include = repository().join("crates/api/group/include");
     let built = profile_folder().join("mpi-programs").join(format!("{mpi:?}")).join(name);
     let _lock = lock(&built);
     if is_newer_than_all_in(&built, &[&sources, source.parent().unwrap(), &include]).unwrap_or(false) {

@@ -81,7 +81,7 @@ impl Plan {
         self.launched_by(&format!("env -C ../{folder}")).options("--wdir ../work")
     }
 
-    /// Makes an agent fail at an exact point; `crates/node/src/fault.rs` lists them.
+    /// Makes an agent fail at an exact point; `crates/node/agent/src/fault.rs` lists them.
     pub fn fault(self, fault: &str) -> Self {
         self.env("CUTLINE_FAULT", fault)
     }

@@ -68,9 +68,11 @@ fn a_machine_that_has_missed_a_suspension_does_not_bring_its_ledger_back_into_th
     cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
     cluster.exit_with(&others, 75);
     // Alone, it cannot found a ledger, and is still blank when the other thaws.
-    let tender = cluster.disk(others[0]).join("nodes").join(cluster.name_of(others[0])).join("etcd");
+    let etcd_supervisor = cluster.disk(others[0]).join("nodes").join(cluster.name_of(others[0])).join("etcd");
     cluster.start(others[0]);
-    cluster.wait_until("a new tender", |_| !tender.join("data").exists() && tender.join("tender").exists());
+    cluster.wait_until("a new tender", |_| {
+        !etcd_supervisor.join("data").exists() && etcd_supervisor.join("tender").exists()
+    });
     cluster.thaw(absent);
     cluster.exit_with(&[absent], 75);
     cluster.start(others[1]);

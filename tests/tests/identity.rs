@@ -502,7 +502,7 @@ fn a_snapshot_that_is_asked_for_on_a_machine_that_lags_begins_after_the_request(
 
 #[test]
 fn hosts_whose_lines_break_after_they_have_cleared_up_do_not_run_the_job_again() {
-    // Stands in for ssh, and ends instead of passing on what follows the last record: the farewell.
+    // Stands in for ssh, and ends instead of passing on what follows the last record: the end notice.
     const RELAY: &str = r#"
 import os, subprocess, sys
 folder = sys.argv[1] + '/' + sys.argv[-2]

@@ -65,7 +65,7 @@ promises! {
 }
 
 #[test]
-fn a_child_goes_its_way_whatever_the_keeper_was_doing_at_the_fork() {
+fn a_child_goes_its_way_whatever_the_checkpointer_was_doing_at_the_fork() {
     let mut job = habit("forks").protected().interval("10ms").start();
     job.wait_until("a hundred commits", |job| job.all("snapshot_committed").len() >= 100);
     job.ends_as_a_plain_run();

@@ -12,7 +12,7 @@ const OWN_DESCRIPTORS: u32 = 1000;
 const NOT_READ: [&str; 8] = ["mem", "pagemap", "maps", "smaps", "numa_maps", "map_files", "task", "net"];
 
 /// Each value by where it was found, and by its name in the document: `file`, or `file:field`.
-type Facts = BTreeMap<(String, String), String>;
+type NodeReport = BTreeMap<(String, String), String>;
 
 struct Region {
     range: Range<u64>,
@@ -21,14 +21,14 @@ struct Region {
 }
 
 struct View {
-    facts: Facts,
+    facts: NodeReport,
     regions: Vec<Region>,
 }
 
 impl View {
     fn of(job: &Job) -> Self {
         let pid = job.pid_of(0).as_raw_pid().to_string();
-        let (process, mut facts) = (Path::new("/proc").join(&pid), Facts::new());
+        let (process, mut facts) = (Path::new("/proc").join(&pid), NodeReport::new());
         read_directory(&process, "the process", "", &pid, &mut facts);
         for task in fs::read_dir(process.join("task")).unwrap().map(|entry| entry.unwrap().path()) {
             let name = fs::read_to_string(task.join("comm")).unwrap();
@@ -67,7 +67,7 @@ impl View {
     }
 }
 
-fn read_directory(directory: &Path, place: &str, parent: &str, pid: &str, facts: &mut Facts) {
+fn read_directory(directory: &Path, place: &str, parent: &str, pid: &str, facts: &mut NodeReport) {
     for entry in fs::read_dir(directory).into_iter().flatten().map(Result::unwrap) {
         let (name, path) = (entry.file_name().into_string().unwrap(), entry.path());
         let number = name.parse::<u32>().ok();

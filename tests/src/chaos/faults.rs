@@ -38,7 +38,7 @@ const FAULTS: [Fault; 18] = [
     KillRank, KillEtcd, Kill, Kill, Freeze, CutPower, Suspend, Destroy, Destroy, OldDisk, Rot, CutPowerAndWipe,
     Unplug, Mute, Deafen, CutFromNeighbour, ResetConnections, Throttle,
 ];
-/// See `crates/node/src/fault.rs`.
+/// See `crates/node/agent/src/fault.rs`.
 const SNAPSHOT_POINTS: [&str; 6] =
     ["prepared", "counted", "saved", "copied", "before_commit", "after_commit"];
 pub(super) const RESTORE_POINTS: [&str; 3] = ["stopped", "rewound", "loaded"];

@@ -81,14 +81,14 @@ fn with_nowhere_else_to_go_snapshots_wait_for_room_and_the_job_does_not() {
     let saved = job.snapshot_now().snapshot();
     disk.fill();
     thread::scope(|scope| {
-        let wish = scope.spawn(|| job.snapshot_now().snapshot());
+        let user_request = scope.spawn(|| job.snapshot_now().snapshot());
         patiently("three aborts", || (job.all("snapshot_aborted").len() >= 3).then_some(()));
         let printed = job.stdout().len();
         patiently("the job to go on", || (job.stdout().len() > printed).then_some(()));
         assert!(is_warned(&job, "is full"));
         assert_eq!(job.cutline("verify --json").exits_with(0).json()["snapshot"].as_u64(), saved);
         disk.free();
-        assert!(wish.join().unwrap() > saved);
+        assert!(user_request.join().unwrap() > saved);
     });
     disk.fill();
     job.ends_as_a_plain_run();
@@ -161,8 +161,9 @@ fn a_job_whose_whole_folder_is_full_still_runs_to_its_end() {
         return;
     }
     let (disk, mut job, _) = on_a_full_folder();
-    let mut wish = job.sandbox.cutline();
-    let mut wish = job.sandbox.spawn(wish.args(["snapshot", "--dir", "../state"]).stderr(Stdio::null()));
+    let mut user_request = job.sandbox.cutline();
+    let mut user_request =
+        job.sandbox.spawn(user_request.args(["snapshot", "--dir", "../state"]).stderr(Stdio::null()));
     job.wait_until("three aborts", |job| {
         disk.fill();
         job.all("snapshot_aborted").len() >= 3
@@ -170,7 +171,7 @@ fn a_job_whose_whole_folder_is_full_still_runs_to_its_end() {
     assert!(is_warned(&job, "is full"));
     job.ends_as_a_plain_run();
     assert_eq!(job.all("restore_started"), []);
-    assert!(!wish.wait().unwrap().success());
+    assert!(!user_request.wait().unwrap().success());
 }
 
 #[test]
@@ -240,13 +241,14 @@ impl Slowness {
         Slowness::trace(&pid, &["-f", "-e", "trace=fallocate", "-e", &injection])
     }
 
-    /// A rank's keeper stops between two rounds, and its program runs on.
-    pub(crate) fn stop_keeper(job: &Job, rank: usize) -> Slowness {
+    /// A rank's checkpointer stops between two rounds, and its program runs on.
+    pub(crate) fn stop_checkpointer(job: &Job, rank: usize) -> Slowness {
         let threads = fs::read_dir(format!("/proc/{}/task", job.pid_of(rank).as_raw_pid())).unwrap();
-        let is_keeper =
+        let is_checkpointer =
             |thread: &fs::DirEntry| fs::read(thread.path().join("comm")).unwrap() == b"cutline-keeper\n";
-        let keeper = threads.flatten().find(is_keeper).unwrap().file_name().into_string().unwrap();
-        Slowness::trace(&keeper, &["-e", "trace=ppoll", "-e", "inject=ppoll:delay_exit=1000s"])
+        let checkpointer =
+            threads.flatten().find(is_checkpointer).unwrap().file_name().into_string().unwrap();
+        Slowness::trace(&checkpointer, &["-e", "trace=ppoll", "-e", "inject=ppoll:delay_exit=1000s"])
     }
 
     fn trace(thread: &str, options: &[&str]) -> Slowness {

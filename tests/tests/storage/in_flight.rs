@@ -14,8 +14,8 @@ fn a_record_that_the_disk_does_not_take_is_given_up() {
 }
 
 #[test]
-fn so_is_one_that_the_keeper_does_not_collect() {
-    a_torrent_aborts("too many messages were in flight", |job| Slowness::stop_keeper(job, 1));
+fn so_is_one_that_the_checkpointer_does_not_collect() {
+    a_torrent_aborts("too many messages were in flight", |job| Slowness::stop_checkpointer(job, 1));
 }
 
 /// Rank 0 sends 400 MB between rank 1's cut and its own, while `hinder` keeps them from being saved. They share a
@@ -28,7 +28,7 @@ fn a_torrent_aborts(reason: &str, hinder: impl Fn(&Job) -> Slowness) {
     let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
     job.next("snapshot_started");
     sleep(MOMENT);
-    let late_cut = Slowness::stop_keeper(&job, 0);
+    let late_cut = Slowness::stop_checkpointer(&job, 0);
     sleep(MOMENT);
     job.cue("ask");
     job.prints("asked");

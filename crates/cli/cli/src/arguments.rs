@@ -1,0 +1,536 @@
+//! The command line.
+
+use clap::{Args, Parser, Subcommand, ValueEnum};
+use cutline_protocol::{Epoch, Interval};
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+pub(crate) const DEFAULT_DIR: &str = ".cutline";
+
+/// Carries an unmodified MPI run to its correct end while machines die.
+#[derive(Parser)]
+#[command(
+    name = "cutline",
+    version = crate::handover::VERSION,
+    after_help = "Examples:\n  \
+        cutline doctor                           is this machine fit?\n  \
+        cutline run --interval 10s -n 8 ./model  start a job, or resume it\n  \
+        cutline status                           is it safe, and what would a failure lose?\n  \
+        cutline suspend                          save it and stop\n\n\
+        `cutline help COMMAND` says more. The guides are installed in share/doc/cutline."
+)]
+// Outside `run` and `bench`, the options only choose what to act on and how to answer (`--json`,
+// `--exit-code`, `--snapshot`, a path). They have no gain to measure, and no journal entry of their own. The
+// exception is `metrics --listen`.
+pub(crate) enum Command {
+    /// Start a job, or resume an unfinished one from its newest commit. Stands where `mpirun` stood
+    #[command(
+        override_usage = "cutline run [OPTIONS] -n N PROGRAM [ARGS] [: -n M PROGRAM [ARGS]]...",
+        after_help = "Examples:\n  \
+            cutline run -n 8 ./model\n  \
+            cutline run --local-nodes 4 --spares 1 --interval 5s -n 6 ./ocean : -n 6 ./atmosphere\n  \
+            cutline run --hostfile hosts --spares 1 --bind-to core -n 256 ./model\n  \
+            srun cutline run --spares 4 --archive /shared/run42 -n 4000 --multi-prog programs.conf\n  \
+            cutline run --nodes 500 --spares 4 --join a:7000,b:7000,c:7000 --key ~/job.key -n 4000 ./model\n\n\
+            Exit codes: the job's own; 2 bad usage; 65 no intact snapshot, or consistency in doubt; \
+            69 not enough machines; 75 suspended"
+    )]
+    Run(Box<Run>),
+    /// Say whether the run is safe, and how much a failure now would lose
+    Status {
+        /// Exit with the job's own code, or with 75 if it has not finished
+        #[arg(long)]
+        exit_code: bool,
+        #[command(flatten)]
+        about: About,
+    },
+    /// List the snapshots, and where the copies of the newest are
+    Snapshots(About),
+    /// List the job's output files that may be moved, compressed or deleted
+    Files {
+        /// Those that no rollback can touch any more; after exit code 0, all of them
+        #[arg(long, required = true)]
+        settled: bool,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Run a command that only looks at the job's files, and give its answer once no rollback can undo what it saw
+    #[command(after_help = "Examples:\n  \
+        if cutline confirm -- test -e jan.done; then tar cf jan.tar jan && rm -r jan; fi\n  \
+        test -e request && cutline confirm --now -- cat request\n\n\
+        The command is run again after a restore. The exit code is its own, or 75 if the job has stopped unfinished.")]
+    Confirm {
+        // Shortens the wait from an interval to one snapshot. Off because each call then costs the job a
+        // snapshot; turn it on when the model waits for the script. See journal/confirm.md.
+        /// Ask for a snapshot, instead of waiting for the next
+        #[arg(long)]
+        now: bool,
+        #[command(flatten)]
+        about: About,
+        /// The command and its arguments
+        #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
+        words: Vec<OsString>,
+    },
+    /// Watch the job live
+    Top(About),
+    /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines
+    Report {
+        #[arg(long, default_value = "cutline-report.html", value_name = "FILE.html")]
+        output: PathBuf,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Print the job's figures for Prometheus
+    Metrics {
+        // Lets Prometheus fetch the figures itself; the gain was not measured. It answers anybody
+        // (docs/security.md), so it is off: turn it on to be alerted when commits stop. See
+        // journal/bug-070-cheap-denials.md.
+        /// Serve them over HTTP instead, to whoever can reach this address
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Check this machine, with a real snapshot and restore, and name the cure for each finding
+    Doctor(Checkup),
+    /// Write the manual pages and shell completions under PREFIX/share
+    #[command(hide = true)]
+    Manual { prefix: PathBuf },
+    /// Take a snapshot now, and return when it has committed
+    Snapshot(About),
+    /// Read every byte of the newest commit's copies on this machine
+    Verify {
+        /// Check this kept snapshot instead
+        #[arg(long)]
+        snapshot: Option<u64>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Drop all of a job's commits but the newest
+    Prune(About),
+    /// Take a snapshot and stop the job; the same `cutline run` resumes it
+    Suspend(About),
+    /// Take a snapshot and move a node's ranks to a spare
+    Drain {
+        node: String,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Start a node of a job on this one machine, or say that a lost machine is off
+    #[command(subcommand)]
+    Node(NodeCommand),
+    /// Make a job key, for `run --key`
+    Key { file: PathBuf },
+    /// Measure what protection costs on this machine, beside stock Open MPI
+    Bench(cutline_bench::Options),
+    /// One local node. Only `cutline run` starts these
+    #[command(hide = true)]
+    Agent { dir: PathBuf, node: String },
+    /// One host's node. Only `cutline run` starts these, by ssh
+    #[command(hide = true)]
+    Tether { runtime: String },
+    /// Works on the archive for a `cutline run`, which alone starts this
+    #[command(hide = true)]
+    #[command(name = "aide")]
+    ArchiveIo,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum NodeCommand {
+    /// Add a node to the running job, or bring a dead one back on whatever its store holds
+    Start {
+        node: Option<String>,
+        #[command(flatten)]
+        about: About,
+    },
+    /// Say that a lost machine is powered off, so that a restore stops waiting for its last rename or delete
+    #[command(
+        after_help = "If the machine is only cut off or paused, its request can later replace or delete a finished \
+        file. --dir may also be the job's undo journal, as in the restore's message."
+    )]
+    Off {
+        /// As the restore's message names it
+        machine: String,
+        #[command(flatten)]
+        about: About,
+    },
+}
+
+/// Which job a command is about.
+#[derive(Args, Clone)]
+pub(crate) struct About {
+    /// The job's state on this machine, or its archive
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub(crate) dir: PathBuf,
+    /// Answer in JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
+#[derive(Args)]
+pub(crate) struct Checkup {
+    /// A folder on the disk that would hold the snapshots. If a job is running there, its links are checked
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub(crate) dir: PathBuf,
+    /// Gigabytes of state that the ranks of one machine will hold
+    #[arg(long, value_name = "GB", default_value_t = 1.0)]
+    pub(crate) state: f64,
+    /// Answer in JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+    /// A program to check as well
+    pub(crate) program: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub(crate) struct Run {
+    /// This job's state on this machine: stores, ledger, sockets and logs [default: .cutline; under Slurm or
+    /// ssh, each host has a folder inside this one, or inside $TMPDIR]
+    #[arg(long)]
+    pub(crate) dir: Option<PathBuf>,
+    // Lets a job run with no disk; the gain was not measured. Off because a commit that is called saved must
+    // outlast a power cut. Turn it on for diskless machines. See journal/bug-029-commit-in-memory.md.
+    /// Accept a --dir in memory, such as on tmpfs. Its commits survive the loss of a machine, but no power cut
+    #[arg(long, env = "CUTLINE_ALLOW_MEMORY_STORE", value_parser = clap::builder::FalseyValueParser::new())]
+    pub(crate) allow_memory_store: bool,
+    /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
+    #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
+    pub(crate) interval: Interval,
+    // Spares SSDs: 16 GB of state every four minutes is up to 11 TB a day (reckoned in docs/sizing.md; the
+    // gain was not measured). Off, the interval is the one that loses the least work. Turn it on if the disks
+    // cannot take that wear. See journal/choosing-the-interval.md.
+    /// Spare the disks: space snapshots so that no machine writes more in a day, such as 500GB or 2TB. A commit
+    /// every ten minutes comes first
+    #[arg(long, value_name = "SIZE", value_parser = crate::units::parse_bytes)]
+    pub(crate) max_daily_writes: Option<u64>,
+    // A spare lets the job go on by itself: running again 2.8 s after a loss was noticed, with ranks of 256
+    // MB, where with none left it waited for a replacement (journal/real-machines.md). Off once nodes are
+    // given; it costs an idle machine. Turn it on for any run that nobody attends; docs/sizing.md says how
+    // many.
+    /// Nodes kept idle to take over, beyond the working ones [default: 0, or 1 if no nodes are given]
+    #[arg(long, value_name = "K")]
+    pub(crate) spares: Option<u32>,
+    // A third copy survives a second loss before the repair; the gain was not measured. Off because it takes
+    // half as much disk again, and five machines or `--etcd`. Ask for it if machines fail together. See
+    // docs/sizing.md and journal/bug-044-promises-that-cannot-be-kept.md.
+    /// Copies that a commit needs
+    #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
+    pub(crate) replicas: u32,
+    // Lets a job outlive its machines' disks; the gain was not measured. Off because it needs shared storage
+    // for twice the job's state (docs/sizing.md). Turn it on if a run may span allocations. See
+    // journal/archive.md.
+    /// Shared storage that commits are also copied to, and that a later allocation resumes from
+    #[arg(long, value_name = "DIR")]
+    pub(crate) archive: Option<PathBuf>,
+    // Older commits give `--from` something to go back to; the gain was not measured. Off because each takes
+    // twice a machine's state in disk (docs/sizing.md). Turn it on if you may want to go back, or to outlast
+    // damage to every copy of the newest. See journal/archive.md.
+    /// How many commits to keep on the nodes
+    #[arg(long, default_value_t = 1, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub(crate) keep: u32,
+    // Goes on when the newest commit is damaged, out of reach or not wanted; the gain was not measured. Off
+    // because it gives up work, which only the user may decide. See journal/archive.md and
+    // journal/bug-028-from-ignored-or-destructive.md.
+    /// Go back to this kept snapshot; or `archive`, to resume from the archive even if it is not the newest
+    #[arg(long, value_name = "SNAPSHOT|archive", value_parser = parse_from, conflicts_with = "fresh")]
+    pub(crate) from: Option<Origin>,
+    // Goes on where the job would wait for a machine; the gain was not measured. Off because the job then
+    // runs more slowly, and stops if packed blocks use one path on an own disk. Turn it on if no replacement
+    // will come soon. See journal/files-strangers.md and journal/bug-440-packed-scratch-files.md.
+    /// With no spare left, put lost ranks on survivors that have the memory
+    #[arg(long)]
+    pub(crate) pack: bool,
+    // Ends a wait for machines with 69; the gain was not measured. Off, the job goes on by itself whenever
+    // they come. Turn it on in scripts that must not wait for ever. See
+    // journal/bug-420-loop-one-segment-behind.md.
+    /// How long to wait for enough machines [default: for ever]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub(crate) wait: Option<Duration>,
+    /// A rank or disk that hangs for this long has failed
+    #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
+    pub(crate) rank_timeout: Duration,
+    /// Restore a job that has been deadlocked for this long; the second time, stop with 65
+    #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
+    pub(crate) stall_timeout: Duration,
+    /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
+    #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
+    pub(crate) stop_before: Duration,
+    // This and `--label` only choose what is reported. Neither has a gain to measure, or a journal entry of
+    // its own.
+    /// Append one JSON line for each event to this file
+    #[arg(long, value_name = "FILE")]
+    pub(crate) events: Option<PathBuf>,
+    /// Start each line of output with its rank
+    #[arg(short, long, alias = "tag-output")]
+    pub(crate) label: bool,
+    // `committed` makes the log exactly the surviving run's; the gain was not measured. Off because lines
+    // then lag by up to one `--interval`. Turn it on if a program reads the log, or it has timings or seeds
+    // that differ in redone work. See docs/output.md and journal/comparing-output.md.
+    /// When the job's output is printed
+    #[arg(long, value_enum, value_name = "WHEN", default_value = "live")]
+    pub(crate) output: Output,
+    // Starts anew where the command would resume; there is no gain to measure. Off because it gives up work.
+    // Give it to abandon a job, and never in a script that is requeued. See journal/running-again.md.
+    /// Discard this job's snapshots and start again
+    #[arg(long)]
+    pub(crate) fresh: bool,
+    // Keeps a restarted script from running a finished job again; the gain was not measured. Off because a
+    // loop over namelists would return 0 each time and run once. Turn it on in scripts that are requeued,
+    // with a `--dir` or an `--archive` for each segment. See journal/running-again.md.
+    /// If this job has already finished, return its exit code and run nothing. For scripts that are restarted
+    #[arg(long, conflicts_with = "fresh")]
+    pub(crate) once: bool,
+    // Keeps the work done before an input changed; the gain was not measured. Off because the job would end
+    // with 0 on the old input, as if it had read the new. Turn it on if you know that the change is harmless,
+    // or the inputs are staged. See journal/changed-inputs.md and
+    // journal/bug-700-resume-reads-on-in-another-file.md.
+    /// Resume although files that the job had read, or its environment, have been changed since
+    #[arg(long, conflicts_with = "fresh")]
+    pub(crate) resume: bool,
+    // Ends the wait for the last run's machines; the gain was not measured. Off because a chain could go on
+    // from stale restart files, and end with 0. Turn it on if such a machine is gone for good, or the job has
+    // moved to another path. See journal/bug-038-chain-without-its-files.md and
+    // journal/bug-023-another-experiment-resumed.md.
+    /// Start even without the machines on whose own disks the last run has left its files, or in directories
+    /// there whose names are not the job's
+    #[arg(long)]
+    pub(crate) start_anywhere: bool,
+    // Keeps a failed job's commit, which may be worth weeks; the gain was not measured. Off, the command
+    // returns the old code and says so, which leaves the choice between this and `--fresh` to the user. Turn
+    // it on once the cause is cured. See journal/running-again.md.
+    /// Resume a job that ended with an error, from its newest commit
+    #[arg(long, conflicts_with = "fresh")]
+    pub(crate) retry: bool,
+    /// Start this many working nodes, and the spares, on this machine [default: 2]
+    #[arg(long, value_name = "N", conflicts_with = "nodes", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) local_nodes: Option<u32>,
+    // `etcd` gives local nodes a cluster's ledger; no gain was measured. Off on one machine, where the
+    // embedded one needs no other program. Turn it on to try a cluster's set-up there. See
+    // journal/embedded-ledger.md and journal/tending-etcd.md.
+    /// Where commits are recorded [default: embedded on one machine, etcd on a cluster]
+    #[arg(long, conflicts_with = "etcd")]
+    pub(crate) ledger: Option<LedgerKind>,
+    // Lets two machines survive one loss, and fewer than five keep three copies; the gain was not measured.
+    // Off because it needs the site's etcd, where whoever can write can stop the job. Turn it on for such
+    // small groups. See journal/bug-044-promises-that-cannot-be-kept.md and
+    // journal/bug-067-forged-record-in-site-etcd.md.
+    /// Use an etcd that the site runs
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    pub(crate) etcd: Vec<String>,
+    // Puts the copies in different racks; the gain was not measured. Off, each host is a domain, since
+    // cutline knows no racks. Turn it on if machines fail together (docs/sizing.md). It has no journal entry
+    // of its own; journal/simulation.md tests it.
+    /// The failure domain of this machine, such as its rack; for local nodes, a list that is dealt in turn
+    #[arg(long, alias = "rack", env = "CUTLINE_DOMAIN", value_name = "LABEL", value_delimiter = ',')]
+    pub(crate) domain: Vec<String>,
+    // Keeps cutline within what a firewall allows; the gain was not measured. Off, the kernel picks free
+    // ports. Turn it on behind a firewall (docs/operating.md). No journal entry.
+    /// The range for every listener but the advertised one
+    #[arg(long, value_name = "LOW-HIGH")]
+    pub(crate) ports: Option<cutline_net::Ports>,
+    #[command(flatten, next_help_heading = "The ranks")]
+    pub(crate) placing: Placing,
+    #[command(flatten, next_help_heading = "The job's files")]
+    pub(crate) files: Files,
+    #[command(flatten, next_help_heading = "On a cluster, where every machine runs the same command")]
+    pub(crate) cluster: Cluster,
+    #[command(flatten, next_help_heading = "On hosts that this one command reaches by ssh")]
+    pub(crate) ssh: Ssh,
+    #[command(flatten, next_help_heading = "For each program")]
+    pub(crate) first: Segment,
+    #[arg(skip)]
+    pub(crate) others: Vec<Segment>,
+}
+
+// `--ntasks-per-node` and `--multi-prog` only describe the job, as do the options of `Ssh`, `Cluster` and
+// `Segment`. They have no gain to measure. See journal/starting-by-ssh.md for `Ssh`; the rest have no entry
+// of their own.
+#[derive(Args)]
+pub(crate) struct Placing {
+    /// Put at most this many ranks on a node; nodes that are left over are spares
+    #[arg(long, alias = "npernode", value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) ntasks_per_node: Option<u32>,
+    // `core` keeps the scheduler from putting two ranks on one core. The gain was not measured:
+    // journal/bug-095-pause-of-large-ranks.md did not try it, and journal/background-priority.md has a single
+    // run with it. No reason for the default is recorded. Turn it on where you would bind under `mpirun`.
+    /// Whether each rank gets a core of its own, on whichever machine it runs
+    #[arg(long, default_value = "none")]
+    pub(crate) bind_to: Binding,
+    /// PROGRAM is a file that says which ranks run what, as for srun
+    #[arg(long)]
+    pub(crate) multi_prog: bool,
+}
+
+#[derive(Args)]
+#[group(skip)]
+pub(crate) struct Ssh {
+    /// A file with a host on each line. All but the spares work
+    #[arg(long, alias = "machinefile", value_name = "FILE", conflicts_with_all = ["host", "nodes", "local_nodes", "key"])]
+    pub(crate) hostfile: Option<PathBuf>,
+    /// The hosts, such as a,b or node[01-20]
+    #[arg(short = 'H', long, value_name = "HOST,...", conflicts_with_all = ["nodes", "local_nodes", "key"])]
+    pub(crate) host: Vec<String>,
+    /// The command that reaches a host, with any options
+    #[arg(long, default_value = "ssh", env = "CUTLINE_SSH", value_name = "COMMAND")]
+    pub(crate) ssh: String,
+}
+
+#[derive(Args)]
+pub(crate) struct Files {
+    // Keeps a directory's files out of the snapshots; the gain was not measured. Off because the type of a
+    // file system such as FUSE does not tell whether every machine sees it. Turn it on for one that they do.
+    // See journal/files-strangers.md.
+    /// A folder that every machine sees, whatever the type of its file system; may be repeated
+    #[arg(long, value_name = "DIR")]
+    pub(crate) shared: Vec<PathBuf>,
+    // Lets the job write to another directory on an own disk; the gain was not measured. Off because
+    // following any path took guesses, which left silent errors. Turn it on when such a write is refused. See
+    // journal/files-travelling-again.md.
+    /// A directory on each machine's own disk whose files travel with their ranks, as the working directory's do; may be repeated
+    #[arg(long, value_name = "DIR")]
+    pub(crate) local: Vec<PathBuf>,
+    // Lets through a file or a static program that would be refused; the gain was not measured. Off because
+    // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/files.md). It
+    // has no journal entry of its own; journal/bug-041-notice-gets-through.md has one of its costs.
+    /// A file or folder that is neither rolled back nor carried along; may be repeated
+    #[arg(long, value_name = "PATH")]
+    pub(crate) exclude: Vec<PathBuf>,
+    // `redo` lets a run go on by itself beside a script that takes unsettled output; the gain was not
+    // measured. Off because a script that packs or answers then gives a wrong result with exit code 0. Turn it
+    // on if every script is safe to repeat. See journal/taken-output.md.
+    /// What to do if another program has removed, renamed or answered a file of work that is lost
+    #[arg(long, value_enum, env = "CUTLINE_IF_TAKEN", value_name = "WHAT", default_value = "stop")]
+    pub(crate) if_taken: IfTaken,
+    // It only chooses a place, so there is no gain to measure. See journal/kept-files.md.
+    /// Where copies of the files that a restore has touched stay until you remove them [default: the first that
+    /// lies outside the working directory of --dir (on one machine), the archive and ~/.local/state/cutline]
+    #[arg(long, env = "CUTLINE_KEPT_FILES", value_name = "DIR")]
+    pub(crate) kept_files: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum IfTaken {
+    /// End with exit code 65, and keep the last commit
+    Stop,
+    /// Make the file again, for scripts that are safe to repeat
+    Redo,
+}
+
+#[derive(Args)]
+pub(crate) struct Cluster {
+    /// The number of working machines
+    #[arg(long, value_name = "N", requires_all = ["join", "key"], value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) nodes: Option<u32>,
+    /// A few of the machines, through which the others find the group
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "nodes")]
+    pub(crate) join: Vec<String>,
+    /// The job's key, made by `cutline key`
+    #[arg(long, value_name = "FILE")]
+    pub(crate) key: Option<PathBuf>,
+    /// The address that this machine advertises [default: its own, with the port of --join]
+    #[arg(long, value_name = "HOST:PORT", requires = "nodes")]
+    pub(crate) listen: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Origin {
+    Snapshot(Epoch),
+    Archive,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum LedgerKind {
+    Embedded,
+    Etcd,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum Output {
+    /// As each line comes
+    Live,
+    /// Once no rollback can undo it, and the rest at the job's end
+    Committed,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum Binding {
+    Core,
+    None,
+}
+
+/// One program of the job, between colons.
+#[derive(Clone, Parser)]
+#[command(name = "cutline run ... :", no_binary_name = true)]
+pub(crate) struct Segment {
+    /// How many ranks run it; also -np. A lone program may leave it to --ntasks-per-node
+    #[arg(short = 'n', long = "ntasks", alias = "np", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) ranks: Option<u32>,
+    /// Set a variable in its environment, or pass on this command's
+    #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
+    pub(crate) env: Vec<(OsString, OsString)>,
+    /// The folder that it starts in
+    #[arg(long, value_name = "DIR")]
+    pub(crate) wdir: Option<PathBuf>,
+    /// The program and its arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    pub(crate) words: Vec<OsString>,
+    /// For a line of `--multi-prog`: the first rank of its range.
+    #[arg(skip)]
+    pub(crate) range_start: Option<u32>,
+}
+
+pub(crate) fn parse(words: Vec<OsString>) -> Command {
+    match words.get(1).and_then(|command| command.to_str()) {
+        Some("run") => {}
+        Some(verb @ ("resume" | "restart" | "restore" | "continue")) => {
+            refuse(format!("there is no `cutline {verb}`: the `cutline run` that started a job resumes it"))
+        }
+        _ => return Command::parse_from(words),
+    }
+    let respell = |segment| crate::mpirun::respell(segment).unwrap_or_else(|reason| refuse(reason));
+    let mut segments = words[2..].split(|word| word == ":").map(respell);
+    let first = words[..2].iter().cloned().chain(segments.next().unwrap_or_default());
+    let Command::Run(mut run) = Command::parse_from(first) else { unreachable!() };
+    run.others = segments.map(Segment::parse_from).collect();
+    Command::Run(run)
+}
+
+fn refuse(reason: String) -> ! {
+    clap::Error::raw(clap::error::ErrorKind::UnknownArgument, reason + "\n").exit()
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(text)
+        .map_err(|_| "write a number and a unit, such as 500ms, 5s, 10m or 2h".into())
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let timeout = Some(parse_duration(text)?).filter(|it| *it >= Duration::from_secs(1));
+    timeout.ok_or_else(|| "write a time of one second or more".into())
+}
+
+fn parse_interval(text: &str) -> Result<Interval, String> {
+    match text {
+        "auto" => Ok(Interval::Auto),
+        "off" => Ok(Interval::Off),
+        _ => match parse_duration(text) {
+            Ok(Duration::ZERO) => Err("write `off` for no snapshots, or a time such as 5s".into()),
+            parsed => parsed.map(Interval::Every).map_err(|cure| format!("{cure}; or auto, or off")),
+        },
+    }
+}
+
+fn parse_from(text: &str) -> Result<Origin, String> {
+    match text.parse() {
+        Ok(number @ 1..) => Ok(Origin::Snapshot(Epoch(number))),
+        _ if text == "archive" => Ok(Origin::Archive),
+        _ => Err("write a number from `cutline snapshots`, or `archive`".into()),
+    }
+}
+
+fn parse_variable(text: &str) -> Result<(OsString, OsString), String> {
+    let given = text.split_once('=').map(|(name, value)| (name.into(), value.into()));
+    let passed_on = || Some((text.into(), std::env::var_os(text)?));
+    given.or_else(passed_on).ok_or(format!("{text} is not set here; set it, or write {text}=VALUE"))
+}

@@ -1,0 +1,138 @@
+//! What can be told by looking: the kernel, limits, programs, disk and memory.
+
+use super::Finding;
+use crate::nfs::Nfs4Mount;
+use crate::units;
+use rustix::process::{Resource, getrlimit};
+use std::io::Read;
+use std::path::Path;
+use std::process::Command;
+
+/// The last commit and the next, each of this machine and of a partner.
+const DISK_PER_STATE_BYTE: u64 = 4;
+/// The state, and its pages as they were at the cut.
+const MEMORY_PER_STATE_BYTE: u64 = 2;
+const OPEN_FILES_MIN: u64 = 4096;
+
+pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
+    let findings = [
+        kernel(),
+        system_calls(),
+        huge_pages(),
+        limits(),
+        mpi(),
+        etcd(),
+        disk(folder, state_bytes),
+        memory(state_bytes),
+    ];
+    findings.into_iter().chain(nfs4()).collect()
+}
+
+pub(super) fn program(path: &Path) -> Finding {
+    let flaw = cutline_inspect::inspect(path).err();
+    Finding::new("program", path.display())
+        .warns_if(
+            is_wrapper_without_exec(path),
+            "if this script starts the MPI program, it must do so with `exec`, as in `exec ./model \"$@\"`",
+        )
+        .fails_if(flaw.is_some(), flaw.map_or(String::new(), |flaw| flaw.to_string()))
+}
+
+/// Only a guess, since what a script does shows when it runs.
+fn is_wrapper_without_exec(path: &Path) -> bool {
+    const SCRIPT_BYTES_MAX: u64 = 1 << 20;
+    let read = |file: std::fs::File| std::io::read_to_string(file.take(SCRIPT_BYTES_MAX));
+    let text = std::fs::File::open(path).and_then(read).unwrap_or_default();
+    let is_shell = |line: &str| line.starts_with("#!") && line.split(' ').any(|word| word.ends_with("sh"));
+    let mut code =
+        text.lines().filter(|line| !line.trim_start().starts_with('#')).flat_map(str::split_whitespace);
+    text.lines().next().is_some_and(is_shell) && !code.any(|word| word == "exec")
+}
+
+fn kernel() -> Finding {
+    // This file exists exactly when the option does.
+    let can_restore = Path::new("/proc/sys/kernel/ns_last_pid").exists();
+    Finding::new("kernel", format!("Linux {}", rustix::system::uname().release().to_string_lossy()))
+        .fails_if(!can_restore, "use a kernel with CONFIG_CHECKPOINT_RESTORE, as distributions' kernels are")
+}
+
+fn system_calls() -> Finding {
+    let can_trap = cutline_intercept::is_user_dispatch_available();
+    Finding::new("system calls", if can_trap { "all are seen" } else { "no Syscall User Dispatch" }).warns_if(
+        !can_trap,
+        "only the C library's calls are seen, so Go programs, dlmopen and most system calls by inline assembly are \
+         refused; use Linux 5.11 or later if the job runs such code",
+    )
+}
+
+fn huge_pages() -> Finding {
+    let modes =
+        std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or("[never]".into());
+    Finding::new("huge pages", modes.trim()).warns_if(
+        modes.contains("[never]"),
+        "ranks over 2 GB may pause for more than 100 ms; ask for transparent_hugepage=madvise",
+    )
+}
+
+fn limits() -> Finding {
+    let hard = |resource| getrlimit(resource).maximum;
+    let show = |limit: Option<u64>| limit.map_or("unlimited".into(), |limit| limit.to_string());
+    let files = hard(Resource::Nofile);
+    Finding::new("limits", format!("{} open files, {} processes", show(files), show(hard(Resource::Nproc))))
+        .fails_if(
+            files.is_some_and(|files| files < OPEN_FILES_MIN),
+            format!("have `ulimit -Hn` raised to {OPEN_FILES_MIN} or more"),
+        )
+}
+
+fn first_line_of(program: &str) -> Option<String> {
+    let output = Command::new(program).arg("--version").output().ok()?;
+    String::from_utf8_lossy(&output.stdout).lines().next().map(String::from)
+}
+
+fn mpi() -> Finding {
+    let version = first_line_of("mpirun");
+    Finding::new("MPI", version.as_deref().unwrap_or("no mpirun on PATH"))
+        .warns_if(version.is_none(), "load your MPI's module, or install Open MPI")
+}
+
+fn etcd() -> Finding {
+    let version = cutline_ledger::find_etcd().and_then(|etcd| first_line_of(&etcd.to_string_lossy()));
+    Finding::new("etcd", version.as_deref().unwrap_or("not on PATH")).warns_if(
+        version.is_none(),
+        "a cluster needs it: put `etcd` (Debian's etcd-server) on PATH, or use the site's with --etcd",
+    )
+}
+
+fn disk(folder: &Path, state_bytes: u64) -> Finding {
+    let free_bytes = rustix::fs::statfs(folder).map_or(0, |disk| disk.f_bavail * disk.f_bsize as u64);
+    let needed_bytes = state_bytes * DISK_PER_STATE_BYTE;
+    Finding::new("disk", format!("{} free in {}", units::bytes(free_bytes), folder.display()))
+        .warns_if(cutline_agent::is_in_memory(folder), "this is memory, which a power cut empties; put --dir on a disk, or give `run` --allow-memory-store")
+        .fails_if(
+            free_bytes < needed_bytes,
+            format!("snapshots need {}; make room, or choose another --dir", units::bytes(needed_bytes)),
+        )
+}
+
+fn nfs4() -> Option<Finding> {
+    Some(Finding::new("NFS", Nfs4Mount::of_working_directory()?.restore_delay()).warns_if(
+        true,
+        "that costs time, never a result. To avoid it, mount with vers=3, or have the server grant no \
+         delegations (on Linux, sysctl fs.leases-enable=0)",
+    ))
+}
+
+fn memory(state_bytes: u64) -> Finding {
+    let system = rustix::system::sysinfo();
+    let (total_bytes, needed_bytes) =
+        (system.totalram * u64::from(system.mem_unit), state_bytes * MEMORY_PER_STATE_BYTE);
+    Finding::new(
+        "memory",
+        format!("{} for {} of state", units::bytes(total_bytes), units::bytes(state_bytes)),
+    )
+    .warns_if(
+        total_bytes < needed_bytes,
+        format!("a snapshot may need {} in all; use more machines", units::bytes(needed_bytes)),
+    )
+}

@@ -1,0 +1,225 @@
+//! Hands a command over to the build that started its job. See [`cutline_agent::runtime`].
+//!
+//! This comes before anything is locked, written or removed. If it misses a job, the command is refused further on: no
+//! build opens another's unfinished record, or talks to its nodes.
+
+pub(crate) mod peers;
+pub(crate) mod ssh;
+
+use crate::exit::NotIntact;
+use anyhow::{Context, anyhow};
+use cutline_agent::runtime::{self, Label, Runtime, released, storage};
+use cutline_agent::{Archive, Config, Layout, LedgerChoice, records, say};
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::OnceLock;
+
+pub(crate) const VERSION: &str = env!("VERSION_AND_COMMIT");
+/// The path of the installed command that has handed over. Builds tell each other this, so the name is frozen.
+const HANDED_OVER_BY: &str = "CUTLINE_HANDED_OVER_BY";
+
+static ORIGIN: OnceLock<Origin> = OnceLock::new();
+
+struct Origin {
+    installed_command: PathBuf,
+    /// An earlier command has chosen this build for the job.
+    is_chosen: bool,
+}
+
+/// # Safety
+/// The process must have only one thread.
+pub(crate) unsafe fn load_runtime(starts_ranks: bool) {
+    let handed_over_by = std::env::var_os(HANDED_OVER_BY).map(PathBuf::from);
+    // SAFETY: there is one thread.
+    let is_inherited = unsafe {
+        std::env::remove_var(HANDED_OVER_BY);
+        runtime::load_own(VERSION, starts_ranks)
+    };
+    ORIGIN.get_or_init(|| Origin {
+        is_chosen: is_inherited || handed_over_by.is_some(),
+        installed_command: handed_over_by.or(std::env::current_exe().ok()).unwrap_or("cutline".into()),
+    });
+}
+
+fn origin() -> &'static Origin {
+    ORIGIN.get().expect("the runtime is loaded first")
+}
+
+/// For a command about the job in `dir`, which may be an archive. Returns only if this build is to answer.
+pub(crate) fn before_using(dir: &Path) -> anyhow::Result<()> {
+    hand_over_if(dir, |label| label.job.exit_code.is_none())
+}
+
+/// For one that shows a finished job too. The release can read all of its own, where this build has only the label.
+pub(crate) fn before_showing(dir: &Path) -> anyhow::Result<()> {
+    hand_over_if(dir, |label| label.job.exit_code.is_none() || label.runtime == released::NAME)
+}
+
+fn hand_over_if(dir: &Path, needs_its_build: impl Fn(&Label) -> bool) -> anyhow::Result<()> {
+    let Ok(dir) = std::path::absolute(dir) else { return Ok(()) };
+    let (layout, archive) = (Layout(dir.clone()), Archive(dir.clone()));
+    let build = match label_in(&layout, None).or_else(|| archive.label()) {
+        Some(label) => needs_its_build(&label).then(|| label.into()),
+        None => find_unrecorded(&layout),
+    };
+    build.map_or(Ok(()), |build| hand_over(&build, &[&dir]))
+}
+
+/// For `cutline run`. Returns only if this build is to run the job.
+pub(crate) fn before_running(dirs: &[PathBuf], archive: Option<&Path>, is_fresh: bool) -> anyhow::Result<()> {
+    let archive = archive.and_then(|it| std::path::absolute(it).ok()).map(Archive);
+    let noted = archive.as_ref().and_then(Archive::label);
+    // Slurm repeats `--fresh` when it requeues a job, and the job's own build refuses that.
+    let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
+    if is_fresh && !(is_requeued && noted.as_ref().is_some_and(|it| it.job.exit_code.is_none())) {
+        return Ok(());
+    }
+    let layouts = Vec::from_iter(dirs.iter().filter_map(|it| std::path::absolute(it).ok()).map(Layout));
+    let unfinished = |label: Label| label.job.exit_code.is_none().then(|| label.into());
+    let here = layouts.iter().find_map(|layout| {
+        let build = label_in(layout, noted.as_ref()).map_or_else(|| find_unrecorded(layout), unfinished);
+        build.map(|build| (build, &*layout.0))
+    });
+    let archive = archive.as_ref().map(|it| &*it.0);
+    let Some((build, place)) = here.or(noted.and_then(unfinished).zip(archive)) else { return Ok(()) };
+    let places = [place].into_iter().chain(archive).chain(layouts.iter().map(|it| &*it.0));
+    hand_over(&build, &Vec::from_iter(places)).map_err(|error| anyhow!("{error:#}; --fresh discards the job"))
+}
+
+struct Build {
+    digest: String,
+    version: String,
+}
+
+impl From<Label> for Build {
+    fn from(label: Label) -> Self {
+        Self { digest: label.runtime, version: label.version }
+    }
+}
+
+/// With the job's exit code also if this machine has missed the end, or could not write it down.
+fn label_in(layout: &Layout, noted: Option<&Label>) -> Option<Label> {
+    let mut label = Label::in_directory(layout)?;
+    let missed = noted.and_then(|it| it.job.exit_code_of(&label.job));
+    label.job.exit_code =
+        label.job.exit_code.or(missed).or(layout.exit_code_returned().exists().then_some(0));
+    Some(label)
+}
+
+/// A `--dir` has no record while its command waits for other nodes, nor while its job runs on hosts that ssh reaches.
+fn find_unrecorded(layout: &Layout) -> Option<Build> {
+    let is_by_ssh = layout.hosts_name().exists() && layout.local_key().exists();
+    if layout.exit_code_returned().exists() || !(is_by_ssh || layout.is_in_use()) {
+        return None;
+    }
+    if let Ok(Runtime { manifest, .. }) = Runtime::open(&layout.runtime()) {
+        return Some(Build { digest: manifest.digest(), version: manifest.version().into() });
+    }
+    // No later build writes this key.
+    read_config(layout)?.get("library_folder")?;
+    Some(Build { digest: released::NAME.into(), version: released::NAME.into() })
+}
+
+fn read_config(layout: &Layout) -> Option<serde_json::Value> {
+    serde_json::from_slice(&cutline_private::read_file(&layout.config()).ok()?).ok()
+}
+
+/// The job is in the first of `places`, and its runtime in any.
+fn hand_over(build: &Build, places: &[&Path]) -> anyhow::Result<()> {
+    if origin().is_chosen || runtime::own().is_ok_and(|own| own.manifest.digest() == build.digest) {
+        return Ok(());
+    }
+    let failure = find_command(build, places).map_or_else(|error| error, |command| exec(&command, None));
+    let (place, version) = (places[0].display(), &build.version);
+    Err(failure
+        .context(format!("the job in {place} needs the version of cutline that started it, {version}")))
+}
+
+fn find_command(build: &Build, places: &[&Path]) -> anyhow::Result<PathBuf> {
+    if build.digest == released::NAME {
+        return Ok(released::command()?);
+    }
+    let mut failure = "the job has no copy of it".to_owned();
+    for directory in places.iter().flat_map(|place| storage::directories_in(place)) {
+        let runnable =
+            |it: Runtime| (it.manifest.digest() == build.digest).then(|| it.make_runnable()).transpose();
+        match Runtime::open(&directory).and_then(runnable) {
+            Ok(Some(command)) => return Ok(command),
+            Ok(None) => {}
+            Err(error) => failure = format!("the copy in {} cannot be used ({error})", directory.display()),
+        }
+    }
+    Err(anyhow!("{failure}; run the command from an install of that version"))
+}
+
+/// Becomes `command`, with the same arguments. `flag` is a variable to set.
+fn exec(command: &Path, flag: Option<&str>) -> anyhow::Error {
+    let mut arguments = std::env::args_os().skip(1).peekable();
+    // `run` tells from the size of a log whether the shell has emptied it, so nothing may be written there before.
+    if arguments.peek().is_some_and(|it| it == "run") && std::io::stderr().is_terminal() {
+        say!("cutline: the job goes on with the build that started it, {}", command.display());
+    }
+    let mut command = Command::new(command);
+    command.envs(flag.map(|name| (name, "1")));
+    // The release would leave the variable in its ranks' environment.
+    if !released::command().is_ok_and(|released| released == command.get_program()) {
+        command.env(HANDED_OVER_BY, &origin().installed_command);
+    }
+    anyhow!(command.args(arguments).exec()).context(format!("cannot run {}", command.get_program().display()))
+}
+
+/// Rewrites what another build's finished job has left in the locked `--dir`, as far as the next job depends on it.
+pub(crate) fn convert_finished_job(config: &Config) -> anyhow::Result<()> {
+    let layout = &config.layout;
+    let Some(stored) = Label::in_directory(layout).filter(|it| !it.is_own()) else { return Ok(()) };
+    // Beside a site's etcd, a machine that has missed the end may be a late spare, which only its own build can tell.
+    let archive = config.archive.as_ref().filter(|_| !matches!(config.ledger, LedgerChoice::Site { .. }));
+    let label = label_in(layout, archive.and_then(Archive::label).as_ref());
+    let Some(label) = label.filter(|it| it.job.exit_code.is_some()) else { return Ok(()) };
+    let unwritable = || format!("cannot write in {}", layout.0.display());
+    // Without these, `--once` would take the finished job for one with another archive or directory.
+    if let Some(old) = read_config(layout).filter(|_| matches!(layout.find_config(), Ok(None))) {
+        let (mut earlier, path) = (config.clone(), |it: &serde_json::Value| it.as_str().map(PathBuf::from));
+        earlier.archive = path(&old["archive"]).map(Archive);
+        earlier.working_folder = path(&old["working_folder"]).unwrap_or_default();
+        for (index, program) in earlier.programs.iter_mut().enumerate() {
+            program.real_folder = path(&old["programs"][index]["real_folder"]);
+        }
+        layout.write_config(&earlier).with_context(unwritable)?;
+    }
+    if stored.job.exit_code.is_none() {
+        records::replace_by_finished(layout, &label).with_context(unwritable)?;
+    }
+    Ok(())
+}
+
+/// For a job on one machine that starts from the beginning. The release may have left the same command unfinished among
+/// these files, in a `--dir` that is not here. Only that release can tell from its marks.
+pub(crate) fn check_released_marks(config: &Config) -> anyhow::Result<()> {
+    let mut names = std::fs::read_dir(&config.working_folder).into_iter().flatten().flatten();
+    let has_marks = names.any(|it| it.file_name().as_encoded_bytes().ends_with(b".serves.mark"));
+    let Some(Ok(release)) = has_marks.then(released::command) else { return Ok(()) };
+    let mut command = Command::new(release);
+    command.args(std::env::args_os().skip(1)).env("CUTLINE_ONLY_CHECK_MARKS", "1").stdin(Stdio::inherit());
+    match String::from_utf8_lossy(&command.output()?.stdout).trim() {
+        "" => Ok(()),
+        mark => Err(NotIntact(format!(
+            "an unfinished run of this command has left its files here, and its --dir is not {}; give that --dir to \
+             resume it, or start again with --fresh (its mark is {mark})",
+            config.layout.0.display()
+        ))
+        .into()),
+    }
+}
+
+/// Call it before a node starts in the locked `--dir`. A full disk stops no job, and this build needs no copy of itself.
+pub(crate) fn store_runtime(layout: &Layout) {
+    if let Err(error) = runtime::own().and_then(|own| own.store(&layout.runtime())) {
+        say!(
+            "cutline: warning: cannot keep a copy of cutline in {}: {error}; keep this install until the job has ended",
+            layout.0.display()
+        );
+    }
+}

@@ -1,0 +1,98 @@
+//! The `cutline` command.
+
+mod answer;
+mod arguments;
+mod confirm;
+mod doctor;
+mod exit;
+mod handover;
+mod job;
+mod manual;
+mod mpirun;
+mod nfs;
+mod node_off;
+mod progress;
+mod prune;
+#[cfg(test)]
+mod reference;
+mod run;
+mod runtime;
+mod units;
+mod user_requests;
+mod verify;
+mod view;
+
+use arguments::{Command, NodeCommand};
+use cutline_protocol::{Epoch, Then};
+use std::process::ExitCode;
+use view::{files, metrics, report, snapshots, status, top};
+
+fn main() -> ExitCode {
+    let command = arguments::parse(std::env::args_os().collect());
+    // SAFETY: no thread has been started.
+    unsafe { handover::load_runtime(matches!(command, Command::Run(_) | Command::Tether { .. })) };
+    ExitCode::from(exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed)) as u8)
+}
+
+/// Returns the exit code.
+fn execute(command: Command) -> anyhow::Result<i32> {
+    hand_over(&command)?;
+    match command {
+        Command::Run(arguments) => run::run(*arguments),
+        Command::Agent { dir, node } => run::local::be_node(dir, node),
+        Command::Tether { runtime } => {
+            handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
+        }
+        Command::ArchiveIo => done(cutline_agent::archive_io::serve()),
+        Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
+        Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
+
+        Command::Snapshot(about) => user_requests::make(&about, Then::Continue),
+        Command::Suspend(about) => user_requests::make(&about, Then::Suspend),
+        Command::Drain { node, about } => user_requests::make(&about, Then::Drain(node)),
+        Command::Prune(about) => prune::prune(&about),
+
+        Command::Status { exit_code: true, about } => status::show(&about),
+        Command::Status { exit_code: false, about } => done(status::show(&about)),
+        Command::Snapshots(about) => done(snapshots::list(&about)),
+        Command::Files { settled: _, about } => done(files::list_settled(&about)),
+        Command::Confirm { now, about, words } => confirm::confirm(&about, now, &words),
+        Command::Top(about) => done(top::run(&about)),
+        Command::Report { output, about } => done(report::write(&about, &output)),
+        Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),
+        Command::Verify { snapshot, about } => verify::verify(&about, snapshot.map(Epoch)),
+
+        Command::Doctor(options) => doctor::run(&options),
+        Command::Bench(options) => done(cutline_bench::run(&options)),
+        Command::Key { file } => done(cutline_net::Key::create(file)),
+        Command::Manual { prefix } => done(manual::install(&prefix)),
+    }
+}
+
+/// Returns unless another build has to answer. `run` works out its own directories first.
+fn hand_over(command: &Command) -> anyhow::Result<()> {
+    use Command::*;
+    match command {
+        Snapshots(about) | Status { about, .. } | Files { about, .. } | Report { about, .. } => {
+            handover::before_showing(&about.dir)
+        }
+        Snapshot(about)
+        | Suspend(about)
+        | Prune(about)
+        | Top(about)
+        | Confirm { about, .. }
+        | Drain { about, .. }
+        | Metrics { about, .. }
+        | Verify { about, .. }
+        | Node(NodeCommand::Start { about, .. } | NodeCommand::Off { about, .. }) => {
+            handover::before_using(&about.dir)
+        }
+        Doctor(options) => handover::before_using(&options.dir),
+        Run(_) | Agent { .. } | Tether { .. } | ArchiveIo | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
+    }
+}
+
+/// For a command that has no exit code of its own.
+fn done<T>(outcome: Result<T, impl Into<anyhow::Error>>) -> anyhow::Result<i32> {
+    outcome.map(|_| 0).map_err(Into::into)
+}

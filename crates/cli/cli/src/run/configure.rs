@@ -1,0 +1,166 @@
+//! From the command line to the configuration that every node of the job is given.
+
+use super::programs;
+use crate::arguments::{Binding, DEFAULT_DIR, IfTaken, LedgerKind, Output, Run};
+use anyhow::{Context, ensure};
+use cutline_agent::output::OutputMode;
+use cutline_agent::{Archive, Config, Layout, LedgerChoice};
+use cutline_protocol::{Interval, Settings, Shape};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+const LOCAL_NODES_DEFAULT: u32 = 2;
+const MACHINES_FOR_TWO_LOSSES: u32 = 5;
+const RECHECK_AFTER: std::time::Duration = std::time::Duration::from_millis(100);
+
+/// The checks only read, and many of them take a file server's passing error for a missing file. Nobody may be there
+/// to submit the job again, so they are repeated before it is refused.
+pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
+    check_and_configure(run).or_else(|_| {
+        std::thread::sleep(RECHECK_AFTER);
+        check_and_configure(run)
+    })
+}
+
+/// The survivor of two cannot tell the other's death from a cut between them, after which both would go on.
+pub(super) fn warn_of_lone_spare(config: &Config, run: &Run) {
+    let is_pair = (config.settings.shape.blocks, config.settings.spares) == (1, 1);
+    if is_pair && run.cluster.nodes.is_some() && run.etcd.is_empty() {
+        cutline_agent::say!(
+            "cutline: warning: two machines have no majority once one is lost, so the job will then stand still \
+             until it has two again; to go on by itself it needs --spares 2, or a site's etcd with --etcd"
+        );
+    }
+}
+
+fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
+    let (asked_nodes, per_node) = (run.cluster.nodes.or(run.local_nodes), run.placing.ntasks_per_node);
+    let room = asked_nodes.zip(per_node).map(|(nodes, ranks)| nodes.saturating_mul(ranks));
+    let (programs, command) = programs::check(run, room)?;
+    let ranks = programs.iter().map(|program| program.ranks).fold(0, u32::saturating_add);
+    let (blocks, spares) = deal(run, ranks, asked_nodes)?;
+    ensure!(
+        run.max_daily_writes.is_none() || run.interval == Interval::Auto,
+        "--max-daily-writes works by lengthening the interval, so it needs --interval auto"
+    );
+    let layout = Layout(
+        std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
+            .context("--dir names no folder")?,
+    );
+    super::volatile::check(&layout.0, run.allow_memory_store)?;
+    cutline_agent::runtime::own().context("cannot load cutline's own files")?;
+    let kept_files = match &run.files.kept_files {
+        Some(place) => std::path::absolute(place)?,
+        None => cutline_agent::kept_files::default_place(
+            &layout.0,
+            run.cluster.nodes.is_some(),
+            run.archive.as_deref(),
+        )?,
+    };
+    Ok(Config {
+        settings: Settings {
+            shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
+            working_directory: None,
+            directories: Default::default(),
+            spares,
+            surplus: 0,
+            replicas: run.replicas,
+            interval: run.interval,
+            daily_write_bytes: run.max_daily_writes,
+            wait: run.wait,
+            rank_timeout: run.rank_timeout,
+            stall_timeout: run.stall_timeout,
+            pack: run.pack,
+            retry: run.retry,
+            replace: run.fresh && !run.etcd.is_empty(),
+            rerun: cutline_protocol::Rerun { starts_anywhere: run.start_anywhere, ..Default::default() },
+            keep: run.keep,
+            from: None,
+            has_archive: run.archive.is_some(),
+            heritage: None,
+            last_claim: Default::default(),
+            new_secret: Default::default(),
+            unix_origin: Default::default(),
+            slack: Default::default(),
+        },
+        programs,
+        archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),
+        working_nodes: blocks,
+        key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,
+        kept_files,
+        stops_if_taken: run.files.if_taken == IfTaken::Stop,
+        layout,
+        ledger: choose_ledger(run)?,
+        working_folder: std::env::current_dir()?,
+        shared_folders: run.files.shared.clone(),
+        local_folders: run.files.local.clone(),
+        excluded_paths: run.files.exclude.clone(),
+        ip: Ipv4Addr::LOCALHOST.into(),
+        ports: run.ports.unwrap_or_default(),
+        local_printer: None,
+        is_fresh: run.fresh,
+        ended: Vec::new(),
+        earlier_end: Default::default(),
+        awaited_job: None,
+        is_started_together: false,
+        accepts_changed_inputs: run.resume,
+        input_file: find_file("/proc/self/fd/0"),
+        output_file: find_file("/proc/self/fd/1"),
+        binds_to_cores: run.placing.bind_to == Binding::Core,
+        output: match run.output {
+            Output::Live => OutputMode::Live,
+            Output::Committed => OutputMode::Committed,
+        },
+    })
+}
+
+fn find_file(descriptor: &str) -> Option<PathBuf> {
+    std::fs::read_link(descriptor).ok().filter(|it| it.is_file() && it.to_str().is_some())
+}
+
+/// How many blocks the ranks make, and how many nodes are left as spares.
+fn deal(run: &Run, ranks: u32, asked_nodes: Option<u32>) -> anyhow::Result<(u32, u32)> {
+    let filled = run.placing.ntasks_per_node.map(|per_node| ranks.div_ceil(per_node));
+    let nodes = asked_nodes.unwrap_or(filled.unwrap_or(LOCAL_NODES_DEFAULT).max(run.replicas - 1));
+    if let Some(filled) = filled {
+        ensure!(
+            filled <= nodes,
+            "by --ntasks-per-node, {ranks} ranks need {filled} working nodes, not {nodes}"
+        );
+    }
+    // A node that would get no rank is one more spare.
+    let blocks = nodes.min(filled.unwrap_or(ranks));
+    let spares = run.spares.unwrap_or(asked_nodes.is_none().into()).saturating_add(nodes - blocks);
+    ensure!(
+        blocks.saturating_add(spares) >= run.replicas,
+        "{} copies of each snapshot need as many nodes, and this job has {}; add --spares {}",
+        run.replicas,
+        blocks + spares,
+        run.replicas - blocks
+    );
+    // The ledger needs a majority of its members to outlive the losses that the copies do.
+    let has_own_etcd =
+        run.etcd.is_empty() && (run.cluster.nodes.is_some() || run.ledger == Some(LedgerKind::Etcd));
+    let machines = blocks.saturating_add(spares);
+    ensure!(
+        !has_own_etcd || run.replicas < 3 || machines >= MACHINES_FOR_TWO_LOSSES,
+        "with --replicas {} the job is to survive two losses, and its ledger does that only on \
+         {MACHINES_FOR_TWO_LOSSES} machines, not {machines}; add spares, or use a site's etcd with --etcd",
+        run.replicas
+    );
+    Ok((blocks, spares))
+}
+
+fn choose_ledger(run: &Run) -> anyhow::Result<LedgerChoice> {
+    let is_cluster = run.cluster.nodes.is_some();
+    ensure!(
+        !(is_cluster && run.ledger == Some(LedgerKind::Embedded)),
+        "the embedded ledger serves one machine; leave --ledger out on a cluster"
+    );
+    Ok(match run.ledger {
+        _ if !run.etcd.is_empty() => LedgerChoice::Site { urls: run.etcd.clone() },
+        None if !is_cluster => LedgerChoice::Embedded,
+        Some(LedgerKind::Embedded) => LedgerChoice::Embedded,
+        None | Some(LedgerKind::Etcd) => LedgerChoice::Tended { seeds: run.cluster.join.clone() },
+    })
+}

@@ -1,0 +1,157 @@
+//! Takes `--dir` for this run, without harming whatever it already holds.
+
+use anyhow::{Context, bail, ensure};
+use cutline_agent::{Config, Layout, records, say};
+use cutline_protocol::{JobId, Record};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// The folder is ours for as long as this lives.
+pub(super) struct Claim {
+    _lock: File,
+    journal_lock: Option<File>,
+    /// What an earlier run left.
+    pub(super) record: Option<Record>,
+}
+
+impl Claim {
+    /// For a job on one machine with no archive, whose claim would serve. A copy of its `--dir` has a lock and a ledger of
+    /// its own, and must not roll the files back under the original.
+    pub(super) fn exclude_copies(&mut self, config: &Config, job: JobId) -> anyhow::Result<()> {
+        let identity = |it: &Layout| it.lock().metadata().map(|it| (it.dev(), it.ino())).ok();
+        // The job's first command has had no journal to lock.
+        let original = config.layout.find_config()?.map(|it| it.layout);
+        let runs_in_original = original.is_some_and(|it| {
+            identity(&it) != identity(&config.layout)
+                && it.is_in_use()
+                && records::newest_on_disk(&it).is_ok_and(|record| record.is_some_and(|it| it.job == job))
+        });
+        let journal = config.find_shared_journal(job);
+        self.journal_lock = journal.and_then(|it| {
+            cutline_private::directory(&it, cutline_private::Missing::Fail).ok().map(File::from)
+        });
+        // Some file systems have no locks.
+        let is_locked = self.journal_lock.as_ref().is_some_and(|it| matches!(take(it), Ok(false)));
+        ensure!(
+            !(runs_in_original || is_locked),
+            "the job in {} is running from another copy of that directory; wait for it to end",
+            config.layout.0.display()
+        );
+        Ok(())
+    }
+}
+
+/// `lock` is from [`occupy`].
+pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
+    let (layout, dir) = (&config.layout, config.layout.0.display());
+    let record =
+        records::newest_on_disk(layout).with_context(|| format!("cannot resume the job in {dir}"))?;
+    if let Some(held) =
+        record.as_ref().map(|record| &record.shape).filter(|held| **held != config.settings.shape)
+    {
+        bail!(
+            "{dir} holds the job {held}, and this is {}; to resume, run the same programs as before; \
+             to start anew, use --fresh or another --dir",
+            config.settings.shape
+        );
+    }
+    // Local nodes keep their undo records in the archive if there is one, and must find them again.
+    let earlier = layout.find_config()?.filter(|earlier| record.is_some() && earlier.is_local());
+    if let Some(earlier) = earlier.map(|earlier| earlier.archive).filter(|earlier| *earlier != config.archive)
+    {
+        let before =
+            earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
+        bail!("the job in {dir} was started with {before}; resume it the same way");
+    }
+    Ok(Claim { _lock: lock, journal_lock: None, record })
+}
+
+/// Returns the lock. With `fresh`, the folder is emptied of any earlier job.
+pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
+    let (layout, dir) = (&config.layout, config.layout.0.display());
+    let unwritable = || format!("cannot write in {dir}; choose another --dir");
+    if let Err(path) = layout.seal().with_context(unwritable)? {
+        bail!("{} is in the way, and is not cutline's; choose an empty --dir", path.display());
+    }
+    let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
+    ensure!(
+        take(&lock)?,
+        "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"
+    );
+    // See `Layout::lock_holder`. A hole takes no room on a full disk.
+    cutline_private::with_retries(|| lock.set_len(lock.metadata()?.len() + 1)).with_context(unwritable)?;
+
+    if fresh {
+        let disowned = config.disown_unfinished_runs();
+        empty(config).with_context(unwritable)?;
+        // The new job removes that one.
+        let own = config.given_up_job().and_then(|job| config.find_shared_journal(job));
+        let is_known_to_stay =
+            |it: &&PathBuf| config.settings.shape.shares_all_files && Some(*it) != own.as_ref();
+        for journal in disowned.iter().filter(is_known_to_stay) {
+            say!(
+                "cutline: {} belongs to an earlier run of this command; remove it unless that is to go on",
+                journal.display()
+            );
+        }
+    }
+    Layout::create_private(&layout.logs()).with_context(unwritable)?;
+    let _ = fs::remove_file(layout.doubt());
+    Ok(lock)
+}
+
+/// Removes the job that the locked directory holds.
+pub(super) fn empty(config: &Config) -> io::Result<()> {
+    let layout = &config.layout;
+    keep_set_aside(layout)?;
+    cutline_agent::runtime::Label::in_directory(layout).inspect(|old| config.give_up(old.job.id()));
+    // The record goes last. If this is cut short, the next command finds it and empties the directory again.
+    layout.job_files().iter().rev().try_for_each(|path| layout.remove(path))?;
+    File::open(&layout.0)?.sync_all()?;
+    Layout::create_private(&layout.logs())
+}
+
+/// Call it before the nodes' directories are removed. What a rollback has set aside there may be the only copy of
+/// somebody's work, and in a loop or a batch job nobody has had the time to look at it.
+pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
+    for node in layout.node_names()? {
+        let old = layout.node(&node).join("set-aside");
+        if !cutline_private::with_retries(|| cutline_agent::seal::has_files(&old))? {
+            continue;
+        }
+        // At the top, because a full disk may have no room for another directory.
+        let new = (1..).map(|number| layout.set_aside(number)).find(|it| it.symlink_metadata().is_err());
+        let new = new.expect("the numbers do not end");
+        cutline_private::with_retries(|| fs::rename(&old, &new))?;
+        File::open(&layout.0)?.sync_all()?;
+        say!(
+            "cutline: {} is kept as {}; remove it once you have looked into it",
+            old.display(),
+            new.display()
+        );
+    }
+    Ok(())
+}
+
+pub(super) fn remove(path: &Path) -> io::Result<()> {
+    match cutline_private::remove_all(path) {
+        Err(absent) if absent.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+/// Other commands hold the lock for an instant, to see whether the job is running.
+fn take(lock: &File) -> anyhow::Result<bool> {
+    for _ in 0..10 {
+        match cutline_private::with_retries(|| Ok(lock.try_lock()?)) {
+            Err(held) if held.kind() == ErrorKind::WouldBlock => {
+                std::thread::sleep(Duration::from_millis(20))
+            }
+            taken => return Ok(taken.map(|()| true)?),
+        }
+    }
+    Ok(false)
+}

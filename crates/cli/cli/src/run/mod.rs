@@ -1,0 +1,129 @@
+//! `cutline run`: checks everything that can be checked beforehand, then starts the node or nodes.
+
+mod allocation;
+mod background_writer;
+mod cleanup;
+mod cluster;
+mod configure;
+mod events_file;
+mod folder;
+mod limits;
+pub(crate) mod local;
+mod meeting;
+mod multi_prog;
+mod programs;
+mod reporter;
+mod rerun;
+mod resume;
+mod slurm;
+mod slurm_directories;
+pub(crate) mod ssh;
+mod volatile;
+
+use crate::arguments::Run;
+use crate::runtime::block_on;
+use crate::{exit, handover};
+use cutline_agent::Archive;
+use cutline_agent::output::{InitialSizes, LogPlaces};
+use reporter::Reporter;
+
+pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
+    let sizes = InitialSizes::measure();
+    let dir = run.dir.clone().unwrap_or(crate::arguments::DEFAULT_DIR.into());
+    if let Some(hosts) = ssh::Hosts::find(&run)? {
+        handover::before_running(&[dir], run.archive.as_deref(), run.fresh)?;
+        return ssh::run(run, hosts, sizes);
+    }
+    let mut step = slurm::Step::find(&run)?;
+    let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
+    handover::before_running(&dirs.unwrap_or(vec![dir]), run.archive.as_deref(), run.fresh)?;
+    let is_dir_named = run.dir.is_some();
+    match &mut step {
+        Some(step) => step.complete(&mut run)?,
+        None if run.cluster.nodes.or(run.local_nodes).is_some() => {}
+        None => allocation::refuse_unused(|name| std::env::var(name).ok().filter(|it| !it.is_empty()))?,
+    }
+    let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
+    directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
+    let outcome = run_here(&run, step.as_ref(), sizes).map_err(|error| name_full_disk(error, &run));
+    cutline_agent::archive_io::dismiss();
+    step.iter().for_each(|step| step.handle_end(&run));
+    directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
+    outcome
+}
+
+/// Any of the many small writes at the start may be the first to fail. Those that name no place are in `--dir`.
+fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    let is_full = cutline_protocol::causes(error.as_ref())
+        .any(|it| matches!(it.downcast_ref().map(std::io::Error::kind), Some(StorageFull | QuotaExceeded)));
+    if !is_full || format!("{error:#}").contains('/') {
+        return error;
+    }
+    let dir = run.dir.as_deref().unwrap_or(crate::arguments::DEFAULT_DIR.as_ref()).display();
+    error.context(format!("cannot write in {dir}; make room there, and run the same command again"))
+}
+
+/// Runs this machine's node of a cluster, or all the nodes of a local job.
+fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyhow::Result<i32> {
+    let mut config = configure::job(run)?;
+    config.is_started_together = step.is_some();
+    configure::warn_of_lone_spare(&config, run);
+    limits::check(&config, run.cluster.nodes.is_none())?;
+    config.check_file_systems()?;
+    let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;
+    // The last command may have been killed at the very end. Its exit code is then this one's to give.
+    let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
+    let had_lost_lines = reporter::had_lost_lines(&config, &marks);
+    let claim = match resume::prepare(&mut config, run)? {
+        resume::Start::Go(claim) => claim,
+        resume::Start::HasFinished(0, _) if had_lost_lines => {
+            return Ok(reporter::conclude_without_lines(&config));
+        }
+        resume::Start::HasFinished(code, kept) => {
+            reporter::name_logs(&config);
+            reporter::refill_emptied_file(&config, run.label, sizes)?;
+            return Ok(exit::has_finished(code, kept));
+        }
+    };
+    if place.is_none() && claim.record.is_none() {
+        handover::check_released_marks(&config)?;
+    }
+    cleanup::begin(&config.layout)?;
+    handover::store_runtime(&config.layout);
+    let has_old_input = cutline_agent::output::keeps_old_input(&config.layout.input_spool());
+    let reporter = Reporter::new(run.events.as_deref())?;
+    let sizes = if place.is_some() { sizes.unless_appending() } else { sizes };
+    // A cluster's command is its node, whose own threads write to the archive in any case.
+    reporter::engage_archive_io(&config, place.is_none())?;
+    let printer = reporter::open_streams(&config, run.label, sizes, LogPlaces::of(&config))?;
+    let (for_nodes, printed) = (config.clone(), printer.clone());
+    let (job, code) = block_on(async {
+        if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
+            tokio::spawn(suspend_after(time));
+        }
+        match place {
+            Some(place) => {
+                cluster::run(for_nodes, place, &run.cluster.join, has_old_input, printer, reporter).await
+            }
+            None => Ok((
+                None,
+                local::run(for_nodes, &run.domain, claim.record.as_ref(), printer, reporter).await?,
+            )),
+        }
+    })??;
+    if code == exit::INTERRUPTED && run.cluster.nodes.is_none() {
+        config.handle_interrupt();
+    }
+    // This machine may not have printed under this command. With an archive, the one that has knows.
+    let had_lost_lines = reporter::had_lost_lines(&config, &config.layout.printed_marks());
+    match reporter::unless_lines_are_lost(&config, &printed, cleanup::finish(&config, job, code)?) {
+        0 if had_lost_lines => Ok(reporter::conclude_without_lines(&config)),
+        code => Ok(code),
+    }
+}
+
+async fn suspend_after(time: std::time::Duration) {
+    tokio::time::sleep(time).await;
+    let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1);
+}

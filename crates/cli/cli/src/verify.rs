@@ -1,0 +1,167 @@
+//! `cutline verify`: reads every byte of the newest commit's copies on this machine.
+//!
+//! Exits with 0 if all is well, 1 if a copy is bad but a restore would work, and 65 if it would not. A machine
+//! that holds no copy has nothing to vouch for, and refuses.
+
+use crate::answer::answer;
+use crate::arguments::About;
+use crate::exit;
+use crate::job::Job;
+use crate::progress::Progress;
+use anyhow::{bail, ensure};
+use cutline_agent::{Archive, Config};
+use cutline_protocol::{Block, Digest, Epoch, PieceName, Record};
+use serde::Serialize;
+use std::path::Path;
+
+const MISSING: &str = "the copy is missing";
+
+#[derive(Serialize)]
+struct PieceVerdict {
+    block: Block,
+    intact: Vec<String>,
+    damaged: Vec<Damage>,
+    /// Holders that are other machines, where the same command would check them.
+    elsewhere: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Damage {
+    node: String,
+    reason: String,
+}
+
+pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
+    let mut job = Job::find(about)?.gone_back_to(snapshot)?;
+    ensure!(job.record.exit_code != Some(0), "the job has ended with 0, so its snapshots have been removed");
+    let here = job.layout.node_names()?;
+    let verdicts = loop {
+        let (shape, progress) = (&job.record.shape, Progress::start("verifying".into()));
+        let verdicts: Vec<_> = (shape.all_blocks())
+            .inspect(|block| progress.set(format!("verifying piece {} of {}", block.0 + 1, shape.blocks)))
+            .filter_map(|block| check_piece(&job, &here, block))
+            .collect();
+        // A running job may have replaced the commit, and collected it, under our hands.
+        let since = Job::find(about)?.gone_back_to(snapshot)?;
+        if verdicts.iter().all(|verdict| verdict.damaged.is_empty())
+            || since.record.restore_point() == job.record.restore_point()
+        {
+            break verdicts;
+        }
+        job = since;
+    };
+    let snapshot = job.record.commit.as_ref().map(|commit| commit.snapshot);
+    let lost_journal = find_lost_journal(&job);
+    let is_lost = snapshot.is_none()
+        || lost_journal.is_some()
+        || verdicts.iter().any(|verdict| verdict.intact.is_empty() && verdict.elsewhere.is_empty());
+    let is_flawed = verdicts.iter().any(|verdict| !verdict.damaged.is_empty());
+    let intact: usize = verdicts.iter().map(|verdict| verdict.intact.len()).sum();
+    let unread = Vec::from_iter(verdicts.iter().flat_map(|verdict| &verdict.elsewhere));
+    if let Some(holder) = unread.first().filter(|_| intact == 0 && !is_flawed && !is_lost) {
+        bail!(
+            "nothing was read, since every copy is on another machine; verify there, as on {holder} \
+             (`cutline snapshots --json` says where each copy is), or give the archive as --dir"
+        );
+    }
+    if about.json {
+        answer!(
+            "{}",
+            serde_json::json!({ "snapshot": snapshot, "ok": !is_lost && !is_flawed, "restorable": !is_lost, "unread": unread.len(), "pieces": verdicts })
+        );
+    } else if let Some(snapshot) = snapshot {
+        for (block, Damage { node, reason }) in
+            verdicts.iter().flat_map(|verdict| verdict.damaged.iter().map(|damage| (verdict.block, damage)))
+        {
+            answer!("block {block} is damaged on {node}: {reason}");
+        }
+        if let Some(place) = &lost_journal {
+            answer!("the job's undo records are missing from {place}");
+        }
+        let upshot = if is_lost {
+            "it cannot be restored"
+        } else if !unread.is_empty() {
+            &format!("{} copies on other machines were not read", unread.len())
+        } else if is_flawed {
+            "it can be restored, and a running job repairs it"
+        } else {
+            "all is well"
+        };
+        answer!("snapshot {snapshot}: {intact} intact copies of {} pieces here; {upshot}", verdicts.len());
+    } else {
+        answer!("no snapshot has committed yet");
+    }
+    Ok(if is_lost { exit::NO_INTACT_SNAPSHOT } else { is_flawed.into() })
+}
+
+/// Where the journal of a job on one machine should be, if it is not there. Without it no snapshot can be restored. A
+/// cluster's may lie where this machine cannot see it.
+fn find_lost_journal(job: &Job) -> Option<String> {
+    let record = &job.record;
+    // A job that is running may end, and remove it, at any moment.
+    if !record.shape.shares_all_files || job.live.is_some() {
+        return None;
+    }
+    let journal = if job.is_from_archive {
+        // The archive may be verified where the job's files cannot be seen. It does not say where the journal of a
+        // read-only directory went.
+        let working = Path::new(record.working_directory.as_ref()?);
+        rustix::fs::access(working, rustix::fs::Access::WRITE_OK).ok()?;
+        working.join(format!(".cutline-{}", record.job))
+    } else {
+        // The directory may have been moved since.
+        let config = Config { layout: job.layout.clone(), ..job.layout.read_config().ok()? };
+        config.find_shared_journal(record.job)?
+    };
+    matches!(journal.try_exists(), Ok(false)).then(|| journal.display().to_string())
+}
+
+fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict> {
+    let piece = job.record.committed_piece(block)?;
+    let holders = &job.record.commit.as_ref()?.pieces[block.0 as usize].holders;
+    let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
+    // After a resume from the archive, no node is known to hold the piece until its host has fetched it.
+    let is_yet_to_be_fetched = holders.is_empty() && job.record.is_archived();
+    let archive = match job.is_from_archive {
+        true => Some(Archive(job.layout.0.clone())),
+        false => is_yet_to_be_fetched.then(|| job.layout.read_config().ok()?.archive).flatten(),
+    };
+    if let Some(archive) = archive {
+        let node = String::from("the archive");
+        match check_copy(&job.record, &archive.store_of(job.record.job, piece.0), piece)
+            .unwrap_or(Err(MISSING.into()))
+        {
+            Ok(()) => verdict.intact.push(node),
+            Err(reason) => verdict.damaged.push(Damage { node, reason }),
+        }
+        return Some(verdict);
+    }
+    let is_local = job.layout.read_config().is_ok_and(|config| config.is_local());
+    for node in here.iter().chain(holders.iter().filter(|holder| !here.contains(holder))).cloned() {
+        match check_copy(&job.record, &job.layout.pieces(&node), piece) {
+            Some(Ok(())) => verdict.intact.push(node),
+            Some(Err(reason)) => verdict.damaged.push(Damage { node, reason }),
+            None if !holders.contains(&node) => {}
+            None if is_local || here.contains(&node) => {
+                verdict.damaged.push(Damage { node, reason: MISSING.into() })
+            }
+            None => verdict.elsewhere.push(node),
+        }
+    }
+    Some(verdict)
+}
+
+/// `None` if the store has no such piece.
+pub(crate) fn check_copy(
+    record: &Record,
+    store: &Path,
+    (name, digest): (PieceName, Digest),
+) -> Option<Result<(), String>> {
+    let found = cutline_store::inspect(store).ok()?;
+    let copy = found.into_iter().find(|found| found.job == record.job && found.name == name)?;
+    Some(match copy.verify(&record.secret) {
+        Ok(summary) if summary.digest == digest => Ok(()),
+        Ok(_) => Err("it is not the piece that was committed".into()),
+        Err(error) => Err(error.to_string()),
+    })
+}

@@ -1,0 +1,53 @@
+//! `cutline files --settled`: the output files that may be moved, compressed or deleted.
+
+use crate::arguments::About;
+use crate::job::Job;
+use anyhow::{Context, bail};
+use cutline_agent::settled;
+use serde_json::Value;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, Instant};
+
+const ENDING_PATIENCE: Duration = Duration::from_secs(120);
+
+pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
+    let (job, dir) = (Job::find(about)?, about.dir.display());
+    if job.is_from_archive {
+        bail!("{dir} is the job's archive; give the --dir of its `cutline run` on one of its machines");
+    }
+    // After the job's end, its nodes take a moment to write the list.
+    let deadline = Instant::now() + ENDING_PATIENCE;
+    while job.record.exit_code == Some(0)
+        && job.layout.is_in_use()
+        && Instant::now() < deadline
+        && settled::at_the_end(&job.layout, job.record.job)?.is_none()
+    {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    let files = match settled::at_the_end(&job.layout, job.record.job)? {
+        Some(files) => files,
+        None if job.record.exit_code == Some(0) => {
+            bail!(
+                "the job has ended, and {dir} has no list of its files; ask on a machine that ran ranks at the end"
+            )
+        }
+        None => {
+            let config = job
+                .layout
+                .read_config()
+                .with_context(|| format!("cannot read the job's options in {dir}"))?;
+            settled::so_far(&config, &job.record).context("cannot read the job's journal")?
+        }
+    };
+    let mut out = io::BufWriter::new(io::stdout().lock());
+    if about.json {
+        writeln!(out, "{}", Value::from_iter(files.iter().map(|path| path.to_string_lossy())))?;
+    } else {
+        // A name with a line break in it would be taken for two others.
+        let names =
+            files.iter().map(|path| path.as_os_str().as_bytes()).filter(|name| !name.contains(&b'\n'));
+        names.into_iter().try_for_each(|name| out.write_all(name).and_then(|()| writeln!(out)))?;
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,133 @@
+//! `cutline metrics`: the job's figures in Prometheus' text format, printed once or served over HTTP.
+
+use super::status::Status;
+use crate::arguments::About;
+use crate::job::Job;
+use anyhow::anyhow;
+use cutline_agent::say;
+use cutline_protocol::PAUSE_CLASSES_MS;
+use std::collections::VecDeque;
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+
+const CALLERS_MAX: usize = 64;
+const REQUEST_BYTES_MAX: u64 = 16 << 10;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) fn run(about: &About, listen: Option<&str>) -> anyhow::Result<()> {
+    let Some(address) = listen else {
+        crate::answer::write(render(&Job::find(about)?));
+        return Ok(());
+    };
+    crate::runtime::block_on(serve(about, address))?
+}
+
+/// Anybody can call, and what a caller costs is charged to the job's user. So there is one thread, and the oldest
+/// caller makes room for a new one.
+async fn serve(about: &About, address: &str) -> anyhow::Result<()> {
+    let listener =
+        TcpListener::bind(address).await.map_err(|error| anyhow!("cannot listen on {address}: {error}"))?;
+    say!("cutline: serving metrics at http://{}/metrics", listener.local_addr()?);
+    let (about, mut callers) = (Arc::new(about.clone()), VecDeque::<JoinHandle<_>>::new());
+    loop {
+        let Ok((caller, _)) = listener.accept().await else {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        callers.retain(|it| !it.is_finished());
+        if callers.len() == CALLERS_MAX {
+            callers.pop_front().inspect(JoinHandle::abort);
+        }
+        callers.push_back(tokio::spawn(tokio::time::timeout(PATIENCE, answer(about.clone(), caller))));
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Whatever the request is.
+async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()> {
+    let mut lines = BufReader::new((&mut caller).take(REQUEST_BYTES_MAX)).lines();
+    let mut next_line =
+        async || lines.next_line().await?.ok_or(std::io::Error::other("the request has no end"));
+    let is_head = next_line().await?.starts_with("HEAD ");
+    while !next_line().await?.is_empty() {}
+    let (status, body) = match Job::find(&about) {
+        Ok(job) => ("200 OK", render(&job)),
+        Err(error) => ("503 Service Unavailable", error.to_string()),
+    };
+    let answer = format!(
+        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{}",
+        body.len(),
+        if is_head { "" } else { &body }
+    );
+    caller.write_all(answer.as_bytes()).await
+}
+
+fn render(job: &Job) -> String {
+    let (status, history) = (Status::of(job), &job.record.history);
+    let (attempt, figures) = history.newest_commit().unzip();
+    let figures = figures.unwrap_or_default();
+    let seconds = |ms: u64| ms as f64 / 1e3;
+    let [_, spares, _] = status.count_nodes();
+    let families = [
+        ("running", "Whether the ranks are running.", f64::from(status.state == "running")),
+        ("finished", "Whether the job has ended.", f64::from(status.exit_code.is_some())),
+        ("unsaved_seconds", "The work that a failure now would lose.", status.unsaved_seconds),
+        (
+            "copies",
+            "Live copies of the newest commit's least copied piece.",
+            status.copies.unwrap_or(0) as f64,
+        ),
+        ("nodes", "Live nodes, spares included.", status.nodes.len() as f64),
+        ("spare_nodes", "Live nodes that run no ranks, and were not drained.", spares as f64),
+        ("commits_total", "Snapshots that committed.", history.commits as f64),
+        ("aborts_total", "Snapshots that aborted.", history.aborts as f64),
+        ("restores_total", "Restores that finished.", history.restores as f64),
+        ("stalled", "Whether every rank waits for a message that does not come.", f64::from(status.stalled)),
+        ("stalls_total", "Stalls that outlasted --stall-timeout.", job.record.stalls.count.into()),
+        ("redone_seconds_total", "Work that was done again after restores.", seconds(history.redone_ms)),
+        ("down_seconds_total", "Time in which no ranks ran.", seconds(history.down_ms)),
+        (
+            "commit_duration_seconds",
+            "From start to commit, for the newest.",
+            seconds(attempt.map_or(0, |newest| newest.duration_ms)),
+        ),
+        (
+            "commit_cost_seconds",
+            "The compute that the last commit but one took from the average rank.",
+            figures.toll.lost_seconds().unwrap_or(0.0),
+        ),
+        (
+            "commit_written_bytes",
+            "The most that a host wrote for the newest.",
+            figures.toll.written_bytes_max as f64,
+        ),
+        ("state_bytes", "The size of the newest commit's images.", figures.state_bytes as f64),
+        ("channel_bytes", "The messages that the newest commit recorded.", figures.channel_bytes as f64),
+    ];
+    let mut text = String::new();
+    for (name, help, value) in families {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(
+            text,
+            "# HELP cutline_{name} {help}\n# TYPE cutline_{name} {kind}\ncutline_{name} {value}"
+        );
+    }
+    text += "# HELP cutline_pause_seconds The longest pause of any rank, for each commit.\n# TYPE cutline_pause_seconds histogram\n";
+    let bounds = PAUSE_CLASSES_MS.map(|ms| seconds(ms).to_string()).into_iter().chain(["+Inf".into()]);
+    for (class, bound) in bounds.enumerate() {
+        let _ = writeln!(
+            text,
+            "cutline_pause_seconds_bucket{{le=\"{bound}\"}} {}",
+            history.pauses[..=class].iter().sum::<u64>()
+        );
+    }
+    text + &format!(
+        "cutline_pause_seconds_sum {}\ncutline_pause_seconds_count {}\n",
+        history.paused_us as f64 / 1e6,
+        history.commits
+    )
+}

@@ -1,0 +1,103 @@
+//! `cutline snapshots`: the recent attempts, and where the copies of the newest commit are.
+
+use crate::answer::answer;
+use crate::arguments::About;
+use crate::job::Job;
+use crate::units;
+use cutline_protocol::{Attempt, Epoch, Record, SnapshotStats};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+pub(crate) fn list(about: &About) -> anyhow::Result<()> {
+    let job = Job::find(about)?;
+    let attempts = &job.record.history.attempts;
+    if about.json {
+        answer!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
+        return Ok(());
+    }
+    answer!("{}", heading());
+    attempts.iter().for_each(|attempt| answer!("{}", row(&job.record, attempt)));
+    Ok(())
+}
+
+pub(super) fn heading() -> String {
+    columns(
+        ' ',
+        ["snapshot", "age", "took", "pause", "of rank", "skew", "state", "in flight", "copies", "outcome"]
+            .map(String::from),
+    )
+}
+
+pub(super) fn row(record: &Record, attempt: &Attempt) -> String {
+    let Attempt { snapshot, started_unix_ms, duration_ms, outcome, .. } = attempt;
+    let figure = |show: fn(&SnapshotStats) -> String| outcome.as_ref().map_or("-".into(), show);
+    let copies =
+        record.kept(*snapshot).and_then(|commit| commit.pieces.iter().map(|piece| piece.holders.len()).min());
+    let cells = [
+        snapshot.to_string(),
+        units::span(units::age(*started_unix_ms)),
+        units::span(Duration::from_millis(*duration_ms)),
+        figure(|figures| format!("{:.1} ms", figures.pause_ms())),
+        figure(|figures| figures.slowest_rank.to_string()),
+        figure(|figures| format!("{:.1} ms", figures.skew_ms())),
+        figure(|figures| units::bytes(figures.state_bytes)),
+        figure(|figures| units::bytes(figures.channel_bytes)),
+        copies.map_or("-".into(), |copies| copies.to_string()),
+        outcome.as_ref().map_or_else(|reason| format!("aborted: {reason}"), |_| fate(record, *snapshot)),
+    ];
+    columns(if *snapshot == record.restore_point() { '*' } else { ' ' }, cells)
+}
+
+fn columns(star: char, cells: [String; 10]) -> String {
+    let cells =
+        cells.iter().zip([8, 9, 8, 8, 7, 8, 9, 9, 6, 0]).map(|(cell, width)| format!(" {cell:>width$}"));
+    format!("{star}{}", String::from_iter(cells))
+}
+
+fn fate(record: &Record, snapshot: Epoch) -> String {
+    let fate = match record.kept(snapshot) {
+        _ if snapshot == record.restore_point() => "committed; a restore would use this",
+        Some(_) => "committed, and kept",
+        None => "committed, since replaced",
+    };
+    format!("{fate}{}", if is_archived(record, snapshot) { "; archived" } else { "" })
+}
+
+fn is_archived(record: &Record, snapshot: Epoch) -> bool {
+    record.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot)
+}
+
+fn describe(job: &Job, attempt: &Attempt) -> Value {
+    let commit = job.record.kept(attempt.snapshot);
+    let figures = attempt.outcome.as_ref().ok();
+    let pieces = commit.iter().flat_map(|commit| job.record.shape.all_blocks().zip(&commit.pieces)).map(|(block, piece)| {
+        let store = |node: &str| {
+            let member = job.live.iter().flat_map(|desired_state| desired_state.roster.iter()).find(|member| member.name == node);
+            let here = Some(job.layout.node(node)).filter(|folder| folder.exists());
+            member.map(|member| member.store.clone().into()).or(here)
+        };
+        json!({
+            "block": block,
+            "ranks": Vec::from_iter(job.record.shape.rank_range(block)),
+            "digest": piece.digest.to_string(),
+            "copies": Vec::from_iter(piece.holders.iter().map(|node| json!({ "node": node, "store": store(node) }))),
+        })
+    });
+    json!({
+        "snapshot": attempt.snapshot,
+        "status": if figures.is_some() { "committed" } else { "aborted" },
+        "restore_point": attempt.snapshot == job.record.restore_point(),
+        "kept": commit.is_some(),
+        "archived": is_archived(&job.record, attempt.snapshot),
+        "time": attempt.started_unix_ms as f64 / 1e3,
+        "duration_ms": attempt.duration_ms,
+        "pause_ms_max": figures.map(|figures| figures.pause_ms()),
+        "slowest_rank": figures.map(|figures| figures.slowest_rank),
+        "slowest_node": attempt.slowest_node,
+        "skew_ms": figures.map(|figures| figures.skew_ms()),
+        "state_bytes": figures.map(|figures| figures.state_bytes),
+        "channel_bytes": figures.map(|figures| figures.channel_bytes),
+        "reason": attempt.outcome.as_ref().err(),
+        "pieces": Vec::from_iter(pieces),
+    })
+}

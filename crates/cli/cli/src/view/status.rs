@@ -1,0 +1,215 @@
+//! `cutline status`: is my run safe, and how much would I lose right now?
+
+use crate::answer::answer;
+use crate::arguments::About;
+use crate::job::Job;
+use crate::units;
+use cutline_agent::is_in_memory;
+use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Rank, Stage};
+use serde::Serialize;
+use std::fmt;
+use std::time::Duration;
+
+#[derive(Serialize)]
+pub(super) struct Status<'a> {
+    pub(super) state: &'static str,
+    /// What a waiting job is waiting for, or why a stopped one could not go on.
+    reason: Option<&'a str>,
+    pub(super) exit_code: Option<i32>,
+    pub(super) command: &'a str,
+    ranks: u32,
+    pub(super) coordinator: Option<&'a str>,
+    /// The newest commit.
+    snapshot: Option<Epoch>,
+    /// The newest in the archive, if the job has one; 0 while it is empty.
+    archived: Option<Epoch>,
+    /// Since that snapshot's cut, or since the ranks last started.
+    pub(super) unsaved_seconds: f64,
+    /// Of the piece that has the fewest, on live nodes.
+    pub(super) copies: Option<usize>,
+    /// Some of the stores are in memory, so a power cut may lose all that is not archived.
+    in_memory: bool,
+    open_snapshot: Option<Epoch>,
+    /// What holds up the open snapshot.
+    snapshot_waiting: Option<SnapshotWaiting<'a>>,
+    commits: u64,
+    aborts: u64,
+    restores: u64,
+    /// The ranks are deadlocked just now, or have only polled in vain for the stall timeout.
+    pub(super) stalled: bool,
+    stalls: u32,
+    last_stall: Option<LastStall<'a>>,
+    pub(super) nodes: Vec<NodeStatus<'a>>,
+}
+
+#[derive(Serialize)]
+struct LastStall<'a> {
+    seconds_ago: f64,
+    /// It was a deadlock for sure.
+    proved: bool,
+    waits: &'a str,
+}
+
+#[derive(Serialize)]
+struct SnapshotWaiting<'a> {
+    snapshot: Epoch,
+    node: &'a str,
+    rank: Rank,
+    reason: &'a str,
+}
+
+#[derive(Serialize)]
+pub(super) struct NodeStatus<'a> {
+    pub(super) node: &'a str,
+    pid: u32,
+    domain: &'a str,
+    pub(super) ranks: Vec<u32>,
+    /// Idle, yet no spare.
+    pub(super) drained: bool,
+}
+
+/// Returns the exit code that the job has, or that of one which is yet to be resumed.
+pub(crate) fn show(about: &About) -> anyhow::Result<i32> {
+    let job = Job::find(about)?;
+    let status = Status::of(&job);
+    if about.json {
+        answer!("{}", serde_json::to_string(&status)?);
+    } else {
+        crate::answer::write(&status);
+    }
+    Ok(status.exit_code.unwrap_or(Ending::Suspended.exit_code()))
+}
+
+impl<'a> Status<'a> {
+    pub(super) fn of(job: &'a Job) -> Self {
+        let (record, live) = (&job.record, job.live.as_ref());
+        let roster = live.map_or(&[][..], |desired_state| &desired_state.roster);
+        let reason = live.and_then(|desired_state| desired_state.orders.refusal.as_deref());
+        let live_copies =
+            |holders: &[String]| roster.iter().filter(|member| holders.contains(&member.name)).count();
+        let node = |member: &'a Member| {
+            let blocks = record.placement().filter(|(_, host)| host.life == member.life);
+            let ranks: Vec<_> = blocks.flat_map(|(block, _)| record.shape.rank_range(block)).collect();
+            let drained = ranks.is_empty() && live.is_some_and(|it| it.orders.drained.contains(&member.life));
+            NodeStatus { node: &member.name, pid: member.life.pid, domain: &member.domain, ranks, drained }
+        };
+        Self {
+            state: match live.map(|desired_state| desired_state.orders.stage) {
+                _ if record.exit_code.is_some() => "finished",
+                None if job.layout.is_in_use() => "electing",
+                None if job.is_from_archive => "unfinished",
+                None => "stopped",
+                Some(_) if reason.is_some() => "waiting",
+                Some(Stage::Run) => "running",
+                Some(_) if record.incarnation.0 == 1 => "starting",
+                Some(_) => "restoring",
+            },
+            reason: reason.or(job.doubt.as_deref()),
+            exit_code: record.exit_code,
+            command: &record.shape.command,
+            ranks: record.shape.ranks,
+            coordinator: live.map(|_| record.coordinator.name.as_str()),
+            snapshot: record.commit.as_ref().map(|commit| commit.snapshot),
+            archived: record.archive.as_ref().map(Archived::snapshot),
+            unsaved_seconds: units::age(record.history.unsaved_since_unix_ms).as_secs_f64(),
+            copies: live
+                .and(record.commit.as_ref())
+                .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
+            in_memory: roster.iter().any(|member| member.is_store_in_memory) || is_in_memory(&job.layout.0),
+            open_snapshot: live.and_then(|desired_state| Some(desired_state.orders.snapshot?.0)),
+            snapshot_waiting: live.and_then(|it| it.orders.waiting.as_ref()).map(|(node, it)| {
+                SnapshotWaiting { snapshot: it.snapshot, node, rank: it.rank, reason: &it.reason }
+            }),
+            commits: record.history.commits,
+            aborts: record.history.aborts,
+            restores: record.history.restores,
+            stalled: live.is_some_and(|it| it.orders.is_stalled),
+            stalls: record.stalls.count,
+            last_stall: record.stalls.last.as_ref().map(|it| LastStall {
+                seconds_ago: units::age(it.unix_ms).as_secs_f64(),
+                proved: it.is_proved,
+                waits: &it.waits,
+            }),
+            nodes: roster.iter().map(node).collect(),
+        }
+    }
+
+    /// The working, the spare and the drained.
+    pub(super) fn count_nodes(&self) -> [usize; 3] {
+        let idle = self.nodes.iter().filter(|node| node.ranks.is_empty()).count();
+        let drained = self.nodes.iter().filter(|node| node.drained).count();
+        [self.nodes.len() - idle, idle - drained, drained]
+    }
+
+    pub(super) fn is_safe(&self) -> bool {
+        self.exit_code.is_some()
+            || (self.state == "running" && !self.stalled && self.copies.is_some_and(|copies| copies >= 2))
+    }
+}
+
+impl fmt::Display for Status<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let state = match (self.exit_code, self.reason) {
+            (Some(code), _) => format!("finished, with exit code {code}"),
+            (_, Some(reason)) => format!("{}: {reason}", self.state),
+            _ if self.state == "stopped" => "stopped; the same `cutline run` resumes it".into(),
+            _ if self.stalled => {
+                format!("{}, BUT STALLED: every rank waits, and no message is in flight", self.state)
+            }
+            _ => self.state.into(),
+        };
+        let saved = match (self.snapshot, self.copies) {
+            _ if self.exit_code == Some(0) => "nothing; the snapshots are no longer needed".into(),
+            (None, _) => "nothing yet".into(),
+            (Some(snapshot), None) => format!("snapshot {snapshot}"),
+            (Some(snapshot), Some(copies @ 0..2)) => {
+                format!("snapshot {snapshot}, BUT ONLY {copies} LIVE COPY")
+            }
+            (Some(snapshot), Some(copies)) => format!("snapshot {snapshot}, {copies} copies"),
+        };
+        let at_risk = format!(
+            "; a failure now would lose {}",
+            units::span(Duration::from_secs_f64(self.unsaved_seconds))
+        );
+        writeln!(f, "job       {}\nstate     {state}", self.command)?;
+        writeln!(f, "saved     {saved}{}", if self.state == "running" { &at_risk } else { "" })?;
+        if self.in_memory && self.exit_code != Some(0) {
+            writeln!(f, "          in memory: a commit survives the loss of a machine, but NOT A POWER CUT")?;
+        }
+        if let Some(SnapshotWaiting { snapshot, node, rank, reason }) = &self.snapshot_waiting {
+            writeln!(f, "waiting   snapshot {snapshot} is waiting for rank {rank} on {node}: {reason}")?;
+        }
+        if let Some(LastStall { seconds_ago, proved, waits }) = &self.last_stall {
+            let ago = units::span(Duration::from_secs_f64(*seconds_ago));
+            let what = if *proved { "a deadlock" } else { "perhaps a deadlock" };
+            writeln!(f, "stalls    {}; the last was {ago} ago, {what}: {waits}", self.stalls)?;
+        }
+        match self.archived {
+            Some(Epoch(0)) => writeln!(f, "archive   nothing yet")?,
+            Some(snapshot) => writeln!(f, "archive   snapshot {snapshot}")?,
+            None => {}
+        }
+        writeln!(
+            f,
+            "history   {} commits, {} aborts, {} restores",
+            self.commits, self.aborts, self.restores
+        )?;
+        let Some(coordinator) = self.coordinator else { return Ok(()) };
+        let [working, spares, drained] = self.count_nodes();
+        let drained = if drained == 0 { String::new() } else { format!(", {drained} drained") };
+        writeln!(f, "nodes     {working} working, {spares} spare{drained}; {coordinator} coordinates")
+    }
+}
+
+pub(super) fn describe_outage(outage: &Outage) -> String {
+    let (ago, redone) =
+        (units::span(units::age(outage.began_unix_ms)), units::span(Duration::from_millis(outage.redone_ms)));
+    let down = |ended: u64| {
+        format!("down for {}", units::span(Duration::from_millis(ended.saturating_sub(outage.began_unix_ms))))
+    };
+    format!(
+        "{ago} ago: {}; {}, {redone} done again",
+        outage.reason,
+        outage.ended_unix_ms.map_or("still down".into(), down)
+    )
+}

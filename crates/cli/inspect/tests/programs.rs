@@ -1,0 +1,102 @@
+//! Real files, built by the system's compilers, are accepted or refused for the right reason.
+
+use cutline_inspect::{Flaw, inspect};
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use tempfile::TempDir;
+
+const EMPTY_MAIN: &str = "int main(void) { return 0; }";
+const TINY_MPI: &str = "int PMPI_Comm_create_group(void) { return 0; }";
+const CALLS_TINY_MPI: &str = "int PMPI_Comm_create_group(void); int main(void) { PMPI_Comm_create_group(); }";
+
+struct JobContext(TempDir);
+
+impl JobContext {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn write(&self, name: &str, contents: impl AsRef<[u8]>, mode: u32) -> PathBuf {
+        let path = self.0.path().join(name);
+        fs::write(&path, contents).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        path
+    }
+
+    fn build(&self, compiler: &str, name: &str, source: &str, options: &[&str]) -> PathBuf {
+        self.write("source.c", source, 0o644);
+        let mut command = Command::new(compiler);
+        command.current_dir(&self.0).args(["source.c", "-o", name]).args(options);
+        assert!(command.status().unwrap().success());
+        self.0.path().join(name)
+    }
+
+    fn program_on_an_mpi_without_libfabric(&self) -> PathBuf {
+        self.build("cc", "libmpich.so", TINY_MPI, &["-shared", "-fPIC"]);
+        self.build("cc", "model", CALLS_TINY_MPI, &["-L.", "-lmpich", "-Wl,-rpath,$ORIGIN"])
+    }
+}
+
+fn flaw(program: impl AsRef<Path>) -> Flaw {
+    inspect(program.as_ref()).unwrap_err().flaw
+}
+
+#[test]
+fn an_open_mpi_program_a_script_and_a_command_on_the_path_are_suitable() {
+    let shop = JobContext::new();
+    let model = shop.build("mpicc", "model", "#include <mpi.h>\nint main(void) { MPI_Init(0, 0); }", &[]);
+    inspect(&model).unwrap();
+    inspect(&shop.write("wrapper", "#! /bin/sh -e\nexec ./model\n", 0o755)).unwrap();
+    inspect(Path::new("sleep")).unwrap();
+}
+
+#[test]
+fn what_cannot_be_executed_is_refused() {
+    let shop = JobContext::new();
+    assert!(matches!(flaw("no-such-command"), Flaw::Missing));
+    assert!(matches!(flaw(shop.0.path().join("absent")), Flaw::Missing));
+    assert!(matches!(flaw(shop.0.path()), Flaw::NotExecutable));
+    assert!(matches!(flaw(shop.write("data", "#!/bin/sh\n", 0o644)), Flaw::NotExecutable));
+    assert!(matches!(flaw(shop.write("text", "echo hello\n", 0o755)), Flaw::UnknownFormat));
+}
+
+#[test]
+fn a_script_is_blamed_on_its_interpreter() {
+    let shop = JobContext::new();
+    let refusal = inspect(&shop.write("script", "#!/no/such/shell\n", 0o755)).unwrap_err();
+    assert!(refusal.to_string().starts_with("cannot run /no/such/shell: there is no such program"));
+    let endless = shop.write("endless", format!("#!{}/endless\n", shop.0.path().display()), 0o755);
+    assert!(matches!(flaw(endless), Flaw::EndlessInterpreters));
+}
+
+#[test]
+fn a_program_that_would_escape_preloading_is_refused() {
+    let shop = JobContext::new();
+    assert!(matches!(flaw(shop.build("cc", "static", EMPTY_MAIN, &["-static"])), Flaw::Static));
+    assert!(matches!(flaw(shop.build("cc", "pie", EMPTY_MAIN, &["-static-pie"])), Flaw::Static));
+
+    let mut bytes = fs::read(shop.build("cc", "plain", EMPTY_MAIN, &[])).unwrap();
+    assert!(matches!(flaw(shop.write("setuid", &bytes, 0o4755)), Flaw::Privileged));
+    let (machine_offset, arm64) = (18, 183);
+    bytes[machine_offset] = arm64;
+    assert!(matches!(flaw(shop.write("arm", &bytes, 0o755)), Flaw::ForeignProcessor));
+}
+
+#[test]
+fn an_mpi_that_would_bypass_the_channels_is_refused() {
+    let shop = JobContext::new();
+    assert!(matches!(flaw(shop.program_on_an_mpi_without_libfabric()), Flaw::MpiWithoutFabric(_)));
+    let linked_in = shop.build("cc", "whole", &format!("{TINY_MPI} {EMPTY_MAIN}"), &[]);
+    assert!(matches!(flaw(linked_in), Flaw::StaticMpi));
+}
+
+#[test]
+fn a_missing_library_is_named() {
+    let shop = JobContext::new();
+    let library = shop.build("cc", "libgone.so", TINY_MPI, &["-shared", "-fPIC"]);
+    let program = shop.build("cc", "model", CALLS_TINY_MPI, &["-L.", "-lgone", "-Wl,-rpath,$ORIGIN"]);
+    fs::remove_file(library).unwrap();
+    assert!(matches!(flaw(program), Flaw::MissingLibrary(name) if name == "libgone.so"));
+}

@@ -1,0 +1,47 @@
+//! What an agent's store keeps, and what it takes to the archive or from it.
+
+use super::Agent;
+use crate::{DesiredState, Keep, PieceName, Task};
+
+impl Agent {
+    pub(super) fn collect(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        let (record, committed) = (&desired_state.record, desired_state.record.restore_point());
+        let undecided_from =
+            desired_state.orders.snapshot.map_or(record.last_snapshot.next(), |(open, _)| open);
+        let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
+        let undo_from = record.oldest_kept();
+        let own_surplus =
+            desired_state.orders.surplus.iter().filter(|(_, life)| *life == self.facts.member.life);
+        let surplus = own_surplus.map(|(piece, _)| *piece).collect();
+        let keep = Keep { committed, older, undo_from, undecided_from, surplus };
+        if self.keep.replace(keep.clone()).as_ref() != Some(&keep) {
+            work(Task::Collect(keep));
+        }
+    }
+
+    pub(super) fn archive(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        let Some(order) = &desired_state.orders.archive else { return };
+        let is_new = self.archiving.replace(order.id) != Some(order.id);
+        let Some(commit) = desired_state.record.kept(order.snapshot).filter(|_| is_new) else { return };
+        let errands = desired_state.record.shape.all_blocks().zip(&commit.pieces).zip(&order.couriers);
+        let pieces: Vec<_> = errands
+            .filter(|(_, courier)| **courier == self.facts.member.life)
+            .map(|((block, piece), _)| (PieceName { snapshot: order.snapshot, block }, piece.digest))
+            .collect();
+        if !pieces.is_empty() {
+            work(Task::Archive(order.id, pieces));
+        }
+    }
+
+    /// Gets the pieces of this node's blocks that no node holds.
+    pub(super) fn unarchive(&self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        let Some(commit) = &desired_state.record.commit else { return };
+        for block in self.blocks(desired_state) {
+            let piece = &commit.pieces[block.0 as usize];
+            if piece.holders.is_empty() {
+                let name = PieceName { snapshot: commit.snapshot, block };
+                work(Task::Unarchive(self.facts.incarnation, (name, piece.digest)));
+            }
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Copies commits to shared storage, behind the job's back, so that another allocation can resume it.
+//!
+//! One commit at a time: a holder of each piece writes it there, the ledger then names the commit as
+//! archived, and the coordinator's node *notes* that record in the archive itself. Only the note makes it
+//! visible to a later allocation, so the commit before it stays usable until then.
+
+use super::Coordinator;
+use crate::{ArchiveOrder, Epoch, Event, Stamp, Time};
+use std::time::Duration;
+
+/// Shared storage is everybody's, so it is left alone this many times as long as it was used.
+const REST_FACTOR: u32 = 3;
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// A suspension does not wait for an archive that has failed this often since it was asked for.
+const FAILURES_MAX: u32 = 3;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct ArchiveScheduler {
+    pub(super) order: Option<ArchiveOrder>,
+    ordered_at: Time,
+    orders_given: u64,
+    rest_until: Time,
+    urgent_failures: u32,
+    /// Its pieces are there, and its note is awaited.
+    unannounced: Option<Epoch>,
+    /// What was last warned of.
+    trouble: Option<String>,
+}
+
+impl Coordinator {
+    pub(super) fn tend_archive(&mut self, now: Time) {
+        let Some(archive) = self.record.archive.as_ref().filter(|_| self.ending.is_none()) else { return };
+        let archived = archive.snapshot();
+        match self.own_note() {
+            Some(Ok(noted)) if noted == archived => {}
+            Some(Err(reason)) if now >= self.archivist.rest_until => return self.archive_failed(now, reason),
+            _ => return,
+        }
+        self.record.archive.iter_mut().for_each(|archive| archive.noted = archived);
+        let resumable = self.archivist.unannounced.take().filter(|snapshot| *snapshot == archived);
+        self.events.extend(resumable.map(|snapshot| Event::SnapshotArchived { snapshot }));
+        // The commit that the job is about to go back to may be the one that this would replace.
+        let is_due = (now >= self.archivist.rest_until && self.wanted_retreat().is_none())
+            || self.is_suspension_wished();
+        match self.archivist.order.clone() {
+            Some(order) => self.follow_archiving(now, &order),
+            None if is_due && archived < self.record.restore_point() => self.order_archiving(now),
+            None => {}
+        }
+    }
+
+    /// True when stopping now would leave nothing out of the archive that waiting could get into it.
+    pub(super) fn is_archive_settled(&self) -> bool {
+        self.archivist.urgent_failures >= FAILURES_MAX
+            || self.record.archive.as_ref().is_none_or(|archive| archive.noted == self.record.restore_point())
+    }
+
+    /// Something has hung for too long on a node that is writing to the archive.
+    pub(super) fn is_archiving_hung(&self) -> bool {
+        let couriers = self.archivist.order.iter().flat_map(|order| &order.couriers);
+        let mut writers = couriers.chain([&self.record.coordinator.life]);
+        writers.any(|&life| self.members.facts_of(life).is_some_and(|facts| facts.is_hang_overdue()))
+    }
+
+    /// Files are about to be undone past a commit that the archive, or an earlier allocation's disks, still
+    /// offer. The archive must have heard of that first.
+    pub(super) fn awaits_note(&self) -> bool {
+        // A job that has committed since has been restored once, and so has had its note.
+        let retreats = self.record.retreats;
+        let is_going_back = (retreats.count > 0 && retreats.last == self.record.restore_point())
+            || (self.record.allocation > 0 && self.members.is_new());
+        let Some(archive) = &self.record.archive else { return false };
+        is_going_back && self.own_note() != Some(Ok(archive.snapshot()))
+    }
+
+    /// A node reports on its note only once its run owns the archive, and the last owner's ranks have stopped.
+    pub(super) fn awaits_claim(&self) -> bool {
+        self.record.archive.is_some() && self.members.is_new() && self.own_note().is_none()
+    }
+
+    pub(super) fn own_note(&self) -> Option<Result<Epoch, String>> {
+        self.members.any_facts_of(self.record.coordinator.life)?.noted.clone()
+    }
+
+    fn order_archiving(&mut self, now: Time) {
+        let holders = self.members.holders();
+        let courier = |block| {
+            let (holders, host) =
+                (holders.of(self.record.committed_piece(block)?), self.record.hosts.get(block.0 as usize));
+            // The host, if it can, so that every node has one piece to write.
+            holders
+                .iter()
+                .map(|holder| holder.life)
+                .max_by_key(|&life| host.is_some_and(|host| host.life == life))
+        };
+        let Some(couriers) = self.record.shape.all_blocks().map(courier).collect() else {
+            if self.members.have_all_reported() && !self.members.is_new() {
+                self.archive_failed(now, "a piece has no live copy".into());
+            }
+            return;
+        };
+        self.archivist.orders_given += 1;
+        let id = Stamp { term: self.record.term, number: self.archivist.orders_given };
+        self.archivist.order = Some(ArchiveOrder { id, snapshot: self.record.restore_point(), couriers });
+        self.archivist.ordered_at = now;
+    }
+
+    fn follow_archiving(&mut self, now: Time, order: &ArchiveOrder) {
+        let mut is_done = true;
+        for &courier in &order.couriers {
+            let Some(facts) = self.members.facts_of(courier) else {
+                return self.archive_failed(now, "a node was lost while it wrote".into());
+            };
+            match facts.archived.clone().filter(|(id, _)| *id == order.id) {
+                Some((_, Err(reason))) => return self.archive_failed(now, reason),
+                outcome => is_done &= outcome.is_some(),
+            }
+        }
+        if is_done {
+            let commit = self.record.kept(order.snapshot).cloned();
+            let fallback = self.record.stalls.fallback.map(|(snapshot, _)| snapshot);
+            let last_good = fallback.filter(|&snapshot| snapshot < order.snapshot);
+            if let Some(archive) = &mut self.record.archive {
+                let earlier = [std::mem::replace(&mut archive.commit, commit), archive.fallback.take()];
+                archive.fallback = earlier.into_iter().flatten().find(|it| Some(it.snapshot) <= last_good);
+            }
+            let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
+            let (orders_given, unannounced) = (self.archivist.orders_given, Some(order.snapshot));
+            self.archivist =
+                ArchiveScheduler { rest_until, orders_given, unannounced, ..ArchiveScheduler::default() };
+            self.drop_old_commits(self.settings.keep);
+        }
+    }
+
+    fn archive_failed(&mut self, now: Time, reason: String) {
+        let is_urgent = self.is_suspension_wished();
+        self.archivist.order = None;
+        self.archivist.urgent_failures += u32::from(is_urgent);
+        self.archivist.rest_until = now + if is_urgent { RETRY_AFTER / 10 } else { RETRY_AFTER };
+        if self.archivist.trouble.replace(reason.clone()).as_ref() != Some(&reason) {
+            self.warn(format!("the archive is not being brought up to date: {reason}"));
+        }
+    }
+}

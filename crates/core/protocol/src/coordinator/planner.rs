@@ -1,0 +1,238 @@
+//! One pass over the pieces, which orders the copies that are missing.
+
+use super::copies::{Copies, Purpose};
+use super::holders::Holders;
+use super::members::Members;
+use super::placement::natural_order;
+use super::targets::{Need, Spread, Targets};
+use crate::{AgentInstance, Block, Digest, Host, Member, NodeName, PieceName, Record, Time};
+use std::time::Duration;
+
+/// A piece of the open snapshot.
+pub(super) struct Draft {
+    pub(super) name: PieceName,
+    pub(super) host: AgentInstance,
+    /// Known once its host has sealed it.
+    pub(super) digest: Option<Digest>,
+    pub(super) is_relayed: bool,
+}
+
+pub(super) struct Planner<'a> {
+    now: Time,
+    record: &'a Record,
+    members: &'a Members,
+    holders: Holders<'a>,
+    spread: Spread,
+    copies: &'a mut Copies,
+    /// Costly in a large group, and most passes order nothing.
+    targets: Option<Targets<'a>>,
+    pub(super) warnings: Vec<String>,
+}
+
+impl<'a> Planner<'a> {
+    pub(super) fn new(
+        now: Time,
+        record: &'a Record,
+        members: &'a Members,
+        spread: Spread,
+        copies: &'a mut Copies,
+    ) -> Self {
+        Self {
+            now,
+            record,
+            members,
+            holders: members.holders(),
+            spread,
+            copies,
+            targets: None,
+            warnings: Vec::new(),
+        }
+    }
+
+    /// Orders for the open snapshot stand until it closes, so that the desired state does not change with each.
+    pub(super) fn drop_finished(&mut self, drafts: &[Draft]) {
+        let open = drafts.first().map(|draft| draft.name.snapshot);
+        self.copies.retain(|order| match self.record.committed_piece(order.piece.block) {
+            Some(piece) if piece.0 == order.piece => {
+                order.digest.is_some() && !self.holders.include(piece, order.to)
+            }
+            _ => Some(order.piece.snapshot) == open,
+        });
+    }
+
+    pub(super) fn bring_pieces_to_hosts(&mut self) {
+        for (block, host) in self.record.placement() {
+            let Some(piece) = self.record.committed_piece(block) else { return };
+            self.bring(piece, host.life, Purpose::Restore(piece.1));
+        }
+    }
+
+    /// Begins the copies that the loss of `late` would call for. The blocks would then go to `heirs`, if enough.
+    pub(super) fn forestall(&mut self, late: AgentInstance, heirs: &[Host]) {
+        for (block, host) in self.record.placement() {
+            let Some(piece) = self.record.committed_piece(block) else { return };
+            let purpose = Purpose::Precaution { digest: piece.1, late };
+            if let Some(heir) = heirs.get(block.0 as usize).filter(|_| host.life == late) {
+                self.bring(piece, heir.life, purpose);
+            }
+            if self.holders.include(piece, late) {
+                self.repair(piece, purpose);
+            }
+        }
+    }
+
+    fn bring(&mut self, piece: (PieceName, Digest), to: AgentInstance, purpose: Purpose) {
+        let is_coming = self.copies.of(piece.0).iter().any(|transfer| transfer.order.to == to);
+        if !is_coming
+            && !self.holders.include(piece, to)
+            && let Some(from) = self.copies.source(self.now, &self.sources(piece, purpose), to)
+            && let Some(target) = self.member(to)
+        {
+            self.order(piece.0, purpose, from, target);
+        }
+    }
+
+    fn sources(&self, piece: (PieceName, Digest), purpose: Purpose) -> Vec<&'a Member> {
+        self.holders.of(piece).iter().copied().filter(|holder| Some(holder.life) != purpose.late()).collect()
+    }
+
+    /// Returns whether all pieces are held widely enough, and who holds those that have gained a holder or shed one.
+    pub(super) fn repair_commit(&mut self) -> (bool, Vec<(Block, Vec<NodeName>)>) {
+        let record = self.record;
+        let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
+        let lacking =
+            Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
+        lacking.iter().for_each(|&piece| self.repair(piece, Purpose::Repair(piece.1)));
+        let recorded = record.commit.iter().flat_map(|commit| &commit.pieces);
+        let moves = pieces().zip(recorded).filter_map(|(piece, recorded)| {
+            let holders = self.holders.of(piece);
+            let names = || holders.iter().map(|member| &member.name);
+            let has_shed = holders.len() < recorded.holders.len() && self.spread.is_met_by(holders);
+            (has_shed || names().any(|name| !recorded.holders.contains(name)))
+                .then(|| (piece.0.block, names().cloned().collect()))
+        });
+        (lacking.is_empty(), moves.collect())
+    }
+
+    fn repair(&mut self, piece @ (name, _): (PieceName, Digest), purpose: Purpose) {
+        let (holders, late) =
+            (self.sources(piece, purpose), purpose.late().and_then(|late| self.member(late)));
+        let coming = self.copies.of(name).iter().filter_map(|transfer| self.member(transfer.order.to));
+        let mut expected = Vec::from_iter(holders.iter().copied().chain(coming));
+        while !self.spread.is_met_by(&expected)
+            && let Some(&source) = holders.first()
+            && let Some(target) = self.choose(name, source, &expected, late.as_slice())
+            && let Some(from) = self.copies.source(self.now, &holders, target.life)
+        {
+            self.order(name, purpose, from, target);
+            expected.push(target);
+        }
+    }
+
+    /// The copies that are not needed, such as those of a node that was replaced and has come back. The choice
+    /// depends on nothing but the host and the holders, so the next coordinator does not make another.
+    pub(super) fn surplus(&self) -> Vec<(PieceName, AgentInstance)> {
+        let mut surplus = Vec::new();
+        for (block, host) in self.record.placement() {
+            let Some(piece) = self.record.committed_piece(block) else { break };
+            if self.spread.is_exceeded_by(self.holders.of(piece)) && self.copies.of(piece.0).is_empty() {
+                let mut holders = self.holders.of(piece).to_vec();
+                holders.sort_by_key(|holder| (holder.life != host.life, natural_order(&holder.name)));
+                let needed = (0..holders.len()).find(|&count| self.spread.is_met_by(&holders[..count]));
+                let others = &holders[needed.unwrap_or(holders.len())..];
+                surplus.extend(others.iter().map(|holder| (piece.0, holder.life)));
+            }
+        }
+        surplus
+    }
+
+    pub(super) fn are_half_copied(&self, drafts: &[Draft]) -> bool {
+        let copied = drafts.iter().filter(|draft| self.spread.is_met_by(self.holders_of(draft))).count();
+        copied > 0 && copied * 2 >= drafts.len()
+    }
+
+    /// Returns false if the piece cannot get its copies. One that takes longer than `patience` keeps going,
+    /// but another is started beside it.
+    pub(super) fn copy_draft(&mut self, draft: &Draft, patience: Duration) -> bool {
+        let mut expected = self.holders_of(draft).to_vec();
+        let Some(host) = self.member(draft.host) else { return false };
+        if draft.is_relayed {
+            return self.copy_relayed(draft, host);
+        } else if draft.digest.is_none() {
+            expected.push(host);
+        } else if expected.iter().all(|holder| holder.life != host.life) {
+            // The host has lost what it sealed.
+            return false;
+        }
+        let mut stragglers = Vec::new();
+        for transfer in self.copies.of(draft.name) {
+            let has_arrived = expected.iter().any(|holder| holder.life == transfer.order.to);
+            let is_late = draft.digest.is_some() && self.now - transfer.ordered_at > patience;
+            let target = self.member(transfer.order.to).filter(|_| !has_arrived);
+            if is_late { &mut stragglers } else { &mut expected }.extend(target);
+        }
+        while !self.spread.is_met_by(&expected) {
+            let Some(target) = self.choose(draft.name, host, &expected, &stragglers) else {
+                return !stragglers.is_empty();
+            };
+            self.order(draft.name, Purpose::Draft, host.life, target);
+            expected.push(target);
+            if let Some(slow) = stragglers.last()
+                && self.copies.distrust(self.now, host.life, slow.life)
+            {
+                self.warnings
+                    .push(format!("{} is slow to take a copy, so {} gets one", slow.name, target.name));
+            }
+        }
+        true
+    }
+
+    /// The host hands the piece to one peer, once; the other copies are made from that one.
+    fn copy_relayed(&mut self, draft: &Draft, host: &'a Member) -> bool {
+        let mut expected = self.holders_of(draft).to_vec();
+        let targets = self.copies.of(draft.name).iter().filter_map(|transfer| self.member(transfer.order.to));
+        let coming = Vec::from_iter(targets.filter(|target| !expected.contains(target)));
+        let Some(&source) = expected.first() else {
+            if coming.is_empty() {
+                let first = self.choose(draft.name, host, &[], &[host]).filter(|_| draft.digest.is_none());
+                let Some(first) = first else { return false };
+                self.order(draft.name, Purpose::Draft, host.life, first);
+            }
+            return true;
+        };
+        expected.extend(coming);
+        while !self.spread.is_met_by(&expected) {
+            let Some(target) = self.choose(draft.name, source, &expected, &[host]) else { return false };
+            self.order(draft.name, Purpose::Draft, source.life, target);
+            expected.push(target);
+        }
+        true
+    }
+
+    fn holders_of(&self, draft: &Draft) -> &[&'a Member] {
+        draft.digest.map_or(&[], |digest| self.holders.of((draft.name, digest)))
+    }
+
+    fn member(&self, life: AgentInstance) -> Option<&'a Member> {
+        self.members.facts_of(life).map(|facts| &facts.member)
+    }
+
+    fn choose(
+        &mut self,
+        piece: PieceName,
+        source: &'a Member,
+        expected: &[&'a Member],
+        unfit: &[&'a Member],
+    ) -> Option<&'a Member> {
+        let commit = self.record.commit.as_ref();
+        let partners = commit.map_or(&[][..], |commit| &commit.pieces[piece.block.0 as usize].holders);
+        let survey = || Targets::new(self.now, self.record, self.members, self.spread, self.copies);
+        let need = Need { piece, source, expected, unfit, partners };
+        self.targets.get_or_insert_with(survey).choose(&need, self.copies)
+    }
+
+    fn order(&mut self, piece: PieceName, purpose: Purpose, from: AgentInstance, target: &Member) {
+        self.copies.order(self.now, piece, purpose, from, target.life);
+        self.targets.iter_mut().for_each(|targets| targets.handle_order(piece, target));
+    }
+}

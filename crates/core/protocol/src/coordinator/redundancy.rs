@@ -1,0 +1,87 @@
+//! Gets every piece that matters onto enough nodes: the open snapshot's, and the newest commit's.
+
+use super::Coordinator;
+use super::phase::Phase;
+use super::placement;
+use super::planner::{Draft, Planner};
+use super::targets::Spread;
+use crate::{AgentInstance, Block, Event, NodeName, PieceName, Saving, Stage, Step, Time};
+
+impl Coordinator {
+    pub(super) fn tend_redundancy(&mut self, now: Time) {
+        if self.ending.is_some() {
+            return self.copies.retain(|_| false);
+        }
+        self.watch_latecomer(now);
+        let drafts = self.drafts();
+        let spread = Spread::new(&self.settings, &self.members);
+        let mut planner = Planner::new(now, &self.record, &self.members, spread, &mut self.copies);
+        planner.drop_finished(&drafts);
+        if self.phase.stage() == Stage::Fetch {
+            planner.bring_pieces_to_hosts();
+        }
+        // Until everybody has reported, a missing copy may only be a late report.
+        let has_everybody = self.members.have_all_reported() && !self.members.is_new();
+        // The next decision places the ranks, and a piece that is brought to its host needs no other repair.
+        let is_just_fenced = matches!(self.phase, Phase::Halted { since, refusal: None } if since == now);
+        let whereabouts = (has_everybody && !is_just_fenced).then(|| planner.repair_commit());
+        // An open snapshot needs the disks, and will replace the commit if the node answers.
+        if let Some(late) = self.latecomer.filter(|_| has_everybody && drafts.is_empty()) {
+            let heirs = placement::plan(now, &self.settings, &self.record, &self.members, Some(late));
+            planner.forestall(late, &heirs.unwrap_or_default());
+        }
+        let is_settled = has_everybody && self.phase.stage() == Stage::Run && self.archivist.order.is_none();
+        self.surplus = if is_settled && self.latecomer.is_none() { planner.surplus() } else { Vec::new() };
+        let homeless = self.snapshot.as_mut().and_then(|open| {
+            let patience = open.copy_patience(now, planner.are_half_copied(&drafts), &self.record);
+            drafts.iter().find(|draft| !planner.copy_draft(draft, patience))
+        });
+        planner.warnings.into_iter().for_each(|warning| self.warn(warning));
+
+        if let Some((is_whole, whereabouts)) = whereabouts {
+            self.note_whereabouts(is_whole, whereabouts);
+        }
+        if let Some(&Draft { name, .. }) = homeless {
+            self.abort_snapshot(now, format!("no other node can take a copy of block {}", name.block));
+            self.copies.retain(|order| order.piece.snapshot != name.snapshot);
+        }
+    }
+
+    /// The ranks soon stand still when a node is silent, so the seconds until it is given up are free for copying.
+    fn watch_latecomer(&mut self, now: Time) {
+        // Its copies may have been replaced already. That is announced all the same.
+        self.is_degraded |= self.latecomer.take_if(|late| !self.members.contains(*late)).is_some();
+        let holds_commit = |late: &AgentInstance| {
+            let holdings = self.members.facts_of(*late).map_or(&[][..], |facts| &facts.holdings);
+            holdings.iter().any(|&piece| self.record.committed_piece(piece.0.block) == Some(piece))
+        };
+        let still_late = self.latecomer.filter(|late| !self.members.is_fresh(now, *late));
+        self.latecomer = still_late.or_else(|| self.members.sole_latecomer(now).filter(holds_commit));
+    }
+
+    /// Copies follow the pieces while these are written, so they are ordered together with the cut.
+    fn drafts(&self) -> Vec<Draft> {
+        let Some(open) = self.snapshot.as_ref().filter(|open| open.step >= Step::Cut) else {
+            return Vec::new();
+        };
+        (self.record.shape.all_blocks().zip(self.blocks()).zip(self.savings(open.epoch)))
+            .map(|((block, (host, facts)), (_, saving))| Draft {
+                name: PieceName { snapshot: open.epoch, block },
+                host: host.life,
+                digest: if let Some(Saving::Saved(digest, _)) = saving { Some(*digest) } else { None },
+                is_relayed: facts.is_some_and(|facts| facts.relayed == Some(open.epoch)),
+            })
+            .collect()
+    }
+
+    /// A new copy goes into the record at once, so that it can be asked for if its node is lost.
+    fn note_whereabouts(&mut self, is_whole: bool, moves: Vec<(Block, Vec<NodeName>)>) {
+        let Some(commit) = &mut self.record.commit else { return };
+        for (block, holders) in moves {
+            commit.pieces[block.0 as usize].move_to(holders);
+        }
+        if std::mem::replace(&mut self.is_degraded, !is_whole) && is_whole {
+            self.events.push(Event::RedundancyRestored { snapshot: commit.snapshot });
+        }
+    }
+}

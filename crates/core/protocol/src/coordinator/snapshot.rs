@@ -1,0 +1,253 @@
+//! Takes a snapshot through prepare, cut, audit and seal, to its commit or abort.
+
+use super::Coordinator;
+use super::phase::Phase;
+use super::targets::Spread;
+use crate::audit::Tally;
+use crate::{
+    Attempt, BlockReport, Commit, Epoch, Event, Host, NodeName, Piece, PieceName, Record, Saving,
+    SnapshotStats, Step, Time, Waiting,
+};
+use std::time::Duration;
+
+/// How long ranks may take to get ready and cut. Writing has no limit: a slow disk is still progress.
+const CUT_PATIENCE: Duration = Duration::from_secs(120);
+/// A copy is a straggler once it has taken this many times as long as the first half of its snapshot's.
+const STRAGGLER_FACTOR: u32 = 3;
+const STRAGGLER_MIN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub(super) struct OpenSnapshot {
+    pub(super) epoch: Epoch,
+    pub(super) step: Step,
+    started_at: Time,
+    /// How long the faster half of its pieces took to be copied, which tells a straggler from a big job.
+    half_copied_after: Option<Duration>,
+    /// The host that the commit was last seen to wait for.
+    slowest_node: Option<NodeName>,
+    /// The rank that was last announced as holding it up, while it does.
+    pub(super) waiting: Option<(NodeName, Waiting)>,
+}
+
+impl OpenSnapshot {
+    fn new(now: Time, epoch: Epoch) -> Self {
+        Self {
+            epoch,
+            step: Step::Prepare,
+            started_at: now,
+            half_copied_after: None,
+            slowest_node: None,
+            waiting: None,
+        }
+    }
+
+    /// How long a copy may take before it counts as a straggler.
+    pub(super) fn copy_patience(&mut self, now: Time, are_half_copied: bool, record: &Record) -> Duration {
+        self.half_copied_after = self.half_copied_after.or(are_half_copied.then(|| now - self.started_at));
+        // A lone piece has no others to be compared with, but it has the one before it.
+        let last_commit = record.history.attempts.iter().rfind(|attempt| attempt.outcome.is_ok());
+        let last_ms = last_commit.filter(|_| record.shape.blocks == 1).map(|last| last.duration_ms);
+        let usual = self.half_copied_after.or(last_ms.map(Duration::from_millis));
+        usual.map_or(Duration::MAX, |usual| STRAGGLER_MIN.max(usual * STRAGGLER_FACTOR))
+    }
+}
+
+impl Coordinator {
+    pub(super) fn tend_snapshot(&mut self, now: Time) {
+        if !matches!(self.phase, Phase::Running) || self.ending.is_some() {
+            return;
+        }
+        if self.have_all_exited() {
+            return self.abort_snapshot(now, "the job is ending".into());
+        }
+        if let Some(warning) = self.schedule.poll_warning(now, &self.settings, &self.record) {
+            self.warn(warning);
+        }
+        let Some(open) = self.snapshot.clone() else { return self.open_if_due(now) };
+        if let Some(reason) = self.find_failure(now, &open) {
+            return self.abort_snapshot(now, reason);
+        }
+        let step = match open.step {
+            Step::Prepare if self.savings(open.epoch).all(|(_, saving)| saving.is_some()) => Step::Cut,
+            Step::Cut if self.tally(open.epoch).is_some_and(Tally::balances) => Step::Seal,
+            step => step,
+        };
+        if (open.step, step) == (Step::Cut, Step::Seal) && self.would_commit_deadlock(open.epoch) {
+            let reason = format!(
+                "every rank is blocked in MPI and no message is in flight, so snapshot {} is not replaced",
+                self.record.restore_point()
+            );
+            return self.abort_snapshot(now, reason);
+        }
+        let waiting = self.find_waiting(&open);
+        if let Some((node, Waiting { snapshot, rank, reason })) =
+            waiting.clone().filter(|_| waiting != open.waiting)
+        {
+            self.events.push(Event::SnapshotWaiting { snapshot, node, rank: Some(rank), reason });
+        }
+        let was_sealing = open.step == Step::Seal;
+        let open = self.snapshot.insert(OpenSnapshot { step, waiting, ..open }).clone();
+        if was_sealing {
+            self.commit_if_durable(now, &open);
+        }
+    }
+
+    /// One rank stands for all that hold the snapshot up: with a wrapper script, each has the same reason.
+    fn find_waiting(&self, open: &OpenSnapshot) -> Option<(NodeName, Waiting)> {
+        if let Some((facts, rank, hang)) = self.find_hung_rank() {
+            let waiting = Waiting { snapshot: open.epoch, rank, reason: hang.reason.clone() };
+            return Some((facts.member.name.clone(), waiting));
+        }
+        let all = self.blocks().filter_map(|(host, block)| {
+            let block = block.filter(|it| it.saving.as_ref().is_none_or(|(of, _)| *of != open.epoch))?;
+            Some((&host.name, block.waiting.as_ref().filter(|waiting| waiting.snapshot == open.epoch)?))
+        });
+        let is_announced = |waiting: &Waiting| open.waiting.as_ref().is_some_and(|(_, it)| it == waiting);
+        let (node, waiting) = all.min_by_key(|(_, waiting)| !is_announced(waiting))?;
+        Some((node.clone(), waiting.clone()))
+    }
+
+    /// Whether the open snapshot lacks nothing but time.
+    pub(super) fn is_writing_snapshot(&self) -> bool {
+        let Some(open) = self.snapshot.as_ref().filter(|open| open.step == Step::Seal) else { return false };
+        let is_well = |life| self.members.facts_of(life).is_some_and(|it| !it.is_hang_overdue());
+        // A piece that is being relayed is not written unless a copy takes it.
+        let is_saving = |block: &BlockReport| {
+            block.relayed != Some(open.epoch) && !matches!(block.saving, Some((_, Saving::Saved(..))))
+        };
+        let mut copies = self.copies.orders().filter(|order| order.piece.snapshot == open.epoch);
+        self.record.hosts.iter().all(|host| is_well(host.life))
+            && (self.blocks().any(|(_, block)| block.is_some_and(is_saving))
+                || copies.any(|it| is_well(it.to)))
+    }
+
+    /// What each block's host says of this snapshot.
+    pub(super) fn savings(&self, epoch: Epoch) -> impl Iterator<Item = (&Host, Option<&Saving>)> {
+        self.blocks().map(move |(host, block)| {
+            let saving = block.and_then(|block| block.saving.as_ref()).filter(|(of, _)| *of == epoch);
+            (host, saving.map(|(_, saving)| saving))
+        })
+    }
+
+    fn open_if_due(&mut self, now: Time) {
+        let is_wished = self.is_snapshot_wished();
+        let has_room_for_copies = self.members.facts().count() >= self.settings.replicas as usize;
+        if has_room_for_copies
+            && !self.is_suspending()
+            && !self.is_beyond_saving()
+            && self.schedule.poll_due(now, &self.settings, &self.record, is_wished)
+        {
+            // The number is in the ledger before any rank hears it, so it is never used twice.
+            let epoch = self.record.last_snapshot.next();
+            (self.record.last_snapshot, self.record.is_snapshot_open) = (epoch, true);
+            self.snapshot = Some(OpenSnapshot::new(now, epoch));
+            self.events.push(Event::SnapshotStarted { snapshot: epoch });
+        }
+    }
+
+    fn find_failure(&self, now: Time, open: &OpenSnapshot) -> Option<String> {
+        let failed = self.savings(open.epoch).find_map(|(host, saving)| match saving {
+            Some(Saving::Failed(reason)) => Some(format!("on {}, {reason}", host.name)),
+            _ => None,
+        });
+        failed.or_else(|| {
+            (open.step < Step::Seal && now - open.started_at > CUT_PATIENCE).then(|| {
+                if let Some((node, Waiting { rank, reason, .. })) = &open.waiting {
+                    return format!("rank {rank} on {node} did not cut in time: {reason}");
+                }
+                let is_late = |saving: Option<&Saving>| {
+                    saving.is_none_or(|saving| open.step == Step::Cut && *saving == Saving::Prepared)
+                };
+                match self.savings(open.epoch).find(|(_, saving)| is_late(*saving)) {
+                    Some((host, _)) => format!("the ranks on {} did not cut in time", host.name),
+                    None => "some messages that were sent before the cut never arrived".into(),
+                }
+            })
+        })
+    }
+
+    /// The whole group's, once every block has counted.
+    fn tally(&self, epoch: Epoch) -> Option<Tally> {
+        self.savings(epoch)
+            .map(|(_, saving)| if let Some(Saving::Counted(tally)) = saving { Some(*tally) } else { None })
+            .sum()
+    }
+
+    /// The pieces and their figures; or, until all are durable, a host whose piece is not.
+    fn durable_pieces(
+        &self,
+        now: Time,
+        open: &OpenSnapshot,
+    ) -> Result<(Vec<Piece>, SnapshotStats), NodeName> {
+        let (holders, spread) = (self.members.holders(), Spread::new(&self.settings, &self.members));
+        let (mut pieces, mut total) = (Vec::new(), SnapshotStats::default());
+        for (block, (host, saving)) in self.record.shape.all_blocks().zip(self.savings(open.epoch)) {
+            let Some(&Saving::Saved(digest, figures)) = saving else { return Err(host.name.clone()) };
+            let mut copies = holders.of((PieceName { snapshot: open.epoch, block }, digest)).to_vec();
+            copies.retain(|member| self.members.is_fresh(now, member.life));
+            if !spread.is_met_by(&copies) {
+                return Err(host.name.clone());
+            }
+            copies.sort_by_key(|member| member.life != host.life);
+            let needs = self.members.facts_of(host.life).expect("it has saved").member.features.clone();
+            let holders = copies.iter().map(|member| member.name.clone()).collect();
+            pieces.push(Piece {
+                digest,
+                holders,
+                former_holders: Vec::new(),
+                needs,
+                state_bytes: figures.state_bytes,
+            });
+            total = total.plus(figures);
+        }
+        Ok((pieces, total))
+    }
+
+    fn commit_if_durable(&mut self, now: Time, open: &OpenSnapshot) {
+        let (pieces, total) = match self.durable_pieces(now, open) {
+            Ok(durable) => durable,
+            Err(host) => {
+                return self.snapshot = Some(OpenSnapshot { slowest_node: Some(host), ..open.clone() });
+            }
+        };
+        self.record.stalls.fallback = self.fallback_for(open.epoch);
+        self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
+        self.record.setbacks = Default::default();
+        self.events.push(Event::committed(open.epoch, total));
+        if std::mem::take(&mut self.is_degraded) {
+            self.events.push(Event::RedundancyRestored { snapshot: open.epoch });
+        }
+        self.close_snapshot(now, Ok(total));
+    }
+
+    pub(super) fn abort_snapshot(&mut self, now: Time, reason: String) {
+        if let Some(open) = &self.snapshot {
+            self.events.push(Event::SnapshotAborted { snapshot: open.epoch, reason: reason.clone() });
+            self.close_snapshot(now, Err(reason));
+        }
+    }
+
+    fn close_snapshot(&mut self, now: Time, outcome: Result<SnapshotStats, String>) {
+        let open = self.snapshot.take().expect("only an open snapshot closes");
+        self.record.is_snapshot_open = false;
+        self.schedule.handle_outcome(now, outcome.is_ok());
+        self.record.history.add(Attempt {
+            snapshot: open.epoch,
+            started_unix_ms: self.settings.unix_ms(open.started_at),
+            duration_ms: (now - open.started_at).as_millis() as u64,
+            outcome,
+            slowest_node: open.slowest_node,
+        });
+    }
+
+    /// Says what became of the last coordinator's last snapshot, in case that did not live to.
+    pub(super) fn settle_inherited_snapshot(&mut self, now: Time) {
+        if let Some(commit) = self.record.commit.as_ref().filter(|commit| !commit.announced) {
+            self.events.push(Event::committed(commit.snapshot, commit.figures));
+        }
+        if self.record.is_snapshot_open {
+            self.snapshot = Some(OpenSnapshot::new(now, self.record.last_snapshot));
+            self.abort_snapshot(now, "its coordinator was lost".into());
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! How widely a piece must be held, and which node is to take its next copy.
+
+use super::copies::Copies;
+use super::members::Members;
+use super::placement::natural_order;
+use crate::{AgentInstance, Epoch, Member, NodeName, PieceName, Record, Settings, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// On enough nodes, in as many failure domains as the group can offer.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Spread {
+    nodes: usize,
+    domains: usize,
+}
+
+impl Spread {
+    pub(super) fn new(settings: &Settings, members: &Members) -> Self {
+        let nodes = settings.replicas as usize;
+        let mut seen = BTreeSet::new();
+        Self {
+            nodes,
+            domains: members.facts().filter(|it| seen.insert(&it.member.domain)).take(nodes).count(),
+        }
+    }
+
+    pub(super) fn is_met_by(self, holders: &[&Member]) -> bool {
+        holders.len() >= self.nodes && !self.wants_another_domain(holders)
+    }
+
+    pub(super) fn is_exceeded_by(self, holders: &[&Member]) -> bool {
+        holders.len() > self.nodes
+    }
+
+    fn wants_another_domain(self, holders: &[&Member]) -> bool {
+        let is_first = |&index: &usize| holders[..index].iter().all(|it| it.domain != holders[index].domain);
+        (0..holders.len()).filter(is_first).take(self.domains).count() < self.domains
+    }
+}
+
+/// A piece that needs another copy.
+pub(super) struct Need<'a, 'm> {
+    pub(super) piece: PieceName,
+    pub(super) source: &'m Member,
+    /// Those that hold it or soon will.
+    pub(super) expected: &'a [&'m Member],
+    /// Those that were given it and take too long, or that have no room.
+    pub(super) unfit: &'a [&'m Member],
+    /// Those that hold this block's last piece, intact or not. Only what they lack need travel there.
+    pub(super) partners: &'a [NodeName],
+}
+
+pub(super) struct Targets<'m> {
+    now: Time,
+    members: &'m Members,
+    spread: Spread,
+    /// All nodes in an order that stays put, so that neighbours become partners and copysets stay few.
+    ring: Vec<&'m Member>,
+    /// How many pieces of other nodes' blocks each node holds or has been given, by snapshot.
+    burdens: BTreeMap<(Epoch, AgentInstance), usize>,
+}
+
+impl<'m> Targets<'m> {
+    pub(super) fn new(
+        now: Time,
+        record: &Record,
+        members: &'m Members,
+        spread: Spread,
+        copies: &Copies,
+    ) -> Self {
+        let mut ring: Vec<_> = members.facts().map(|facts| &facts.member).collect();
+        ring.sort_by_key(|member| natural_order(&member.name));
+        let held = members
+            .facts()
+            .flat_map(|facts| facts.holdings.iter().map(|(piece, _)| (*piece, facts.member.life)));
+        let given = copies.orders().map(|order| (order.piece, order.to));
+        let mut burdens = BTreeMap::new();
+        for (piece, life) in held.chain(given).collect::<BTreeSet<_>>() {
+            if record.hosts.get(piece.block.0 as usize).is_none_or(|host| host.life != life) {
+                *burdens.entry((piece.snapshot, life)).or_default() += 1;
+            }
+        }
+        Self { now, members, spread, ring, burdens }
+    }
+
+    /// A partner by choice, and otherwise the next node round the ring that gives no trouble and does not
+    /// have its share yet.
+    pub(super) fn choose(&self, need: &Need<'_, 'm>, copies: &Copies) -> Option<&'m Member> {
+        let Need { piece, source, expected, unfit, partners } = *need;
+        let wants_domain = self.spread.wants_another_domain(expected);
+        let is_possible = |target: &&Member| {
+            expected.iter().chain(unfit).all(|other| other.life != target.life)
+                && !(wants_domain && expected.iter().any(|other| other.domain == target.domain))
+                && copies.may_try(self.now, source.life, target.life)
+        };
+        let drawbacks = |target: &Member| {
+            let burden = self.burdens.get(&(piece.snapshot, target.life)).copied().unwrap_or(0);
+            let shares = burden / (self.spread.nodes - 1);
+            (
+                copies.failed_at(source.life, target.life),
+                self.members.is_avoided(self.now, target.life) || self.members.hangs(target.life),
+                shares,
+            )
+        };
+        let place =
+            self.ring.partition_point(|member| natural_order(&member.name) <= natural_order(&source.name));
+        let (before, after) = self.ring.split_at(place);
+        let partners = partners.iter().filter_map(|name| self.ring.get(self.place_of(name)?));
+        let candidates = || partners.clone().chain(after).chain(before).copied().filter(is_possible);
+        let flawless = candidates().find(|target| drawbacks(target) == (None, false, 0));
+        flawless.or_else(|| candidates().min_by_key(|target| drawbacks(target)))
+    }
+
+    fn place_of(&self, name: &str) -> Option<usize> {
+        self.ring.binary_search_by_key(&natural_order(name), |member| natural_order(&member.name)).ok()
+    }
+
+    pub(super) fn handle_order(&mut self, piece: PieceName, target: &Member) {
+        *self.burdens.entry((piece.snapshot, target.life)).or_default() += 1;
+    }
+}

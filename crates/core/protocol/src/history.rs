@@ -1,0 +1,187 @@
+//! What has happened to a job, for people to read. It lives in the ledger, so it outlives coordinators.
+
+use crate::{EndedJob, Epoch, NodeName, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+const ENTRIES_KEPT: usize = 100;
+/// The upper ends of the classes in which pauses are counted. A last class takes the rest.
+pub const PAUSE_CLASSES_MS: [u64; 10] = [2, 5, 10, 20, 30, 50, 75, 100, 200, 500];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    pub founded_unix_ms: u64,
+    pub commits: u64,
+    pub aborts: u64,
+    pub restores: u64,
+    /// Over the job's whole life: work that was done again, time without ranks, and longest pauses.
+    pub redone_ms: u64,
+    pub down_ms: u64,
+    pub paused_us: u64,
+    /// How many commits had their longest pause in each class.
+    pub pauses: [u64; PAUSE_CLASSES_MS.len() + 1],
+    /// When the work that is not saved yet began.
+    pub unsaved_since_unix_ms: u64,
+    /// When the job was last seen to run.
+    pub seen_unix_ms: u64,
+    /// The newest ones, oldest first.
+    pub attempts: VecDeque<Attempt>,
+    pub outages: VecDeque<Outage>,
+    /// The last few jobs that ended on these machines, or in this archive, before this one was founded.
+    pub earlier_jobs: Vec<EndedJob>,
+}
+
+/// What the ledger knows of a job's past, which a machine that has lost its disks does not.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Precedent {
+    /// Ranks have surely run. They may have even if not.
+    pub has_run: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempt {
+    pub snapshot: Epoch,
+    pub started_unix_ms: u64,
+    pub duration_ms: u64,
+    /// The figures of a commit, or the reason for an abort.
+    pub outcome: Result<SnapshotStats, String>,
+    /// The node whose piece was the last to be durable.
+    pub slowest_node: Option<NodeName>,
+}
+
+/// From the end of one incarnation until the ranks run again, however many tries that takes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outage {
+    pub began_unix_ms: u64,
+    pub ended_unix_ms: Option<u64>,
+    pub redone_ms: u64,
+    pub reason: String,
+}
+
+/// What saving cost, for one rank, one block or the whole group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotStats {
+    pub pause_us_max: u64,
+    pub slowest_rank: Rank,
+    /// The first cut and the last, each by its own machine's clock.
+    pub cuts_unix_us: Option<(u64, u64)>,
+    pub state_bytes: u64,
+    pub channel_bytes: u64,
+    pub toll: SnapshotCost,
+}
+
+/// What a snapshot took from the ranks and the disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SnapshotCost {
+    /// Compute, summed over the ranks that could be timed. Noise can make it negative.
+    pub lost_ms: i64,
+    pub ranks_timed: u32,
+    /// By the host that wrote most, since the snapshot before.
+    pub written_bytes_max: u64,
+}
+
+impl SnapshotCost {
+    fn plus(self, other: Self) -> Self {
+        Self {
+            lost_ms: self.lost_ms.saturating_add(other.lost_ms),
+            ranks_timed: self.ranks_timed.saturating_add(other.ranks_timed),
+            written_bytes_max: self.written_bytes_max.max(other.written_bytes_max),
+        }
+    }
+
+    /// By the average rank.
+    pub fn lost_seconds(self) -> Option<f64> {
+        (self.ranks_timed > 0).then(|| self.lost_ms as f64 / 1e3 / f64::from(self.ranks_timed))
+    }
+}
+
+impl SnapshotStats {
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        let slowest = if other.pause_us_max > self.pause_us_max { other } else { self };
+        let cuts = [self.cuts_unix_us, other.cuts_unix_us].into_iter().flatten();
+        Self {
+            cuts_unix_us: cuts.reduce(|(first, last), (other_first, other_last)| {
+                (first.min(other_first), last.max(other_last))
+            }),
+            state_bytes: self.state_bytes + other.state_bytes,
+            channel_bytes: self.channel_bytes + other.channel_bytes,
+            toll: self.toll.plus(other.toll),
+            ..slowest
+        }
+    }
+
+    pub fn pause_ms(self) -> f64 {
+        self.pause_us_max as f64 / 1e3
+    }
+
+    /// Includes the error of the machines' clocks.
+    pub fn skew_ms(self) -> f64 {
+        self.cuts_unix_us.map_or(0, |(first, last)| last.saturating_sub(first)) as f64 / 1e3
+    }
+}
+
+impl History {
+    pub(crate) fn new(unix_ms: u64) -> Self {
+        Self {
+            founded_unix_ms: unix_ms,
+            unsaved_since_unix_ms: unix_ms,
+            seen_unix_ms: unix_ms,
+            ..Self::default()
+        }
+    }
+
+    pub fn precedent(&self) -> Precedent {
+        Precedent { has_run: self.unsaved_since_unix_ms != self.founded_unix_ms }
+    }
+
+    pub fn newest_commit(&self) -> Option<(&Attempt, SnapshotStats)> {
+        self.attempts.iter().rev().find_map(|attempt| Some((attempt, *attempt.outcome.as_ref().ok()?)))
+    }
+
+    pub(crate) fn add(&mut self, attempt: Attempt) {
+        match &attempt.outcome {
+            Ok(figures) => {
+                self.commits += 1;
+                self.paused_us = self.paused_us.saturating_add(figures.pause_us_max);
+                let class =
+                    PAUSE_CLASSES_MS.partition_point(|&class_ms| class_ms * 1000 < figures.pause_us_max);
+                self.pauses[class] = self.pauses[class].saturating_add(1);
+                self.unsaved_since_unix_ms = attempt.started_unix_ms;
+                self.seen_unix_ms = attempt.started_unix_ms.saturating_add(attempt.duration_ms);
+            }
+            Err(_) => self.aborts += 1,
+        }
+        push_bounded(&mut self.attempts, attempt);
+    }
+
+    /// The ranks stopped when they were last seen to run.
+    pub(crate) fn begin_outage(&mut self, reason: &str) {
+        if self.outages.back().is_none_or(|outage| outage.ended_unix_ms.is_some()) {
+            let redone_ms = self.seen_unix_ms.saturating_sub(self.unsaved_since_unix_ms);
+            self.redone_ms = self.redone_ms.saturating_add(redone_ms);
+            let outage = Outage {
+                began_unix_ms: self.seen_unix_ms,
+                ended_unix_ms: None,
+                redone_ms,
+                reason: reason.into(),
+            };
+            push_bounded(&mut self.outages, outage);
+        }
+    }
+
+    pub(crate) fn handle_running(&mut self, unix_ms: u64) {
+        if let Some(outage) = self.outages.back_mut().filter(|outage| outage.ended_unix_ms.is_none()) {
+            outage.ended_unix_ms = Some(unix_ms);
+            self.down_ms = self.down_ms.saturating_add(unix_ms.saturating_sub(outage.began_unix_ms));
+        }
+        (self.unsaved_since_unix_ms, self.seen_unix_ms) = (unix_ms, unix_ms);
+    }
+}
+
+fn push_bounded<T>(entries: &mut VecDeque<T>, entry: T) {
+    if entries.len() == ENTRIES_KEPT {
+        entries.pop_front();
+    }
+    entries.push_back(entry);
+}

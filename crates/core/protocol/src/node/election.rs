@@ -1,0 +1,169 @@
+//! What a node does while it hears no coordinator: look one up in the ledger, and in the end stand itself.
+//!
+//! Standing is one compare-and-swap, so any number may try. Nodes take turns by their place in the roster
+//! only to spare the ledger: in a large group, all but the first few never get as far as reading it.
+
+use crate::cas_writer::Contact;
+use crate::crowd::Crowd;
+use crate::time::SILENCE;
+use crate::{JobId, Knowledge, LedgerAnswer, Member, Record, Term, Time};
+use std::sync::Arc;
+use std::time::Duration;
+
+const LOOK_AFTER: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const TURN: Duration = Duration::from_millis(150);
+/// Those further down the roster wait until a new coordinator has had ample time to reach them.
+const EAGER_PLACES: usize = crate::tree::FANOUT;
+/// In a large group the rest come one by one, and those that know of a coordinator ask again only so often.
+const CROWD_TURN: Duration = Duration::from_millis(20);
+const CROWD_LOOK_EACH: Duration = Duration::from_millis(3);
+const LEISURE_MAX: Duration = Duration::from_secs(5);
+/// A new coordinator has to answer everybody, and the last to hear it must not depose it.
+const CROWD_JOIN_EACH: Duration = Duration::from_millis(15);
+/// A node that reaches the ledger but no peer would seize the job again and again. Each term that nobody
+/// followed it in makes it this much more patient, until it waits longer than a working coordinator ever
+/// leaves the ledger unchanged.
+const LONELY_FACTOR: u32 = 16;
+const LONELY_TERMS_MAX: u32 = 2;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Election {
+    /// The newest record that this node read itself.
+    found: Option<Arc<Record>>,
+    /// The last job that it has read of before its end.
+    unfinished: Option<JobId>,
+    /// When it first saw that record's term, and that very record.
+    term_found_at: Time,
+    write_found_at: Time,
+    lonely_terms: u32,
+    contact: Option<Contact>,
+    /// When the open read was sent, and how far the ledger was known to have got by then.
+    asked: Option<(Time, Option<Knowledge>)>,
+    ask_at: Time,
+}
+
+/// How this node stands towards the coordinator.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Outlook {
+    /// Whose heartbeat it heard last, and when.
+    pub(crate) heard: Option<(Term, Time)>,
+    pub(crate) coordinator_is_dead: bool,
+    /// In the roster, not counting the coordinator.
+    pub(crate) place: usize,
+    pub(crate) crowd: Crowd,
+    pub(crate) slack: Duration,
+}
+
+impl Outlook {
+    pub(crate) fn leisure(self) -> Duration {
+        if self.place < EAGER_PLACES {
+            Duration::ZERO
+        } else {
+            self.crowd.times(CROWD_LOOK_EACH).min(LEISURE_MAX)
+        }
+    }
+
+    fn wait_in_crowd(self) -> Duration {
+        Crowd::among(self.place).times(CROWD_TURN)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Finding {
+    Nothing,
+    NoJob,
+    Job(Arc<Record>),
+    LedgerIsBehind(Knowledge),
+}
+
+impl Election {
+    pub(crate) fn found(&self) -> Option<&Arc<Record>> {
+        self.found.as_ref()
+    }
+
+    pub(crate) fn has_seen_unfinished(&self, job: JobId) -> bool {
+        self.unfinished == Some(job)
+    }
+
+    /// True when the ledger is to be read now.
+    pub(crate) fn poll_read(&mut self, now: Time, outlook: Outlook, knowledge: Option<Knowledge>) -> bool {
+        let (look_after, look_every) = match outlook.place < EAGER_PLACES {
+            true if outlook.coordinator_is_dead => (Duration::ZERO, LOOK_EVERY / 5),
+            true => (LOOK_AFTER, LOOK_EVERY),
+            false => (SILENCE * 2 + outlook.wait_in_crowd(), LOOK_EVERY * 4),
+        };
+        let is_silent = outlook.heard.is_none_or(|(_, heard_at)| now - heard_at >= look_after);
+        let is_due = is_silent && self.asked.is_none() && now >= self.ask_at;
+        if is_due {
+            self.asked = Some((now, knowledge));
+            let can_wait = self.found.is_some() && !self.is_overdue(now, outlook);
+            self.ask_at = now + look_every + if can_wait { outlook.leisure() } else { Duration::ZERO };
+        }
+        is_due
+    }
+
+    pub(crate) fn handle_answer(&mut self, now: Time, answer: LedgerAnswer) -> Finding {
+        let (asked_at, knowledge) = self.asked.take().expect("an answer follows a read");
+        let LedgerAnswer::Read(found) = answer else { return Finding::Nothing };
+        if let Some(known) =
+            knowledge.filter(|known| found.as_ref().is_none_or(|found| known.is_ahead_of(found)))
+        {
+            return Finding::LedgerIsBehind(known);
+        }
+        self.contact = Some(Contact::extend(self.contact, now, asked_at));
+        let Some(found) = found else { return Finding::NoJob };
+        if found.ended().is_none() {
+            self.unfinished = Some(found.job);
+        }
+        let earlier = self.found.replace(found.clone());
+        if earlier.as_ref().is_none_or(|earlier| earlier.term != found.term) {
+            self.term_found_at = now;
+        }
+        if earlier.is_none_or(|earlier| earlier.sequence != found.sequence) {
+            self.write_found_at = now;
+        }
+        Finding::Job(found)
+    }
+
+    /// Whether the coordinator that was just read from the ledger should be replaced by `me`.
+    pub(crate) fn should_stand(&self, now: Time, me: &Member, outlook: Outlook) -> bool {
+        let Some(found) = &self.found else { return false };
+        let was_this_node = found.coordinator.name == me.name && found.coordinator.life != me.life;
+        let is_in_touch = self.contact.is_some_and(|contact| contact.is_steady(now));
+        was_this_node || outlook.coordinator_is_dead || (self.is_overdue(now, outlook) && is_in_touch)
+    }
+
+    fn is_overdue(&self, now: Time, outlook: Outlook) -> bool {
+        let Some(found) = &self.found else { return false };
+        // Seizing a job that has ended disturbs nobody, and is the way to leave it.
+        let lonely_terms = if found.exit_code.is_some() { 0 } else { self.lonely_terms };
+        let silent_since = match outlook.heard {
+            _ if lonely_terms > 0 => self.write_found_at,
+            Some((term, heard_at)) if term >= found.term => heard_at,
+            // A coordinator that is new to this node has had no chance to be heard yet.
+            _ => self.term_found_at + outlook.crowd.times(CROWD_JOIN_EACH),
+        };
+        let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32 + outlook.wait_in_crowd();
+        now - silent_since >= SILENCE * LONELY_FACTOR.pow(lonely_terms) + turn + outlook.slack
+    }
+
+    /// Whether the job that was just read has gone without a write for longer than any election takes.
+    pub(crate) fn is_deserted(&self, now: Time) -> bool {
+        now - self.write_found_at >= SILENCE * 2 && self.contact.is_some_and(|contact| contact.is_steady(now))
+    }
+
+    /// This node was deposed from an office in which it had no other node with it.
+    pub(crate) fn handle_lonely_term(&mut self) {
+        self.lonely_terms = LONELY_TERMS_MAX.min(self.lonely_terms + 1);
+    }
+
+    pub(crate) fn handle_company(&mut self) {
+        self.lonely_terms = 0;
+    }
+
+    /// This node was not running for a while, so it cannot say who else was silent.
+    pub(crate) fn handle_stall(&mut self) {
+        self.contact = None;
+    }
+}

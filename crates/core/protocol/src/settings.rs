@@ -1,0 +1,104 @@
+//! What the user asked for. It is the same on every node, because the command is.
+
+use crate::{Block, Epoch, Rank, Record, Secret, Time};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::time::Duration;
+
+// What is off by default here is explained at its option, in crates/cli/cli/src/arguments.rs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub shape: Shape,
+    /// See [`Record::working_directory`].
+    pub working_directory: Option<String>,
+    /// This machine's, to hold against [`Record::directories`]. Empty if it knows its job in another way.
+    pub directories: crate::Directories,
+    pub spares: u32,
+    /// Those of the spares that were meant to work, but that a job from the archive has no blocks for.
+    pub surplus: u32,
+    pub replicas: u32,
+    pub interval: Interval,
+    /// The most that the automatic interval should make one machine write in a day.
+    pub daily_write_bytes: Option<u64>,
+    /// How long to wait for enough machines; `None` is for ever.
+    pub wait: Option<Duration>,
+    /// How long a rank or a disk may hang before it counts as failed.
+    pub rank_timeout: Duration,
+    /// How long every rank may wait for a message in vain before the job counts as stalled.
+    pub stall_timeout: Duration,
+    /// With no spare left, put a lost block on a survivor that has the memory for it.
+    pub pack: bool,
+    /// Resume a job that ended with a failure of its own.
+    pub retry: bool,
+    /// Replace a job that is in the ledger and not running. A ledger on the nodes' own disks needs no such
+    /// help: it is discarded with them.
+    pub replace: bool,
+    pub rerun: crate::Rerun,
+    /// How many commits to keep, the newest included.
+    pub keep: u32,
+    /// Go back to this kept commit.
+    pub from: Option<Epoch>,
+    pub has_archive: bool,
+    /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
+    pub heritage: Option<Result<Record, String>>,
+    /// The archive's newest claim when this command started.
+    pub last_claim: crate::Claim,
+    /// The secret of the job that this node would found.
+    pub new_secret: Secret,
+    /// The Unix time at which this node's clock read zero. Only ever shown to people.
+    pub unix_origin: Duration,
+    /// Added to every silence that would cost a rollback, on a machine so overloaded that nodes starve.
+    pub slack: Duration,
+}
+
+/// What a snapshot can only be resumed as.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    /// The programs with their arguments and rank counts, as the user would write them.
+    pub command: String,
+    pub ranks: u32,
+    /// One for each working node.
+    pub blocks: u32,
+    /// It began on one machine, so every file counts as shared and none travels with a block.
+    pub shares_all_files: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interval {
+    Auto,
+    Every(Duration),
+    Off,
+}
+
+impl Settings {
+    /// See [`Self::from`]. `None` once the job has gone back there.
+    pub(crate) fn wanted_retreat(&self, record: &Record) -> Option<Epoch> {
+        self.from.filter(|&snapshot| snapshot != record.retreats.last)
+    }
+
+    pub(crate) fn unix_ms(&self, now: Time) -> u64 {
+        (self.unix_origin + now.0).as_millis() as u64
+    }
+}
+
+impl Shape {
+    pub fn all_blocks(&self) -> impl Iterator<Item = Block> + use<> {
+        (0..self.blocks).map(Block)
+    }
+
+    /// Ranks are dealt in even blocks, the first ones taking the remainder.
+    pub fn ranks_of(&self, block: Block) -> impl Iterator<Item = Rank> + use<> {
+        self.rank_range(block).map(Rank)
+    }
+
+    pub fn rank_range(&self, block: Block) -> Range<u32> {
+        let first = |block: u32| block * (self.ranks / self.blocks) + block.min(self.ranks % self.blocks);
+        first(block.0)..first(block.0 + 1)
+    }
+}
+
+impl std::fmt::Display for Shape {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "`{}` on {} working nodes", self.command, self.blocks)
+    }
+}

@@ -1,0 +1,134 @@
+//! What an agent asks of its own machine, and what it hears back.
+
+use crate::{
+    Block, BlockState, CopyFault, CopyId, CopyOrder, Digest, Ending, Epoch, Incarnation, JobId, RunFailure,
+};
+use crate::{PieceName, Precedent, Results, Saving, Secret, Stamp, Step, Time, UserRequest, Waiting};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Task {
+    /// Comes before any other task: from now on this node works for this job.
+    Join(JobId, Secret),
+    /// End all ranks and all rewinding, for the sake of this incarnation. Answer [`Report::Stopped`].
+    Stop(Incarnation),
+    /// This incarnation may change shared files until then.
+    Lease(Incarnation, Time),
+    /// Put this machine's files back as they were at the cut, and if `shared`, everybody's.
+    Rewind {
+        incarnation: Incarnation,
+        snapshot: Epoch,
+        shared: bool,
+        precedent: Precedent,
+    },
+    /// Where the ranks of each block are reached.
+    Route(Incarnation, Vec<String>),
+    Load(Launch, Option<crate::FirstInputs>),
+    /// For every loaded block.
+    Direct(Direction),
+    Fetch {
+        order: CopyOrder,
+        address: String,
+    },
+    /// The fetch of this piece is no longer wanted. It may succeed all the same.
+    CallOff(PieceName),
+    /// Write these pieces to the archive. Answer [`Report::Archived`].
+    Archive(Stamp, Vec<(PieceName, Digest)>),
+    /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].
+    Unarchive(Incarnation, (PieceName, Digest)),
+    Collect(Keep),
+    /// Be one of the [`crate::Witnesses`] from now on, and try these places too; or no longer.
+    Witness(Option<Vec<String>>),
+    /// End all ranks, print what they still had to say, and answer [`Report::Left`]. The blocks are those that
+    /// this machine hosted last. The epoch is that of the newest commit.
+    Leave(Ending, Vec<Block>, std::sync::Arc<crate::Record>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Launch {
+    pub incarnation: Incarnation,
+    pub block: Block,
+    /// `None` starts the programs from the beginning.
+    pub piece: Option<(PieceName, Digest)>,
+    pub epoch: Epoch,
+    /// Every whole line of output that the piece holds is known to have been printed.
+    pub is_printed: bool,
+    /// This node has not seen the job run since it was started.
+    pub is_new_command: bool,
+    /// Nor has any other, so it is not just a replacement that has joined.
+    pub is_new_command_everywhere: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Direction {
+    Run,
+    Snapshot(Epoch, Step),
+    /// The open snapshot is to spare the program no longer. See [`crate::Orders::is_urgent`].
+    Hurry,
+    /// That snapshot is over, one way or the other. Drop whatever of it is unfinished.
+    Close(Epoch),
+    /// Every block of the job has exited, so no more snapshots will be taken. Print the rest of the output.
+    PrintRest,
+}
+
+/// Which snapshots a store still needs.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Keep {
+    pub committed: Epoch,
+    pub older: Vec<Epoch>,
+    /// Files must be able to go back as far as this.
+    pub undo_from: Epoch,
+    /// Every other snapshot below this can never commit. Later ones may have been opened since.
+    pub undecided_from: Epoch,
+    /// Enough other nodes hold these just now, so they may go if the next snapshot needs their room.
+    pub surplus: Vec<PieceName>,
+}
+
+impl Keep {
+    pub fn includes(&self, piece: PieceName) -> bool {
+        piece.snapshot == self.committed
+            || self.older.contains(&piece.snapshot)
+            || piece.snapshot >= self.undecided_from
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Report {
+    Stopped(Incarnation),
+    Rewound(Incarnation),
+    Block(Incarnation, Block, BlockNews),
+    RunFailure(Incarnation, RunFailure),
+    /// All that the store holds now. Comes before the report of whatever added to it.
+    Holdings(Vec<(PieceName, Digest)>),
+    Fetched(CopyId, Result<(), CopyFault>),
+    Unreachable(Vec<String>),
+    Hang(Option<crate::Hang>),
+    UserRequest(UserRequest),
+    Archived(Stamp, Result<(), String>),
+    NotUnarchived(Incarnation, RunFailure),
+    /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
+    /// the archived commit that the last one named.
+    Noted(Result<Epoch, String>),
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum BlockNews {
+    Loaded {
+        pids: Vec<u32>,
+    },
+    /// Comes before the news that a restored block is loaded.
+    Inputs(crate::InputCheck),
+    State(BlockState),
+    /// Comes before any other news of that snapshot. See [`crate::BlockReport::relayed`].
+    Relaying(Epoch),
+    Saving(Epoch, Saving),
+    Waiting(Waiting),
+    /// See [`crate::BlockReport::waits`].
+    Waits(Option<Vec<crate::wait::RankWait>>),
+    /// Comes before that snapshot's [`Saving::Counted`], if at all.
+    WaitAtCut(Epoch, crate::wait::Wait),
+    /// See [`crate::BlockReport::printed`].
+    Printed(Epoch),
+    /// Comes before the news that the block has finished.
+    Results(Results),
+}

@@ -1,0 +1,563 @@
+//! The archive: a folder on shared storage, from which a later allocation resumes the job.
+//!
+//! ```text
+//! note-TERM-SEQUENCE   a record of the ledger; the highest says what the archive holds
+//! note-TERM-SEQUENCE-… the same, renamed for an end that a full disk had no room for; see [`End`]
+//! unnoted*             empty files, whose names say what a full disk had no room for
+//! claim-N/OWNER        which run may write here; see [`crate::claim`]
+//! logs/JOB/            the ranks' whole output, which stays after the job's end
+//! cutline-runtime/JOB/ the build that the job runs with; see [`crate::runtime`]
+//! block-N/             an ordinary store, with that block's pieces
+//! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
+//! ```
+//!
+//! A node that was given up may still write here. Its note sorts below its successor's, and it never
+//! deletes a piece that the highest note names or that is newer than its own.
+
+use crate::clock;
+use crate::fence::Fence;
+use crate::records::{self, Unreadable};
+use crate::runtime::{self, Label, storage};
+use cutline_private::{Untrusted, with_retries};
+use cutline_protocol::{
+    Block, Claim, Classified, Digest, EndedJob, Ending, Epoch, ErrorClass, JobId, LeftFiles, PieceName,
+    Record, Secret, Term, Time, is_io_failure,
+};
+use cutline_store::{Store, StoreError};
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime};
+
+/// A coordinator renews its note every two seconds, and a lost one is replaced in five.
+pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+/// A writer that has been relieved may be just about to finish.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const UNNOTED: &str = "unnoted-";
+const ENDED: &str = "unnoted_end-";
+
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Archive(pub PathBuf);
+
+/// The times of the newest note and of the newest claim, one of which a coordinator keeps changing.
+pub(crate) type SignsOfLife = Vec<(PathBuf, Option<SystemTime>)>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("{}: {}", .0.display(), .1.0)]
+    Note(PathBuf, Unreadable),
+    #[error("the job in {} is running on other machines; stop it there first", .0.display())]
+    InUse(PathBuf),
+}
+
+impl Classified for ArchiveError {
+    fn class(&self) -> ErrorClass {
+        match self {
+            Self::Io(error) if Untrusted::behind(error).is_some() => ErrorClass::Unsupported,
+            Self::Io(_) => ErrorClass::Transient,
+            Self::Store(error) if error.is_disk_trouble() => ErrorClass::Transient,
+            Self::Store(StoreError::Connection(_) | StoreError::Cancelled { .. }) => ErrorClass::Transient,
+            Self::Store(_) | Self::InUse(_) => ErrorClass::Corrupt,
+            Self::Note(_, unreadable) => unreadable.class(),
+        }
+    }
+}
+
+impl ArchiveError {
+    /// The note is not damaged, so a good copy of it would not help.
+    pub fn is_of_other_version(&self) -> bool {
+        matches!(self, Self::Note(_, unreadable) if unreadable.class() == ErrorClass::Unsupported)
+    }
+}
+
+impl Archive {
+    /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
+    pub(crate) const NAMES: &[&str] = &[
+        "block-",
+        crate::claim::PREFIX,
+        crate::kept_files::NAME,
+        "logs",
+        "note-",
+        "printed",
+        storage::DIRECTORY,
+        ENDED,
+        UNNOTED,
+    ];
+
+    /// A directory with a copy of what has been printed, in any allocation.
+    pub fn printed_marks(&self) -> PathBuf {
+        self.0.join("printed")
+    }
+
+    /// The store that has this piece, or else the block's first.
+    pub fn store_of(&self, job: JobId, piece: PieceName) -> PathBuf {
+        let has_piece = |store: &PathBuf| {
+            cutline_store::inspect(store)
+                .is_ok_and(|all| all.iter().any(|it| (it.job, it.name) == (job, piece)))
+        };
+        self.stores(piece.block).find(has_piece).unwrap_or_else(|| self.store(piece.block, 1))
+    }
+
+    /// Those that there are.
+    fn stores(&self, block: Block) -> impl Iterator<Item = PathBuf> {
+        (1..).map(move |number| self.store(block, number)).take_while(|store| store.exists())
+    }
+
+    fn store(&self, block: Block, number: u32) -> PathBuf {
+        self.0.join(if number == 1 { format!("block-{block}") } else { format!("block-{block}.{number}") })
+    }
+
+    /// Never falls back on a lower note: the job's files may have moved on from it.
+    pub fn newest_note(&self) -> Result<Option<Record>, ArchiveError> {
+        let Some((path, bytes)) = self.read_newest_note()? else { return Ok(None) };
+        let end = End::in_name_of(&path);
+        let finished = || label_of(&path, &bytes).filter(|it| !it.is_own())?.job.finished_record();
+        let note = records::decode(&bytes).or_else(|error| finished().ok_or(error));
+        let note = note.map_err(|error| ArchiveError::Note(path, error))?;
+        Ok(Some(if let Some(end) = end { end.add_to(note) } else { note }))
+    }
+
+    /// Of the newest note, whichever build has written it. An error is left to [`Self::newest_note`].
+    pub fn label(&self) -> Option<Label> {
+        let (path, bytes) = self.read_newest_note().ok()??;
+        label_of(&path, &bytes)
+    }
+
+    fn read_newest_note(&self) -> io::Result<Option<(PathBuf, Vec<u8>)>> {
+        while let Some(path) = self.notes()?.pop() {
+            match cutline_private::read_file(&path) {
+                Err(replaced) if replaced.kind() == io::ErrorKind::NotFound => {}
+                bytes => return Ok(Some((path, bytes?))),
+            }
+        }
+        Ok(None)
+    }
+
+    /// It has a subdirectory for each job.
+    fn runtimes(&self) -> PathBuf {
+        self.0.join(storage::DIRECTORY)
+    }
+
+    pub(crate) fn store_runtime(&self, job: JobId) -> io::Result<()> {
+        runtime::own()?.store(&self.runtimes().join(job.to_string()))
+    }
+
+    /// The end of a job that has never been able to write a note here, and is later than any that has. Its id is not kept.
+    pub fn unnoted_end(&self) -> io::Result<Option<EndedJob>> {
+        let parse = |path: PathBuf| {
+            let (hash, code) = path.file_name()?.to_str()?.strip_prefix(ENDED)?.split_once('-')?;
+            Some(EndedJob {
+                job: JobId::default(),
+                exit_code: code.parse().ok()?,
+                command_hash: hash.parse().ok()?,
+            })
+        };
+        Ok(self.entries(ENDED)?.pop().and_then(parse))
+    }
+
+    /// The term of the highest note, also if that cannot be read.
+    pub fn newest_term(&self) -> io::Result<Option<Term>> {
+        let term = |path: PathBuf| path.file_name()?.to_str()?.split('-').nth(1)?.parse().ok().map(Term);
+        Ok(self.notes()?.pop().and_then(term))
+    }
+
+    /// A commit that no note could be written for.
+    pub fn unnoted_commit(&self) -> io::Result<Option<Epoch>> {
+        let number =
+            |path: PathBuf| path.file_name()?.to_str()?.strip_prefix(UNNOTED)?.parse().ok().map(Epoch);
+        Ok(self.entries(UNNOTED)?.pop().and_then(number))
+    }
+
+    pub(crate) fn signs_of_life(&self) -> io::Result<SignsOfLife> {
+        // Opening a file makes a network file system ask its server.
+        let stamp = |path: PathBuf| match with_retries(|| File::open(&path)?.metadata()?.modified()) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok((path, None)),
+            modified => modified.map(|modified| (path, Some(modified))),
+        };
+        self.notes()?.pop().into_iter().chain([self.claim_file(self.newest_claim()?)]).map(stamp).collect()
+    }
+
+    /// Waits to see whether a coordinator, somewhere, is still renewing its note or its claim. No clocks are compared.
+    pub fn is_in_use(&self, fence: &Fence) -> io::Result<bool> {
+        // One that cannot reach the archive still shows among the job's files.
+        let job = self.newest_note().ok().flatten().map(|note| note.job);
+        let among_files = || job.map(|job| fence.signs_of_life(job)).unwrap_or_default();
+        let seen = among_files();
+        let (first, started) = (self.signs_of_life()?, Instant::now());
+        while started.elapsed() < RENEWAL_PATIENCE {
+            std::thread::sleep(RENEWAL_PATIENCE / 100);
+            if self.signs_of_life()? != first || among_files().iter().any(|sign| !seen.contains(sign)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Refuses if a run is at work here. `own` is the claim of one that is known to have stopped.
+    pub fn require_unused(&self, own: Option<Claim>, fence: &Fence) -> Result<(), ArchiveError> {
+        let claim = self.newest_claim()?;
+        let has_stopped = match self.newest_note() {
+            _ if claim == Claim::default() || Some(claim) == own => true,
+            Ok(Some(note)) => {
+                note.claim == claim && !note.may_be_running() && self.unnoted_commit()?.is_none()
+            }
+            _ => false,
+        };
+        if has_stopped || !self.is_in_use(fence)? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
+    }
+
+    pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
+        let path = self.0.join(name_of_note(record));
+        if self.notes()?.last() > Some(&path) {
+            return Ok(());
+        }
+        let mut written = records::write_durably(&path, record);
+        if written.is_err() && record.exit_code == Some(0) {
+            // Its undo records go now in any case, and without them its pieces only take the room.
+            written = self.remove_pieces(record.job).and_then(|()| records::write_durably(&path, record));
+        }
+        // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
+        let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
+        let mut outdated = self.entries(UNNOTED)?;
+        if written.is_ok() {
+            outdated
+                .extend(self.notes()?.into_iter().filter(|older| *older < path).chain(self.entries(ENDED)?));
+        } else {
+            let _ = fs::remove_file(path.with_extension("new"));
+            cutline_private::create_file(&unnoted)?.sync_all()?;
+            outdated.retain(|older| *older < unnoted);
+        }
+        // Only the highest note counts, and the next one tries again to remove these.
+        outdated.iter().for_each(|older| _ = fs::remove_file(older));
+        written
+    }
+
+    /// Fails if not even an empty file can be made here.
+    pub fn check_takes_names(&self) -> io::Result<()> {
+        let probe = self.0.join("note-0.new");
+        // Every machine tries the same name.
+        cutline_private::create_file(&probe).map(|_| _ = fs::remove_file(&probe))
+    }
+
+    /// For a record that no note could be written for: makes the names here say whether the job has ended.
+    pub fn note_end_by_name(&self, record: &Record) -> io::Result<()> {
+        let note = self.newest_note().map_err(io::Error::other)?.filter(|note| note.job == record.job);
+        let (old, new) = if let Some((note, old)) = note.zip(self.notes()?.pop()) {
+            if note.position() >= record.position() {
+                return Ok(());
+            }
+            // With `--retry`, a job that had ended runs again.
+            let end = End::of(
+                record,
+                &records::decode(&cutline_private::read_file(&old)?).map_err(io::Error::other)?,
+            );
+            let new = self.0.join(name_of_note(&note) + &end.map_or(String::new(), |end| end.suffix()));
+            (Some(old), Some(new))
+        } else {
+            let end = record.ended().filter(|_| record.is_over());
+            let name = |end: EndedJob| format!("{ENDED}{}-{}", end.command_hash, end.exit_code);
+            (self.entries(ENDED)?.pop(), end.map(|end| self.0.join(name(end))))
+        };
+        match (old, new) {
+            (old, new) if old == new => return Ok(()),
+            (Some(old), Some(new)) => fs::rename(old, new)?,
+            (Some(old), None) => fs::remove_file(old)?,
+            (None, new) => new.iter().try_for_each(|new| cutline_private::create_file(new).map(drop))?,
+        }
+        File::open(&self.0)?.sync_all()
+    }
+
+    /// Removes what cutline has put here, and nothing else.
+    pub fn discard(&self) -> io::Result<()> {
+        [self.notes()?, self.entries(UNNOTED)?, self.entries(ENDED)?]
+            .concat()
+            .iter()
+            .try_for_each(fs::remove_file)?;
+        for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
+            .concat()
+            .into_iter()
+            .chain([self.printed_marks(), self.runtimes()])
+        {
+            if folder.is_file() {
+                continue;
+            }
+            match with_retries(|| cutline_private::remove_all(&folder)) {
+                Err(none)
+                    if matches!(none.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {}
+                removed => removed?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
+        self.find_obsolete(job)?.iter().try_for_each(|parent| remove_subdirectory(parent, job))
+    }
+
+    /// The directories with a subdirectory for the job. None while the note offers it: it would then be resumed from.
+    pub(crate) fn find_obsolete(&self, job: JobId) -> io::Result<Vec<PathBuf>> {
+        let note = self.newest_note().map_err(io::Error::other)?;
+        let is_offered = note.is_some_and(|note| note.job == job && !note.is_over());
+        Ok(if is_offered {
+            Vec::new()
+        } else {
+            [self.entries("block-")?, vec![self.printed_marks(), self.runtimes()]].concat()
+        })
+    }
+
+    /// Durably. Several machines may do this at once, while the next job is already archiving.
+    pub fn remove_pieces(&self, job: JobId) -> io::Result<()> {
+        // The stores, the runtimes and the copy of what was printed each have a subdirectory for the job.
+        self.entries("block-")?.iter().try_for_each(|store| remove_subdirectory(store, job))?;
+        remove_subdirectory(&self.runtimes(), job)?;
+        self.remove_printed(job)
+    }
+
+    pub fn remove_printed(&self, job: JobId) -> io::Result<()> {
+        remove_subdirectory(&self.printed_marks(), job)
+    }
+
+    /// Only chunks that the archive lacks are written.
+    pub(crate) fn put(
+        &self,
+        job: JobId,
+        secret: &Secret,
+        piece: (PieceName, Digest),
+        from: &Store,
+    ) -> Result<(), ArchiveError> {
+        // An earlier order's copy may still be going on here, and is no reason for a second store.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().expect("a panic ends the process");
+        // No commit counts as archived without the build that can restore it.
+        if piece.0.block == Block(0) && !storage::is_stored(&self.runtimes().join(job.to_string())) {
+            self.store_runtime(job)?;
+        }
+        let (folder, _lock) = self.lock_a_store(piece.0.block)?;
+        let open = |folder: &Path| -> Result<Store, ArchiveError> {
+            let store = Store::open(folder, job, secret)?;
+            let noted = self.newest_note()?.and_then(|note| note.archive).unwrap_or_default();
+            store.retain(|other| noted.holds(other.snapshot) || other.snapshot >= piece.0.snapshot);
+            Ok(store)
+        };
+        for other in self.stores(piece.0.block).filter(|other| *other != folder) {
+            // This only frees room.
+            if let Ok(Some(_lock)) = lock(&other, Duration::ZERO) {
+                let _ = open(&other);
+            }
+        }
+        copy(piece, from, &open(&folder)?)
+    }
+
+    /// Takes no lock: no writer touches a piece that is offered.
+    pub(crate) fn get(
+        &self,
+        job: JobId,
+        secret: &Secret,
+        piece: (PieceName, Digest),
+        into: &Store,
+    ) -> Result<(), ArchiveError> {
+        copy(piece, &Store::open_to_read(&self.store_of(job, piece.0), job, secret)?, into)
+    }
+
+    /// A node that hangs keeps its lock, and so does a dead one on some file servers. Breaking the lock would let that
+    /// node delete what it does not know, so its store is left to it.
+    fn lock_a_store(&self, block: Block) -> io::Result<(PathBuf, File)> {
+        let mut folders = (1..).map(|number| self.store(block, number));
+        let try_one =
+            |folder: PathBuf| Some(lock(&folder, LOCK_PATIENCE).transpose()?.map(|it| (folder, it)));
+        folders.find_map(try_one).expect("there is no end of names")
+    }
+
+    fn notes(&self) -> io::Result<Vec<PathBuf>> {
+        Ok(self.entries("note-")?.into_iter().filter(|path| path.extension().is_none()).collect())
+    }
+
+    /// In order.
+    pub(crate) fn entries(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
+        let has_prefix =
+            |path: &Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(prefix));
+        let mut paths: Vec<_> =
+            with_retries(|| fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect())?;
+        paths.retain(|path| has_prefix(path));
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+fn label_of(note: &Path, bytes: &[u8]) -> Option<Label> {
+    let mut label = Label::find(bytes)?;
+    if End::in_name_of(note).is_some_and(|end| end.exit_code == 0) {
+        label.job.exit_code = Some(0);
+    }
+    Some(label)
+}
+
+fn name_of_note(record: &Record) -> String {
+    format!("note-{:012}-{:012}", record.term.0, record.sequence)
+}
+
+/// How a job has ended since its last note, in so few numbers that they fit into that note's name. A rename takes
+/// neither a block nor an inode, so no quota refuses it.
+struct End {
+    exit_code: i32,
+    /// See [`LeftFiles::run`].
+    run: u64,
+    /// One block that has left files on its host's own disk. That makes the next run wait for a machine of this one,
+    /// and each of those knows all such blocks.
+    block_with_files: Option<Block>,
+    /// The note's hosts are still those of the end.
+    has_same_hosts: bool,
+}
+
+impl End {
+    /// None also if `note` would then mislead about whether the next job may take this one's place.
+    fn of(record: &Record, note: &Record) -> Option<Self> {
+        let exit_code =
+            record.exit_code.filter(|code| *code == 0 || note.commit.is_some() == record.commit.is_some())?;
+        let (LeftFiles { run, blocks }, has_same_hosts) =
+            (&record.left_files, note.last_hosts().hosts == record.last_hosts().hosts);
+        Some(Self { exit_code, run: *run, block_with_files: blocks.first().copied(), has_same_hosts })
+    }
+
+    fn suffix(&self) -> String {
+        let block = self.block_with_files.map_or(String::new(), |block| format!("-{block}"));
+        format!("-{}-{}-{}{block}", self.exit_code.cast_unsigned(), self.run, u8::from(self.has_same_hosts))
+    }
+
+    fn in_name_of(note: &Path) -> Option<Self> {
+        let mut numbers =
+            note.file_name()?.to_str()?.split('-').skip(3).map_while(|it| it.parse::<u64>().ok());
+        Some(Self {
+            exit_code: numbers.next()? as i32,
+            run: numbers.next()?,
+            has_same_hosts: numbers.next()? == 1,
+            block_with_files: numbers.next().map(|block| Block(block as u32)),
+        })
+    }
+
+    fn add_to(self, mut note: Record) -> Record {
+        if !self.has_same_hosts {
+            note.hosts.clear();
+        }
+        // The job may have ended in a later incarnation than the note's.
+        note.halted = true;
+        let left_files = LeftFiles { run: self.run, blocks: self.block_with_files.into_iter().collect() };
+        Record { exit_code: Some(self.exit_code), is_suspended: false, left_files, ..note }
+    }
+}
+
+/// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.
+fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
+    let (file, started) = (cutline_private::append_to_file(&store.join("lock"))?, Instant::now());
+    let is_taken = || match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) if is_io_failure(&error) => Err(error),
+        _ => Ok(false),
+    };
+    while with_retries(is_taken)? {
+        if started.elapsed() >= patience {
+            return Ok(None);
+        }
+        std::thread::sleep(patience / 20);
+    }
+    Ok(Some(file))
+}
+
+pub(crate) fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
+    match cutline_private::remove_all(&parent.join(job.to_string())) {
+        // Another machine is at it too, and the last one finds the directory empty.
+        Err(error) if is_removed_by_another(&error) => Ok(()),
+        removed => removed.and_then(|()| File::open(parent)?.sync_all()),
+    }
+}
+
+fn is_removed_by_another(error: &io::Error) -> bool {
+    use io::ErrorKind::{DirectoryNotEmpty, NotFound, StaleNetworkFileHandle};
+    matches!(error.kind(), NotFound | DirectoryNotEmpty | StaleNetworkFileHandle)
+}
+
+/// Notices that a later allocation, or another job, has taken the archive over.
+///
+/// A group that was frozen for long still has a ledger that vouches for it, and would go on writing the files
+/// that its successor has rolled back. So the ledger is not asked without a recent look at the archive.
+pub(crate) struct TakeoverWatch {
+    archive: Archive,
+    fence: Arc<Fence>,
+    looked_at: tokio::sync::Mutex<Time>,
+}
+
+impl TakeoverWatch {
+    const LOOK_EVERY: Duration = Duration::from_secs(3);
+    /// An archive that hangs must not cost the job its lease.
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    /// After this long, a run that has been ousted has no lease left. It allows for clocks that run apart.
+    pub(crate) const STOPS_WITHIN: Duration = Self::LOOK_EVERY
+        .saturating_add(Self::PATIENCE)
+        .saturating_add(cutline_protocol::time::LEASE)
+        .saturating_add(Duration::from_millis(500));
+
+    pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
+        Self { archive, fence: Arc::new(fence), looked_at: Default::default() }
+    }
+
+    /// Why the job of this record must stop here, if it must.
+    pub(crate) async fn check(&self, record: &Record) -> Option<Ending> {
+        let (mut looked_at, now) = (self.looked_at.lock().await, clock::now());
+        if now - *looked_at < Self::LOOK_EVERY {
+            return None;
+        }
+        let ending = self.look(record).await;
+        if ending.is_none() {
+            *looked_at = now;
+        }
+        ending
+    }
+
+    pub(crate) async fn look(&self, record: &Record) -> Option<Ending> {
+        let (fence, job, own, is_running) =
+            (self.fence.clone(), record.job, record.claim, record.may_be_running());
+        let among_files = tokio::task::spawn_blocking(move || {
+            let is_ousted = fence.is_ousted(job, own);
+            if is_running && !is_ousted {
+                fence.give_sign_of_life(job);
+            }
+            is_ousted
+        });
+        let among_files = tokio::time::timeout(Self::PATIENCE, among_files);
+        let archive = self.archive.clone();
+        let reading = tokio::task::spawn_blocking(move || {
+            (archive.newest_claim().ok(), archive.newest_note().ok().flatten())
+        });
+        let (claim, note) =
+            tokio::time::timeout(Self::PATIENCE, reading).await.ok().and_then(Result::ok).unwrap_or_default();
+        if let Some(ended) = note.as_ref().and_then(|note| note.earlier_job(record.job)) {
+            return record.exit_code.is_none().then_some(Ending::Finished(ended.exit_code));
+        }
+        let has_taken_over = |note: &Record| match note.job == record.job {
+            true => note.allocation > record.allocation,
+            false => record.earlier_job(note.job).is_none(),
+        };
+        // The next job of a loop claims the archive while the last nodes of this one are leaving.
+        let is_ousted = record.may_be_running()
+            && (claim.is_some_and(|claim| record.claim.is_ousted_by(claim))
+                || matches!(among_files.await, Ok(Ok(true))));
+        (is_ousted || note.as_ref().is_some_and(has_taken_over)).then(|| self.archive.taken_over())
+    }
+}
+
+/// The same copy as between two nodes, so it is verified and incremental in the same way.
+fn copy((name, digest): (PieceName, Digest), from: &Store, to: &Store) -> Result<(), ArchiveError> {
+    let (near, far) = UnixStream::pair()?;
+    std::thread::scope(|scope| {
+        std::thread::Builder::new().spawn_scoped(scope, || from.serve(far))?;
+        to.fetch(name, Some(digest), near)?;
+        Ok(())
+    })
+}

@@ -1,0 +1,261 @@
+//! Everything that a node is told when it starts.
+
+use crate::output::OutputMode;
+use crate::{Archive, Layout};
+use cutline_files::{FileManager, Places, Unfinished};
+use cutline_net::Ports;
+use cutline_protocol::{Directories, JobId, NodeName, Rank, Secret, Settings};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs;
+use std::io::Write;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+// What is off by default here is explained at its option, in crates/cli/cli/src/arguments.rs.
+/// What all nodes of one machine have in common.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub settings: Settings,
+    pub programs: Vec<Program>,
+    pub layout: Layout,
+    pub archive: Option<Archive>,
+    /// Fewer than the blocks, if the job was archived by a larger allocation.
+    pub working_nodes: u32,
+    pub key_file: PathBuf,
+    pub ledger: LedgerChoice,
+    /// Where the ranks start.
+    pub working_folder: PathBuf,
+    /// What the user has said about the job's files, relative to the working folder.
+    pub shared_folders: Vec<PathBuf>,
+    pub local_folders: Vec<PathBuf>,
+    pub excluded_paths: Vec<PathBuf>,
+    /// See [`crate::kept_files`].
+    #[serde(default)]
+    pub kept_files: PathBuf,
+    /// `--if-taken stop`.
+    #[serde(default)]
+    pub stops_if_taken: bool,
+    /// The address at which others reach this machine.
+    pub ip: IpAddr,
+    pub ports: Ports,
+    /// For local nodes, the command that started them prints. On a cluster the coordinator does.
+    pub local_printer: Option<String>,
+    /// The user has asked for a new job, whatever became of the last.
+    pub is_fresh: bool,
+    /// The jobs that this machine is done with. Empty with `--once`.
+    #[serde(skip)]
+    pub ended: Vec<crate::ended::Entry>,
+    #[serde(skip)]
+    pub earlier_end: crate::EarlierEnd,
+    /// The job that the archive held unfinished when this command was started, so that its end is this command's.
+    #[serde(skip)]
+    pub awaited_job: Option<JobId>,
+    /// One launcher has started all the machines under a key of this run's own, so none joins unannounced.
+    pub is_started_together: bool,
+    /// `--resume`: go on although files that the job had read, or its environment, have been changed.
+    pub accepts_changed_inputs: bool,
+    /// The file that the command's standard input comes from, if it is one.
+    pub input_file: Option<PathBuf>,
+    /// Likewise, the file that its standard output goes to.
+    pub output_file: Option<PathBuf>,
+    pub binds_to_cores: bool,
+    #[serde(default)]
+    pub output: OutputMode,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Program {
+    pub ranks: u32,
+    /// The program, then its arguments.
+    pub words: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+    /// Relative to the job's working folder.
+    pub folder: Option<PathBuf>,
+    /// Where that leads on this machine, through any links.
+    pub real_folder: Option<PathBuf>,
+    /// If set, `%t` in an argument stands for the rank, and `%o` for its distance from this one.
+    pub range_start: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LedgerChoice {
+    Embedded,
+    /// The group's own etcd, found through these nodes.
+    Tended {
+        seeds: Vec<String>,
+    },
+    Site {
+        urls: Vec<String>,
+    },
+}
+
+/// What sets one node apart.
+#[derive(Debug)]
+pub struct Identity {
+    pub name: NodeName,
+    pub domain: String,
+    pub address: String,
+    pub listener: std::net::TcpListener,
+}
+
+impl Config {
+    pub fn is_local(&self) -> bool {
+        self.local_printer.is_some()
+    }
+
+    pub fn has_own_working_directory(&self) -> bool {
+        self.places(JobId::default(), "").has_own_working_directory()
+    }
+
+    /// A shared working directory is compared by its identity, and a `--wdir` below it is part of the command.
+    pub fn directories(&self) -> Directories {
+        let working = Some(&self.working_folder).filter(|_| self.has_own_working_directory());
+        let of_programs = (self.programs.iter())
+            .map(|program| program.real_folder.as_ref().filter(|it| !it.starts_with(&self.working_folder)));
+        let text = |path: Option<&PathBuf>| path.map(|it| it.to_string_lossy().into()).unwrap_or_default();
+        Directories([working].into_iter().chain(of_programs).map(text).collect())
+    }
+
+    /// What this machine's own directories say of earlier runs.
+    pub fn earlier_runs(&self) -> std::io::Result<Vec<cutline_protocol::EarlierRun>> {
+        cutline_files::read_earlier_runs(&self.places(JobId::default(), ""))
+    }
+
+    pub fn check_file_systems(&self) -> std::io::Result<()> {
+        self.places(JobId::default(), "").check_file_systems()
+    }
+
+    /// For those who write or read undo records.
+    pub fn places_with_key(&self, job: JobId, secret: &Secret, node: &str) -> Places {
+        Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
+    }
+
+    pub fn find_shared_journal(&self, job: JobId) -> Option<PathBuf> {
+        self.places(job, "").find_shared_journal()
+    }
+
+    pub fn fence(&self) -> crate::fence::Fence {
+        crate::fence::Fence::new(self.places(JobId::default(), ""))
+    }
+
+    /// Enough to find journals and to remove them.
+    pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
+        let shares_all = self.settings.shape.shares_all_files;
+        Places {
+            job,
+            undo_key: Secret::default(),
+            command: self.signed_command(),
+            own_folder: self.layout.node(node),
+            kept_files: crate::kept_files::directory(self, job),
+            stops_if_taken: self.stops_if_taken,
+            working_folder: self.working_folder.clone(),
+            temporary: Some(std::env::temp_dir()),
+            shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
+            local: self.local_folders.clone(),
+            excluded: self.excluded_paths.clone(),
+            state: [(self.layout.0.clone(), Layout::NAMES)]
+                .into_iter()
+                .chain(self.archive.as_ref().map(|archive| (archive.0.clone(), Archive::NAMES)))
+                .collect(),
+            shared_journal: None,
+            // Local nodes have no files of their own unless told, and then their ranks need nothing in the store.
+            local_journal: match shares_all && self.local_folders.is_empty() {
+                true => self.layout.local_journals().join(node),
+                false => self.layout.node(node).join("journal"),
+            },
+        }
+    }
+
+    /// Notes that `--dir` is being emptied of `job`. Its journals outside must stay for now: the job may be
+    /// running on other machines, or be about to come back from the archive.
+    pub fn give_up(&self, job: JobId) {
+        // Without the note they are left behind, which costs space but no result.
+        let _ =
+            cutline_private::create_file(&self.layout.given_up()).and_then(|mut it| write!(it, "{}", job.0));
+    }
+
+    /// Jobs on one machine often share a directory, and may differ only in `--env` or in the file on standard input.
+    fn signed_command(&self) -> String {
+        let shape = &self.settings.shape;
+        let variables =
+            Vec::from_iter(self.programs.iter().map(|it| BTreeMap::from_iter(it.environment.clone())));
+        match shape.shares_all_files {
+            true => format!("{:?}", (&shape.command, variables, &self.input_file)),
+            false => shape.command.clone(),
+        }
+    }
+
+    /// For a command that knows of no job: why it may not start one, if an unfinished run of it has left its journal.
+    pub fn objection_to_new_job(&self) -> Option<String> {
+        match Unfinished::look(&self.places(JobId::default(), ""))? {
+            Unfinished::SameCommand(journal) => Some(Unfinished::objection(&journal)),
+            Unfinished::Neighbour(_) => None,
+        }
+    }
+
+    /// The user has said to start anew, whatever files an earlier run of this command has left. Returns their journals.
+    pub fn disown_unfinished_runs(&self) -> Vec<PathBuf> {
+        Unfinished::disown_all(&self.places(JobId::default(), ""))
+    }
+
+    /// For a job with no commit whose nodes have all stopped. If it has changed no file, nothing of it needs to stay.
+    pub fn give_up_if_nothing_to_undo(&self, job: JobId) -> std::io::Result<()> {
+        let places = self.places(job, "");
+        if places.has_nothing_to_undo()? {
+            self.give_up(job);
+            FileManager::discard(&places, None)?;
+        }
+        Ok(())
+    }
+
+    /// See [`Self::give_up`].
+    pub fn given_up_job(&self) -> Option<JobId> {
+        fs::read_to_string(self.layout.given_up()).ok()?.parse().ok().map(JobId)
+    }
+
+    /// The user has interrupted the job on this machine, where all its nodes are. If it has no commit, the next command
+    /// begins it again, and is to read what they have mended meanwhile.
+    pub fn handle_interrupt(&self) {
+        if let Ok(Some(record)) = crate::records::newest_on_disk(&self.layout)
+            && record.restore_point() == Default::default()
+        {
+            // Otherwise that command stops at a changed input, and says what to do.
+            let _ = FileManager::forget_reads_in(&self.places(record.job, ""));
+        }
+    }
+
+    /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
+    pub(crate) fn discard_old_journals(
+        &self,
+        current: JobId,
+        discard: impl Fn(&Places) -> std::io::Result<()>,
+    ) {
+        let (note, old) = (self.layout.given_up(), self.given_up_job());
+        if let Some(Err(error)) = old.filter(|old| *old != current).map(|old| discard(&self.places(old, "")))
+        {
+            tracing::warn!("cannot remove the journals of the job that was given up: {error}");
+        }
+        let _ = fs::remove_file(note);
+    }
+
+    /// Where listeners are bound: a job on loopback stays there.
+    pub fn bind_ip(&self) -> IpAddr {
+        match self.ip {
+            ip if ip.is_loopback() => ip,
+            IpAddr::V4(_) => std::net::Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => std::net::Ipv6Addr::UNSPECIFIED.into(),
+        }
+    }
+
+    /// The program that a rank runs, and its index.
+    pub(crate) fn program_of(&self, rank: Rank) -> (u32, &Program) {
+        let mut end = 0;
+        let reaches_rank = |(_, program): &(u32, &Program)| {
+            end += program.ranks;
+            rank.0 < end
+        };
+        (0..).zip(&self.programs).find(reaches_rank).expect("every rank belongs to a program")
+    }
+}

@@ -1,0 +1,119 @@
+//! Where the other commands reach a running node: a socket that only the job's owner can get at.
+//!
+//! Each request is a line of JSON, and so is its answer.
+
+use crate::inputs::{Input, Inputs};
+use cutline_protocol::{DesiredState, UserRequest};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io::{self, BufRead, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixListener;
+use tokio::sync::oneshot;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    Look,
+    /// A look that fills in [`View::last_snapshot`].
+    LookAtLedger,
+    #[serde(rename = "Wish")]
+    UserRequest(UserRequest),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct View {
+    #[serde(rename = "bulletin")]
+    pub desired_state: Option<DesiredState>,
+    /// False if the node has not heard from a coordinator lately, so that the desired state may be old.
+    pub is_current: bool,
+    /// Any snapshot with a higher number begins after the request. A desired state cannot tell that: a node that has just
+    /// thawed works through old ones.
+    pub last_snapshot: Option<cutline_protocol::Epoch>,
+}
+
+/// A listening socket that takes its name away with it.
+pub struct ControlSocket {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl ControlSocket {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        crate::Layout::create_private(path.parent().expect("sockets lie in a folder"))?;
+        let listener = cutline_private::with_retries(|| {
+            // An earlier life may have left one. If it cannot be removed, binding fails and says why.
+            let _ = std::fs::remove_file(path);
+            let listener = by_short_name(path, |path| UnixListener::bind(path))?;
+            std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))
+                .map(|()| listener)
+        })?;
+        Ok(Self { listener, path: path.to_owned() })
+    }
+
+    /// Answers every request of every visitor with `answer`.
+    pub async fn serve<Question, Answer, Answering>(
+        &self,
+        answer: impl Fn(Question) -> Answering + Clone + Send + 'static,
+    ) where
+        Question: DeserializeOwned + Send,
+        Answer: Serialize + Send,
+        Answering: Future<Output = Option<Answer>> + Send,
+    {
+        loop {
+            let Ok((visitor, _)) = self.listener.accept().await else {
+                tokio::time::sleep(PATIENCE / 10).await;
+                continue;
+            };
+            let answer = answer.clone();
+            tokio::spawn(async move {
+                let (reader, mut writer) = visitor.into_split();
+                let mut lines = BufReader::new(reader).lines();
+                while let Some(line) = lines.next_line().await.ok()? {
+                    let answer = answer(serde_json::from_str(&line).ok()?);
+                    let line = serde_json::to_string(&answer.await?).ok()? + "\n";
+                    writer.write_all(line.as_bytes()).await.ok()?;
+                }
+                Some(())
+            });
+        }
+    }
+}
+
+impl Drop for ControlSocket {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+pub(crate) async fn ask_driver(inputs: Inputs, request: Request) -> Option<View> {
+    let (reply, view) = oneshot::channel();
+    inputs.send(Input::Visit(request, reply));
+    view.await.ok()
+}
+
+pub struct ControlClient(io::BufReader<UnixStream>);
+
+impl ControlClient {
+    pub fn enter(path: &Path) -> io::Result<Self> {
+        let stream = by_short_name(path, |path| UnixStream::connect(path))?;
+        stream.set_read_timeout(Some(PATIENCE))?;
+        Ok(Self(io::BufReader::new(stream)))
+    }
+
+    pub fn ask<Answer: DeserializeOwned>(&mut self, question: &impl Serialize) -> io::Result<Answer> {
+        self.0.get_mut().write_all((serde_json::to_string(question)? + "\n").as_bytes())?;
+        let mut line = String::new();
+        self.0.read_line(&mut line)?;
+        Ok(serde_json::from_str(&line)?)
+    }
+}
+
+/// A socket's address holds 108 bytes, and `--dir` may be longer than that. The folder is checked on the way.
+fn by_short_name<T>(path: &Path, open: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    open(&cutline_private::Anchor::private(path)?)
+}

@@ -1,0 +1,247 @@
+//! The inputs that a block had open at a cut. A restored rank opens them again by name, and goes on reading.
+//!
+//! The job's own changes are undone before they are compared, so any difference is somebody else's doing. A file that
+//! has been replaced or removed is opened through its pin. In every other case the rank would read other bytes than
+//! it had, and the restore stops. Another machine's copies are compared in `copies`.
+
+use super::fingerprint::{Fingerprint, Hashing, SMALL_BYTES, open};
+use super::hashes::{self, Urgency};
+use cutline_files::{FileId, FileManager, InputPin, OpenFile, OpenFor, RawPath};
+use cutline_protocol::{Block, Epoch, FileVersion, RunFailure};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+/// A block must not go on here, because it would read other bytes than it had.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?}")]
+pub(crate) struct WrongInput(pub RunFailure);
+
+impl From<WrongInput> for io::Error {
+    fn from(wrong: WrongInput) -> Self {
+        Self::other(wrong)
+    }
+}
+
+/// An open input that is not known to be as it was.
+pub(super) struct Changed {
+    /// A whole sentence.
+    pub reason: String,
+    /// A plain run reads on through an edit in place, but never in the file that has taken an open one's name. So
+    /// `--resume` can accept the one and not the other.
+    pub is_another_file: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct OpenInputs(BTreeMap<RawPath, OpenInput>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct OpenInput {
+    /// As the undo journal knows it.
+    id: FileId,
+    fingerprint: Fingerprint,
+    /// The image has the bytes of a private mapping, and relies on the file only if it is the very same.
+    is_only_mapped: bool,
+    /// Its name was taken away before it could be looked at. A rank that had not cut yet may have written to it first.
+    had_lost_its_name: bool,
+    pin: Option<InputPin>,
+}
+
+impl OpenInputs {
+    /// Describes and pins the files that were open at the cut of `epoch`, and asks for their hashes.
+    ///
+    /// Until `deadline` it hashes the small ones itself. Any `ln`, `mv` or `chmod` counts as touching such a file, and a
+    /// hash that was taken after that would not be known to be of the same bytes.
+    pub(super) fn at_cut(
+        file_manager: &FileManager,
+        (block, epoch): (Block, Epoch),
+        deadline: Instant,
+        is_worth_hashing: impl Fn(&Path, FileVersion) -> bool,
+    ) -> io::Result<Self> {
+        let mut files = BTreeMap::new();
+        for OpenFile { path, file, version, purpose } in file_manager.open_inputs(block, epoch)? {
+            files.entry(RawPath::from(&path)).or_insert((file, version, true)).2 &=
+                purpose == OpenFor::PrivateMapping;
+        }
+        let large = files.values().filter(|it| it.1.bytes > SMALL_BYTES).map(|it| it.0).collect();
+        let lately_changed = file_manager.changed_since(Epoch(0), &large)?;
+        let describe = |(name, (id, version, is_only_mapped)): (RawPath, (FileId, FileVersion, bool))| {
+            let (path, is_very_file) = (&*name, |now: &Fingerprint| now.version.id == version.id);
+            // First, because a new link counts as touching the file.
+            let pins_now = !is_only_mapped && version.bytes <= SMALL_BYTES;
+            let pin = pins_now.then(|| file_manager.pin_input(path, id, epoch, false)).flatten();
+            // If it has been written since this block's cut, then a restored rank is to find it as it is now.
+            let now = Fingerprint::at(path).filter(is_very_file);
+            lately_changed.contains(&id).then(|| hashes::forget(version));
+            now.inspect(|now| hashes::follow_pin(file_manager, path, *now));
+            let fingerprint = now.map_or(version.into(), |now| match now.version.bytes <= SMALL_BYTES {
+                true if Instant::now() < deadline => hashes::take_anew(path, now).unwrap_or(now),
+                false if !is_worth_hashing(path, now.version) => now,
+                false if is_only_mapped => hashes::complete_or_request(path, now, Urgency::MayBeUsed),
+                _ => hashes::complete_or_request(path, now, Urgency::InUse),
+            });
+            let mut input =
+                OpenInput { id, fingerprint, is_only_mapped, had_lost_its_name: now.is_none(), pin };
+            hashes::latest(fingerprint.version).inspect(|_| input.pin_large(file_manager, path, epoch));
+            (name, input)
+        };
+        Ok(Self(files.into_iter().map(describe).collect()))
+    }
+
+    /// Comes last, so that no fingerprint shows what the job has written after the cut of `epoch`. Fails if one of the files
+    /// has got away. Until `deadline` it hashes those that have grown while they were being hashed.
+    pub(super) fn complete(
+        &mut self,
+        file_manager: &FileManager,
+        epoch: Epoch,
+        deadline: Instant,
+        is_worth_hashing: impl Fn(&Path, FileVersion) -> bool,
+    ) -> io::Result<()> {
+        let changed = file_manager.changed_since(epoch, &self.unhashed().filter_map(|it| it.1).collect())?;
+        self.0.retain(|_, input| !changed.contains(&input.id));
+        for (path, input) in self.0.iter_mut().filter(|(_, it)| it.fingerprint.hash.is_none()) {
+            let then = hashes::complete(input.fingerprint);
+            let hash = then.hash.or_else(|| hashes::latest(then.version)?.hash);
+            input.fingerprint = then.with_hash(hash.or_else(|| {
+                is_worth_hashing(path, then.version).then(|| hashes::of_old_length(&then, path, deadline))?
+            }));
+            input.fingerprint.hash.inspect(|_| input.pin_large(file_manager, path, epoch));
+        }
+        let changed = file_manager.changed_since(epoch, &self.0.values().map(|it| it.id).collect())?;
+        self.0.retain(|_, input| !changed.contains(&input.id));
+        file_manager.note_unhashed_inputs(self.unhashed(), epoch);
+        let is_out_of_reach = |(path, input): &(&RawPath, &OpenInput)| {
+            input.had_lost_its_name
+                && input.pin.is_none()
+                && !input.is_only_mapped
+                && !file_manager.is_no_input(path)
+                && !file_manager.may_be_rolled_back_to(path, input.id, epoch)
+        };
+        // No restore could give the ranks that version. If it is still open at the next cut, they copy it.
+        match self.0.iter().find(is_out_of_reach) {
+            Some((path, _)) => Err(io::Error::other(format!(
+                "a rank had {} open, which another process replaced or removed just after the cut",
+                path.display()
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Also those that may have been written between the rank's look and the loss of their names.
+    fn unhashed(&self) -> impl Iterator<Item = (&Path, Option<FileId>)> {
+        let unhashed = self.0.iter().filter(|(_, it)| it.fingerprint.hash.is_none() || it.had_lost_its_name);
+        unhashed.map(|(path, input)| (&**path, Some(input.id)))
+    }
+
+    /// Those that the ranks go on reading.
+    pub(super) fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.0.iter().filter(|(_, input)| !input.is_only_mapped).map(|(path, _)| &**path)
+    }
+
+    /// After the rollback: describes a file that somebody has changed, which is for the coordinator to judge. A missing
+    /// file is a [`WrongInput`]. `locate` says where each file is now, unless it is not to be compared here.
+    pub(super) fn check(
+        &self,
+        file_manager: &FileManager,
+        (block, epoch): (Block, Epoch),
+        locate: impl Fn(&Path) -> Option<PathBuf>,
+    ) -> io::Result<Option<Changed>> {
+        let mut changed = None;
+        for (path, input) in self.0.iter().filter_map(|(path, it)| Some((locate(path)?, it))) {
+            let now = match open(&path) {
+                Ok(file) => Fingerprint::of(&file),
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
+                {
+                    None
+                }
+                // The rank opens it in spite of its mode, or says why it cannot.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
+                Err(error) => return Err(error),
+            };
+            let then = input.fingerprint.version;
+            let is_very_file = now.is_some_and(|now| now.version.id == then.id);
+            // A rollback may put a file back as another one with the same bytes.
+            let is_rebuilt = !is_very_file && file_manager.is_rebuilt(&path, input.id)?;
+            let is_as_rolled_back = (input.had_lost_its_name
+                && (is_rebuilt || (is_very_file && file_manager.is_changed_by_job(&path, epoch))))
+                || now.is_some_and(|it| input.fingerprint.is_rolled_back(&it, file_manager, &path, epoch));
+            if is_as_rolled_back || (input.is_only_mapped && !is_very_file) {
+                continue;
+            }
+            let input =
+                OpenInput { fingerprint: input.fingerprint.after_pin(file_manager, &path), ..input.clone() };
+            // A pin spares reading a large file, but leaves the ranks with one that has no name.
+            let pinned = input
+                .pin
+                .and_then(|pin| Some((pin, file_manager.pinned_path(pin)?)))
+                .filter(|_| !is_very_file);
+            if (pinned.is_none() || is_rebuilt || then.bytes <= SMALL_BYTES) && input.is_at(&path)? {
+                continue;
+            }
+            // A file that has been edited in place has been so under its pin too.
+            if let Some((pin, pinned)) = pinned {
+                if input.is_at(&pinned)? {
+                    file_manager.substitute_input(block, &path, pin)?;
+                    continue;
+                } else if input.is_at(&path)? {
+                    continue;
+                }
+            }
+            let is_in_doubt =
+                input.fingerprint.hash.is_none() && now.is_some_and(|it| it.version.bytes >= then.bytes);
+            let what = match now {
+                None => "has been removed since",
+                Some(_) if is_very_file && is_in_doubt => {
+                    "has been edited or touched since, and has no hash to compare (if its old bytes are unchanged, add --resume)"
+                }
+                Some(_) if is_very_file => "has been edited since",
+                Some(_) if is_in_doubt => {
+                    "has been replaced since, and has no hash to compare (if it is a true copy, name it with --exclude)"
+                }
+                Some(_) => "has been replaced since",
+            };
+            let reason = format!(
+                "the job had {} open at the snapshot, and that file {what}; put the version that the job was reading \
+                 there ({} bytes) and run the same command again, or start anew with --fresh",
+                path.display(),
+                then.bytes
+            );
+            if now.is_none() {
+                return Err(WrongInput(RunFailure::InDoubt(reason)).into());
+            }
+            if !is_very_file {
+                changed = Some(Changed { reason, is_another_file: true });
+            } else {
+                changed.get_or_insert(Changed { reason, is_another_file: false });
+            }
+        }
+        Ok(changed)
+    }
+}
+
+impl OpenInput {
+    /// Only once it has a hash. Until then its time of change is all that proves it the same, for other jobs too.
+    fn pin_large(&mut self, file_manager: &FileManager, path: &Path, epoch: Epoch) {
+        if self.pin.is_none() && !self.is_only_mapped {
+            self.pin = file_manager.pin_input(path, self.id, epoch, true);
+            let is_there =
+                || Fingerprint::at(path).is_some_and(|it| it.version.id == self.fingerprint.version.id);
+            self.had_lost_its_name |= self.pin.is_none() && !is_there();
+        }
+    }
+
+    /// The very file may also have grown, which the ranks would have seen in a plain run too.
+    fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let (then, Some(now)) = (self.fingerprint, Fingerprint::at(path)) else { return Ok(false) };
+        if now.version.id != then.version.id || now.version.bytes <= then.version.bytes {
+            return hashes::is_same(&then, path, now);
+        }
+        Ok(match then.hash {
+            Some(hash) => Hashing::new(open(path)?, then.version.bytes).finish()? == hash,
+            None => false,
+        })
+    }
+}

@@ -1,0 +1,115 @@
+//! The tree's links, as tasks that pass messages between a connection and the driver.
+
+use crate::inputs::{Input, Inputs};
+use cutline_net::{Connection, Frame, Network, Purpose};
+use cutline_protocol::{Down, LinkId, Stamp, Up};
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::io;
+use tokio::sync::mpsc;
+
+/// A link that is this far behind is dropped. Its successor starts from the present state.
+const BACKLOG_MAX: usize = 256;
+
+pub(crate) struct Links {
+    network: Network,
+    inputs: Inputs,
+    open: BTreeMap<LinkId, Link>,
+    accepted: u64,
+    /// The forms in which the newest desired state has gone out. Most children get the same, so it is encoded once.
+    told: (Stamp, Vec<(Down, Frame)>),
+}
+
+struct Link {
+    outbox: mpsc::Sender<Frame>,
+    task: tokio::task::AbortHandle,
+}
+
+impl Links {
+    pub(crate) fn new(network: Network, inputs: Inputs) -> Self {
+        Self { network, inputs, open: BTreeMap::new(), accepted: 0, told: Default::default() }
+    }
+
+    pub(crate) fn dial(&mut self, id: LinkId, address: String) {
+        let network = self.network.clone();
+        let connecting = async move { network.dial(&address, Purpose::Control).await };
+        self.open.insert(id, Link::spawn(id, connecting, self.inputs.clone(), Input::Down));
+    }
+
+    pub(crate) fn accept(&mut self, connection: Connection) {
+        self.accepted += 1;
+        let id = LinkId::Down(self.accepted);
+        self.open.insert(id, Link::spawn(id, async { Ok(connection) }, self.inputs.clone(), Input::Up));
+    }
+
+    pub(crate) fn send_up(&mut self, id: LinkId, up: Up) {
+        self.send(id, Frame::plain(&up));
+    }
+
+    pub(crate) fn send_down(&mut self, id: LinkId, down: Down) {
+        let Down::DesiredState { stamp, .. } = down else { return self.send(id, Frame::plain(&down)) };
+        if self.told.0 != stamp {
+            self.told = (stamp, Vec::new());
+        }
+        let frame = match self.told.1.iter().find(|(form, _)| *form == down) {
+            Some((_, frame)) => Ok(frame.clone()),
+            None => Frame::packed(&down).inspect(|frame| self.told.1.push((down, frame.clone()))),
+        };
+        self.send(id, frame);
+    }
+
+    pub(crate) fn is_open(&self, id: LinkId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    pub(crate) fn close(&mut self, id: LinkId) {
+        self.open.remove(&id);
+    }
+
+    fn send(&mut self, id: LinkId, frame: io::Result<Frame>) {
+        let Some(link) = self.open.get(&id) else { return };
+        if !frame.is_ok_and(|frame| link.outbox.try_send(frame).is_ok()) {
+            self.close(id);
+            self.inputs.send(Input::Closed(id));
+        }
+    }
+}
+
+impl Link {
+    fn spawn<Incoming: DeserializeOwned + Send + 'static>(
+        id: LinkId,
+        connecting: impl Future<Output = io::Result<Connection>> + Send + 'static,
+        inputs: Inputs,
+        wrap: fn(LinkId, Incoming) -> Input,
+    ) -> Self {
+        let (outbox, mut outgoing) = mpsc::channel::<Frame>(BACKLOG_MAX);
+        let task = tokio::spawn(async move {
+            let carrying = async {
+                let (mut reader, mut writer) = tokio::io::split(connecting.await?);
+                let sending = async {
+                    while let Some(frame) = outgoing.recv().await {
+                        frame.send(&mut writer).await?;
+                    }
+                    io::Result::Ok(())
+                };
+                let receiving = async {
+                    loop {
+                        inputs.send(wrap(id, cutline_net::receive(&mut reader).await?));
+                    }
+                };
+                tokio::select! { ended = sending => ended, ended = receiving => ended }
+            };
+            if let Err(error) = carrying.await {
+                tracing::debug!("{id:?} closed: {error}");
+            }
+            inputs.send(Input::Closed(id));
+        });
+        Self { outbox, task: task.abort_handle() }
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}

@@ -1,0 +1,76 @@
+//! The job's output files that no rollback can touch any more, for `cutline files --settled`.
+
+use crate::{Config, Layout};
+use cutline_files::FileManager;
+use cutline_protocol::{JobId, Record};
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+/// While the job runs, or can be resumed.
+pub fn so_far(config: &Config, record: &Record) -> io::Result<BTreeSet<PathBuf>> {
+    let places = config.places_with_key(record.job, &record.secret, "");
+    cutline_files::settled_files(
+        &places,
+        record.oldest_restore_point(),
+        record.restore_point(),
+        record.incarnation,
+    )
+}
+
+/// After exit 0: all output files that are still there. None if no node here has kept a list.
+pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<PathBuf>>> {
+    let mut all: Option<BTreeSet<_>> = None;
+    for node in layout.node_names()? {
+        match cutline_private::read_file(&list_path(layout, job, &node)) {
+            Ok(bytes) => {
+                let paths = bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
+                all.get_or_insert_default().extend(paths.filter(|path| path.is_file()));
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(all)
+}
+
+/// Does what the nodes of `--dir` do after exit 0, for a command that finds that they were killed first: keeps the
+/// list, and removes the journals.
+pub fn clear_up(config: &Config, record: &Record) -> io::Result<()> {
+    let hosted_by = |node: &str| {
+        let hosts = record.shape.all_blocks().zip(&record.hosts);
+        Vec::from_iter(hosts.filter(|(_, host)| host.name == node).map(|(block, _)| block))
+    };
+    let mut nodes = config.layout.node_names()?;
+    nodes.retain(|node| !hosted_by(node).is_empty());
+    let all = Vec::from_iter(nodes.iter().flat_map(|node| hosted_by(node)));
+    for node in &nodes {
+        let file_manager = FileManager::new(config.places_with_key(record.job, &record.secret, node));
+        let outputs = file_manager.all_outputs(&all)?;
+        let kept = outputs.as_ref().map_or(Ok(()), |files| keep(&config.layout, record.job, node, files));
+        if outputs.is_some() && !record.shape.shares_all_files {
+            let (noted, removed) = file_manager.note_run_and_remove_journal(
+                &record.left_files,
+                record.incarnation,
+                &hosted_by(node),
+            );
+            kept.and(noted).and(removed)?;
+        } else {
+            kept.and_then(|()| file_manager.remove_journal(&hosted_by(node)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Keeps the list beside the logs, because the journal is about to be removed. A zero byte ends each path.
+pub(crate) fn keep(layout: &Layout, job: JobId, node: &str, files: &BTreeSet<PathBuf>) -> io::Result<()> {
+    let bytes =
+        Vec::from_iter(files.iter().flat_map(|it| it.as_os_str().as_bytes().iter().copied().chain([0])));
+    crate::records::replace_durably(&list_path(layout, job, node), &bytes)
+}
+
+fn list_path(layout: &Layout, job: JobId, node: &str) -> PathBuf {
+    layout.logs().join(format!("outputs-{node}.{job}"))
+}

@@ -1,0 +1,214 @@
+//! Keeps the store in order, and moves pieces between nodes.
+
+use crate::archive::{Archive, ArchiveError};
+use crate::fault;
+use crate::inputs::{Input, Inputs};
+use crate::overflow::Overflow;
+use crate::worker::JobContext;
+use crate::yielding::Yielding;
+use cutline_guest::background::step_back;
+use cutline_net::{Connection, Purpose};
+use cutline_protocol::{
+    Block, Classified, CopyFault, CopyOrder, Digest, ErrorClass, Incarnation, JobId, Keep, PieceName, Report,
+    Secret, Stamp,
+};
+use cutline_store::{Store, StoreError};
+use std::path::Path;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// The store sends keep-alives, so only a dead peer is silent for this long.
+const STALL: Duration = Duration::from_secs(10);
+const ROOM_RETRY: Duration = Duration::from_secs(10);
+const ROUND: Duration = Duration::from_secs(1);
+const SCRUB_BYTES_PER_SECOND: u64 = 64 << 20;
+/// The scrub rests this many times as long as it works, and for some seconds at least.
+const SCRUB_REST_FACTOR: u32 = 4;
+const SCRUB_REST_MIN: Duration = Duration::from_secs(5);
+
+pub(crate) struct Storage {
+    pub(crate) store: Store,
+    pub(crate) overflow: Overflow,
+    keeps: mpsc::Sender<Keep>,
+    /// Locked while looking, so that an older list is never reported after a newer.
+    inputs: Mutex<Inputs>,
+}
+
+impl Storage {
+    pub(crate) fn open(
+        folder: &Path,
+        job: JobId,
+        secret: &Secret,
+        inputs: Inputs,
+    ) -> Result<Arc<Self>, StoreError> {
+        let (keeps, orders) = mpsc::channel();
+        let store = Store::open(folder, job, secret)?;
+        let storage =
+            Arc::new(Self { store, overflow: Overflow::default(), keeps, inputs: Mutex::new(inputs) });
+        storage.report_holdings();
+        let (collector, scrubber) = (storage.clone(), storage.clone());
+        thread::spawn(move || collector.collect_for_ever(&orders));
+        thread::spawn(move || scrubber.scrub_for_ever());
+        Ok(storage)
+    }
+
+    pub(crate) fn collect(&self, keep: Keep) {
+        self.overflow.handle_commit(keep.committed);
+        let _ = self.keeps.send(keep);
+    }
+
+    pub(crate) fn report_holdings(&self) {
+        self.inputs.lock().unwrap().report(Report::Holdings(self.store.pieces()));
+    }
+
+    /// The user hears of a failing disk from here: the snapshot may be aborted for another's complaint first.
+    pub(crate) fn handle_save_error(&self, block: Block, error: &StoreError) {
+        if self.overflow.handle_error(block, error) {
+            self.inputs.lock().unwrap().send(Input::Warning(error.to_string()));
+        }
+    }
+
+    pub(crate) fn serve(&self, connection: Connection) {
+        let (store, Ok(peer)) = (self.store.clone(), connection.into_blocking(STALL)) else { return };
+        // With no thread to be had the connection closes, and the copy is ordered again.
+        let _ = thread::Builder::new().spawn(move || {
+            crate::crowd::give_way();
+            step_back();
+            store
+                .serve(Yielding::new(peer))
+                .inspect_err(|error| tracing::info!("a copy was not served: {error}"))
+        });
+    }
+
+    fn collect_for_ever(&self, orders: &mpsc::Receiver<Keep>) {
+        let mut keep = None;
+        loop {
+            if let Some(newer) = orders.recv_timeout(ROUND).into_iter().chain(orders.try_iter()).last() {
+                self.shed(&newer.surplus);
+                keep = Some(newer);
+                crate::heap::give_back();
+            }
+            if let Some(keep) = &keep {
+                self.store.retain(|piece| keep.includes(piece));
+            }
+            self.report_holdings();
+        }
+    }
+
+    /// A copy too many is one more failure survived, so it stays for as long as the disk could take all that it
+    /// holds twice more.
+    fn shed(&self, surplus: &[PieceName]) {
+        let summaries = || self.store.pieces().into_iter().filter_map(|(piece, _)| self.store.summary(piece));
+        if !surplus.is_empty() && self.store.room_bytes() / 2 < summaries().map(|piece| piece.bytes).sum() {
+            self.store.retain(|piece| !surplus.contains(&piece));
+        }
+    }
+
+    /// A copy that has rotted is no longer claimed, and the coordinator then has it fetched again.
+    fn scrub_for_ever(&self) {
+        let mut rest = SCRUB_REST_MIN;
+        loop {
+            let pieces = self.store.pieces();
+            thread::sleep(rest);
+            let started = Instant::now();
+            for (piece, _) in pieces {
+                if let Err(error @ StoreError::Damaged { .. }) =
+                    self.store.verify_paced(piece, SCRUB_BYTES_PER_SECOND)
+                {
+                    self.inputs.lock().unwrap().send(Input::Warning(error.to_string()));
+                    self.report_holdings();
+                }
+            }
+            rest = SCRUB_REST_MIN.max(started.elapsed() * SCRUB_REST_FACTOR);
+        }
+    }
+}
+
+pub(crate) async fn fetch(job_context: &JobContext, order: CopyOrder, address: &str) {
+    let fetching = async {
+        let unreachable = |error: std::io::Error| CopyFault::Source(error.to_string());
+        let connection = job_context.site.network.dial(address, Purpose::Copy).await.map_err(unreachable)?;
+        let (peer, storage) =
+            (connection.into_blocking(STALL).map_err(unreachable)?, job_context.storage.clone());
+        // Not one of the runtime's threads, since a priority cannot be raised again.
+        let (outcome, fetched) = tokio::sync::oneshot::channel();
+        let fetching = thread::Builder::new().spawn(move || {
+            step_back();
+            outcome.send(
+                storage
+                    .store
+                    .fetch(order.piece, order.digest, Yielding::new(peer))
+                    .map(|_| storage.report_holdings()),
+            )
+        });
+        fetching.map_err(unreachable)?;
+        fetched.await.expect("a panic ends the process").map_err(|error| match error.is_disk_trouble() {
+            true => CopyFault::Disk(error.to_string()),
+            false => CopyFault::Source(error.to_string()),
+        })
+    };
+    let result = fetching.await;
+    match &result {
+        Ok(()) => fault::reach(
+            &job_context.site.config.layout,
+            &job_context.site.name,
+            "copied",
+            order.piece.snapshot.0,
+        ),
+        Err(fault) => tracing::info!("{} was not fetched from {address}: {fault:?}", order.piece),
+    }
+    job_context.report(Report::Fetched(order.id, result));
+}
+
+pub(crate) fn archive(job_context: &JobContext, id: Stamp, pieces: &[(PieceName, Digest)]) {
+    let outcome = match &job_context.site.config.archive {
+        Some(archive) => pieces
+            .iter()
+            .try_for_each(|&piece| {
+                archive.put(job_context.job, &job_context.secret, piece, &job_context.storage.store)
+            })
+            .map_err(|error| error.to_string()),
+        None => Err(format!("{} was started without --archive", job_context.site.name)),
+    };
+    job_context.report(Report::Archived(id, outcome));
+}
+
+pub(crate) fn unarchive(job_context: &JobContext, incarnation: Incarnation, piece: (PieceName, Digest)) {
+    let outcome = match &job_context.site.config.archive {
+        Some(archive) => get_once_there_is_room(job_context, archive, piece).map_err(|error| (error.class(), match error {
+            ArchiveError::Store(StoreError::PeerDamaged { how, .. }) => format!(
+                "{how}; put back a good copy of the archive, or run on the job's last machines with their --dir"
+            ),
+            error => error.to_string(),
+        })),
+        None => Err((ErrorClass::Corrupt, "this node was started without --archive".into())),
+    };
+    match outcome {
+        Ok(()) => job_context.storage.report_holdings(),
+        Err((class, error)) => {
+            let reason =
+                format!("{} cannot get {} from the archive: {error}", job_context.site.name, piece.0);
+            job_context.report(Report::NotUnarchived(incarnation, class.run_failure(reason)));
+        }
+    }
+}
+
+fn get_once_there_is_room(
+    job_context: &JobContext,
+    archive: &Archive,
+    piece: (PieceName, Digest),
+) -> Result<(), ArchiveError> {
+    loop {
+        match archive.get(job_context.job, &job_context.secret, piece, &job_context.storage.store) {
+            Err(ArchiveError::Store(full @ StoreError::Full { .. })) => {
+                job_context
+                    .site
+                    .inputs
+                    .send(Input::Warning(format!("the restore is waiting for room: {full}")));
+                thread::sleep(ROOM_RETRY);
+            }
+            outcome => return outcome,
+        }
+    }
+}

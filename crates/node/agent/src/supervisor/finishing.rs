@@ -1,0 +1,107 @@
+//! What happens between the exit of a block's last rank and the report that the block has finished.
+//!
+//! The end is a commit too: a block counts as finished only when losing its node would lose nothing.
+
+use super::children::{self, Child, RankProcess};
+use super::streams::Streams;
+use crate::input_check::InputRecord;
+use crate::inputs::Input;
+use crate::output::{Log, OutputMode, keep_logs};
+use crate::worker::JobContext;
+use cutline_protocol::{BlockNews, BlockState, Launch, Report};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+const POLL_MIN: Duration = Duration::from_millis(10);
+const POLL_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Finishing {
+    pub(super) job_context: Arc<JobContext>,
+    pub(super) launch: Launch,
+    pub(super) inputs: InputRecord,
+    pub(super) ranks: Vec<RankProcess>,
+    pub(super) streams: Vec<Arc<Streams>>,
+    /// Becomes true once every block of the job has exited.
+    pub(super) have_all_exited: watch::Receiver<bool>,
+}
+
+impl Finishing {
+    /// A rank that has exited stays as a process, so that it can be saved. `end_ranks` ends those processes.
+    pub(super) async fn run(mut self, end_ranks: impl FnOnce()) {
+        if self.printing_child().await.is_some() {
+            // The child may be waiting for its rank to go, which must stay while other blocks need snapshots.
+            self.wait_for_all_blocks().await;
+            end_ranks();
+            self.wait_for_printing_children().await;
+        }
+        let (job_context, block) = (self.job_context.clone(), self.launch.block);
+        self.streams.iter().for_each(|streams| streams.drain());
+        let logs = Vec::from_iter(self.streams.iter().flat_map(|streams| streams.logs()));
+        logs.iter().for_each(|log| log.close());
+        job_context.forwarder.flush(&logs).await;
+        let inputs = self.inputs.clone();
+        let syncing = spawn_blocking(move || {
+            inputs
+                .check_copies(&job_context.file_manager)
+                .and_then(|()| inputs.leave_doubts(&job_context.file_manager))
+                .and_then(|()| job_context.file_manager.finish(block))
+        });
+        let finished = syncing.await.expect("a panic ends the process");
+        self.job_context.pass_on_notices();
+        match finished {
+            Ok(results) => {
+                self.job_context.unsynced_blocks.fetch_sub(1, std::sync::atomic::Ordering::SeqCst);
+                self.report(BlockNews::Results(results));
+            }
+            Err(error) => {
+                let run_failure = crate::failure::run_failure("the job's files could not be synced", &error);
+                return self.job_context.report(Report::RunFailure(self.launch.incarnation, run_failure));
+            }
+        }
+        self.keep_logs(logs.clone()).await;
+        if self.job_context.site.config.output == OutputMode::Committed {
+            self.wait_for_all_blocks().await;
+            logs.iter().for_each(|log| log.release());
+            self.job_context.forwarder.flush(&logs).await;
+        }
+        self.report(BlockNews::State(BlockState::Finished));
+    }
+
+    async fn keep_logs(&self, logs: Vec<Arc<Log>>) {
+        let (job_context, launch) = (self.job_context.clone(), self.launch);
+        let keeping =
+            spawn_blocking(move || keep_logs(&job_context.site.config, job_context.job, launch, logs));
+        if let Some(warning) = keeping.await.expect("a panic ends the process") {
+            self.job_context.site.inputs.send(Input::Warning(warning));
+        }
+    }
+
+    async fn wait_for_all_blocks(&mut self) {
+        self.report(BlockNews::State(BlockState::Exited));
+        if self.have_all_exited.wait_for(|&have| have).await.is_err() {
+            // The incarnation is over, and this task is about to be cancelled.
+            std::future::pending().await
+        }
+    }
+
+    /// Like `mpirun`, waits for the children that can still write to the ranks' output, such as a `tee`.
+    async fn wait_for_printing_children(&self) {
+        let (began, mut has_warned) = (Instant::now(), false);
+        while let Some(child) = self.printing_child().await {
+            if began.elapsed() > children::PATIENCE && !std::mem::replace(&mut has_warned, true) {
+                self.job_context.site.inputs.send(Input::Warning(child.why_no_end()));
+            }
+            tokio::time::sleep((began.elapsed() / 4).clamp(POLL_MIN, POLL_MAX)).await;
+        }
+    }
+
+    async fn printing_child(&self) -> Option<Child> {
+        children::find(self.ranks.clone()).await.into_iter().find(Child::can_print)
+    }
+
+    fn report(&self, news: BlockNews) {
+        self.job_context.report(Report::Block(self.launch.incarnation, self.launch.block, news));
+    }
+}

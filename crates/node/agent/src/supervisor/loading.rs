@@ -1,0 +1,223 @@
+//! Starts a block's ranks, from the beginning or from a piece.
+
+use super::pipe::{Widening, ranks_per_machine};
+use super::process::{LaunchResources, Process};
+use super::saving::{FILES_PART, StreamOffsets, part_name};
+use super::streams::{Input, Streams};
+use super::{Inbox, News};
+use crate::failure;
+use crate::input_check::{self, InputRecord};
+use crate::output::{Log, Stream};
+use crate::worker::JobContext;
+use cutline_protocol::{
+    BlockNews, InputCheck, Launch, Rank, Report, RunFailure, describe_changed_inputs, is_io_failure,
+};
+use cutline_restorer::{SHARED_COPY_BYTES, SHARED_COPY_NAME};
+use cutline_store::PartReader;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::process::{Resource, getrlimit};
+use std::error::Error;
+use std::io::{self, BufRead, Read, Write};
+use std::os::fd::OwnedFd;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+/// What one rank had, or starts with, outside its process.
+struct RankResources {
+    logs: [Arc<Log>; 2],
+    input_bytes: u64,
+    journal: OwnedFd,
+    temporary_directory: Option<PathBuf>,
+    snapshot: Option<(PartReader, PartReader)>,
+}
+
+/// Adds each process as it is made, so that the caller can end them even if a later one fails.
+pub(super) async fn load(
+    job_context: &Arc<JobContext>,
+    launch: Launch,
+    inputs: &InputRecord,
+    inbox: &Inbox,
+    processes: &mut Vec<Process>,
+) -> Result<(), RunFailure> {
+    let (config, for_thread) = (&job_context.site.config, job_context.clone());
+    let failed = |error: Failure| {
+        failure::run_failure(
+            format_args!("{} could not load block {}", job_context.site.name, launch.block),
+            &*error,
+        )
+    };
+    let (record, inputs) = (inputs, inputs.clone());
+    let gathering = tokio::task::spawn_blocking(move || {
+        crate::room::wait_for(
+            &for_thread,
+            |error: &Failure| &**error,
+            || gather(&for_thread, launch, &inputs),
+        )
+        .inspect_err(|_| for_thread.storage.report_holdings())
+    });
+    let all_rank_resources = gathering.await.expect("a panic ends the process").map_err(failed)?;
+
+    let shared_copy =
+        launch.piece.map(|_| shared_copy()).transpose().map_err(|error| failed(error.into()))?;
+    for (rank, rank_resources) in config.settings.shape.ranks_of(launch.block).zip(all_rank_resources) {
+        let start = || {
+            let input = Input {
+                spool: (rank.0 == 0 && !record.has_input_ended()).then(|| config.layout.input_spool()),
+                read_bytes: rank_resources.input_bytes,
+                gate: record.input_gate(),
+                inbox: inbox.clone(),
+            };
+            let pour = |part| pour(job_context, part, inbox);
+            let launch_resources = LaunchResources {
+                streams: Streams::open(input, rank_resources.logs, job_context.forwarder.clone())?,
+                journal: rank_resources.journal,
+                temporary_directory: rank_resources.temporary_directory,
+                core: job_context.cores.as_ref().and_then(|cores| cores.take(rank)),
+                snapshot: rank_resources
+                    .snapshot
+                    .map(|(image, record)| io::Result::Ok((pour(image)?, pour(record)?)))
+                    .transpose()?,
+                shared_copy: shared_copy.as_ref().map(OwnedFd::try_clone).transpose()?,
+            };
+            Process::spawn(config, rank, launch_resources, processes.len(), inbox)
+        };
+        let process = start().map_err(|error| match launch.piece {
+            None if !is_io_failure(&error) => RunFailure::Unsupported(format!(
+                "{} cannot start rank {rank}: {error}",
+                job_context.site.name
+            )),
+            _ => failed(error.into()),
+        })?;
+        processes.push(process);
+    }
+    Ok(())
+}
+
+/// An empty file in memory, which the restorers fill. A limit on the size of files holds for it too.
+fn shared_copy() -> io::Result<OwnedFd> {
+    let limit_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+    let copy = memfd_create(SHARED_COPY_NAME, MemfdFlags::CLOEXEC)?;
+    ftruncate(&copy, limit_bytes.min(SHARED_COPY_BYTES as u64))?;
+    Ok(copy)
+}
+
+fn gather(
+    job_context: &JobContext,
+    launch: Launch,
+    inputs: &InputRecord,
+) -> Result<Vec<RankResources>, Failure> {
+    let config = &job_context.site.config;
+    let part = |name: &str| {
+        launch.piece.map(|(piece, digest)| job_context.storage.store.read(piece, digest, name)).transpose()
+    };
+    match launch.piece.zip(part(FILES_PART)?) {
+        Some(((piece, _), files)) => job_context.file_manager.load(launch.block, piece.snapshot, files)?,
+        None => job_context.file_manager.begin(launch.block)?,
+    }
+    let goes_back = launch.piece.is_none() || config.settings.from.is_some();
+    if goes_back && launch.is_new_command && !config.accepts_changed_inputs {
+        job_context.file_manager.note_begun_anew(launch.block);
+    }
+    match part(input_check::PART)? {
+        Some(saved) => report_inputs(
+            job_context,
+            launch,
+            inputs.load(&job_context.site.name, &job_context.file_manager, saved)?,
+        ),
+        None => report_inputs(
+            job_context,
+            launch,
+            inputs.begin(&job_context.site.name, &job_context.file_manager)?,
+        ),
+    }
+    if let Some((piece, _)) = launch.piece {
+        crate::fault::reach(&config.layout, &job_context.site.name, "inputs_checked", piece.snapshot.0);
+    }
+    let temporary_directory = job_context.file_manager.temporary_directory(launch.block)?;
+    let rank_resources = |rank: Rank| {
+        let mut bytes = Vec::new();
+        let bookmark = match part(&part_name(rank, "bookmark"))? {
+            Some(mut part) => part.read_to_end(&mut bytes).map(|_| postcard::from_bytes(&bytes))??,
+            None => StreamOffsets::default(),
+        };
+        let log = |stream: Stream| {
+            let log = Log::create(&config.layout.rank_log(rank, stream.name()), rank, stream, config.output);
+            if let Some(saved) = part(&part_name(rank, stream.name()))? {
+                // The bookmark was made before the commit, and so before committed lines were printed.
+                let printed_bytes = bookmark.printed_bytes[stream as usize];
+                log.load(saved, if launch.is_printed { u64::MAX } else { printed_bytes })?;
+            }
+            Ok::<_, Failure>(Arc::new(log))
+        };
+        Ok(RankResources {
+            logs: [log(Stream::Out)?, log(Stream::Err)?],
+            input_bytes: bookmark.input_bytes,
+            journal: job_context.file_manager.attach(rank, launch.block, launch.incarnation, launch.epoch)?,
+            temporary_directory: temporary_directory.clone(),
+            snapshot: part(&part_name(rank, "image"))?.zip(part(&part_name(rank, "record"))?),
+        })
+    };
+    config.settings.shape.ranks_of(launch.block).map(rank_resources).collect()
+}
+
+fn report_inputs(job_context: &JobContext, launch: Launch, check: InputCheck) {
+    let accepted =
+        describe_changed_inputs([&check].into_iter()).filter(|_| check.is_accepted && launch.block.0 == 0);
+    if let Some(changes) = accepted {
+        let rest = if check.changed_open_input.is_some() {
+            ", and reads on in the new version of an open file"
+        } else {
+            ""
+        };
+        let warning = format!("{changes}; the job goes on with what it had read before{rest}");
+        job_context.site.inputs.send(crate::inputs::Input::Warning(warning));
+    }
+    job_context.report(Report::Block(launch.incarnation, launch.block, BlockNews::Inputs(check)));
+}
+
+/// Returns a pipe that a thread fills with the part's verified bytes.
+fn pour(job_context: &Arc<JobContext>, mut part: PartReader, inbox: &Inbox) -> io::Result<OwnedFd> {
+    let (reader, writer) = std::io::pipe()?;
+    let mut writer = Widening::new(writer, ranks_per_machine(&job_context.site.config));
+    let (job_context, inbox) = (job_context.clone(), inbox.clone());
+    std::thread::Builder::new().name("load".into()).spawn(move || {
+        loop {
+            match part.fill_buf() {
+                // A reader that has gone away is a dead rank, which its exit will report.
+                Ok(bytes) if bytes.is_empty() || writer.write_all(bytes).is_err() => return,
+                Ok(bytes) => {
+                    let count = bytes.len();
+                    part.consume(count);
+                }
+                Err(error) => {
+                    job_context.storage.report_holdings();
+                    let name = &job_context.site.name;
+                    // Said before the pipe closes, so that the rank's own complaint comes second.
+                    return inbox
+                        .send(News::RunFailure(RunFailure::Interrupted(format!("on {name}, {error}"))));
+                }
+            }
+        }
+    })?;
+    Ok(reader.into())
+}
+
+#[cfg(test)]
+mod fuzz {
+    use super::*;
+
+    #[test]
+    fn bookmark_and_log() {
+        let folder = cutline_fuzz::scratch_folder();
+        let bookmark = postcard::to_stdvec(&StreamOffsets { input_bytes: 3, printed_bytes: [8, 0] }).unwrap();
+        cutline_fuzz::check("bookmark_and_log", &[[&bookmark[..], b"day 1\nday 2\n"].concat()], |bytes| {
+            let Ok((bookmark, saved)) = postcard::take_from_bytes::<StreamOffsets>(bytes) else {
+                return false;
+            };
+            let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out, Default::default());
+            log.load(saved, bookmark.printed_bytes[0]).is_ok() && log.printed_bytes() <= log.len_bytes()
+        });
+    }
+}

@@ -1,0 +1,489 @@
+//! One block of ranks in one incarnation: starts or restores them, and takes them through snapshots.
+
+mod children;
+mod cores;
+mod finishing;
+mod gauge;
+mod loading;
+mod pipe;
+mod process;
+mod saving;
+mod socket;
+mod streams;
+mod throttle;
+
+pub(crate) use cores::Cores;
+pub(crate) use process::withhold_inherited_descriptors;
+
+use crate::input_check::InputRecord;
+use crate::output::{Log, OutputMode};
+use crate::worker::JobContext;
+use children::RankProcess;
+use cutline_protocol::rank::{FromRank, ToRank, Welcome};
+use cutline_protocol::wait::RankWait;
+use cutline_protocol::{
+    BlockNews, BlockState, Direction, Epoch, Launch, Rank, Report, RunFailure, Saving, Step,
+};
+use cutline_protocol::{Interval, SnapshotStats, Then, UserRequest, Waiting};
+use finishing::Finishing;
+use gauge::Gauge;
+use process::Process;
+use saving::Saver;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::sync::Arc;
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
+
+pub(crate) struct Supervisor {
+    inbox: Inbox,
+    task: JoinHandle<()>,
+}
+
+#[derive(Clone)]
+struct Inbox(mpsc::UnboundedSender<News>);
+
+enum News {
+    Directed(Direction),
+    Committed(Epoch),
+    /// This snapshot was announced a while ago.
+    Overdue(Epoch),
+    /// The ranks have exited, and no snapshot will need their processes any more.
+    EndRanks,
+    Dismissed,
+    /// From the rank at this index in the block.
+    Said(usize, FromRank),
+    Exited(usize, ExitStatus),
+    Saving(Epoch, Saving),
+    RunFailure(RunFailure),
+}
+
+struct SupervisorTask {
+    job_context: Arc<JobContext>,
+    launch: Launch,
+    inbox: Inbox,
+    processes: Vec<Process>,
+    state: BlockState,
+    /// The newest snapshot that the ranks have been told of.
+    epoch: Epoch,
+    saver: Option<Saver>,
+    has_commit: bool,
+    /// Of the ranks that wait, by their index.
+    waits: std::collections::BTreeMap<usize, RankWait>,
+    gauge: Gauge,
+    inputs: InputRecord,
+    /// Work in the background that must not outlive the ranks.
+    tasks: JoinSet<()>,
+    have_all_exited: watch::Sender<bool>,
+}
+
+impl Supervisor {
+    pub(crate) fn start(
+        job_context: Arc<JobContext>,
+        launch: Launch,
+        first: Option<cutline_protocol::FirstInputs>,
+    ) -> Self {
+        let (sender, news) = mpsc::unbounded_channel();
+        let inbox = Inbox(sender);
+        let (processes, state) = (Vec::new(), BlockState::Loading);
+        let supervisor_task = SupervisorTask {
+            inputs: InputRecord::new(
+                job_context.site.config.clone(),
+                launch,
+                first,
+                job_context.site.inputs.clone(),
+            ),
+            job_context,
+            launch,
+            inbox: inbox.clone(),
+            processes,
+            state,
+            epoch: launch.epoch,
+            saver: None,
+            has_commit: launch.piece.is_some(),
+            waits: Default::default(),
+            gauge: Gauge::start(Vec::new()),
+            tasks: JoinSet::new(),
+            have_all_exited: watch::Sender::new(false),
+        };
+        Self { inbox, task: tokio::spawn(supervisor_task.run(news)) }
+    }
+
+    pub(crate) fn direct(&self, direction: Direction) {
+        self.inbox.send(News::Directed(direction));
+    }
+
+    pub(crate) fn handle_commit(&self, snapshot: Epoch) {
+        self.inbox.send(News::Committed(snapshot));
+    }
+
+    /// The task ends when the ranks are dead and their output is in their logs.
+    pub(crate) fn dismiss(self) -> JoinHandle<()> {
+        self.inbox.send(News::Dismissed);
+        self.task
+    }
+}
+
+impl Inbox {
+    fn send(&self, news: News) {
+        let _ = self.0.send(news);
+    }
+}
+
+impl SupervisorTask {
+    async fn run(mut self, mut news: mpsc::UnboundedReceiver<News>) {
+        if let Err(run_failure) =
+            loading::load(&self.job_context, self.launch, &self.inputs, &self.inbox, &mut self.processes)
+                .await
+        {
+            self.report_run_failure(run_failure);
+        }
+        while let Some(news) = news.recv().await {
+            match news {
+                News::Dismissed => break,
+                News::Directed(direction) => self.handle_direction(direction),
+                News::Committed(snapshot) => {
+                    if snapshot > Epoch(0) && !std::mem::replace(&mut self.has_commit, true) {
+                        self.inputs.end_survey();
+                    }
+                    self.report_once_printed(snapshot)
+                }
+                News::Overdue(epoch) => self.report_children_in_the_way(epoch),
+                News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
+                News::Said(index, message) => self.handle_message(index, message),
+                News::Exited(index, status) => self.handle_exit(index, status),
+                News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
+                    let figures = SnapshotStats { toll: self.gauge.handle_saved(), ..figures };
+                    self.report_saving(epoch, Saving::Saved(digest, figures))
+                }
+                News::Saving(epoch, saving) => self.report_saving(epoch, saving),
+                News::RunFailure(run_failure) => self.report_run_failure(run_failure),
+            }
+            while self.tasks.try_join_next().is_some() {}
+        }
+        self.tasks.abort_all();
+        self.saver = None;
+        self.processes.iter_mut().for_each(Process::kill);
+        for process in self.processes {
+            process.bury().await;
+        }
+    }
+
+    fn handle_direction(&mut self, direction: Direction) {
+        match direction {
+            Direction::Run => {
+                self.tell_all(&ToRank::Run);
+                self.announce_offsets();
+                self.gauge = Gauge::start(self.processes.iter().map(|process| process.pid).collect());
+                self.state = BlockState::Running;
+                self.report(BlockNews::State(BlockState::Running));
+                self.tasks.spawn(self.inputs.clone().attend(self.job_context.clone()));
+            }
+            Direction::Snapshot(epoch, Step::Prepare) => {
+                self.epoch = epoch;
+                self.gauge.handle_prepare();
+                self.check_later(epoch);
+                match Saver::start(
+                    &self.job_context,
+                    self.launch.block,
+                    epoch,
+                    &self.processes,
+                    &self.inputs,
+                    &self.inbox,
+                ) {
+                    Ok(saver) => {
+                        if self.saver.insert(saver).is_relayed {
+                            self.report(BlockNews::Relaying(epoch));
+                        }
+                    }
+                    Err(error) => self.report(BlockNews::Saving(epoch, Saving::Failed(error.to_string()))),
+                }
+            }
+            Direction::Snapshot(epoch, Step::Cut) => self.tell_all(&ToRank::Cut(epoch)),
+            Direction::Snapshot(epoch, Step::Seal) => {
+                self.saver.iter().filter(|_| epoch == self.epoch).for_each(Saver::handle_seal);
+                self.tell_all(&ToRank::Seal(epoch));
+            }
+            Direction::Hurry => {
+                if let Some(saver) = &mut self.saver {
+                    saver.hurry();
+                    self.tell_all(&ToRank::Hurry);
+                }
+            }
+            Direction::Close(epoch) => {
+                self.gauge.handle_close();
+                self.saver = None;
+                self.tell_all(&ToRank::Abandon(epoch));
+            }
+            Direction::PrintRest => _ = self.have_all_exited.send_replace(true),
+        }
+    }
+
+    fn handle_message(&mut self, index: usize, message: FromRank) {
+        let rank = self.processes[index].rank;
+        if let FromRank::Cut(epoch, _) = message {
+            self.processes[index].last_cut = epoch;
+        }
+        match message {
+            FromRank::Hello => {
+                self.report_saving(
+                    self.epoch,
+                    Saving::Failed(format!("rank {rank} started another program")),
+                );
+                match self.welcome(index) {
+                    Ok(()) => {}
+                    Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                        self.report_run_failure(RunFailure::Unsupported(format!(
+                            "rank {rank}: called exec after MPI_Init, which would lose its messages; start the \
+                             other program with system() instead"
+                        )));
+                    }
+                    Err(error) => self.report_run_failure(RunFailure::Interrupted(format!(
+                        "rank {rank} could not be connected: {error}"
+                    ))),
+                }
+            }
+            FromRank::Opened { path, version, access } => {
+                self.inputs.handle_opened(path, version, access, self.processes[index].last_cut)
+            }
+            FromRank::Looked(path, look) => self.inputs.handle_look(path, look),
+            FromRank::Warning(text) => self.inputs.warn_once(text),
+            FromRank::Waits(wait) => self.handle_wait(index, wait),
+            FromRank::Loaded => self.handle_loaded(index),
+            FromRank::Finished => self.handle_finished(index),
+            FromRank::SnapshotWanted { after } => {
+                self.job_context.report(Report::UserRequest(UserRequest { after, then: Then::Continue }))
+            }
+            FromRank::Aborted(code) => self.report_failed_exit(rank, code),
+            FromRank::Unsupported(reason) => {
+                self.report_run_failure(RunFailure::Unsupported(format!("rank {rank}: {reason}")))
+            }
+            FromRank::InDoubt(reason) => {
+                self.report_run_failure(RunFailure::InDoubt(format!("rank {rank}: {reason}")))
+            }
+            FromRank::IoFailed(reason) => {
+                self.report_run_failure(RunFailure::NodeFailed(format!("rank {rank}: {reason}")))
+            }
+            FromRank::Failed(epoch, reason) => {
+                self.report_saving(epoch, Saving::Failed(format!("rank {rank}: {reason}")))
+            }
+            FromRank::Prepared(epoch)
+            | FromRank::Cut(epoch, _)
+            | FromRank::Counted(epoch, _)
+            | FromRank::Held(epoch, _)
+            | FromRank::Sealed(epoch, _) => {
+                let saver = self.saver.as_mut().filter(|_| epoch == self.epoch);
+                if matches!(message, FromRank::Held(..))
+                    && saver.as_ref().is_none_or(|it| !it.has_held_a_rank())
+                {
+                    self.job_context.site.inputs.send(crate::inputs::Input::Warning(format!(
+                        "memory is too short to save rank {rank} while it runs, so it waits for snapshot {epoch} to \
+                         be written; leave more memory free, or use a faster disk"
+                    )));
+                }
+                let is_cut = matches!(message, FromRank::Cut(..)) && saver.is_some();
+                if let Some(saving) = saver.and_then(|saver| saver.handle_message(index, message)) {
+                    self.report_saving(epoch, saving);
+                }
+                if let Some(wait) = self.saver.as_ref().filter(|_| is_cut).and_then(Saver::wait_at_cut) {
+                    self.report(BlockNews::WaitAtCut(epoch, wait));
+                }
+            }
+        }
+    }
+
+    fn handle_wait(&mut self, index: usize, wait: Option<RankWait>) {
+        let did_all_wait = self.waits.len() == self.processes.len();
+        match wait {
+            Some(wait) => self.waits.insert(index, wait),
+            None => self.waits.remove(&index),
+        };
+        let do_all_wait = self.waits.len() == self.processes.len();
+        if did_all_wait || do_all_wait {
+            self.report(BlockNews::Waits(do_all_wait.then(|| self.waits.values().cloned().collect())));
+        }
+    }
+
+    fn welcome(&mut self, index: usize) -> io::Result<()> {
+        let (site, process) = (&self.job_context.site, &mut self.processes[index]);
+        let (rank, size) = (process.rank, site.config.settings.shape.ranks);
+        let welcome = Welcome {
+            job: self.job_context.job,
+            rank,
+            size,
+            program_index: site.config.program_of(rank).0,
+            epoch: self.epoch,
+        };
+        let (link_broker, record) = (site.link_broker.connect(rank)?, process.record.take());
+        let mut descriptors = vec![link_broker.as_fd()];
+        descriptors.extend(process.streams.descriptors());
+        descriptors.extend(record.as_ref().map(AsFd::as_fd));
+        process.is_loaded = false;
+        process.socket.send(&ToRank::Welcome(welcome), &descriptors)
+    }
+
+    fn handle_loaded(&mut self, index: usize) {
+        self.processes[index].is_loaded = true;
+        if self.state >= BlockState::Running {
+            // It has called `exec`, and the others are long under way.
+            let _ = self.processes[index].socket.send(&ToRank::Run, &[]);
+        } else if self.processes.iter().all(|process| process.is_loaded) {
+            self.report(BlockNews::Loaded {
+                pids: self.processes.iter().map(|process| process.pid).collect(),
+            });
+        }
+    }
+
+    fn handle_exit(&mut self, index: usize, status: ExitStatus) {
+        let process = &mut self.processes[index];
+        let rank = process.rank;
+        process.is_gone = true;
+        self.report_saving(self.epoch, Saving::Failed(format!("rank {rank} is gone")));
+        match (status.code(), status.signal()) {
+            (Some(_), _) if self.state < BlockState::Running => {
+                self.report_run_failure(self.stillbirth(rank, status))
+            }
+            (Some(0), _) => self.handle_finished(index),
+            (Some(code), _) => self.report_failed_exit(rank, code),
+            (None, signal) => {
+                self.report_run_failure(RunFailure::Signalled(rank, signal.unwrap_or_default()))
+            }
+        }
+    }
+
+    /// If the block has moved, the program may have failed on an input that is wrong on this machine only.
+    fn report_failed_exit(&mut self, rank: Rank, code: i32) {
+        if !self.inputs.has_moved() {
+            return self.report_run_failure(RunFailure::Exited(rank, code));
+        }
+        let (inputs, job_context, inbox) =
+            (self.inputs.clone(), self.job_context.clone(), self.inbox.clone());
+        self.tasks.spawn_blocking(move || {
+            // The check itself reports a wrong input, before the exit code.
+            let _ = inputs.check_copies(&job_context.file_manager);
+            inbox.send(News::RunFailure(RunFailure::Exited(rank, code)));
+        });
+    }
+
+    /// A process that exits before it has been told to run never reached the program's own code.
+    fn stillbirth(&self, rank: Rank, status: ExitStatus) -> RunFailure {
+        match self.launch.piece {
+            Some(_) => RunFailure::Interrupted(format!("rank {rank} could not be restored ({status})")),
+            None => {
+                RunFailure::Unsupported(format!("rank {rank} could not be started under cutline ({status})"))
+            }
+        }
+    }
+
+    fn handle_finished(&mut self, index: usize) {
+        self.processes[index].has_finished = true;
+        if self.state == BlockState::Finished || !self.processes.iter().all(|process| process.has_finished) {
+            return;
+        }
+        self.state = BlockState::Finished;
+        let finishing = Finishing {
+            job_context: self.job_context.clone(),
+            launch: self.launch,
+            inputs: self.inputs.clone(),
+            ranks: self.rank_processes(|_| true),
+            streams: self.processes.iter().map(|process| process.streams.clone()).collect(),
+            have_all_exited: self.have_all_exited.subscribe(),
+        };
+        let inbox = self.inbox.clone();
+        self.tasks.spawn(finishing.run(move || inbox.send(News::EndRanks)));
+    }
+
+    fn logs(&self) -> Vec<Arc<Log>> {
+        self.processes.iter().flat_map(|process| process.streams.logs()).collect()
+    }
+
+    /// Lets the printer say how much of the redone output is left. Ranks that never print cost it nothing.
+    fn announce_offsets(&self) {
+        let is_first_block = self.launch.block.0 == 0;
+        let logs = self.logs().into_iter().filter(|log| is_first_block || log.len_bytes() > 0);
+        logs.filter(|_| self.launch.incarnation.0 > 1).for_each(|log| log.announce_offset());
+        self.job_context.forwarder.wake();
+    }
+
+    fn report_once_printed(&mut self, snapshot: Epoch) {
+        if self.job_context.site.config.output == OutputMode::Committed {
+            let (job_context, logs, launch) = (self.job_context.clone(), self.logs(), self.launch);
+            self.tasks.spawn(async move {
+                job_context.forwarder.flush(&logs).await;
+                job_context.report(Report::Block(
+                    launch.incarnation,
+                    launch.block,
+                    BlockNews::Printed(snapshot),
+                ));
+            });
+        }
+    }
+
+    fn check_later(&mut self, epoch: Epoch) {
+        let inbox = self.inbox.clone();
+        self.tasks.spawn(async move {
+            tokio::time::sleep(children::PATIENCE).await;
+            inbox.send(News::Overdue(epoch));
+        });
+    }
+
+    /// A rank cannot be saved while it has a child, so it does not get ready for the snapshot.
+    fn report_children_in_the_way(&mut self, epoch: Epoch) {
+        let Some(saver) = self.saver.as_ref().filter(|_| epoch == self.epoch) else { return };
+        let late = self.rank_processes(|index| !saver.is_prepared(index));
+        if late.is_empty() {
+            return;
+        }
+        let (job_context, launch, inbox) = (self.job_context.clone(), self.launch, self.inbox.clone());
+        let may_refuse = !self.has_commit && job_context.site.config.settings.interval != Interval::Off;
+        self.tasks.spawn(async move {
+            let found = children::find(late.clone()).await;
+            let Some(child) = found.first() else {
+                tokio::time::sleep(children::PATIENCE).await;
+                return inbox.send(News::Overdue(epoch));
+            };
+            let waiting = Waiting { snapshot: epoch, rank: child.rank, reason: child.why_no_snapshot() };
+            job_context.report(Report::Block(launch.incarnation, launch.block, BlockNews::Waiting(waiting)));
+            let patience = job_context.site.config.settings.rank_timeout.saturating_mul(2);
+            let polls = || job_context.file_manager.child_polls(child.rank);
+            if may_refuse && children::stays(child, late, polls, patience).await {
+                inbox.send(News::RunFailure(RunFailure::Unsupported(format!(
+                    "the job has never been saved, because of rank {}: {}; or run unprotected, with --interval off",
+                    child.rank,
+                    child.why_no_snapshot()
+                ))));
+            }
+        });
+    }
+
+    fn rank_processes(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<RankProcess> {
+        let wanted = self.processes.iter().enumerate().filter(|(index, _)| is_wanted(*index));
+        wanted.map(|(_, process)| process.identity.clone()).collect()
+    }
+
+    fn tell_all(&self, message: &ToRank) {
+        // A rank that cannot be told is dead, which its exit will report.
+        self.processes.iter().for_each(|process| _ = process.socket.send(message, &[]));
+    }
+
+    /// Only the open snapshot is spoken of, and never again once it has failed.
+    fn report_saving(&mut self, epoch: Epoch, saving: Saving) {
+        if epoch == self.epoch && self.saver.is_some() {
+            if matches!(saving, Saving::Failed(_) | Saving::Saved(..)) {
+                self.saver = None;
+            }
+            self.report(BlockNews::Saving(epoch, saving));
+        }
+    }
+
+    fn report(&self, news: BlockNews) {
+        self.job_context.report(Report::Block(self.launch.incarnation, self.launch.block, news));
+    }
+
+    fn report_run_failure(&self, run_failure: RunFailure) {
+        tracing::warn!("{run_failure:?}");
+        self.job_context.report(Report::RunFailure(self.launch.incarnation, run_failure));
+    }
+}

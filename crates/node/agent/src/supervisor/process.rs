@@ -1,0 +1,217 @@
+//! One rank's process: the program, or the restorer that will become it.
+
+use super::children::RankProcess;
+use super::cores::Core;
+use super::socket::Socket;
+use super::streams::Streams;
+use super::{Inbox, News};
+use crate::Config;
+use crate::runtime::{self, Runtime};
+use cutline_guest::{
+    AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, LIBRARY_FD, LIBRARY_PATH, SHARED_COPY_FD,
+};
+use cutline_protocol::Rank;
+use rustix::process::{Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio::process::Command;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+
+pub(super) struct Process {
+    pub(super) rank: Rank,
+    pub(super) pid: u32,
+    pub(super) identity: RankProcess,
+    pub(super) socket: Socket,
+    pub(super) streams: Arc<Streams>,
+    /// The recorded messages, until a restored rank has been handed them.
+    pub(super) record: Option<OwnedFd>,
+    pub(super) is_loaded: bool,
+    pub(super) has_finished: bool,
+    /// The newest snapshot that it has taken its cut for.
+    pub(super) last_cut: cutline_protocol::Epoch,
+    pub(super) is_gone: bool,
+    /// Dropping it kills the process.
+    lifeline: Option<oneshot::Sender<()>>,
+    watcher: JoinHandle<()>,
+    _helpers: JoinSet<()>,
+    _core: Option<Core>,
+}
+
+/// What a rank is started with.
+pub(super) struct LaunchResources {
+    pub(super) streams: (Arc<Streams>, JoinSet<()>),
+    pub(super) journal: OwnedFd,
+    /// The block's own `$TMPDIR`, if the machine's would not follow it.
+    pub(super) temporary_directory: Option<PathBuf>,
+    pub(super) core: Option<Core>,
+    /// Pipes with the image and the recorded messages.
+    pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
+    /// For a restore: where the block's ranks share their programs and libraries.
+    pub(super) shared_copy: Option<OwnedFd>,
+}
+
+impl Process {
+    pub(super) fn spawn(
+        config: &Config,
+        rank: Rank,
+        launch_resources: LaunchResources,
+        index: usize,
+        inbox: &Inbox,
+    ) -> io::Result<Self> {
+        let LaunchResources {
+            streams: (streams, mut helpers),
+            journal,
+            temporary_directory,
+            core,
+            snapshot,
+            shared_copy,
+        } = launch_resources;
+        let (image, record) = snapshot.unzip();
+        let (socket, their_socket) = Socket::pair()?;
+        let runtime = runtime::own()?;
+        let mut command =
+            if image.is_some() { restorer(runtime) } else { program(config, rank, temporary_directory) };
+        if let Some(&cpus) = core.as_deref() {
+            // SAFETY: between `fork` and `exec` this makes one system call.
+            unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &cpus)?)) };
+        }
+        let [stdin, stdout, stderr] = streams.pipes();
+        command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
+        let inodes = RankProcess::inodes(&their_socket, [stdout, stderr])?;
+        pass_descriptors(
+            &mut command,
+            [
+                (Some(their_socket), AGENT_FD),
+                (Some(journal), JOURNAL_FD),
+                (image, IMAGE_FD),
+                (shared_copy, SHARED_COPY_FD),
+                (Some(runtime.library().try_clone_to_owned()?), LIBRARY_FD),
+            ],
+        )?;
+        let mut child = command.spawn()?;
+        let pid = child.id().expect("it has not been waited for");
+
+        let (listening, listener) = (socket.clone(), inbox.clone());
+        helpers.spawn(async move {
+            while let Some(message) = listening.receive().await {
+                listener.send(News::Said(index, message));
+            }
+        });
+        let ((lifeline, cut_loose), inbox) = (oneshot::channel(), inbox.clone());
+        let watched = crate::watchdog::Watched::new(pid, rank);
+        let watcher = tokio::spawn(async move {
+            let _watched = watched;
+            tokio::select! {
+                Ok(status) = child.wait() => inbox.send(News::Exited(index, status)),
+                _ = cut_loose => drop(child.kill().await),
+            }
+        });
+        let (is_loaded, has_finished, is_gone, lifeline) = (false, false, false, Some(lifeline));
+        Ok(Self {
+            rank,
+            pid,
+            identity: RankProcess { rank, pid, inodes },
+            socket,
+            streams,
+            record,
+            is_loaded,
+            has_finished,
+            last_cut: Default::default(),
+            is_gone,
+            lifeline,
+            watcher,
+            _helpers: helpers,
+            _core: core,
+        })
+    }
+
+    pub(super) fn kill(&mut self) {
+        (self.lifeline, self.is_gone) = (None, true);
+    }
+
+    /// Waits for a killed process to be gone, and takes its last words.
+    pub(super) async fn bury(self) {
+        let _ = self.watcher.await;
+        self.streams.drain();
+    }
+}
+
+/// The kernel decides at `exec`, by the stack's limit, how far below the stack new mappings begin. The rank may have
+/// had a higher limit than the agent, so the restorer starts with the highest. The rank's own is put back later.
+fn restorer(runtime: &Runtime) -> Command {
+    let mut command = Command::from(runtime.restorer());
+    let Rlimit { maximum, .. } = getrlimit(Resource::Stack);
+    // SAFETY: between `fork` and `exec` this makes one system call.
+    unsafe {
+        command.pre_exec(move || Ok(setrlimit(Resource::Stack, Rlimit { current: maximum, maximum })?))
+    };
+    command
+}
+
+fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) -> Command {
+    let (_, program) = config.program_of(rank);
+    let mut command = Command::new(&program.words[0]);
+    command.envs(temporary_directory.map(|path| ("TMPDIR", path)));
+    let numbered = |word: &OsString| match (program.range_start, word.to_str()) {
+        (Some(start), Some(word)) => {
+            word.replace("%t", &rank.to_string()).replace("%o", &(rank.0 - start).to_string()).into()
+        }
+        _ => word.clone(),
+    };
+    command.args(program.words[1..].iter().map(numbered)).envs(program.environment.iter().cloned());
+    // A block never parts, so these stay true when it moves. Another block may come to share its machine.
+    let shape = &config.settings.shape;
+    let mut blocks = shape.all_blocks().map(|block| shape.rank_range(block));
+    let block = blocks.find(|ranks| ranks.contains(&rank.0)).expect("every rank belongs to a block");
+    command.env("OMPI_COMM_WORLD_LOCAL_RANK", (rank.0 - block.start).to_string());
+    command.env("OMPI_COMM_WORLD_LOCAL_SIZE", block.len().to_string());
+    command.current_dir(config.working_folder.join(program.folder.as_deref().unwrap_or(".".as_ref())));
+    let mut preload = OsString::from(LIBRARY_PATH);
+    let given = program.environment.iter().rfind(|(name, _)| name == "LD_PRELOAD");
+    if let Some(theirs) = given.map(|(_, value)| value.clone()).or_else(|| std::env::var_os("LD_PRELOAD")) {
+        preload.extend([":".into(), theirs]);
+    }
+    // Under `mpirun` Python sees a terminal, and prints each line as it comes.
+    command.env("LD_PRELOAD", preload).env("PYTHONUNBUFFERED", "1");
+    command.env(HOST_NAME_VARIABLE, &*rustix::system::uname().nodename().to_string_lossy());
+    // UCX, which some MPIs load unused, would patch the C library before our own library has a say.
+    command.env("UCX_MEM_EVENTS", "no");
+    command
+}
+
+/// Gives the child each descriptor under its fixed number, and ties its life to the agent's.
+fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 5]) -> io::Result<()> {
+    // Out of the way first, in case one of them has another's number.
+    let aside = |(fd, number): (Option<OwnedFd>, i32)| {
+        Some(rustix::io::fcntl_dupfd_cloexec(fd?, LIBRARY_FD + 1).map(|fd| (fd, number)))
+    };
+    let descriptors = descriptors.into_iter().filter_map(aside).collect::<Result<Vec<_>, _>>()?;
+    let agent = getpid();
+    let succeeded = |result: i32| if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) };
+    // SAFETY: between `fork` and `exec` this makes only system calls, and allocates nothing.
+    unsafe {
+        command.pre_exec(move || {
+            descriptors.iter().try_for_each(|(fd, number)| succeeded(libc::dup2(fd.as_raw_fd(), *number)))?;
+            // How the runtime tells a rank from the processes that a rank starts.
+            succeeded(libc::fcntl(AGENT_FD, libc::F_SETOWN, getpid().as_raw_pid()))?;
+            libc::signal(libc::SIGTTIN, libc::SIG_DFL);
+            rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+            if getppid() == Some(agent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+        })
+    };
+    Ok(())
+}
+
+/// Shells and batch systems leave descriptors open that no snapshot could restore. `mpirun` closes them too.
+pub(crate) fn withhold_inherited_descriptors() -> io::Result<()> {
+    let names = std::fs::read_dir("/proc/self/fd")?.flatten().map(|entry| entry.file_name());
+    for fd in names.filter_map(|name| name.to_str()?.parse().ok()).filter(|&fd: &i32| fd > 2) {
+        // SAFETY: setting this flag touches no memory, and does nothing to a number that is no longer open.
+        unsafe { libc::fcntl(fd, libc::F_SETFD, libc::FD_CLOEXEC) };
+    }
+    Ok(())
+}

@@ -1,0 +1,346 @@
+//! Makes one block's piece of one snapshot.
+//!
+//! For each rank the piece has its image, its recorded messages, its two logs, and a bookmark; and for the
+//! block, the files that travel with it. Images and records stream in through pipes from the moment of the
+//! cut, each on a thread of its own. The rest is added once every rank has cut.
+
+use super::pipe::{Widening, ranks_per_machine};
+use super::process::Process;
+use super::streams::Streams;
+use super::throttle::{Limit, Throttled};
+use super::{Inbox, News};
+use crate::input_check::{self, InputRecord};
+use crate::storage::Storage;
+use crate::worker::JobContext;
+use crate::yielding::Yielding;
+use cutline_files::ChunkHash;
+use cutline_protocol::audit::Tally;
+use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
+use cutline_protocol::{
+    Block, Epoch, PieceName, Rank, RunFailure, Saving, SnapshotStats, causes, is_io_failure,
+};
+use cutline_store::{Draft, PartWriter, StoreError};
+use serde::{Deserialize, Serialize};
+use std::error::Error;
+use std::io::{self, PipeWriter};
+use std::os::fd::AsFd;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+pub(super) const FILES_PART: &str = "files";
+
+type Failure = Box<dyn Error + Send + Sync>;
+/// Returns once a pipe has been emptied into its part, with the number of bytes.
+type Absorption = Box<dyn FnOnce() -> Result<u64, StoreError> + Send>;
+
+pub(super) fn part_name(rank: Rank, what: &str) -> String {
+    format!("rank-{rank}.{what}")
+}
+
+/// How far a rank's input had been read, and its output and error printed.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct StreamOffsets {
+    pub(super) input_bytes: u64,
+    pub(super) printed_bytes: [u64; 2],
+}
+
+/// Collects what the ranks say. Dropping it abandons the piece.
+pub(super) struct Saver {
+    pub(super) is_relayed: bool,
+    ranks: Vec<RankProgress>,
+    streams: Vec<Arc<Streams>>,
+    /// For each rank's image, until there is a hurry.
+    limits: Vec<Limit>,
+    all_cut: mpsc::Sender<Vec<CutFacts>>,
+    /// Signalled when the order to seal comes, and again when the ranks have sealed, with their pauses so far.
+    sealing: mpsc::Sender<Vec<u64>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct RankProgress {
+    is_prepared: bool,
+    cut: Option<CutFacts>,
+    held_us: u64,
+    delayed_us: u64,
+    tally: Option<Tally>,
+    is_sealed: bool,
+}
+
+/// The piece, on the thread that finishes it.
+struct Assembly {
+    job_context: Arc<JobContext>,
+    inbox: Inbox,
+    name: PieceName,
+    draft: Draft,
+    inputs: InputRecord,
+    is_relayed: bool,
+    ranks: Vec<RankParts>,
+}
+
+struct RankParts {
+    rank: Rank,
+    streams: Arc<Streams>,
+    image: Absorption,
+    record: Absorption,
+}
+
+impl Saver {
+    pub(super) fn start(
+        job_context: &Arc<JobContext>,
+        block: Block,
+        epoch: Epoch,
+        processes: &[Process],
+        inputs: &InputRecord,
+        inbox: &Inbox,
+    ) -> Result<Self, Failure> {
+        if let Some(absent) = processes.iter().find(|process| process.is_gone || !process.is_loaded) {
+            return Err(
+                format!("rank {} is between two programs, or has left without a word", absent.rank).into()
+            );
+        }
+        let name = PieceName { snapshot: epoch, block };
+        let Storage { store, overflow, .. } = &*job_context.storage;
+        let is_relayed = overflow.should_relay(block, || store.room_bytes());
+        let mut assembly = Assembly {
+            job_context: job_context.clone(),
+            inbox: inbox.clone(),
+            name,
+            inputs: inputs.clone(),
+            draft: if is_relayed { store.relay(name) } else { store.draft(name)? },
+            is_relayed,
+            ranks: Vec::new(),
+        };
+        let limits = Vec::from_iter(processes.iter().map(|_| Limit::default()));
+        for (Process { rank, socket, streams, .. }, limit) in processes.iter().zip(&limits) {
+            let part = |what| assembly.draft.part(&part_name(*rank, what));
+            let absorb = |what, limit| absorb(part(what), limit, name, job_context, inbox.clone());
+            let ((image_pipe, image), (record_pipe, record)) =
+                (absorb("image", limit.clone())?, absorb("record", Limit::default())?);
+            let image = begin_at_once(image)?;
+            // A crowded machine is short of threads, and a rank can keep its record until the seal.
+            let record = if crate::crowd::is_crowded() { record } else { begin_at_once(record)? };
+            socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
+            assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
+        }
+        let ((all_cut, cuts), (sealing, seal), inbox) = (mpsc::channel(), mpsc::channel(), inbox.clone());
+        thread::Builder::new().name("assemble".into()).spawn(move || {
+            let saving =
+                assembly.finish(&cuts, &seal).unwrap_or_else(|error| Saving::Failed(error.to_string()));
+            inbox.send(News::Saving(epoch, saving));
+        })?;
+        let streams = processes.iter().map(|process| process.streams.clone()).collect();
+        Ok(Self {
+            is_relayed,
+            ranks: vec![RankProgress::default(); processes.len()],
+            streams,
+            limits,
+            all_cut,
+            sealing,
+        })
+    }
+
+    /// The order to seal shows that every rank of the job has cut.
+    pub(super) fn handle_seal(&self) {
+        let _ = self.sealing.send(self.pauses_us());
+    }
+
+    pub(super) fn hurry(&mut self) {
+        self.limits.drain(..).for_each(|limit| limit.lift());
+    }
+
+    pub(super) fn is_prepared(&self, index: usize) -> bool {
+        self.ranks[index].is_prepared
+    }
+
+    /// Once every rank has cut, if none was at work.
+    pub(super) fn wait_at_cut(&self) -> Option<cutline_protocol::wait::Wait> {
+        self.ranks.iter().map(|rank| rank.cut?.wait).sum()
+    }
+
+    pub(super) fn has_held_a_rank(&self) -> bool {
+        self.ranks.iter().any(|rank| rank.held_us > 0)
+    }
+
+    fn pauses_us(&self) -> Vec<u64> {
+        self.ranks
+            .iter()
+            .map(|rank| {
+                rank.cut
+                    .map_or(0, |cut| cut.pause_us)
+                    .saturating_add(rank.held_us)
+                    .saturating_add(rank.delayed_us)
+            })
+            .collect()
+    }
+
+    /// Returns news of the block as a whole.
+    pub(super) fn handle_message(&mut self, index: usize, message: FromRank) -> Option<Saving> {
+        match message {
+            FromRank::Prepared(_) => {
+                self.ranks[index].is_prepared = true;
+                self.ranks.iter().all(|rank| rank.is_prepared).then_some(Saving::Prepared)
+            }
+            FromRank::Cut(_, facts) => {
+                self.ranks[index].cut = Some(facts);
+                self.limits.get(index).inspect(|limit| limit.impose(facts.staged_bytes));
+                // The logs now reach the cut.
+                self.streams[index].drain();
+                let _ = self.all_cut.send(self.ranks.iter().map(|rank| rank.cut).collect::<Option<_>>()?);
+                None
+            }
+            FromRank::Counted(_, tally) => {
+                self.ranks[index].tally = Some(tally);
+                self.ranks.iter().map(|rank| rank.tally).sum::<Option<Tally>>().map(Saving::Counted)
+            }
+            FromRank::Held(_, held_us) => {
+                self.hurry();
+                self.ranks[index].held_us = self.ranks[index].held_us.saturating_add(held_us);
+                None
+            }
+            FromRank::Sealed(_, delayed_us) => {
+                self.ranks[index].delayed_us = delayed_us;
+                self.ranks[index].is_sealed = true;
+                self.ranks.iter().all(|rank| rank.is_sealed).then(|| self.sealing.send(self.pauses_us()));
+                None
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Assembly {
+    fn finish(
+        self,
+        cuts: &mpsc::Receiver<Vec<CutFacts>>,
+        seal: &mpsc::Receiver<Vec<u64>>,
+    ) -> Result<Saving, Failure> {
+        let cuts = cuts.recv()?;
+        for (parts, cut) in self.ranks.iter().zip(&cuts) {
+            self.save_streams(parts.rank, &parts.streams, cut)?;
+        }
+        let PieceName { snapshot, block } = self.name;
+        // Until then, a rank elsewhere may still be writing to a file that this block has open too.
+        seal.recv()?;
+        self.save_part(FILES_PART, |part| Ok(self.save_files(block, snapshot, part)?))?;
+        let site = &self.job_context.site;
+        crate::fault::reach(&site.config.layout, &site.name, "files_saved", snapshot.0);
+        let inputs = self.inputs.save(&self.job_context.file_manager, snapshot)?;
+        self.save_part(input_check::PART, |part| {
+            Ok(inputs.chunks(1 << 18).try_for_each(|it| part.write(it))?)
+        })?;
+        let recorded = Vec::from_iter(self.ranks.into_iter().map(|it| (it.rank, it.image, (it.record)())));
+        let pauses_us = seal.recv()?;
+        let mut figures = SnapshotStats::default();
+        for (((rank, image, channel_bytes), cut), pause_us) in recorded.into_iter().zip(cuts).zip(pauses_us) {
+            figures = figures.plus(SnapshotStats {
+                pause_us_max: pause_us,
+                slowest_rank: rank,
+                cuts_unix_us: Some((cut.unix_us, cut.unix_us)),
+                state_bytes: image()?,
+                channel_bytes: channel_bytes?,
+                ..SnapshotStats::default()
+            });
+        }
+        let storage = &self.job_context.storage;
+        let digest = self.draft.seal().inspect_err(|error| storage.handle_save_error(block, error))?;
+        if self.is_relayed {
+            storage.overflow.handle_relayed(self.name, figures.state_bytes + figures.channel_bytes);
+        }
+        storage.report_holdings();
+        Ok(Saving::Saved(digest, figures))
+    }
+
+    /// This is where the job's own files are synced. If that fails, aborting the snapshot is not enough: the next one's
+    /// sync would succeed without the data. Only a restore makes the ranks write it again.
+    fn save_files(&self, block: Block, snapshot: Epoch, part: &mut Part) -> io::Result<()> {
+        self.job_context.file_manager.save(block, snapshot, part).inspect_err(|error| {
+            if is_io_failure(error) && !causes(error).any(|cause| cause.is::<StoreError>()) {
+                let reason = format!("the job's files could not be saved for snapshot {snapshot}: {error}");
+                self.inbox.send(News::RunFailure(RunFailure::NodeFailed(reason)));
+            }
+        })
+    }
+
+    fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts) -> Result<(), Failure> {
+        let ([input_bytes, output_bytes @ ..], logs) = (streams.positions(cut.stream_bytes), streams.logs());
+        for (log, len_bytes) in logs.iter().zip(output_bytes) {
+            if log.len_bytes() < len_bytes {
+                return Err(format!("the output of rank {rank} was not all there").into());
+            }
+            log.handle_cut(self.name.snapshot, len_bytes)?;
+            self.save_part(&part_name(rank, log.stream().name()), |part| Ok(log.save(len_bytes, part)?))?;
+        }
+        if rank == Rank(0) {
+            self.inputs.note_standard_input(input_bytes)?;
+        }
+        let bookmark = StreamOffsets { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
+        self.save_part(&part_name(rank, "bookmark"), |part| Ok(part.write(&postcard::to_stdvec(&bookmark)?)?))
+    }
+
+    fn save_part(
+        &self,
+        name: &str,
+        write: impl FnOnce(&mut Part) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let note = &|error: &StoreError| self.job_context.storage.handle_save_error(self.name.block, error);
+        let mut part = Part { writer: self.draft.part(name), note };
+        write(&mut part)?;
+        Ok(part.writer.finish().inspect_err(note).map(drop)?)
+    }
+}
+
+/// A part that the agent writes itself.
+struct Part<'a> {
+    writer: PartWriter,
+    note: &'a dyn Fn(&StoreError),
+}
+
+impl Part<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.writer.push(bytes).inspect_err(self.note).map_err(io::Error::other)
+    }
+}
+
+impl cutline_files::Sink for Part<'_> {
+    fn push(&mut self, chunk: &[u8]) -> io::Result<ChunkHash> {
+        self.write(chunk).map(|()| self.writer.last_hash().expect("no chunk is empty"))
+    }
+
+    fn repeat(&mut self, chunk: ChunkHash) -> bool {
+        self.writer.repeat(chunk)
+    }
+}
+
+/// Returns a pipe, and the work of putting its chunks into `part`.
+fn absorb(
+    mut part: PartWriter,
+    limit: Limit,
+    piece: PieceName,
+    job_context: &JobContext,
+    inbox: Inbox,
+) -> io::Result<(PipeWriter, Absorption)> {
+    let (reader, writer) = io::pipe()?;
+    let mut reader = Widening::new(reader, ranks_per_machine(&job_context.site.config));
+    let storage = job_context.storage.clone();
+    let absorbing = Box::new(move || {
+        // Said before the pipe closes, since the rank would know only that it broke.
+        let complain = |error: &StoreError| {
+            storage.handle_save_error(piece.block, error);
+            if error.is_disk_trouble() {
+                inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
+            }
+        };
+        part.absorb(Yielding::new(Throttled::new(&mut reader, limit)))
+            .and_then(|()| part.finish())
+            .inspect_err(complain)
+    });
+    Ok((writer, absorbing))
+}
+
+fn begin_at_once(absorption: Absorption) -> io::Result<Absorption> {
+    let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
+        cutline_guest::background::step_back();
+        absorption()
+    })?;
+    Ok(Box::new(move || absorbing.join().expect("a panic ends the process")))
+}

@@ -1,0 +1,173 @@
+//! The agent's part in the fence: it closes earlier incarnations' gates, and answers for its own machine's tickets.
+//!
+//! See [`cutline_undo::gate`].
+
+use super::file_manager::{AFTER_THE_END, FileManager};
+use super::roster::Roster;
+use super::undo_log::Journal;
+use crate::RollbackError;
+use crate::places::{Layout, Places};
+use cutline_protocol::{Incarnation, RunFailure, Secret};
+use cutline_undo::Notice;
+use cutline_undo::gate::{Closed, Closing, Machine, Role};
+use std::io;
+use std::path::Path;
+use std::sync::{Mutex, PoisonError, Weak};
+use std::time::{Duration, Instant};
+
+/// Machines that are well give their tickets back much sooner. After this, the caller is told whom it waits for.
+const QUIET_WAIT: Duration = Duration::from_secs(1);
+const POLL_MIN: Duration = Duration::from_millis(1);
+const POLL_MAX: Duration = Duration::from_millis(200);
+
+impl FileManager {
+    /// Comes before `journal` is rolled back. [`RollbackError::Awaits`] means that it should be called again.
+    pub(super) fn fence(&self, journal: &Journal, incarnation: Incarnation) -> Result<(), RollbackError> {
+        let failed = RollbackError::at::<io::Error>(&journal.directory);
+        self.await_lease(incarnation)?;
+        // Held, or a colleague who gave it another name for a moment could hide its gates.
+        let held = journal.begin(incarnation).and_then(|()| journal.hold()).map_err(&failed)?;
+        if held.is_past(incarnation).map_err(&failed)? {
+            return self
+                .await_lease(incarnation)
+                .and(Err(RollbackError::Overtaken(journal.directory.clone())));
+        }
+        close_gates(&held, || {
+            self.await_lease(incarnation)?;
+            let closing = held.close_gates_before(incarnation, &self.machine).map_err(&failed)?;
+            let late = closing.late_creations.iter().cloned();
+            self.add_notices(late.map(|(machine, path)| Notice::LateCreation(path, machine)).collect());
+            Ok(closing)
+        })
+    }
+
+    /// Likewise before the journals of a job that is being given up are removed, and another job takes its files.
+    pub(super) fn fence_for_good(layout: &Layout, node: Option<&str>) -> Result<(), RollbackError> {
+        let here = Machine::this(node);
+        layout.journals().try_for_each(|(_, journal)| {
+            let failed = RollbackError::at::<io::Error>(&journal.directory);
+            close_gates(&journal, || journal.close_gates_before(AFTER_THE_END, &here).map_err(&failed))
+        })
+    }
+
+    /// Comes between the end of the ranks' lease and their own. It returns once the file server has answered all their
+    /// calls that have a ticket, however long that takes: after a caller's death nothing would tell when it has.
+    pub fn finish_ticketed_calls(&self) {
+        let mut poll = POLL_MIN;
+        while self.has_ticketed_calls() {
+            // After an error there is nothing better to do than to end them.
+            if self.remote_journals().all(|it| it.finish_calls(&self.machine).unwrap_or(true)) {
+                return self.roster().has_ticketed_calls = false;
+            }
+            std::thread::sleep(poll);
+            poll = POLL_MAX.min(poll * 2);
+        }
+    }
+
+    /// Whether [`finish_ticketed_calls`](Self::finish_ticketed_calls) has anything to do. It waits for no disk.
+    pub fn has_ticketed_calls(&self) -> bool {
+        self.roster().has_ticketed_calls
+    }
+
+    /// Gives back the tickets that this machine's processes have died with, in this boot or an earlier one.
+    pub fn return_spent_tickets(&self) -> io::Result<()> {
+        self.remote_journals().try_for_each(|it| it.return_spent_tickets(&self.machine))
+    }
+
+    /// The user says that the machine `name` is off. Returns how many tickets it had in the job's journals.
+    pub fn declare_off(places: &Places, name: &str) -> io::Result<usize> {
+        Layout::find(places).journals().map(|(_, journal)| journal.return_tickets_of(name)).sum()
+    }
+
+    /// Likewise for one journal.
+    pub fn declare_off_in(journal: &Path, name: &str) -> io::Result<usize> {
+        Journal::at(journal, Secret::default()).return_tickets_of(name)
+    }
+
+    fn remote_journals(&self) -> impl Iterator<Item = Journal> {
+        self.layout.journals().map(|(_, it)| it).filter(|it| it.is_remote().unwrap_or(true))
+    }
+}
+
+fn close_gates(
+    journal: &Journal,
+    attempt: impl Fn() -> Result<Closing, RollbackError>,
+) -> Result<(), RollbackError> {
+    let (began, mut poll) = (Instant::now(), POLL_MIN);
+    while let Some(holder) = attempt()?.holders.pop_first() {
+        // Both, since this thread may have been held up itself.
+        if poll == POLL_MAX && began.elapsed() > QUIET_WAIT {
+            return Err(RollbackError::Awaits(holder.describe(&journal.directory)));
+        }
+        std::thread::sleep(poll);
+        poll = POLL_MAX.min(poll * 2);
+    }
+    Ok(())
+}
+
+/// Renews a lease that has run out, once the file server has confirmed that the incarnation's gates are still open.
+///
+/// A whole run may have been frozen, ledger and all, while another took its files over. Its own ledger then grants it
+/// leases again, and neither a write to an open file nor a store to a mapping would ask the file server.
+pub(super) fn renew_after_lapse(
+    roster: &mut Roster,
+    shared: Weak<Mutex<Roster>>,
+    machine: Machine,
+    end_ns: u64,
+) {
+    if roster.withheld_lease_ns.replace(end_ns).is_some() {
+        return;
+    }
+    let (incarnation, journals) = (roster.incarnation, Vec::from_iter(roster.gated.values().cloned()));
+    let confirm = move || {
+        let failure = journals.iter().find_map(|journal| {
+            let confirmed = journal.gate(incarnation).and_then(|it| it.confirm_open(&machine, Role::Agent));
+            Some((journal.directory.display(), confirmed.err()?))
+        });
+        let Some(shared) = shared.upgrade() else { return };
+        let mut roster = shared.lock().unwrap_or_else(PoisonError::into_inner);
+        if roster.incarnation != incarnation {
+            return;
+        }
+        match (roster.withheld_lease_ns.take(), failure) {
+            // Not one that has come since: this thread may have been frozen after its question.
+            (Some(newest_ns), None) => roster.set_lease(end_ns.min(newest_ns)),
+            (_, Some((journal, error))) if Closed::is_behind(&error) => {
+                let reason =
+                    format!("the undo journal {journal} has been removed, or taken over by another run");
+                roster.objection.get_or_insert(RunFailure::Interrupted(reason));
+            }
+            // The next renewal tries again.
+            _ => {}
+        }
+    };
+    if std::thread::Builder::new().name("gate-check".into()).spawn(confirm).is_err() {
+        roster.withheld_lease_ns = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::Epoch;
+
+    #[test]
+    fn a_lease_that_has_run_out_is_renewed_only_while_the_gate_is_open() {
+        let (place, first) = (tempfile::tempdir().unwrap(), Incarnation(1));
+        let places =
+            Places { working_folder: place.path().into(), shared: vec![".".into()], ..Places::default() };
+        let file_manager = FileManager::new(places.clone());
+        file_manager.extend_lease(first, Duration::MAX);
+        file_manager.rewind_shared(Epoch(0), first).unwrap();
+        let is_renewed = || {
+            [Duration::ZERO, Duration::MAX].into_iter().for_each(|it| file_manager.extend_lease(first, it));
+            while file_manager.roster().withheld_lease_ns.is_some() {
+                std::thread::yield_now();
+            }
+            file_manager.roster().lease.is_valid()
+        };
+        assert!(is_renewed() && file_manager.objection().is_none());
+        FileManager::discard(&places, None).unwrap();
+        assert!(!is_renewed() && file_manager.objection().is_some());
+    }
+}

@@ -1,0 +1,398 @@
+//! The object through which a node looks after its ranks' files.
+
+use super::gate_pass::GatePass;
+use super::read_logs::ReadLogs;
+use super::roster::{Attached, Roster};
+use super::undo_log::Journal;
+use super::unfinished::CommandMarker;
+use super::{fencing, lease_timer, outputs};
+use crate::RollbackError;
+use crate::page::{Note, Page, Settings, now_ns};
+use crate::places::{Domain, Layout, Places};
+use cutline_protocol::{Block, Epoch, FileVersion, Incarnation, Rank, RunFailure};
+use cutline_undo::gate::Machine;
+use cutline_undo::identity::{Inode, kernel_name};
+use cutline_undo::unproved::Keeping;
+use cutline_undo::{Missing, Notice, Outputs};
+use rustix::fd::{AsFd, OwnedFd};
+use rustix::time::ClockId;
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::time::Duration;
+
+/// Supersedes every incarnation, when the journal is removed.
+pub(super) const AFTER_THE_END: Incarnation = Incarnation(u64::MAX);
+
+/// Every method but [`extend_lease`](Self::extend_lease) and [`warnings`](Self::warnings) may wait for a disk.
+pub struct FileManager {
+    pub(super) places: Places,
+    pub(super) layout: Layout,
+    pub(super) machine: Machine,
+    pub(super) command_marker: CommandMarker,
+    pub(super) has_hosted: AtomicBool,
+    pub(super) has_warned_of_taking: AtomicBool,
+    is_unprotected: bool,
+    /// The last rewind knew that ranks had run, so a journal that they have not used is not theirs.
+    pub(super) needs_shared_journal: AtomicBool,
+    /// See [`handle_end`](Self::handle_end).
+    pub(super) last_incarnation: OnceLock<Incarnation>,
+    roster: Arc<Mutex<Roster>>,
+    pub(super) read_logs: Arc<ReadLogs>,
+    /// Held to change what a disk holds, or the notes about that.
+    disks: Mutex<()>,
+    /// What rollbacks have to tell the user, and have not yet.
+    notices: Arc<Mutex<Vec<Notice>>>,
+}
+
+/// How often a rank has asked in vain whether a child is done.
+#[derive(Clone, Copy, Default)]
+pub struct ChildPolls {
+    pub all: u64,
+    /// Those of them that were not made by its first thread.
+    pub by_threads: u64,
+    /// Not among those: its looks for a file that was not there.
+    pub for_files: u64,
+}
+
+impl FileManager {
+    pub fn new(places: Places) -> Self {
+        let layout = Layout::find(&places).with_temporary(places.job, cutline_private::claim);
+        let (command_marker, roster) = (CommandMarker::of(&places), Arc::default());
+        let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
+        std::thread::spawn(|| send_heartbeats(watched, journals));
+        super::copier::start(Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
+        Self {
+            read_logs: ReadLogs::start(&layout),
+            places,
+            layout,
+            machine: Machine::this(None),
+            command_marker,
+            has_hosted: false.into(),
+            has_warned_of_taking: false.into(),
+            is_unprotected: false,
+            needs_shared_journal: false.into(),
+            last_incarnation: OnceLock::new(),
+            roster,
+            disks: Mutex::default(),
+            notices: Arc::default(),
+        }
+    }
+
+    /// See `Settings::is_unprotected`.
+    pub fn unprotected(self, is_unprotected: bool) -> Self {
+        Self { is_unprotected, ..self }
+    }
+
+    /// Has the machine known by the name of this node, where there is one, and not by its host name.
+    pub fn on_machine(self, node: Option<&str>) -> Self {
+        Self { machine: Machine::this(node), ..self }
+    }
+
+    /// Returns what the rank must find at `JOURNAL_FD`. [`begin`](Self::begin) or [`load`](Self::load) comes first.
+    pub fn attach(
+        &self,
+        rank: Rank,
+        block: Block,
+        incarnation: Incarnation,
+        epoch: Epoch,
+    ) -> io::Result<OwnedFd> {
+        let fd = Page::create()?;
+        let watched = self.watched_names(incarnation)?;
+        let working = &self.places.working_folder;
+        let (substitutes, checked, is_begun_anew, former_temporaries) = (self.roster().blocks.get(&block))
+            .map(|it| {
+                (it.substitutes.clone(), it.checked.clone(), it.is_begun_anew, it.former_temporaries.clone())
+            })
+            .unwrap_or_default();
+        Note::Settings.write(
+            fd.as_fd(),
+            &Settings {
+                layout: self.layout.clone(),
+                machine: self.machine.clone(),
+                rank,
+                block,
+                incarnation,
+                substitutes,
+                checked,
+                is_begun_anew,
+                is_unprotected: self.is_unprotected,
+                stops_if_taken: self.places.stops_if_taken,
+                former_temporaries,
+                temporary_link: (&super::temporary::link(self.places.job, block)).into(),
+                working_directory: (&working.canonicalize().unwrap_or_else(|_| working.clone())).into(),
+                watched,
+            },
+        )?;
+        let page = Page::map(&fd)?;
+        self.read_logs.add(incarnation, rank, Page::map(&fd)?);
+        Page::within(&page).epoch.store(epoch.0, SeqCst);
+
+        let mut roster = self.roster();
+        if roster.advance_to(incarnation) {
+            roster.enrol(rank, Attached { block, first_epoch: epoch, fd: fd.try_clone()?, page });
+        }
+        Ok(fd)
+    }
+
+    /// For a block that has been begun or loaded. See `Settings::is_begun_anew`.
+    pub fn note_begun_anew(&self, block: Block) {
+        self.roster().blocks.entry(block).and_modify(|it| it.is_begun_anew = true);
+    }
+
+    /// Leaves the hash of a large input where redone work and the other nodes find it.
+    pub fn note_hash(&self, file: &std::fs::File, version: FileVersion, hash: u128) -> io::Result<()> {
+        let (file, journal) = self.journal_of(file)?;
+        journal.note_hash(&file, version.bytes, version.modified_ns as u64, hash)
+    }
+
+    pub fn noted_hash(&self, file: &std::fs::File, version: FileVersion) -> io::Result<Option<u128>> {
+        let (file, journal) = self.journal_of(file)?;
+        journal.noted_hash(file.id, version.bytes, version.modified_ns as u64)
+    }
+
+    /// Whether this node is the one that is to take that hash. A restore voids the claims, since a claimant may be lost.
+    pub fn claim_hash(&self, file: &std::fs::File, version: FileVersion) -> io::Result<bool> {
+        let ((file, journal), incarnation) = (self.journal_of(file)?, self.roster().incarnation);
+        journal.claim_hash(file.id, (version.bytes, version.modified_ns as u64), incarnation)
+    }
+
+    fn journal_of<'a>(&self, file: &'a std::fs::File) -> io::Result<(Inode<&'a std::fs::File>, Journal)> {
+        let file = Inode::new(file)?;
+        let domain = self.layout.domain(&kernel_name(file.fd.as_fd())?, file.file_system.medium());
+        Ok((file, self.layout.nearest(domain).1))
+    }
+
+    /// Lets this node change the job's files for `remaining` longer.
+    pub fn extend_lease(&self, incarnation: Incarnation, remaining: Duration) {
+        let now = Duration::from_nanos(now_ns(ClockId::Boottime));
+        self.extend_lease_until(incarnation, now.saturating_add(remaining));
+    }
+
+    /// Likewise until `end`, by `CLOCK_BOOTTIME`. A node that is frozen on its way here gains nothing by that.
+    pub fn extend_lease_until(&self, incarnation: Incarnation, end: Duration) {
+        let end_ns = end.as_nanos().try_into().unwrap_or(u64::MAX);
+        let end_ns = if end_ns > now_ns(ClockId::Boottime) { end_ns } else { 0 };
+        let mut roster = self.roster();
+        if !roster.advance_to(incarnation) {
+            return;
+        }
+        match end_ns == 0 || roster.lease.is_valid() || roster.gated.is_empty() {
+            true => roster.set_lease(end_ns),
+            false => fencing::renew_after_lapse(
+                &mut roster,
+                Arc::downgrade(&self.roster),
+                self.machine.clone(),
+                end_ns,
+            ),
+        }
+    }
+
+    /// A batch system has signalled every process. The ranks and their children are to take no heed of that.
+    pub fn post_notice(&self) {
+        let mut roster = self.roster();
+        roster.has_notice = true;
+        for page in roster.ranks.values().map(|rank| Page::within(&rank.page)) {
+            let _ = page.notice_ns.compare_exchange(0, now_ns(ClockId::Boottime), SeqCst, SeqCst);
+            page.has_notice.store(true, SeqCst);
+        }
+    }
+
+    /// How often `rank` has asked after its children without waiting for them.
+    pub fn child_polls(&self, rank: Rank) -> ChildPolls {
+        let count = |page: &Page| ChildPolls {
+            all: page.child_polls.load(SeqCst),
+            by_threads: page.child_polls_by_threads.load(SeqCst),
+            for_files: page.vain_looks.load(SeqCst),
+        };
+        self.roster().ranks.get(&rank).map(|it| count(Page::within(&it.page))).unwrap_or_default()
+    }
+
+    /// The job has ended with 0, so nothing will be rolled back: the ranks' children need no lease and no journal.
+    pub fn release_children(&self) {
+        for attached in std::mem::take(&mut self.roster().ranks).values() {
+            let page = Page::within(&attached.page);
+            page.has_job_ended.store(1, SeqCst);
+            page.lease_end_ns.store(u64::MAX, SeqCst);
+        }
+    }
+
+    /// What ranks are waiting for that a person could put right, such as a full disk.
+    pub fn warnings(&self) -> Vec<String> {
+        let warning = |(rank, attached): (&Rank, &Attached)| {
+            let text: Option<String> = Note::Warning.read(attached.fd.as_fd()).ok()?;
+            Some(format!("rank {rank} {}", text?))
+        };
+        self.roster().ranks.iter().filter_map(warning).collect()
+    }
+
+    /// What rollbacks have found of other people's work since the last call.
+    pub fn take_notices(&self) -> Vec<String> {
+        /// An archiver may have moved thousands of files.
+        const SHOWN_MAX: usize = 20;
+        let notices = std::mem::take(&mut *self.notices.lock().unwrap_or_else(PoisonError::into_inner));
+        // Each of these is a file that the user has to look at.
+        let (urgent, notices): (Vec<_>, Vec<_>) = notices.into_iter().partition(|it| {
+            matches!(
+                it,
+                Notice::PutBack(_)
+                    | Notice::Displaced(_)
+                    | Notice::Beside(_)
+                    | Notice::Spare(_)
+                    | Notice::TakenUnsettled(..)
+            )
+        });
+        // After a power cut most of these are the job's own bytes. Others are likeliest to have written to a log.
+        let (mut tails, notices): (Vec<_>, Vec<_>) =
+            notices.into_iter().partition(|it| matches!(it, Notice::TailKept(_)));
+        tails.sort_by_key(
+            |it| matches!(it, Notice::TailKept(path) if path.to_string_lossy().contains(".at-")),
+        );
+        let more_tails = tails.len().checked_sub(SHOWN_MAX).filter(|count| *count > 0).map(|count| {
+            let directory = &self.places.kept_files;
+            format!("{} has {count} more such copies, each named after its file", directory.display())
+        });
+        let (general, notices): (Vec<_>, Vec<_>) =
+            notices.into_iter().partition(|it| matches!(it, Notice::Unfinished(..)));
+        let others = general.len().checked_sub(SHOWN_MAX).filter(|count| *count > 0);
+        let others =
+            others.map(|count| format!("{count} more directories had finished files that are made again"));
+        let general = general.iter().take(SHOWN_MAX).map(Notice::to_string).chain(others);
+        let rest = notices.len().checked_sub(SHOWN_MAX).filter(|count| *count > 0);
+        let rest = rest.map(|count| format!("{count} more files were likewise touched from outside the job; what was set aside has `.set-aside-` in its name"));
+        urgent
+            .iter()
+            .chain(notices.iter().take(SHOWN_MAX))
+            .map(Notice::to_string)
+            .chain(rest)
+            .chain(tails.iter().take(SHOWN_MAX).map(Notice::to_string))
+            .chain(more_tails)
+            .chain(general)
+            .collect()
+    }
+
+    /// Undoes all changes since the cut of `epoch`.
+    pub(super) fn roll_back(
+        &self,
+        journal: &Journal,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        missing: Missing,
+    ) -> Result<(), RollbackError> {
+        super::input_pins::note_changes_since(journal, epoch);
+        let list = || outputs::written_by(journal, epoch);
+        let has_outputs = outputs::journals(&self.layout).any(|(_, it)| it.directory == journal.directory);
+        let keeping =
+            if has_outputs { Keeping::In(self.places.kept_files.clone()) } else { Keeping::Nowhere };
+        let journal = &journal.keeping(keeping);
+        self.fence(journal, incarnation)?;
+        let rolled_back = self.under_lease(incarnation, [journal.clone()], || {
+            let outputs: Outputs =
+                if has_outputs && incarnation != AFTER_THE_END { Some(&list) } else { None };
+            let permit = || self.await_lease(incarnation);
+            cutline_undo::roll_back(journal, epoch, incarnation, (missing, outputs), &permit)
+        });
+        let notices = rolled_back.map_err(|error| {
+            self.await_lease(incarnation).err().unwrap_or(RollbackError::at(&journal.directory)(error))
+        })??;
+        self.link_to_copies(&notices);
+        self.add_notices(notices);
+        Ok(())
+    }
+
+    pub(super) fn add_notices(&self, notices: Vec<Notice>) {
+        self.notices.lock().unwrap_or_else(PoisonError::into_inner).extend(notices);
+    }
+
+    pub(super) fn shared_with_patrols(&self) -> (Weak<Mutex<Roster>>, Weak<Mutex<Vec<Notice>>>) {
+        (Arc::downgrade(&self.roster), Arc::downgrade(&self.notices))
+    }
+
+    /// The incarnation whose ranks can no longer be saved, because a journal on this machine's disks was deleted.
+    pub fn lost_journal(&self) -> Option<Incarnation> {
+        let incarnation = Some(self.roster()).filter(|roster| !roster.ranks.is_empty())?.incarnation;
+        let mut own = self.layout.journals().filter(|(domain, _)| *domain != Domain::Shared);
+        own.any(|(_, journal)| matches!(journal.has_begun(incarnation), Ok(false))).then_some(incarnation)
+    }
+
+    /// Why an incarnation must not go on.
+    pub fn objection(&self) -> Option<(Incarnation, RunFailure)> {
+        let roster = self.roster();
+        Some((roster.incarnation, roster.objection.clone()?))
+    }
+
+    /// An empty file in the node's own directory, which says that ranks have run here.
+    pub(super) fn hosting_note(places: &Places) -> PathBuf {
+        places.own_folder.join(format!("ran.{}", places.job))
+    }
+
+    /// For work on the files of `journals`, which other nodes may roll back. Once it has called
+    /// [`await_lease`](Self::await_lease), it can change nothing without a lease, and a rollback waits for its call.
+    pub(super) fn under_lease<T: Send>(
+        &self,
+        incarnation: Incarnation,
+        journals: impl IntoIterator<Item = Journal>,
+        work: impl FnOnce() -> T + Send,
+    ) -> io::Result<T> {
+        let (journals, mut roster) = (Vec::from_iter(journals), self.roster());
+        if !roster.advance_to(incarnation) {
+            return Err(io::Error::other(RollbackError::Superseded));
+        }
+        // Another run can take over only what lies among the job's named files.
+        let is_among_files =
+            |it: &&Journal| outputs::journals(&self.layout).any(|(_, own)| own.directory == it.directory);
+        roster
+            .gated
+            .extend(journals.iter().filter(is_among_files).map(|it| (it.directory.clone(), it.clone())));
+        let lease = roster.lease.clone();
+        drop(roster);
+        lease_timer::run_inside(&lease, Some(GatePass::new(&self.machine, incarnation, journals)), work)
+    }
+
+    /// Waits until this node may change files in `incarnation`.
+    pub(super) fn await_lease(&self, incarnation: Incarnation) -> Result<(), RollbackError> {
+        lease_timer::check(|| {
+            loop {
+                let mut roster = self.roster();
+                if !roster.advance_to(incarnation) {
+                    return Err(RollbackError::Superseded);
+                }
+                if roster.lease.is_valid() {
+                    return Ok(());
+                }
+                drop(roster);
+                lease_timer::leave_gates();
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        })?;
+        lease_timer::enter_gates().map_err(RollbackError::at(&self.places.working_folder))
+    }
+
+    pub(super) fn permit(&self, incarnation: Incarnation) -> io::Result<()> {
+        self.await_lease(incarnation).map_err(io::Error::other)
+    }
+
+    pub(super) fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn try_lock_disks(&self) -> Option<MutexGuard<'_, ()>> {
+        self.disks.try_lock().ok()
+    }
+
+    pub(super) fn lock_disks(&self) -> MutexGuard<'_, ()> {
+        self.disks.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Shows in each journal that the job is alive, whenever it has ranks here, for as long as the roster lasts.
+fn send_heartbeats(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
+    while let Some(has_ranks) =
+        roster.upgrade().map(|roster| roster.lock().is_ok_and(|it| !it.ranks.is_empty()))
+    {
+        // A sign that is missed only makes a later rollback more wary.
+        journals.iter().filter(|_| has_ranks).for_each(|journal| drop(journal.heartbeat()));
+        std::thread::sleep(Journal::HEARTBEAT);
+    }
+}

@@ -1,0 +1,68 @@
+//! The agent's side: looks after the files of the ranks on one node.
+//!
+//! Files on a shared file system are only synced and rolled back. Files in a machine's own directories also travel:
+//! they are part of their block's snapshot, and a disk that a block has left is put back as it was before the job.
+//!
+//! - `file_manager` is the object that the node holds. `saving`, `restoring` and `ending` are what it does, and
+//!   `queries` what it can tell.
+//! - `undo_log` is all that the agent knows of the undo journal, and `tree` reads a directory through it.
+//! - `carried` lists the paths that a block has changed, `manifest` and `chunks` store them, and `placing` writes
+//!   them to a disk.
+//! - `disk` notes which blocks a directory holds, and `originals` what it held before the job. `first_use` notices
+//!   when those notes have been deleted.
+//! - `sharing` stops blocks that would see each other's files differently than in a plain run.
+//! - `temporary` gives each block a `$TMPDIR`, and `outputs` lists what it has written.
+//! - `input_pins` keeps open inputs reachable when somebody replaces them, and `copier` copies large outputs
+//!   so that they need no pins. `watch_poller` looks after the files that the job makes again after a rollback.
+//! - `made_again` keeps a copy of each of those, and `taken` looks for files that scripts have taken too early.
+//! - `lease_timer` stops a rollback, a poller or a copy whose lease has ended, and `gate_pass` makes later rollbacks wait
+//!   for it. `fencing` does that waiting, for the agents and the ranks of earlier incarnations.
+
+mod backups;
+mod carried;
+mod chunks;
+mod copier;
+mod disk;
+mod earlier_runs;
+mod ending;
+mod error;
+mod fencing;
+mod file_edits;
+mod file_manager;
+mod first_use;
+mod gate_pass;
+mod input_pins;
+mod lease_timer;
+mod made_again;
+mod manifest;
+mod originals;
+mod outputs;
+mod placing;
+mod queries;
+mod read_logs;
+mod receipts;
+mod restoring;
+mod room;
+mod roster;
+mod saving;
+mod sharing;
+mod taken;
+mod temporary;
+mod tree;
+mod undo_log;
+mod unfinished;
+mod watch_poller;
+
+pub use chunks::{ChunkHash, Sink};
+pub use earlier_runs::read_earlier_runs;
+pub use error::DiskError;
+pub use file_manager::{ChildPolls, FileManager};
+pub use input_pins::InputPin;
+pub use made_again::KEPT_FILES_ROOM_TIMEOUT;
+pub(crate) use outputs::written_by;
+pub use outputs::{DELIVERED, settled_files};
+pub(crate) use outputs::{
+    all_in as outputs_in, has_handled, is_any_output, is_as_written, is_name_of_output,
+};
+pub use queries::ChangedPaths;
+pub use unfinished::Unfinished;

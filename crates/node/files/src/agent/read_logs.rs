@@ -1,0 +1,76 @@
+//! The agent's part in making the ranks' logs of reads durable. See [`crate::read_syncs`].
+//!
+//! An error here only leaves a mark standing, which makes redone work more wary.
+
+use super::file_manager::FileManager;
+use crate::page::Page;
+use crate::places::{Domain, Layout};
+use cutline_guest::private::Mapping;
+use cutline_protocol::{Incarnation, Rank};
+use cutline_undo::Journal;
+use cutline_undo::reads::RankLogs;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+const ROUND: Duration = Duration::from_millis(50);
+
+/// Unlike the roster, it outlasts the end of the ranks' lease.
+pub(super) struct ReadLogs(Mutex<Vec<(Incarnation, Rank, Mapping)>>);
+
+impl ReadLogs {
+    pub(super) fn start(layout: &Layout) -> Arc<Self> {
+        let this = Arc::new(Self(Mutex::default()));
+        let (watched, journals) = (Arc::downgrade(&this), Vec::from_iter(layout.journals()));
+        std::thread::spawn(move || {
+            while watched.upgrade().map(|it| it.catch_up(&journals)).is_some() {
+                std::thread::sleep(ROUND);
+            }
+        });
+        this
+    }
+
+    pub(super) fn add(&self, incarnation: Incarnation, rank: Rank, page: Mapping) {
+        let mut ranks = self.ranks();
+        ranks.retain(|it| it.0 >= incarnation);
+        ranks.push((incarnation, rank, page));
+    }
+
+    fn ranks(&self) -> MutexGuard<'_, Vec<(Incarnation, Rank, Mapping)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn catch_up(&self, journals: &[(Domain, Journal)]) {
+        for &(incarnation, rank, ref page) in self.ranks().iter() {
+            let is_saving = Page::within(page).newest_prepared.load(SeqCst)
+                > Page::within(page).newest_ended.load(SeqCst);
+            for (domain, journal) in journals {
+                let (page, logs) =
+                    (Page::within(page), || RankLogs { journal: journal.clone(), incarnation, rank });
+                // A rank that a snapshot slows down would have to open its burst again while the disk is busy.
+                if !(is_saving && page.reads.syncs(*domain).is_in_burst()) {
+                    let _ = page.reads.syncs(*domain).catch_up(logs, || page.epoch());
+                }
+            }
+        }
+    }
+}
+
+impl FileManager {
+    /// For when this node's ranks from before incarnation `next` have stopped. None if it is leaving. Otherwise only a file
+    /// server needs this, since a rollback on this machine reads the same cache.
+    pub fn seal_read_logs(&self, next: Option<Incarnation>) {
+        let stopped =
+            Vec::from_iter(self.read_logs.ranks().extract_if(.., |it| next.is_none_or(|next| it.0 < next)));
+        for (domain, journal) in self.layout.journals().filter(|_| !stopped.is_empty()) {
+            if next.is_some() && !journal.is_remote().unwrap_or(false) {
+                continue;
+            }
+            for &(incarnation, rank, ref page) in &stopped {
+                let (page, logs) =
+                    (Page::within(page), RankLogs { journal: journal.clone(), incarnation, rank });
+                let _ = page.reads.syncs(domain).seal(&logs, page.epoch());
+            }
+        }
+    }
+}

@@ -1,0 +1,515 @@
+//! A file manager's part in a restore: first every journal is rolled back, and then each block is begun or loaded.
+//!
+//! A machine's own directory is then in one of two states for a block. Either it *holds* the block's files of the
+//! snapshot. Or it is cleaned of every block that is not to run here, and the files come from the block's piece.
+
+use super::carried::{BlockFiles, Carried};
+use super::disk::{Disk, DiskLock};
+use super::error::{DiskError, without_advice};
+use super::file_manager::FileManager;
+use super::first_use::FirstUse;
+use super::manifest::{Item, Items, Listing, Manifest};
+use super::originals::Originals;
+use super::outputs;
+use super::placing::{Placer, fill, present_at};
+use super::sharing::{Changed, check_apart};
+use super::temporary;
+use super::tree::Tree;
+use super::undo_log::{Journal, create_private, parent, sync_path, unlocking};
+use crate::RollbackError;
+use crate::places::{Directory, Domain, Role};
+use cutline_protocol::{Block, Epoch, Incarnation, Precedent, is_io_failure};
+use cutline_undo::identity::{Inode, RawPath, hash_path};
+use cutline_undo::{Missing, NewNames, Watch};
+use std::collections::BTreeSet;
+use std::error::Error;
+use std::fs;
+use std::io::{self, Read};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// A directory that is ready for a block, and that no other node changes until this is dropped.
+struct Ready<'a> {
+    directory: &'a Directory,
+    /// It has the block's files already.
+    holds: bool,
+    _lock: DiskLock,
+}
+
+impl FileManager {
+    /// For one node to do, while no rank runs anywhere. `incarnation` is the one that is about to start.
+    pub fn rewind_shared(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RollbackError> {
+        let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
+        self.roll_back(
+            &journal.stopping_if_taken(self.places.stops_if_taken),
+            epoch,
+            incarnation,
+            Missing::IsAnError,
+        )
+    }
+
+    /// For every node to do, while no rank runs anywhere.
+    pub fn rewind_local(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        precedent: Precedent,
+    ) -> Result<(), RollbackError> {
+        self.roster().advance_to(incarnation);
+        self.check_shared_journal(epoch, precedent)?;
+        for directory in &self.layout.directories {
+            match self.rewind_directory(directory, epoch, incarnation) {
+                Ok(()) => {}
+                Err(error) if stops_the_attempt(&error) => return Err(error),
+                Err(error) => {
+                    drop(self.roster().failed_rollbacks.insert(directory.role.clone(), error.into()))
+                }
+            }
+        }
+        // No snapshot has a named file outside the directories, so at worst a temporary file stays behind.
+        let local = self.layout.nearest(Domain::Local).1;
+        let floor = local.floor().map_err(RollbackError::at(&local.directory));
+        match floor.and_then(|floor| self.roll_back(&local, floor, incarnation, Missing::IsInSnapshot)) {
+            Err(error) if stops_the_attempt(&error) => Err(error),
+            Ok(()) | Err(_) => self.await_lease(incarnation),
+        }
+    }
+
+    /// After the rewinds, for a block that starts from the beginning. An error may hold a [`DiskError`].
+    pub fn begin(&self, block: Block) -> io::Result<()> {
+        let (_alone, incarnation) = (self.lock_disks(), self.roster().incarnation);
+        temporary::check(&self.layout)?;
+        if let Some(journal) =
+            self.layout.journal(Domain::Shared).filter(|_| self.needs_shared_journal.load(SeqCst))
+        {
+            // It may have been out of the way during the rollback.
+            let held = journal.hold()?;
+            if !(Disk::of(&held).is_used()? && held.is_rolled_back_for(incarnation)?) {
+                return Err(io::Error::other(RollbackError::Lost(journal.directory)));
+            }
+        }
+        for directory in &self.layout.directories {
+            let make_ready = || self.make_ready(directory, incarnation, block, Epoch(0), &BTreeSet::new());
+            self.under_lease(incarnation, self.rewound_journals(), make_ready)??;
+        }
+        self.admit(incarnation, block, Epoch(0), BlockFiles::default(), &BTreeSet::new())?;
+        super::Unfinished::require_none(&self.places)
+    }
+
+    /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
+    /// An error may hold a [`DiskError`] or a [`RollbackError`].
+    pub fn load(&self, block: Block, epoch: Epoch, source: impl Read + Send) -> io::Result<()> {
+        let (_alone, incarnation) = (self.lock_disks(), self.roster().incarnation);
+        self.under_lease(incarnation, self.rewound_journals(), || {
+            self.load_in(incarnation, block, epoch, source)
+        })?
+    }
+
+    /// Those of this machine's own directories that have been rolled back.
+    fn rewound_journals(&self) -> Vec<Journal> {
+        let is_rewound = |it: &&Directory| !self.roster().failed_rollbacks.contains_key(&it.role);
+        self.layout.directories.iter().filter(is_rewound).map(Directory::journal).collect()
+    }
+
+    fn load_in(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        mut source: impl Read,
+    ) -> io::Result<()> {
+        let (manifest, permit) = (Manifest::read(&mut source)?, || self.permit(incarnation));
+        self.check_holds_shared(&manifest, block, epoch)?;
+        temporary::check(&self.layout)?;
+        for (domain, id, shape, labels) in &manifest.nameless {
+            // Blocks that had one such file open between them all write it here, with the same bytes.
+            let journal = self.layout.nearest(*domain).1;
+            let path = journal.nameless_path(incarnation, *id);
+            journal.begin(incarnation).and_then(|()| unlocking(&[&path], || create_private(&path)))?;
+            fill(&path, *shape, labels, &mut source, &permit)?;
+        }
+        let mut files = BlockFiles {
+            has_moved: manifest.has_moved,
+            open: manifest.open.clone(),
+            former_temporaries: manifest.former_temporaries.clone(),
+            ..BlockFiles::default()
+        };
+        // The bytes of the files are read only as far as some are needed.
+        let (mut unread_bytes, mut brought) = (0, BTreeSet::new());
+        for listing in &manifest.directories {
+            let Some(directory) = self.layout.directory(&listing.role) else {
+                if listing.items.is_empty() {
+                    continue;
+                }
+                return Err(DiskError::NoDirectory { block, directory: describe(&listing.role) }.into());
+            };
+            let ready = self.make_ready(directory, incarnation, block, epoch, &listing.peers)?;
+            self.check_no_collision(directory, block, listing)?;
+            let wanted = self.note_arrival(&ready, incarnation, block, listing, &manifest.open)?;
+            if !wanted.is_empty() {
+                // The watch would take this for a script's doing.
+                let placed = wanted.keys().map(|path| directory.path.join(&**path)).collect();
+                Watch::read(&directory.journal(), incarnation)?.reset(&BTreeSet::new(), &placed)?;
+                brought.extend(placed);
+            }
+            let mut placer = Placer::begin(&directory.path, &wanted, |_, _| false, &permit)?;
+            placer.parents = Some(&listing.parents);
+            if Disk::of(&directory.journal()).was_made()? {
+                let root = Inode::open(&directory.path)?.filter(|it| it.glance.is_directory());
+                listing.root_rights.give_to(&root.ok_or(io::ErrorKind::NotFound)?, None)?;
+            }
+            for (path, item) in &listing.items {
+                if wanted.contains_key(path) {
+                    io::copy(&mut (&mut source).take(std::mem::take(&mut unread_bytes)), &mut io::sink())?;
+                    placer.place(path, item, &mut source)?;
+                    if manifest.open.contains(&*listing.root.join(&**path)) {
+                        files.placed.insert((&directory.path.join(&**path)).into());
+                    }
+                } else if let Item::File(shape, _) = item {
+                    unread_bytes += shape.size_bytes;
+                }
+            }
+            placer.finish()?;
+            self.note_placed_inputs(&files.placed, epoch);
+            let disk = Disk::of(&directory.journal());
+            // Another restore of this snapshot finds the files in place, and must doubt the inputs all the same.
+            if !ready.holds && listing.role != Role::Temporary {
+                disk.note_arrived(epoch, block)?;
+            }
+            disk.note_held(epoch, block)?;
+            if listing.role == Role::Temporary {
+                files.former_temporaries.insert(listing.root.clone());
+                files.former_temporaries.remove(&directory.path);
+            } else {
+                files.has_moved |= !ready.holds && wanted.values().any(|item| *item != Item::Absent);
+                files.has_arrived =
+                    files.has_arrived.max(Some(!ready.holds || disk.has_arrived(epoch, block)?));
+            }
+            files.former_roots.insert(listing.role.clone(), listing.root.to_path_buf());
+            files.directories.insert(listing.role.clone(), listing.into());
+        }
+        for directory in self.layout.directories.iter().filter(|it| !files.directories.contains_key(&it.role))
+        {
+            self.make_ready(directory, incarnation, block, epoch, &BTreeSet::new())?;
+        }
+        self.admit(incarnation, block, epoch, files, &brought)?;
+        // Before the node compares them, so that no other file can take a name between that and the rank's open.
+        let identify = |path: &RawPath| {
+            let path = self.relocate(block, path);
+            Some((hash_path(&path), crate::version_of(Inode::open(&path).ok()??.fd)?.id))
+        };
+        let checked = manifest.open.iter().filter_map(identify).collect();
+        self.roster().blocks.entry(block).and_modify(|it| it.checked = checked);
+        Ok(())
+    }
+
+    /// The `$TMPDIR` of a block that has been begun or loaded, unless the machine's own serves.
+    pub fn temporary_directory(&self, block: Block) -> io::Result<Option<PathBuf>> {
+        let directory = self.layout.temporary_directory(block);
+        directory.map(|directory| temporary::prepare(self.places.job, block, &directory)).transpose()
+    }
+
+    /// Back to the snapshot if the directory has a part in it. Otherwise it holds work that was given up, and goes back
+    /// as far as its journal reaches, so that its originals account for all that is left.
+    fn rewind_directory(
+        &self,
+        directory: &Directory,
+        epoch: Epoch,
+        incarnation: Incarnation,
+    ) -> Result<(), RollbackError> {
+        let journal = directory.journal();
+        let (disk, failed) = (Disk::of(&journal), RollbackError::at::<io::Error>(&journal.directory));
+        if directory.role == Role::Temporary {
+            cutline_private::directory(&directory.path, cutline_private::Missing::Create).map_err(&failed)?;
+        } else if !directory.path.exists() {
+            fs::create_dir_all(&*directory.path).and_then(|()| disk.note_made()).map_err(&failed)?;
+        } else if !disk.is_used().map_err(&failed)? && self.first_use(directory).may_hold_old_files() {
+            return Err(RollbackError::Lost(journal.directory.clone()));
+        }
+        let floor = journal.floor().map_err(&failed)?;
+        self.await_lease(incarnation)?;
+        if NewNames::of(&journal).copied_ns().map_err(&failed)?.is_some() {
+            // It may lack the records of changes that its files have, so those are taken from the snapshot.
+            disk.forget_held(|_, _| true).map_err(&failed)?;
+            let kept = self.keep_other_versions(directory, incarnation);
+            kept.map_err(|error| self.await_lease(incarnation).err().unwrap_or(failed(error)))?;
+        }
+        let holds = floor <= epoch && !disk.held(epoch).map_err(&failed)?.is_empty();
+        let target = if holds { epoch } else { floor };
+        disk.forget_held(|held, _| held > target || held < floor).map_err(&failed)?;
+        // No work is redone on a disk that the job has left, and a backup's journal and files are of different moments.
+        let is_redone =
+            holds || (epoch == Epoch(0) && NewNames::of(&journal).copied_ns().map_err(&failed)?.is_none());
+        let stops = self.places.stops_if_taken && is_redone && directory.role != Role::Temporary;
+        self.roll_back(&journal.stopping_if_taken(stops), target, incarnation, Missing::IsInSnapshot)?;
+        let removed = self.remove_unrecorded(directory, incarnation);
+        removed.map_err(|error| self.await_lease(incarnation).err().unwrap_or(failed(error)))
+    }
+
+    /// Cleans `directory` of every block that `block` must not meet there, and notes that it has come.
+    fn make_ready<'a>(
+        &self,
+        directory: &'a Directory,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        peers: &BTreeSet<Block>,
+    ) -> io::Result<Ready<'a>> {
+        let (journal, permit) = (directory.journal(), || self.permit(incarnation));
+        let unclean = |cause: Box<dyn Error + Send + Sync>| -> io::Error {
+            DiskError::Unclean { directory: directory.path.to_path_buf(), cause }.into()
+        };
+        let disk = Disk::of(&journal);
+        let failure = self.roster().failed_rollbacks.get(&directory.role).cloned();
+        match failure {
+            None => {}
+            // The snapshot has all that matters of it.
+            Some(_) if directory.role == Role::Temporary => disk.forget_held(|_, held| held == block)?,
+            // Another machine would find the same directory.
+            Some(cause) if peers.len() > 1 => return Err(DiskError::SharedAndUnclean(cause).into()),
+            Some(cause) => return Err(unclean(without_advice(&cause).into())),
+        }
+        journal.begin(incarnation)?;
+        let (_lock, held) = (disk.lock(incarnation, &permit)?, disk.held(epoch)?);
+        let holds = held.contains(&block);
+        if holds && !holds_rolled_back(&journal, incarnation, block, epoch)? {
+            return Err(io::Error::other(RollbackError::Lost(journal.directory)));
+        }
+        if directory.role == Role::Temporary {
+            if !holds {
+                disk.forget_held(|_, held| held == block)?;
+                permit().and_then(|()| temporary::remove_tree(&directory.path.join(block.to_string())))?;
+            }
+        } else {
+            let mut staying = disk.running(incarnation)?;
+            staying.remove(&block);
+            staying.extend(held.iter().filter(|it| **it == block || peers.contains(it)));
+            match self.clean(directory, incarnation, epoch, &staying) {
+                Err(error) if may_pass(&error) || permit().is_err() => return Err(error),
+                cleaned => cleaned.map_err(|error| unclean(error.into()))?,
+            }
+        }
+        let is_new = !disk.is_used()?;
+        permit().and_then(|()| disk.note_running(incarnation, block, &self.places.signature()))?;
+        if directory.role != Role::Temporary {
+            self.first_use(directory).write(is_new);
+            // A full disk does without.
+            let _ = NewNames::of(&journal).begin();
+        }
+        Ok(Ready { directory, holds, _lock })
+    }
+
+    /// Puts back all that blocks other than `staying` have changed. The directory has been rolled back, and is locked.
+    pub(super) fn clean(
+        &self,
+        directory: &Directory,
+        incarnation: Incarnation,
+        epoch: Epoch,
+        staying: &BTreeSet<Block>,
+    ) -> io::Result<()> {
+        let (journal, permit) = (directory.journal(), || self.permit(incarnation));
+        let disk = Disk::of(&journal);
+        permit().and_then(|()| disk.forget_held(|_, block| !staying.contains(&block)))?;
+        let mut originals = Originals::read(&disk)?;
+        let leaving = &originals.users() - staying;
+        if leaving.is_empty() {
+            return Ok(());
+        }
+        // Records from before the snapshot would bring their files back.
+        journal.forget_before(epoch)?;
+        // And so would the watch.
+        Watch::read(&journal, incarnation)?.end_all()?;
+        originals.restore(&directory.path, &leaving, &permit)
+    }
+
+    /// Notes what the directory holds at the paths that the block brings, and returns the items that are to be placed.
+    fn note_arrival(
+        &self,
+        ready: &Ready,
+        incarnation: Incarnation,
+        block: Block,
+        listing: &Listing,
+        open: &BTreeSet<RawPath>,
+    ) -> io::Result<Items> {
+        let (directory, mut wanted) = (ready.directory, listing.items.clone());
+        let present = |path: &RawPath| present_at(&directory.path.join(&**path));
+        if ready.holds {
+            // What somebody else has put in the place of a finished file stays, as on a shared file system.
+            wanted.retain(|path, item| *item != Item::Absent && present(path).is_none());
+            // In a working directory that nodes share, a finished file that is gone has been archived, and stays away.
+            // On a disk that one machine had to itself, it may have been wiped with that machine.
+            let is_damage = |path: &RawPath| {
+                open.contains(&*listing.root.join(&**path)) || !parent(&directory.path.join(&**path)).is_dir()
+            };
+            let is_shared = listing.role == Role::Working && listing.peers.len() > 1;
+            if is_shared && wanted.keys().any(is_damage) {
+                directory.journal().note_damage()?;
+            } else if is_shared && !directory.journal().has_had_damage()? {
+                wanted.clear();
+            }
+        } else if directory.role != Role::Temporary {
+            let mut originals = Originals::read(&Disk::of(&directory.journal()))?;
+            let may_be_linked = |path: &&RawPath| {
+                !originals.has(path) && present(path).is_some_and(|it| it.is_regular() && it.links() > 1)
+            };
+            for path in wanted.keys().filter(may_be_linked).map(|path| directory.path.join(&**path)) {
+                let counted =
+                    Inode::open(&path)?.map(|file| directory.journal().count_names(&file)).transpose()?;
+                if counted.is_some_and(|(_, names)| names > 1) {
+                    return Err(DiskError::LinkedInput(path).into());
+                }
+            }
+            let mut now = Tree::at(&self.layout, directory, incarnation, Epoch(u64::MAX));
+            originals.add(block, &wanted.keys().cloned().collect(), &mut now)?;
+            self.permit(incarnation).and_then(|()| originals.save())?;
+        }
+        Ok(wanted)
+    }
+
+    /// Fails if a block that this node has loaded, and that is no peer, has one of the same files.
+    fn check_no_collision(
+        &self,
+        directory: &Directory,
+        block: Block,
+        listing: &Listing,
+    ) -> Result<(), DiskError> {
+        let changed = |block, carried: &Carried| Changed {
+            block,
+            paths: carried.paths.iter().map(|path| path.to_path_buf()).collect(),
+        };
+        let roster = self.roster();
+        let others = roster.blocks.iter().filter(|(it, _)| **it != block && !listing.peers.contains(it));
+        let others =
+            others.filter_map(|(it, files)| Some(changed(*it, files.directories.get(&listing.role)?)));
+        let others = Vec::from_iter(others);
+        drop(roster);
+        let ours = changed(block, &listing.into());
+        others.iter().try_for_each(|theirs| check_apart(&directory.path, &ours, &[], theirs))
+    }
+
+    /// The last step before a block's ranks are attached.
+    fn admit(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        files: BlockFiles,
+        brought: &BTreeSet<PathBuf>,
+    ) -> io::Result<()> {
+        for (_, journal) in self.layout.journals() {
+            journal.begin(incarnation).and_then(|()| self.command_marker.sign(&journal))?;
+        }
+        if let Some(journal) = self.layout.journal(Domain::Shared) {
+            cutline_undo::forget_cached(&journal, incarnation)?;
+            Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;
+        }
+        self.list_restore(incarnation, block, epoch, &files, brought)?;
+        self.make_room(incarnation, block);
+        self.start_patrols(incarnation, block)?;
+        let note = Self::hosting_note(&self.places);
+        if !note.exists() {
+            // The job goes on when the node's directory is full or broken. The ledger soon knows as much.
+            let _ = cutline_private::append_to_file(&note).and_then(|_| sync_path(parent(&note)));
+        }
+        self.has_hosted.store(true, SeqCst);
+        let mut roster = self.roster();
+        if roster.incarnation != incarnation {
+            return Err(io::Error::other(RollbackError::Superseded));
+        }
+        roster.blocks.insert(block, files);
+        Ok(())
+    }
+
+    /// Cuts the block's lists of outputs back to `epoch`. A directory that it has just come to has none, so there all
+    /// that it has brought is listed. So is what a script had taken and the piece has `brought` back, which the lists may
+    /// have dropped meanwhile.
+    fn list_restore(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        files: &BlockFiles,
+        brought: &BTreeSet<PathBuf>,
+    ) -> io::Result<()> {
+        for (domain, journal) in outputs::journals(&self.layout) {
+            let directory = self.layout.travelling().find(|(it, _)| *it == domain);
+            let carried = directory.and_then(|(_, it)| Some((it, files.directories.get(&it.role)?)));
+            let paths = carried
+                .into_iter()
+                .flat_map(|(it, carried)| carried.paths.iter().map(|path| it.path.join(&**path)))
+                .filter(|path| files.has_arrived == Some(true) || brought.contains(path));
+            let written = outputs::versions(&self.layout, Vec::from_iter(paths).iter(), &BTreeSet::new());
+            if !written.is_empty() || outputs::exist(&journal, block)? {
+                let entry = outputs::Entry {
+                    cut: epoch,
+                    is_restore: true,
+                    written,
+                    handled: Vec::new(),
+                    open: files.open.clone(),
+                };
+                outputs::append(&journal, incarnation, block, &entry)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A journal that has been deleted looks like one with nothing to undo. Before the first commit no piece can tell.
+    fn check_shared_journal(&self, epoch: Epoch, precedent: Precedent) -> Result<(), RollbackError> {
+        let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
+        let has_run = self.has_hosted.load(SeqCst)
+            || Self::hosting_note(&self.places).exists()
+            || (precedent.has_run && epoch == Epoch(0));
+        self.needs_shared_journal.store(has_run, SeqCst);
+        if has_run && !Disk::of(&journal).is_used().map_err(RollbackError::at(&journal.directory))? {
+            return Err(RollbackError::Lost(journal.directory));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the journal of shared files is the one that has seen all that `block` did since `epoch`.
+    fn check_holds_shared(&self, manifest: &Manifest, block: Block, epoch: Epoch) -> io::Result<()> {
+        let Some(then) = &manifest.shared_journal else { return Ok(()) };
+        let (now, incarnation) = (self.layout.journal(Domain::Shared), self.roster().incarnation);
+        match now.map_or(Ok(false), |now| holds_rolled_back(&now, incarnation, block, epoch))? {
+            true => Ok(()),
+            false => Err(io::Error::other(RollbackError::Lost(then.to_path_buf()))),
+        }
+    }
+
+    pub(super) fn first_use(&self, directory: &Directory) -> FirstUse {
+        FirstUse::of(&self.places, &directory.path)
+    }
+}
+
+/// Whether `journal` has the files of `block` at `epoch`, and was not out of the way while they were rolled back to that.
+fn holds_rolled_back(
+    journal: &Journal,
+    incarnation: Incarnation,
+    block: Block,
+    epoch: Epoch,
+) -> io::Result<bool> {
+    // By name first, which refreshes what a network client knows.
+    if !Disk::of(journal).held(epoch)?.contains(&block) {
+        return Ok(false);
+    }
+    let journal = journal.hold()?;
+    Ok(Disk::of(&journal).held(epoch)?.contains(&block) && journal.is_rolled_back_for(incarnation)?)
+}
+
+/// Whether the error says nothing about what the directory holds, so that another attempt may succeed.
+fn stops_the_attempt(error: &RollbackError) -> bool {
+    matches!(error, RollbackError::Superseded | RollbackError::Awaits(_) | RollbackError::Taken(_))
+        || error.source().and_then(|it| it.downcast_ref()).is_some_and(may_pass)
+}
+
+fn may_pass(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) || is_io_failure(error)
+}
+
+fn describe(role: &Role) -> String {
+    match role {
+        Role::Working => "the working directory".into(),
+        Role::Temporary => "$TMPDIR".into(),
+        Role::Declared(path) => path.display().to_string(),
+    }
+}

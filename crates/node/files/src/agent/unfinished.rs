@@ -1,0 +1,161 @@
+//! Recognises the files of an unfinished run, when every disk that knew the run is gone.
+//!
+//! A start then looks like a first one, and would append to what is there. Only the journal that lies among
+//! the files is left to tell, so each is signed with the command that it serves.
+
+use super::undo_log::{Journal, create_private, sync_path};
+use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
+use cutline_protocol::is_io_failure;
+use std::collections::BTreeSet;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_64;
+
+const SIGNATURE_PREFIX: &str = "serves.";
+
+/// The journal that another job has left.
+#[derive(Debug)]
+pub enum Unfinished {
+    /// Its command and working folder were the same, so its files are those that this job would write.
+    SameCommand(PathBuf),
+    /// It lies in the working folder, and that is all that is known.
+    Neighbour(PathBuf),
+}
+
+impl Unfinished {
+    /// The one that matters most. Two jobs may be starting at the same moment, as on both sides of a partition. Each
+    /// signs before its last look, so at least one sees the other.
+    pub fn find(places: &Places) -> Option<Self> {
+        let (found, command_marker) = (Self::look(places), CommandMarker::of(places));
+        let unsigned = |journal: &Journal| !command_marker.on(&journal.directory).exists();
+        let journal = Layout::find(places).journal(Domain::Shared).filter(unsigned);
+        let Some(journal) = journal.filter(|_| !matches!(found, Some(Self::SameCommand(_)))) else {
+            return found;
+        };
+        // It is signed again before a rank starts, and an error counts then.
+        let _ = command_marker.sign(&journal);
+        let found = Self::look(places);
+        if matches!(found, Some(Self::SameCommand(_))) {
+            // This job has changed nothing, and must not be in a later one's way.
+            let _ = fs::remove_file(command_marker.on(&journal.directory));
+        }
+        found
+    }
+
+    /// Like [`Self::find`], but signs nothing.
+    pub fn look(places: &Places) -> Option<Self> {
+        let (journals, command_marker) =
+            (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
+        let same = journals.iter().find(|journal| command_marker.on(journal).exists());
+        let beside = journals
+            .iter()
+            .find(|journal| journal.parent() == Some(&places.working_folder) && is_signed(journal));
+        same.cloned().map(Self::SameCommand).or(beside.cloned().map(Self::Neighbour))
+    }
+
+    /// For a job that starts from the beginning, once it has signed. [`Self::find`] may have been unable to sign or to
+    /// look, and here an error counts.
+    pub(super) fn require_none(places: &Places) -> io::Result<()> {
+        let command_marker = CommandMarker::of(places);
+        for journal in cutline_private::with_retries(|| journals_of_others(places))? {
+            match cutline_private::exists(&command_marker.on(&journal)) {
+                Ok(true) => return Err(io::Error::other(Self::objection(&journal))),
+                Err(error) if is_io_failure(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Why a job does not start beside the `journal` of the same command.
+    pub fn objection(journal: &Path) -> String {
+        format!(
+            "{} belongs to an unfinished run of this command, and no machine here has its snapshots; to resume it, \
+             give its --dir or --archive; to start anew, remove its output and use --fresh, or delete that folder",
+            journal.display()
+        )
+    }
+
+    /// For when the user has said to start anew. A job that is still running signs again at its next commit.
+    ///
+    /// Returns the journals that it has disowned. They stay, since another `--dir` may hold a commit that needs them.
+    pub fn disown_all(places: &Places) -> Vec<PathBuf> {
+        let (mut journals, command_marker) =
+            (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
+        journals.retain(|journal| fs::remove_file(command_marker.on(journal)).is_ok());
+        journals
+    }
+}
+
+fn is_signed(journal: &Path) -> bool {
+    let is_signature =
+        |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with(SIGNATURE_PREFIX);
+    fs::read_dir(journal).map_or(true, |entries| entries.flatten().any(is_signature))
+}
+
+/// The name of an empty file, which cannot be half written.
+pub(super) struct CommandMarker(String);
+
+impl CommandMarker {
+    pub(super) fn of(places: &Places) -> Self {
+        let run = format!("{}\0{}", places.working_folder.display(), places.command);
+        Self(format!("{SIGNATURE_PREFIX}{:016x}", xxh3_64(run.as_bytes())))
+    }
+
+    pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
+        let mark = self.on(&journal.directory);
+        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync_path(&journal.directory)) }
+    }
+
+    fn on(&self, journal: &Path) -> PathBuf {
+        journal.join(&self.0)
+    }
+}
+
+fn journals_of_others(places: &Places) -> io::Result<Vec<PathBuf>> {
+    let shared = Layout::find(places).journal(Domain::Shared);
+    let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.directory.parent())];
+    let is_another_job = |name: &str| {
+        name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
+    };
+    let mut journals = Vec::new();
+    for folder in BTreeSet::from_iter(folders.into_iter().flatten()) {
+        let entries = match fs::read_dir(folder) {
+            Err(error) if !is_io_failure(&error) => continue,
+            entries => entries?,
+        };
+        for entry in entries {
+            journals.extend(
+                Some(entry?)
+                    .filter(|it| it.file_name().to_str().is_some_and(is_another_job))
+                    .map(|it| it.path()),
+            );
+        }
+    }
+    Ok(journals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::JobId;
+
+    #[test]
+    fn of_two_jobs_that_start_together_only_one_is_let_in() {
+        let directory = tempfile::tempdir().unwrap();
+        let (working_folder, shared) = (directory.path().to_owned(), vec![".".into()]);
+        let places = Places { working_folder, shared, ..Places::default() };
+        let is_refused = |job| {
+            let places = Places { job: JobId(job), ..places.clone() };
+            // As by the rollback that comes before every start.
+            cutline_private::directory(
+                &places.find_shared_journal().unwrap(),
+                cutline_private::Missing::Create,
+            )
+            .unwrap();
+            matches!(Unfinished::find(&places), Some(Unfinished::SameCommand(_)))
+        };
+        assert_eq!([1, 2, 1].map(is_refused), [false, true, false]);
+    }
+}

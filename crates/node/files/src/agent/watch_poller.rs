@@ -1,0 +1,211 @@
+//! Looks after the files that the job makes again after a rollback, while no rank asks for them: see [`Watch`].
+
+use super::disk::Disk;
+use super::file_manager::FileManager;
+use super::gate_pass::GatePass;
+use super::made_again::{THE_END, keep_copy};
+use super::roster::Roster;
+use super::undo_log::Journal;
+use super::{lease_timer, outputs, taken};
+use crate::places::{Domain, Places};
+use cutline_protocol::{Block, Epoch, Incarnation, RunFailure};
+use cutline_undo::identity::Inode;
+use cutline_undo::{Notice, RollbackError, Survey, Taken, Watch};
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Mutex, PoisonError, Weak};
+use std::time::{Duration, Instant, SystemTime};
+
+const POLL_MIN: Duration = Duration::from_millis(200);
+const POLL_MAX: Duration = Duration::from_secs(10);
+/// For so many snapshots after a restore, a taken file stops the job at once. Later the next snapshot finds it.
+const SURVEYED_SNAPSHOTS: u64 = 4;
+
+impl FileManager {
+    /// For [`Settings`](crate::page::Settings).
+    pub(super) fn watched_names(&self, incarnation: Incarnation) -> io::Result<BTreeSet<u16>> {
+        let mut names = BTreeSet::new();
+        for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            names.extend(Watch::read(&journal, incarnation)?.names().map(|hash| hash as u16));
+        }
+        Ok(names)
+    }
+
+    /// The threads end with the incarnation. One node is enough for the shared files.
+    pub(super) fn start_patrols(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
+        for (_, journal) in outputs::journals(&self.layout).filter(|(domain, _)| is_patrolled(*domain, block))
+        {
+            if !Watch::read(&journal, incarnation)?.is_empty() || !journal.read_redone()?.is_empty() {
+                let ((roster, notices), places) = (self.shared_with_patrols(), self.places.clone());
+                let watch_poller = WatchPoller {
+                    roster,
+                    notices,
+                    incarnation,
+                    places,
+                    first_floor: journal.floor()?,
+                    journal,
+                    machine: self.machine.clone(),
+                };
+                std::thread::Builder::new().name("patrol".into()).spawn(|| watch_poller.run())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Comes before a block's files are saved for `cut`. An error that has a [`run_failure_behind`] it ends the incarnation.
+    pub(super) fn save_watched(&self, incarnation: Incarnation, block: Block, cut: Epoch) -> io::Result<()> {
+        let permit = || self.permit(incarnation);
+        for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            if is_patrolled(domain, block) {
+                let watch = Watch::read(&journal, incarnation)?;
+                self.under_lease(incarnation, [journal.clone()], || {
+                    watch.before_saving(domain.travels(), &permit)
+                })??;
+                self.keep_made_again(&journal, (incarnation, cut), &self.survey(&journal, incarnation)?)?;
+                if !watch.is_empty() {
+                    self.under_lease(incarnation, [journal.clone()], || watch.expire(cut, &permit))??;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Comes when a block has ended, since it may be the last.
+    pub(super) fn finish_watched(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
+        let permit = || self.permit(incarnation);
+        for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            let list = journal.read_redone()?;
+            if !list.is_empty()
+                && journal
+                    .note_block_ended(incarnation, block)?
+                    .is_superset(&Disk::of(&journal).running(incarnation)?)
+            {
+                let survey = Survey::of_running_job(&journal, incarnation)?;
+                permit()?;
+                taken::check(&journal, self.places.stops_if_taken, (&survey, &list))?;
+                self.keep_made_again(&journal, (incarnation, THE_END), &survey)?;
+            }
+            let watch = Watch::read(&journal, incarnation)?;
+            let brought = self
+                .under_lease(incarnation, [journal.clone()], || {
+                    end_where_committed(&self.places, &watch, &permit)
+                        .and_then(|()| watch.before_ending(&permit))
+                })
+                .flatten();
+            let news = watch.take_news()?;
+            let kept = keep_brought_back(&self.places, &news);
+            self.add_notices(news);
+            brought.and(kept)?;
+        }
+        Ok(())
+    }
+}
+
+/// Under `--if-taken redo` no script waits for a commit, so one that takes a committed file may have a short copy.
+fn end_where_committed(places: &Places, watch: &Watch, lease: cutline_undo::Lease) -> io::Result<()> {
+    if places.stops_if_taken { watch.end_where_committed(lease) } else { Ok(()) }
+}
+
+/// A file that has come back beside its name is still within the script's reach.
+fn keep_brought_back(places: &Places, news: &[Notice]) -> io::Result<()> {
+    for notice in news {
+        if let Notice::Beside(path) = notice
+            && let Some(file) = Inode::open(path)?.filter(|it| it.glance.is_regular())
+        {
+            keep_copy(&places.kept_files, path, &file, &|| Ok(()))?;
+        }
+    }
+    Ok(())
+}
+
+fn is_patrolled(domain: Domain, block: Block) -> bool {
+    domain != Domain::Shared || block == Block(0)
+}
+
+/// What to report for an error of the watch that only a restore can cure, or only the user.
+pub(super) fn run_failure_behind(error: &io::Error) -> Option<RunFailure> {
+    match error.get_ref()?.downcast_ref() {
+        Some(RollbackError::Taken(_) | RollbackError::CannotKeep { .. }) => {
+            Some(RunFailure::InDoubt(error.to_string()))
+        }
+        _ => Taken::is_behind(error).then(|| RunFailure::Interrupted(error.to_string())),
+    }
+}
+
+struct WatchPoller {
+    roster: Weak<Mutex<Roster>>,
+    notices: Weak<Mutex<Vec<Notice>>>,
+    incarnation: Incarnation,
+    journal: Journal,
+    places: Places,
+    first_floor: Epoch,
+    machine: cutline_undo::gate::Machine,
+}
+
+impl WatchPoller {
+    /// None once the incarnation is over.
+    fn with_roster<T>(&self, work: impl FnOnce(&mut Roster) -> T) -> Option<T> {
+        let roster = self.roster.upgrade()?;
+        let mut roster = roster.lock().unwrap_or_else(PoisonError::into_inner);
+        (roster.incarnation == self.incarnation).then(|| work(&mut roster))
+    }
+
+    fn lease(&self) -> io::Result<()> {
+        let is_leased = |it: &mut Roster| !it.ranks.is_empty() && it.lease.is_valid();
+        lease_timer::check(|| {
+            self.with_roster(is_leased).filter(|it| *it).map(drop).ok_or(io::ErrorKind::Interrupted)
+        })?;
+        lease_timer::enter_gates()
+    }
+
+    fn run(self) {
+        while let Some(lease) = self.with_roster(|it| it.lease.clone()) {
+            let began = Instant::now();
+            // An error is met again by the next round, and by the check before a commit.
+            let round = || {
+                let is_surveying = self.survey()?;
+                let pass = GatePass::new(&self.machine, self.incarnation, vec![self.journal.clone()]);
+                Ok(lease_timer::run_inside(&lease, Some(pass), || self.round()).flatten()? && !is_surveying)
+            };
+            if self.lease().and_then(|()| round()).is_ok_and(|is_over| is_over) {
+                return;
+            }
+            std::thread::sleep((began.elapsed() * 10).clamp(POLL_MIN, POLL_MAX));
+        }
+    }
+
+    /// Stops the job before it can set a script off again. False once that is left to the snapshots.
+    fn survey(&self) -> io::Result<bool> {
+        let (journal, floor) = (&self.journal, self.journal.floor()?);
+        if !self.places.stops_if_taken || floor.0 > self.first_floor.0 + SURVEYED_SNAPSHOTS {
+            return Ok(false);
+        }
+        let mut survey = Survey::of_running_job(journal, self.incarnation)?;
+        if !survey.taken().is_empty() {
+            // A script that waits for a commit may hear of it sooner than the journal does.
+            std::thread::sleep(POLL_MIN);
+            survey = Survey::of_running_job(journal, self.incarnation)?;
+        }
+        let list = journal.read_redone()?;
+        // Without a lease, it may have seen the work of the next rollback.
+        let checked = self.lease().and_then(|()| taken::check(journal, true, (&survey, &list)));
+        if let Some(run_failure) = checked.as_ref().err().and_then(run_failure_behind) {
+            self.with_roster(|it| it.objection = Some(run_failure));
+        }
+        checked.map(|()| true)
+    }
+
+    /// True when nothing is watched any more.
+    fn round(&self) -> io::Result<bool> {
+        let (watch, lease) = (Watch::read(&self.journal, self.incarnation)?, || self.lease());
+        let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        end_where_committed(&self.places, &watch, &lease)?;
+        let (tended, news) = (watch.tend(now.as_secs(), &lease), watch.take_news()?);
+        let tended = tended.and(keep_brought_back(&self.places, &news));
+        self.notices.upgrade().inspect(|it| it.lock().unwrap_or_else(PoisonError::into_inner).extend(news));
+        if watch.is_empty() {
+            watch.sweep(&lease)?;
+        }
+        tended.map(|()| watch.is_empty())
+    }
+}

@@ -1,0 +1,33 @@
+//! Makes a job's files part of its snapshots.
+//!
+//! Before a rank first changes something after its cut, it records in the undo journal (`cutline_undo`) how that was.
+//! A restore rolls the files back, and gives each rank its descriptors again. `docs/files.md` says what is promised.
+//!
+//! - `rank` lives inside the program: it sees its file operations, and captures and reopens its descriptors.
+//! - `agent` is the [`FileManager`], which syncs, rolls back, and carries files from one machine to another.
+//! - `places` says which journal protects which file, and `page` is what rank and agent share in memory.
+//! - `reserved` says which files are cutline's own, and not the job's to list or to change.
+
+mod agent;
+mod page;
+mod places;
+mod rank;
+mod read_counts;
+mod read_syncs;
+mod reserved;
+
+pub use agent::{
+    ChangedPaths, ChildPolls, ChunkHash, DELIVERED, DiskError, FileManager, InputPin,
+    KEPT_FILES_ROOM_TIMEOUT, Sink, Unfinished, read_earlier_runs, settled_files,
+};
+pub use cutline_undo::RollbackError;
+pub use cutline_undo::changes::Handling;
+pub use cutline_undo::disk::hide_reads;
+pub use cutline_undo::identity::{FileId, RawPath, identify};
+pub use page::{OpenFile, OpenFor, Use};
+pub use places::Places;
+pub use rank::{
+    Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, check_all_redone,
+    close, file_call, find_names, finish_reopening, has_job_ended, hold, install, is_excluded, lease_end_ns,
+    leave_files, note_ended, prepare, reopen, retire, version_of, vet_program,
+};

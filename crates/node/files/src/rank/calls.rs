@@ -1,0 +1,389 @@
+//! Sorts the program's system calls by what they do to files.
+
+#![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
+
+use super::conflicts::Target;
+use super::contents::{self, NO_BYTES, ONLY_THE_END};
+use super::input_replay::Purpose;
+use super::kernel::{Arguments, as_path, blocking, outcome, raw};
+use super::operation::{self, JOB_HAS_ENDED};
+use super::process::{has_job_ended, hooks};
+use super::{
+    children, closing, emptying, foreign, former_temporary, input_replay, known, listings, locks, mappings,
+    names, rank_entry, sockets, temporary_links, transfer, unseen, virtual_stat, watched,
+};
+use cutline_guest::{CriticalSection, private};
+use libc::*;
+use rustix::fd::RawFd;
+use rustix::fs::{FileType, Mode};
+use std::ffi::CStr;
+use std::io;
+use std::ops::Range;
+
+const CWD: usize = AT_FDCWD as usize;
+
+/// Makes a system call for the program, journalling it if it changes a file. An error comes back negated.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
+    if CriticalSection::is_raised() {
+        if number == SYS_close {
+            known::forget(arguments[0] as RawFd);
+        }
+        return raw(number, arguments);
+    }
+    // SAFETY: each thread has an `errno`. Our own failed calls must not show in it.
+    let (errno, before) = unsafe { (__errno_location(), *__errno_location()) };
+    let (number, arguments) = modernise(number, arguments);
+    let result = if has_job_ended() { JOB_HAS_ENDED } else { sort(number, arguments) };
+    let result = if result == JOB_HAS_ENDED { blocking(number, arguments) } else { result };
+    // SAFETY: as above.
+    unsafe { *errno = before };
+    result
+}
+
+/// Turns the older calls into the ones that take a directory.
+fn modernise(number: c_long, arguments: Arguments) -> (c_long, Arguments) {
+    let [a, b, c, d, ..] = arguments;
+    match number {
+        SYS_open => (SYS_openat, [CWD, a, b, c, 0, 0]),
+        SYS_creat => (SYS_openat, [CWD, a, (O_CREAT | O_WRONLY | O_TRUNC) as usize, b, 0, 0]),
+        SYS_mkdir => (SYS_mkdirat, [CWD, a, b, 0, 0, 0]),
+        SYS_mknod => (SYS_mknodat, [CWD, a, b, c, 0, 0]),
+        SYS_symlink => (SYS_symlinkat, [a, CWD, b, 0, 0, 0]),
+        SYS_link => (SYS_linkat, [CWD, a, CWD, b, 0, 0]),
+        SYS_unlink => (SYS_unlinkat, [CWD, a, 0, 0, 0, 0]),
+        SYS_rmdir => (SYS_unlinkat, [CWD, a, AT_REMOVEDIR as usize, 0, 0, 0]),
+        SYS_rename => (SYS_renameat2, [CWD, a, CWD, b, 0, 0]),
+        SYS_renameat => (SYS_renameat2, [a, b, c, d, 0, 0]),
+        SYS_chmod => (SYS_fchmodat, [CWD, a, b, 0, 0, 0]),
+        SYS_utimes => (SYS_futimesat, [CWD, a, b, 0, 0, 0]),
+        SYS_stat => (SYS_newfstatat, [CWD, a, b, 0, 0, 0]),
+        SYS_lstat => (SYS_newfstatat, [CWD, a, b, AT_SYMLINK_NOFOLLOW as usize, 0, 0]),
+        SYS_access => (SYS_faccessat, [CWD, a, b, 0, 0, 0]),
+        SYS_readlink => (SYS_readlinkat, [CWD, a, b, c, 0, 0]),
+        _ => (number, arguments),
+    }
+}
+
+/// Whether the second argument is a path, and the call is about what that leads to.
+fn follows_path(number: c_long, [_, _, c, d, ..]: Arguments) -> bool {
+    let follows = |flags: usize| flags as c_int & AT_SYMLINK_NOFOLLOW == 0;
+    match number {
+        SYS_openat | SYS_faccessat | SYS_faccessat2 => true,
+        SYS_newfstatat => follows(d),
+        SYS_statx => follows(c),
+        _ => false,
+    }
+}
+
+/// Whether the call may move a file's time of change, and leave its size, mode, other times and count of names alone.
+fn moves_time_of_change(number: c_long) -> bool {
+    matches!(
+        number,
+        SYS_renameat2 | SYS_linkat | SYS_fchmod | SYS_fchmodat | SYS_utimensat | SYS_futimesat | SYS_utime
+            | SYS_setxattr..=SYS_fsetxattr | SYS_removexattr..=SYS_fremovexattr
+    )
+}
+
+fn sort(number: c_long, mut arguments: Arguments) -> isize {
+    let mut followed = [None, None];
+    for (kept, &position) in followed.iter_mut().zip(former_temporary::paths_of(number)) {
+        *kept = path(arguments[position]).and_then(former_temporary::follow);
+        arguments[position] = kept.as_ref().map_or(arguments[position], |it| it.as_ptr() as usize);
+    }
+    let follows = follows_path(number, arguments);
+    let looks_at_path = follows || [SYS_newfstatat, SYS_statx, SYS_readlinkat].contains(&number);
+    let given = arguments;
+    let translate = || {
+        let own = looks_at_path.then(|| virtual_stat::own_proc_path(path(given[1])?)).flatten();
+        // A call that is about the link to the program itself must not be given the program.
+        own.filter(|own| follows || !virtual_stat::is_own_exe(own))
+    };
+    let own = translate();
+    arguments[1] = own.as_ref().map_or(arguments[1], |own| own.as_ptr() as usize);
+    let [a, b, c, d, e, _] = arguments;
+    if let error @ ..0 = replay(number, arguments) {
+        return error;
+    }
+    if matches!(number, SYS_renameat2 | SYS_unlinkat) {
+        path(b).inspect(|it| input_replay::handle_emptying(a as RawFd, it));
+    }
+    match number {
+        SYS_renameat2 | SYS_linkat => _ = path(d).inspect(|to| input_replay::handle_filling(c as RawFd, to)),
+        SYS_symlinkat => _ = path(c).inspect(|to| input_replay::handle_filling(b as RawFd, to)),
+        _ => {}
+    }
+    let is_look = matches!(number, SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2);
+    let result = match is_look.then(|| path(b)).flatten() {
+        Some(path) => input_replay::look(a as RawFd, path, follows, |path| {
+            make(number, [a, path.as_ptr() as usize, c, d, e, 0])
+        }),
+        None => make(number, arguments),
+    };
+    // A restore in between has changed the kernel's ids, so the call may have gone to a process that is no more.
+    let has_opened = number == SYS_openat && result >= 0;
+    let has_changed = has_opened && c as c_int & (O_CREAT | O_TRUNC) != 0;
+    if result != -libc::EFAULT as isize && !has_changed && translate() != own {
+        has_opened.then(|| make(SYS_close, [result as usize, 0, 0, 0, 0, 0]));
+        return sort(number, given);
+    }
+    super::held_room::await_commit();
+    if result == -ENOENT as isize && (is_look || number == SYS_openat) {
+        children::note_vain_look();
+    }
+    if result == -EACCES as isize
+        && let Some((from, new)) = new_name(number, arguments)
+    {
+        names::refuse_clash(from, as_path(new));
+    }
+    result
+}
+
+/// Notes what the call is about to find under its names. Any result but 0 takes the place of the call's.
+fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
+    let follows = number == SYS_linkat && e as c_int & AT_SYMLINK_FOLLOW != 0;
+    let purpose = match number {
+        SYS_renameat2 | SYS_linkat => path(d).map(|to| Purpose::Naming { to: (c as RawFd, to), follows }),
+        SYS_unlinkat => Some(Purpose::Removal),
+        SYS_readlinkat => Some(Purpose::LinkRead),
+        _ => None,
+    };
+    match purpose.and_then(|it| Some(input_replay::handle_source(a as RawFd, path(b)?, it))) {
+        Some(error @ ..0) => error,
+        _ => new_name(number, arguments).map_or(0, |(from, new)| input_replay::handle_creation(from, new)),
+    }
+}
+
+/// The name that a call makes, if it is not one that opens.
+fn new_name<'a>(number: c_long, arguments: Arguments) -> Option<(RawFd, &'a CStr)> {
+    let at = match number {
+        SYS_mkdirat | SYS_mknodat => 0,
+        SYS_symlinkat => 1,
+        SYS_linkat | SYS_renameat2 => 2,
+        _ => return None,
+    };
+    Some((arguments[at] as RawFd, path(arguments[at + 1])?))
+}
+
+fn make(number: c_long, arguments: Arguments) -> isize {
+    let [a, b, c, d, e, _] = arguments;
+    if moves_time_of_change(number) {
+        virtual_stat::forget_times();
+    }
+    let (fd, call) = (a as RawFd, || raw(number, arguments));
+    let own_offset = |offset: usize| (offset != usize::MAX).then_some(offset as u64);
+    // SAFETY: only a call that takes a lock asks, and the table has checked its pointer.
+    let locked = || locks::bytes_of(&unsafe { (c as *const flock).read_unaligned() });
+    let from = |offset: usize| offset as u64..u64::MAX;
+    match number {
+        SYS_read | SYS_pread64 => {
+            rank_entry::translate_read(number, arguments, transfer::read(number, arguments))
+        }
+        SYS_write | SYS_pwrite64 => transfer::write(number, arguments),
+        SYS_readv | SYS_writev => transfer::vectored(number, arguments, None, number == SYS_writev),
+        SYS_preadv | SYS_preadv2 => transfer::vectored(number, arguments, own_offset(d), false),
+        SYS_pwritev | SYS_pwritev2 => transfer::vectored(number, arguments, own_offset(d), true),
+        SYS_copy_file_range | SYS_splice => transfer::copy(number, arguments, a, c, d, 4),
+        SYS_sendfile => transfer::copy(number, arguments, b, a, 0, 3),
+
+        SYS_ftruncate if emptying::shorten(fd, b as u64) => 0,
+        SYS_ftruncate => contents::change(fd, from(b), call),
+        SYS_truncate => alter(CWD, a, 0, from(b), |path, _| raw(number, [path, b, 0, 0, 0, 0])),
+        SYS_fallocate => contents::change(fd, erased_by_fallocate(b as c_int, c as u64, d as u64), call),
+        SYS_ioctl if [FICLONE, FICLONERANGE].contains(&(b as u32).into()) => {
+            contents::change(fd, from(0), call)
+        }
+        SYS_fchmod => contents::change(fd, NO_BYTES, call),
+        SYS_fchmodat | SYS_futimesat => {
+            alter(a, b, 0, NO_BYTES, |path, _| raw(number, [a, path, c, 0, 0, 0]))
+        }
+        SYS_utimensat => alter(a, b, d, NO_BYTES, |path, flags| raw(number, [a, path, c, flags, 0, 0])),
+        SYS_setxattr | SYS_removexattr | SYS_lsetxattr | SYS_lremovexattr => {
+            let (following, flags) = match number {
+                SYS_lsetxattr => (SYS_setxattr, AT_SYMLINK_NOFOLLOW),
+                SYS_lremovexattr => (SYS_removexattr, AT_SYMLINK_NOFOLLOW),
+                _ => (number, 0),
+            };
+            let call = |path, flags| raw(if flags == 0 { following } else { number }, [path, b, c, d, e, 0]);
+            alter(CWD, a, flags as usize, NO_BYTES, call)
+        }
+        SYS_fsetxattr | SYS_fremovexattr => contents::change(fd, NO_BYTES, call),
+        SYS_utime => alter(CWD, a, 0, NO_BYTES, |path, _| raw(number, [path, b, 0, 0, 0, 0])),
+
+        SYS_openat => path(b).map_or_else(call, |path| input_replay::open(arguments, path)),
+        SYS_mkdirat => path(b).map_or_else(call, |path| names::make_directory((fd, path), mode(c), call)),
+        SYS_mknodat => path(b).map_or_else(call, |path| {
+            let kind = if c as u32 & S_IFMT == 0 {
+                FileType::RegularFile
+            } else {
+                FileType::from_raw_mode(c as u32)
+            };
+            names::create((fd, path), call, |at, name| {
+                outcome(rustix::fs::mknodat(at, name, kind, mode(c), d as u64))
+            })
+        }),
+        SYS_symlinkat => path(a).zip(path(c)).map_or_else(call, |(target, path)| {
+            let lasting = temporary_links::lasting_target(target, (b as RawFd, path));
+            names::create((b as RawFd, path), call, |at, name| {
+                outcome(rustix::fs::symlinkat(lasting.as_deref().unwrap_or(target), at, name))
+            })
+        }),
+        SYS_linkat => {
+            path(d).map_or_else(call, |path| names::link(target(a, b), (c as RawFd, path), e as c_int, call))
+        }
+        SYS_unlinkat => path(b).map_or_else(call, |path| names::remove((fd, path), c as u32, call)),
+        SYS_renameat2 => match (path(b), path(d)) {
+            (Some(old), Some(new)) => names::rename((fd, old), (c as RawFd, new), e as u32, call),
+            _ => call(),
+        },
+
+        SYS_fstat | SYS_newfstatat => {
+            let (target, stat) = if number == SYS_fstat { (Target::Fd(fd), b) } else { (target(a, b), c) };
+            look(target, call, || {
+                // SAFETY: after a success, the kernel has filled in a `stat` there.
+                virtual_stat::in_stat(target, follows_path(number, arguments), unsafe {
+                    &mut *(stat as *mut _)
+                })
+            })
+        }
+        SYS_statx => {
+            let follows = follows_path(number, arguments);
+            look(target(a, b), call, || {
+                // SAFETY: after a success, the kernel has filled in a `statx` there.
+                virtual_stat::in_statx(target(a, b), follows, unsafe { &mut *(e as *mut _) })
+            })
+        }
+        SYS_readlinkat => {
+            // Both behind one shield. After a restore in between, the kernel would name the restorer.
+            // SAFETY: the program passes a buffer of that length.
+            let own = || path(b).and_then(|link| unsafe { virtual_stat::read_own_exe(link, c, d) });
+            match (look(target(a, b), || own().unwrap_or_else(call), || Ok(())), path(b)) {
+                (len @ 1.., Some(link)) => {
+                    // SAFETY: as above.
+                    let buffer = unsafe { std::slice::from_raw_parts_mut(c as *mut u8, d as u32 as usize) };
+                    temporary_links::show_target((fd, link), buffer, len as usize) as isize
+                }
+                (result, _) => result,
+            }
+        }
+        SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || Ok(())),
+        SYS_chdir => {
+            let enter = || operation::look(&[target(CWD, a)], |result| result < 0, || Ok(call()));
+            path(a).map_or_else(enter, |path| input_replay::enter(path, enter))
+        }
+        SYS_getdents64 => rank_entry::list(arguments).unwrap_or_else(|| listings::read(arguments)),
+        SYS_lseek => {
+            if (b, c as c_int) != (0, SEEK_CUR) {
+                unseen::note_seek();
+            }
+            if c as c_int > SEEK_CUR { look(Target::Fd(fd), call, || Ok(())) } else { call() }
+        }
+
+        // No signal interrupts these, so other threads must not be parked while they go on.
+        SYS_fsync | SYS_fdatasync => operation::change(&[], || Ok(call())),
+        SYS_close => {
+            input_replay::handle_close(fd);
+            closing::close(fd)
+        }
+        SYS_close_range => closing::close_range(a as u32, b as u32, c),
+        SYS_dup2 | SYS_dup3 if private::is_ours(b as RawFd) => refuse_descriptor(b as RawFd),
+        SYS_dup2 | SYS_dup3 if fd != b as RawFd => closing::closing(b as RawFd, call),
+        SYS_flock => {
+            locks::change(number, [a, b | LOCK_NB as usize, 0, 0, 0, 0], from(0), b as c_int & LOCK_NB == 0)
+        }
+        SYS_fcntl => match b as c_int {
+            F_SETLK | F_OFD_SETLK => locks::change(number, arguments, locked(), false),
+            F_SETLKW => locks::change(number, [a, F_SETLK as usize, c, 0, 0, 0], locked(), true),
+            F_OFD_SETLKW => locks::change(number, [a, F_OFD_SETLK as usize, c, 0, 0, 0], locked(), true),
+            F_GETLK | F_OFD_GETLK => look(Target::Fd(fd), call, || Ok(())),
+            F_GETFL => watched::virtual_stat_flags(call()),
+            F_SETFL => {
+                let (result, _shield) = (call(), CriticalSection::raise());
+                watched::note_flags(c);
+                (result == 0).then(|| watched::hide_reads(super::kernel::borrow(fd)));
+                result
+            }
+            F_SETFD if private::is_ours(fd) => -EBADF as isize,
+            _ => call(),
+        },
+
+        SYS_mmap => mappings::mmap(arguments),
+        SYS_munmap => mappings::munmap(arguments),
+        SYS_mremap => mappings::widen(number, arguments),
+        SYS_mprotect if c as c_int & PROT_WRITE != 0 => mappings::widen(number, arguments),
+
+        SYS_sendto | SYS_sendmsg | SYS_recvfrom | SYS_recvmsg => sockets::transfer(number, arguments),
+        SYS_wait4 | SYS_waitid => children::wait(number, arguments),
+        SYS_bind => foreign::bind(arguments),
+        SYS_listen => foreign::listen(arguments),
+        SYS_connect => foreign::connect(arguments),
+        SYS_socketpair => foreign::socketpair(arguments),
+        _ => call(),
+    }
+}
+
+/// None if it is missing or empty, when the call is about its descriptor or about nothing.
+fn path<'a>(address: usize) -> Option<&'a CStr> {
+    // SAFETY: the program passes a terminated string, which lasts as long as its call.
+    (address != 0)
+        .then(|| unsafe { CStr::from_ptr(address as *const c_char) })
+        .filter(|path| !path.is_empty())
+}
+
+fn target<'a>(directory: usize, address: usize) -> Target<'a> {
+    path(address).map_or(Target::Fd(directory as RawFd), |path| Target::Path(directory as RawFd, path))
+}
+
+fn mode(argument: usize) -> Mode {
+    Mode::from_raw_mode(argument as u32)
+}
+
+/// A call that only finds something out. `correct` comes after a success.
+fn look(target: Target, call: impl Fn() -> isize, correct: impl Fn() -> io::Result<()>) -> isize {
+    let work = || match call() {
+        error @ ..0 => Ok(error),
+        result => correct().map(|()| result),
+    };
+    if matches!(target, Target::Fd(fd) if fd != AT_FDCWD && !known::may_be_file(fd)) {
+        let _shield = CriticalSection::raise();
+        return work().unwrap_or(-EIO as isize);
+    }
+    operation::look(&[target], |_| true, || Ok(work()?))
+}
+
+/// A call that changes a file, which it names. `call` makes it with the path and the flags that it is given.
+fn alter(
+    directory: usize,
+    address: usize,
+    flags: usize,
+    bytes: Range<u64>,
+    call: impl Fn(usize, usize) -> isize,
+) -> isize {
+    let call = |pinned: Option<&CStr>| {
+        pinned.map_or_else(|| call(address, flags), |path| call(path.as_ptr() as usize, 0))
+    };
+    match path(address) {
+        None => contents::change(directory as RawFd, bytes, || call(None)),
+        Some(path) => contents::change_at((directory as RawFd, path), flags, bytes, call),
+    }
+}
+
+fn erased_by_fallocate(mode: c_int, offset: u64, len: u64) -> Range<u64> {
+    if mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE) != 0 {
+        offset..u64::MAX
+    } else if mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE) != 0 {
+        offset..offset.saturating_add(len)
+    } else if mode & FALLOC_FL_KEEP_SIZE == 0 {
+        ONLY_THE_END
+    } else {
+        NO_BYTES
+    }
+}
+
+fn refuse_descriptor(number: RawFd) -> isize {
+    let _shield = CriticalSection::raise();
+    (hooks().refuse)(&format!("asks for descriptor {number} by its number, and cutline is using that one"));
+    -EBADF as isize
+}

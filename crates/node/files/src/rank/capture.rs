@@ -1,0 +1,92 @@
+//! The files' part in the pause: noting what the program has open, and moving on to the next epoch.
+//!
+//! Nothing here touches a journal, so no rank's pause depends on what other ranks do. What has to be checked against
+//! the journal is checked at the seal, in `snapshot`.
+
+use super::captured::{Busy, CAPTURED, CaptureError};
+use super::kernel::open_descriptors;
+use super::operation::Standstill;
+use super::process::{CHECKPOINTER_WAITS, has_descendants, journal_fd, page};
+use super::views::{self, MAPPED};
+use super::{aliases, known, mapped_reads, mappings, survey, unseen};
+use crate::page::{Note, Orphans};
+use cutline_guest::{CriticalSection, private};
+use cutline_protocol::Epoch;
+use cutline_undo::identity::{Inode, magic_link};
+use rustix::fd::AsRawFd;
+use rustix::fs::{Mode, OFlags};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+
+const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
+
+/// While this exists, no thread is in a file operation.
+pub struct Hold {
+    _standstill: Standstill,
+}
+
+pub fn hold() -> Result<Hold, Busy> {
+    let _shield = CriticalSection::raise();
+    if has_descendants() {
+        CHECKPOINTER_WAITS.store(true, SeqCst);
+        return Err(Busy::Child);
+    }
+    Standstill::reach(STANDSTILL_PATIENCE_NS).map(|_standstill| Hold { _standstill }).ok_or(Busy::Operation)
+}
+
+/// Comes just before the pause, while the program still runs, because it may have to wait for a file server.
+pub fn find_names() {
+    let _shield = CriticalSection::raise();
+    aliases::forget_confirmed();
+    super::virtual_stat::check_directories();
+    // A name that is not found now is missed at the seal, which gives the snapshot up.
+    let _ = refresh_aliases();
+}
+
+fn refresh_aliases() -> io::Result<()> {
+    let programs = open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
+    let mapped = views::list(&mut MAPPED.lock())?.into_iter().map(|(_, fd)| fd);
+    let links = programs.chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
+    // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+    let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    links.chain([".".into()]).filter_map(open).try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        CHECKPOINTER_WAITS.store(false, SeqCst);
+    }
+}
+
+impl Hold {
+    /// Cuts, with all other threads frozen. Returns the mappings that the image must leave out.
+    /// After an error, nothing has been cut.
+    pub fn capture(&mut self, epoch: Epoch) -> Result<Vec<Range<usize>>, CaptureError> {
+        let _shield = CriticalSection::raise();
+        if has_descendants() {
+            return Err(Busy::Child.into());
+        }
+        super::children::handle_cut();
+        let mut captured = survey::take()?;
+        captured.rights = super::exchanged::note_rights(&captured);
+        super::open_files::announce(&captured, epoch)?;
+        let files =
+            captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();
+        Note::Orphans.write(
+            journal_fd(),
+            &Orphans { epoch, process: rustix::process::getpid().as_raw_pid(), files },
+        )?;
+        let views = captured.views.iter().map(|(view, _)| view);
+        mappings::fence_all(views.clone())?;
+        let leave_out = views.filter(|view| view.is_shared).map(|view| view.addresses.clone()).collect();
+        *CAPTURED.lock() = Some(captured);
+        known::forget_all();
+        mapped_reads::handle_cut();
+        unseen::handle_cut();
+        super::input_replay::handle_cut();
+        page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);
+        Ok(leave_out)
+    }
+}

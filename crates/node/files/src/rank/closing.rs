@@ -1,0 +1,121 @@
+//! Closing a descriptor, which ends the process's changes to its file and drops its locks on it.
+
+use super::kernel::{borrow, open_descriptors, raw};
+use super::known::{self, Subject};
+use super::operation;
+use super::process::{is_rank, owns_memory, page, settings};
+use super::readers::{self, Reason};
+use super::{contents, locks, recorders};
+use cutline_guest::{CriticalSection, private};
+use cutline_undo::identity::Inode;
+use rustix::fd::{AsRawFd, RawFd};
+use rustix::fs::OFlags;
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// Programs that close every descriptor are told that ours were not open.
+pub(super) fn close(fd: RawFd) -> isize {
+    if private::is_ours(fd) {
+        return -libc::EBADF as isize;
+    }
+    closing(fd, || raw(libc::SYS_close, [fd as usize, 0, 0, 0, 0, 0]))
+}
+
+/// Makes a call that closes `fd`.
+pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
+    super::input_replay::check_closed(fd);
+    let call = || {
+        known::forget(fd);
+        let result = call();
+        known::forget(fd);
+        result
+    };
+    let flags = {
+        let _shield = CriticalSection::raise();
+        rustix::fs::fcntl_getfl(borrow(fd)).unwrap_or(OFlags::PATH)
+    };
+    let is_writable = flags.intersects(OFlags::RWMODE);
+    if flags.contains(OFlags::PATH) || !(is_writable || locks::ever_locked()) || !known::may_be_file(fd) {
+        return call();
+    }
+    // A network client sends its writes now, and a cut must not come before they have arrived.
+    operation::change(&[], || {
+        let Some(subject) = known::subject(fd)?.filter(|_| owns_memory()) else { return Ok(call()) };
+        let was_locked = locks::ever_locked() && readers::is_kept(subject.file, Reason::Locked);
+        if was_locked {
+            locks::claim(subject, &(0..u64::MAX))?;
+        }
+        if is_writable {
+            // It may have been open at the cut, and the checkpointer would come too late to pin it.
+            let is_unsealed = page().epoch().0 > 0 && page().prepared.load(SeqCst) == page().epoch().0;
+            if is_unsealed && is_rank() && recorders::open_output(subject.domain, subject.file).is_none() {
+                let _ = super::snapshot::record_output(borrow(fd), None);
+            }
+            close_watched(fd, subject)?;
+            // The program's close must succeed whatever becomes of this. The file then counts as open for longer.
+            let _ = end_change(fd, subject);
+        }
+        let result = call();
+        if was_locked && result != -libc::EBADF as isize {
+            // With the recorder held, since another thread may be reading old bytes through it.
+            let _recorders = recorders::RECORDERS.lock();
+            readers::release(subject.file, Reason::Locked);
+        }
+        Ok(result)
+    })
+}
+
+/// Fails if what the process has written has gone to a file that cannot be given its name back.
+fn close_watched(fd: RawFd, subject: Subject) -> io::Result<()> {
+    if settings().watched.is_empty() || recorders::open_output(subject.domain, subject.file).is_none() {
+        return Ok(());
+    }
+    let (file, is_mapped) = (Inode::new(borrow(fd))?, readers::is_kept(subject.file, Reason::Mapped));
+    recorders::with(subject.domain, |recorder| match is_mapped {
+        true => recorder.hold_watched(&file).map(drop),
+        false => recorder.before_closing_watched(&file),
+    })
+}
+
+/// Notes how the file is left, so that a later edit by somebody else shows, and makes it fit for `gzip`.
+fn end_change(fd: RawFd, subject: Subject) -> io::Result<()> {
+    if recorders::open_output(subject.domain, subject.file).is_none()
+        || readers::is_kept(subject.file, Reason::Mapped)
+    {
+        return Ok(());
+    }
+    recorders::with(subject.domain, |recorder| {
+        // Another thread may be writing through another descriptor.
+        if operation::is_the_only_one() {
+            contents::record(recorder, borrow(fd), subject)?;
+            recorder.end_change(subject.file, borrow(fd))?;
+            if recorder.release_pins(subject.file, borrow(fd))? {
+                page().closed_outputs.add(subject.file);
+            }
+        }
+        Ok(())
+    })
+}
+
+/// `close_range`, which has to go round our own descriptors.
+pub(super) fn close_range(first: u32, last: u32, flags: usize) -> isize {
+    if first > last {
+        return -libc::EINVAL as isize;
+    }
+    let open = {
+        let _shield = CriticalSection::raise();
+        open_descriptors()
+    };
+    let Ok(open) = open else { return -libc::ENOMEM as isize };
+    let inside = open.iter().map(AsRawFd::as_raw_fd).filter(|fd| (first..=last).contains(&(*fd as u32)));
+    for fd in inside.filter(|fd| !private::is_ours(*fd)) {
+        match flags as u32 & libc::CLOSE_RANGE_CLOEXEC {
+            0 => close(fd),
+            _ => raw(
+                libc::SYS_fcntl,
+                [fd as usize, libc::F_SETFD as usize, libc::FD_CLOEXEC as usize, 0, 0, 0],
+            ),
+        };
+    }
+    0
+}

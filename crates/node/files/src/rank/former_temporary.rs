@@ -1,0 +1,94 @@
+//! A program may have resolved the link in `$TMPDIR`, and remember the result.
+//!
+//! After a restore its temporary files may lie elsewhere, and any user can make a directory under the old name. So a path
+//! that begins with that name is made to lead where the files are now. For a program that runs without our library, that
+//! takes a symbolic link under the old name.
+
+#![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
+
+use super::kernel::as_path;
+use super::process::{hooks, settings};
+use crate::places::{Directory, Role};
+use cutline_private::{Missing, check_owner};
+use cutline_undo::identity::{hash_path, moved};
+use libc::*;
+use rustix::io::Errno;
+use std::ffi::{CStr, CString};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::Path;
+
+/// Which arguments of a call are paths, once it has been modernised. None need be looked at unless the files have moved.
+pub(super) fn paths_of(number: c_long) -> &'static [usize] {
+    let positions: &[usize] = match number {
+        SYS_openat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_fchmodat | SYS_futimesat
+        | SYS_utimensat => &[1],
+        SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2 | SYS_readlinkat => &[1],
+        SYS_renameat2 | SYS_linkat => &[1, 3],
+        SYS_symlinkat => &[0, 2],
+        SYS_chdir | SYS_truncate | SYS_utime => &[0],
+        SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr => &[0],
+        _ => return &[],
+    };
+    if settings().former_temporaries.is_empty() { &[] } else { positions }
+}
+
+/// Where `path` is now, if it lies where the temporary files once were.
+pub(super) fn follow(path: &CStr) -> Option<CString> {
+    let _shield = cutline_guest::CriticalSection::raise();
+    let now = &settings().layout.directory(&Role::Temporary)?.path;
+    let found = settings().former_temporaries.iter().find_map(|former| moved(as_path(path), former, now))?;
+    let mut bytes = found.into_os_string().into_vec();
+    bytes.extend((path.to_bytes().ends_with(b"/") && !bytes.ends_with(b"/")).then_some(b'/'));
+    CString::new(bytes).ok()
+}
+
+/// Before a `program` starts whose paths cannot be followed. The job stops unless every old name leads to its files.
+pub(super) fn reserve_for(program: &Path) {
+    let Some(now) = settings().layout.directory(&Role::Temporary) else { return };
+    for former in &settings().former_temporaries {
+        if let Err(error) = reserve(former, now) {
+            (hooks().doubt)(&format!(
+                "starts {}, which is excluded and may be given a path in {}. $TMPDIR led there before a restore, and \
+                 the job cannot have that name back ({error}); resume once the name is free, or on other machines",
+                program.display(),
+                former.display()
+            ));
+        }
+    }
+}
+
+fn reserve(former: &Path, now: &Directory) -> io::Result<()> {
+    let is_for_root_alone = |it: rustix::fs::Stat| it.st_uid == 0 && it.st_mode & 0o022 == 0;
+    let above = cutline_undo::disk::parent(former);
+    if rustix::fs::lstat(above).is_err() {
+        match cutline_private::directory(above, Missing::Create) {
+            // As where a batch system makes a directory for each job. Nobody can put a file there.
+            Err(_)
+                if above
+                    .ancestors()
+                    .find_map(|it| rustix::fs::lstat(it).ok())
+                    .is_some_and(is_for_root_alone) =>
+            {
+                return Ok(());
+            }
+            made => drop(made?),
+        }
+    }
+    // Whoever owns a directory can exchange what is in it.
+    above.ancestors().try_for_each(|it| check_owner(rustix::fs::lstat(it)?.st_uid, it))?;
+    // By this note the agent finds the link, when it removes the temporary files.
+    let note = now.journal().directory.with_added_extension(format!("{:016x}.former", hash_path(former)));
+    for (target, link) in [(former, &*note), (&now.path, former)] {
+        match rustix::fs::symlink(target, link) {
+            Err(Errno::EXIST) => {
+                check_owner(rustix::fs::lstat(link)?.st_uid, link)?;
+                if !rustix::fs::readlink(link, Vec::new()).is_ok_and(|it| as_path(&it) == target) {
+                    return Err(Errno::EXIST.into());
+                }
+            }
+            made => made?,
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! A file that the job has deleted or emptied keeps its room until the next commit.
+//!
+//! If its successor will not fit, the job is going to wait for that commit in any case. But by then the disk is full, and
+//! if `--dir` is on it too, no snapshot can be stored. So the rank asks for the snapshot now, and waits while there is room.
+
+use super::kernel::nap_ns;
+use super::process::{has_descendants, hooks, is_rank, page, settings};
+use crate::places::Domain;
+use cutline_guest::CriticalSection;
+use rustix::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Smaller files are not worth a question to the file server.
+const BYTES_MIN: u64 = 16 << 20;
+const LOOK_EVERY_NS: u64 = 10_000_000;
+/// Ten seconds: for the snapshot to begin, and again for it to commit once it is sealed.
+const LOOKS: u32 = 1000;
+
+static IS_SHORT: AtomicBool = AtomicBool::new(false);
+/// One wait in vain is enough: a job may delete thousands of files on a disk on which nothing can commit.
+static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
+
+/// For a file that the journal has just come to keep. `disk` is anything on its file system.
+pub(super) fn note(size_bytes: u64, disk: BorrowedFd) {
+    let is_short = || rustix::fs::fstatvfs(disk).is_ok_and(|it| it.f_bavail * it.f_frsize < size_bytes);
+    // The file may get no successor, so this is no reason for a snapshot that the user has turned off.
+    let may_ask = || is_rank() && !settings().is_unprotected && !HAS_GIVEN_UP.load(SeqCst);
+    if size_bytes >= BYTES_MIN && may_ask() && is_short() {
+        IS_SHORT.store(true, SeqCst);
+    }
+}
+
+/// Comes when the call is done, and holds nothing that a cut would wait for.
+#[inline]
+pub(super) fn await_commit() {
+    if IS_SHORT.load(SeqCst) && IS_SHORT.swap(false, SeqCst) {
+        wait();
+    }
+}
+
+#[cold]
+fn wait() {
+    let shield = CriticalSection::raise();
+    let (epoch, incarnation) = (page().epoch(), settings().incarnation);
+    if has_descendants() {
+        return;
+    }
+    (hooks().snapshot_wanted)();
+    drop(shield);
+    let mut looks = 0;
+    while looks < LOOKS {
+        nap_ns(LOOK_EVERY_NS);
+        let _shield = CriticalSection::raise();
+        let mut journals = settings().layout.journals().filter(|(domain, _)| *domain != Domain::Local);
+        if settings().incarnation != incarnation
+            || journals.any(|(_, it)| it.floor().is_ok_and(|it| it > epoch))
+        {
+            return;
+        }
+        let is_being_written = page().epoch() > epoch && page().prepared.load(SeqCst) == page().epoch().0;
+        looks += u32::from(!is_being_written);
+    }
+    HAS_GIVEN_UP.store(true, SeqCst);
+}

@@ -1,0 +1,235 @@
+//! Stops redone work that has a file open or mapped which somebody edits in place.
+//!
+//! A script that has seen the lost work get past a record may overwrite that record at any time after the restore. Reads
+//! and loads are not numbered, so nothing shows when the redone work is past that record too. A file that the lost work
+//! had open is therefore watched until it is closed and unmapped. Its stamp is compared after each read. If it may
+//! have been read unseen, through a mapping, by a child or by a copy in the kernel, then also at `close` and `munmap`,
+//! before each commit, and at the exit.
+
+use super::super::kernel::{borrow, open_descriptors};
+use super::super::known::{self, Subject};
+use super::super::operation::{self, Stall};
+use super::super::process::{Part, hooks, is_rank, owns_memory, page, settings};
+use super::super::readers::{self, Reason};
+use super::super::views::MAPPED;
+use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
+use crate::agent::is_any_output;
+use cutline_guest::CriticalSection;
+use cutline_guest::stack::with_room;
+use cutline_protocol::Epoch;
+use cutline_undo::Journal;
+use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
+use cutline_undo::reads::{Own, Read};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fs::{Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Spares most calls the lock.
+static IS_WATCHING: AtomicBool = AtomicBool::new(false);
+/// It is never held across a disk operation.
+pub(in super::super) static WATCH: Part<Watch> = Part::new(Watch::new());
+
+pub(in super::super) struct Watch {
+    /// Since the restore.
+    hashed_bytes: u64,
+    /// Each with the last stamp at which it still had those bytes.
+    files: BTreeMap<FileId, (Read, Stamp)>,
+    /// Those that are known not to have them any more.
+    edited: BTreeSet<FileId>,
+}
+
+impl Watch {
+    pub(super) const fn new() -> Self {
+        Self { hashed_bytes: 0, files: BTreeMap::new(), edited: BTreeSet::new() }
+    }
+}
+
+/// Comes before `sendfile` and the like.
+pub(in super::super) fn handle_kernel_copy() {
+    let _shield = CriticalSection::raise();
+    page().reads.may_read_unseen.store(true, SeqCst);
+}
+
+fn may_read_unseen() -> bool {
+    let _shield = CriticalSection::raise();
+    page().reads.may_read_unseen.load(SeqCst)
+        || page().unguarded_end_ns.load(SeqCst) != 0
+        || page().unguarded.iter().any(|it| it.load(SeqCst) != 0)
+}
+
+pub(super) fn is_watching() -> bool {
+    IS_WATCHING.load(SeqCst) && owns_memory()
+}
+
+/// `read` describes the file if the lost work may have made this open too. Any other open is meant to find what is there.
+pub(super) fn handle_open(fd: BorrowedFd, status: Status, read: Option<&Read>) -> io::Result<()> {
+    match read {
+        Some(read) if owns_memory() => {
+            let (file, mut watch) = (identify(fd)?, WATCH.lock());
+            watch.edited.remove(&file);
+            watch.files.insert(file, (read.clone(), stamp(status)));
+            IS_WATCHING.store(true, SeqCst);
+        }
+        None if is_watching() => forget(identify(fd)?),
+        _ => {}
+    }
+    Ok(())
+}
+
+fn forget(file: FileId) {
+    let files = &mut WATCH.lock().files;
+    files.remove(&file);
+    IS_WATCHING.store(!files.is_empty(), SeqCst);
+}
+
+/// For a descriptor that a restored rank has got back, and that it was not writing through.
+pub(in super::super) fn watch_restored(fd: BorrowedFd, path: &Path) -> io::Result<()> {
+    let (status, flags) = (Status::cached(fd)?, rustix::fs::fcntl_getfl(fd)?);
+    if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
+        return Ok(());
+    }
+    let mut read = Read::of_file(path, path, identify(fd)?, status);
+    let fits = {
+        let used = &mut WATCH.lock().hashed_bytes;
+        let fits = read.size_bytes <= HASHED_BYTES_MAX[0] && *used + read.size_bytes <= HASHED_BYTES_MAX[1];
+        *used += if fits { read.size_bytes } else { 0 };
+        fits
+    };
+    if fits && !flags.contains(OFlags::DIRECT) {
+        read.take_hash(fd)?;
+    }
+    handle_open(fd, status, Some(&read))
+}
+
+/// Likewise for all that it has mapped.
+pub(in super::super) fn watch_restored_mappings() -> io::Result<()> {
+    let files = Vec::from_iter(MAPPED.lock().keys().copied());
+    files.into_iter().filter_map(readers::kept).try_for_each(|fd| watch_restored(fd, &kernel_name(fd)?))
+}
+
+/// Comes after a read, and before the program learns its result.
+pub(in super::super) fn check_read(fd: RawFd, subject: Subject) -> io::Result<()> {
+    if is_watching() { check(subject.file, borrow(fd), Status::cached) } else { Ok(()) }
+}
+
+/// Comes before a descriptor is closed. A child or the kernel may have read through it.
+pub(in super::super) fn check_closed(fd: RawFd) {
+    let is_watched = || {
+        let _shield = CriticalSection::raise();
+        with_room(|| identify(borrow(fd))).ok().filter(|it| WATCH.lock().files.contains_key(it))
+    };
+    if let Some(file) =
+        (is_watching() && may_read_unseen() && known::may_be_file(fd)).then(is_watched).flatten()
+    {
+        operation::change(&[], || Ok::<_, Stall>(check(file, borrow(fd), Status::of).map(|()| 0)?));
+    }
+}
+
+/// Comes when the last mapping of `file` has gone. Call it behind a shield.
+pub(in super::super) fn check_unmapped(file: FileId) {
+    if let Some(fd) = is_watching().then(|| readers::kept(file)).flatten()
+        && let Err(error) = with_room(|| check(file, fd, Status::of))
+    {
+        (hooks().fail)(&format!("could not check a file that it had mapped: {error}"));
+    }
+}
+
+/// Before a commit, and at the exit. A commit drops the records that show which files the job has itself written, so
+/// the watch on those ends here.
+pub(super) fn check_all() -> io::Result<()> {
+    let mut unseen = BTreeSet::from_iter(WATCH.lock().files.keys().copied());
+    // Our own descriptors lead to the mapped files.
+    for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
+        // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
+        let Ok(fd) = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
+            continue;
+        };
+        let file = Status::glance(&fd)?.is_regular().then(|| Inode::new(fd)).transpose()?;
+        if let Some(file) = file.filter(|it| unseen.remove(&it.id)) {
+            match journal_of(&file)? {
+                Some(journal) if !is_being_written(&journal, file.id)? => {
+                    if may_read_unseen() || readers::is_kept(file.id, Reason::Mapped) {
+                        check(file.id, file.fd.as_fd(), Status::of)?;
+                    } else if !WATCH.lock().edited.contains(&file.id) {
+                        // The next read stops the run, if one comes.
+                        let edited = find_edit(file.id, file.fd.as_fd(), Status::of)?;
+                        WATCH.lock().edited.extend(edited.map(|_| file.id));
+                    }
+                }
+                _ => forget(file.id),
+            }
+        }
+    }
+    unseen.into_iter().for_each(forget);
+    Ok(())
+}
+
+/// None if the file is excluded.
+fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>> {
+    let domain = known::domain_of(&kernel_name(file.fd.as_fd())?, file.file_system.medium());
+    Ok(domain.map(|it| settings().layout.nearest(it).1))
+}
+
+/// A rename makes a record too, so the notes decide. Those of another client of a file server may not have arrived.
+fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
+    Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
+        && (journal.is_remote()? || Own::so_far(journal, settings().incarnation)?.has_written(file)))
+}
+
+fn check<'a>(
+    file: FileId,
+    fd: BorrowedFd<'a>,
+    look: fn(BorrowedFd<'a>) -> io::Result<Status>,
+) -> io::Result<()> {
+    find_edit(file, fd, look)?.inspect(|name| _ = stop(name, "that file has just been edited in place"));
+    Ok(())
+}
+
+/// Returns the file's name if somebody else has edited it.
+fn find_edit<'a>(
+    file: FileId,
+    fd: BorrowedFd<'a>,
+    look: fn(BorrowedFd<'a>) -> io::Result<Status>,
+) -> io::Result<Option<RawPath>> {
+    let Some(then) = WATCH.lock().files.get(&file).map(|it| it.1) else { return Ok(None) };
+    let now = match look(fd) {
+        // Another client of the file server has removed it, and the program's own reads say so.
+        Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => return Ok(None),
+        now => now?,
+    };
+    let changed = (stamp(now) != then).then(|| WATCH.lock().files.get(&file).cloned()).flatten();
+    let Some((read, _)) = changed else { return Ok(None) };
+    let journal = match journal_of(&Inode::new(fd)?)? {
+        Some(journal) if !is_being_written(&journal, file)? => journal,
+        _ => {
+            forget(file);
+            return Ok(None);
+        }
+    };
+    let has_old_bytes = readers::with(file, fd, |reader| match now.size_bytes() > read.size_bytes {
+        true => read.is_start_of(reader, &journal),
+        false => read.is_same_as(reader, &journal, &|| is_any_output(&journal, now)),
+    });
+    let has_old_bytes = match has_old_bytes {
+        // Its mode has been changed, and the program's own descriptor still serves.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            (now.size_bytes(), now.modified_ns()) == (then.1, then.2)
+        }
+        result => result?,
+    };
+    if has_old_bytes {
+        WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));
+    // A file that the job has made has no record, and a child hears of no commit.
+    } else if Own::so_far(&journal, settings().incarnation)?.has_written(file)
+        || (!is_rank() && is_any_output(&journal, now)?)
+    {
+        forget(file);
+    // Unless a commit has come in between.
+    } else if WATCH.lock().files.contains_key(&file) {
+        return Ok(Some(read.path));
+    }
+    Ok(None)
+}

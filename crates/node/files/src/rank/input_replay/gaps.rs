@@ -1,0 +1,310 @@
+//! Stops redone work at a path that somebody has changed, if the lost work may have used it and the note is missing.
+//!
+//! [`super::syncing`] bounds what a log can have lost. A use within those bounds that no note covers is *unsure*. It goes
+//! on if the path has its last noted answer, agrees with the baselines, or has been changed by the job itself.
+//!
+//! The doubt ends for a path when its count passes its limit. It ends for all when the rank has used more new paths than
+//! the lost work can have.
+
+use super::super::kernel::nap_ns;
+use super::super::process::{hooks, page, settings};
+use super::names::{links_from, resolve};
+use super::{InputReplay, is_input, listed, noting};
+use crate::agent::{is_any_output, outputs_in};
+use crate::places::{Domain, HIDDEN_PREFIX};
+use crate::read_counts::{Counts, LOADS, Outcome, name_in_key};
+use crate::read_syncs::next_slack_max;
+use cutline_protocol::{Epoch, Incarnation};
+use cutline_undo::identity::{FileId, RawPath, Status};
+use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read};
+use cutline_undo::{Journal, disk};
+use rustix::fs::FileType;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+/// A gap in this rank's log, with what one process has read of it.
+pub(super) struct OpenGap {
+    domain: Domain,
+    gap: Gap,
+    /// As of the restore, at least.
+    handled: Handled,
+    baselines: BTreeMap<PathBuf, Vec<Baseline>>,
+}
+
+/// Equal for two uses that have had the same answer.
+pub(super) fn outcome(read: &Read) -> Outcome {
+    let (kind, hash) = (FileType::from_raw_mode(read.mode), read.hash.unwrap_or(0) as u64);
+    match read.kept {
+        Kept::Absence => Outcome::ABSENT,
+        Kept::Presence if kind.is_file() => Outcome::of([0, read.size_bytes, read.modified_ns]),
+        Kept::Presence => Outcome::of([kind.as_raw_mode().into(), 0, 0]),
+        _ if kind.is_dir() => Outcome::of([read.file.0, 0, 0]),
+        _ if read.size_bytes <= noting::COPY_BYTES_MAX[0] => Outcome::of([hash, read.size_bytes, 0]),
+        _ => Outcome::of([read.file.0, read.size_bytes, read.modified_ns]),
+    }
+}
+
+fn all(first: Incarnation) -> io::Result<Vec<(Domain, Gap)>> {
+    let mut all = Vec::new();
+    for (domain, journal) in settings().layout.journals() {
+        all.extend(journal.gaps(settings().rank, first)?.into_iter().map(|it| (domain, it)));
+    }
+    Ok(all)
+}
+
+/// When a rank begins, or has been restored with `counts` that it had in incarnation `saved_in`.
+pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
+    let (reads, doubt) = (&page().reads, &page().reads.doubt);
+    let gaps = if settings().incarnation > Incarnation(1) { all(saved_in)? } else { Vec::new() };
+    let mut new_paths = BTreeSet::new();
+    for (_, journal) in settings().layout.journals().filter(|_| !gaps.is_empty()) {
+        let is_first =
+            |it: &Entry| is_counted(&it.read) && it.numbers.start == 0 && reads.count(&it.read.path) == 0;
+        new_paths
+            .extend(journal.lost_reads(settings().rank, is_first)?.into_iter().map(|it| it.entry.read.path));
+    }
+    doubt.new_paths.fetch_add(new_paths.len() as u64, SeqCst);
+    for (_, gap) in gaps {
+        let mut limits = BTreeMap::new();
+        if gap.incarnation == saved_in {
+            limits.extend(counts.limits());
+        }
+        for entry in gap.entries(settings().rank)?.iter().filter(|it| is_counted(&it.read)) {
+            limits.insert(reads.place_of(&entry.read.path), entry.limit);
+        }
+        for (place, limit) in limits {
+            reads.at(place).unsure_end.fetch_max(limit.end, SeqCst);
+            reads.at(place).unsure_slack.fetch_max(limit.slack, SeqCst);
+        }
+        let _ = doubt.first_incarnation.compare_exchange(0, saved_in.0.max(1), SeqCst, SeqCst);
+        doubt.new_paths.fetch_add(gap.paths, SeqCst);
+        if gap.paths > 0 {
+            doubt.burst_found_in.store(settings().incarnation.0, SeqCst);
+        }
+    }
+    Ok(())
+}
+
+/// Before a snapshot with those `counts` commits.
+pub(super) fn hold(counts: &Counts, epoch: Epoch) -> io::Result<()> {
+    let Some(first) = counts.first_gap() else { return Ok(()) };
+    all(first)?.iter().try_for_each(|(_, gap)| gap.hold(epoch))
+}
+
+fn is_counted(read: &Read) -> bool {
+    !read.is_own && !read.path.ends_with(LOADS)
+}
+
+/// The redone work has made use `number`, of which it has the note `read`.
+pub(super) fn handle_redone(read: &Read, number: u64) {
+    if page().reads.doubt.first().is_some() && is_counted(read) {
+        page().reads.counter(&read.path).set_outcome(outcome(read));
+        (read.kept != Kept::Absence).then(|| page().reads.note_foreign(name_in_key(&read.path)));
+        (number == 0).then(|| page().reads.doubt.take_new_path());
+    }
+}
+
+/// Whether use `number` of `key` is known to be unsure.
+pub(super) fn is_unsure(key: &Path, number: u64) -> bool {
+    page().reads.doubt.first().is_some() && number < page().reads.counter(key).unsure_end.load(SeqCst)
+}
+
+impl InputReplay {
+    /// Comes before the note of a use. `copy` is that of a listing.
+    pub(super) fn check_gaps(&mut self, domain: Domain, read: &Read, copy: &[u8]) -> io::Result<()> {
+        let (doubt, counter) = (&page().reads.doubt, page().reads.counter(&read.path));
+        let Some(first) = doubt.first() else {
+            self.gaps = None;
+            return Ok(());
+        };
+        // A look is noted again when it is redone.
+        let covers = |it: &std::sync::Arc<Lost>| it.entry.numbers.contains(&read.first);
+        if self.lost.as_ref().and_then(|it| it.get(&*read.path)).is_some_and(|all| all.iter().any(covers)) {
+            return Ok(());
+        }
+        if self.gaps.is_none() {
+            let open = |(domain, gap): (_, Gap)| {
+                Ok(OpenGap { domain, handled: gap.handled()?, gap, baselines: BTreeMap::new() })
+            };
+            self.gaps = Some(all(first)?.into_iter().map(open).collect::<io::Result<_>>()?);
+        }
+        let mut gaps = Vec::from_iter(self.gaps.iter_mut().flatten().filter(|it| it.domain == domain));
+        // What was the lost work's own may be from before a cut this time.
+        let was_own = |it: &&mut OpenGap| {
+            read.kept != Kept::Absence && (it.handled.has_name(&read.real) || it.handled.has_file(read.file))
+        };
+        if read.first == 0 && !gaps.is_empty() && !gaps.iter().any(was_own) && !doubt.take_new_path() {
+            doubt.end();
+            return Ok(());
+        }
+        let (found_in, end) = (doubt.burst_found_in.load(SeqCst) as u32, counter.unsure_end.load(SeqCst));
+        if gaps.iter().any(|it| it.gap.paths > 0) && counter.widened_in.swap(found_in, SeqCst) != found_in {
+            let slack = next_slack_max(counter.unsure_slack.load(SeqCst));
+            counter.unsure_end.fetch_max(end.max(read.first) + 1 + u64::from(slack), SeqCst);
+        }
+        if read.first >= counter.unsure_end.load(SeqCst) || counter.outcome() == outcome(read) {
+            return Ok(());
+        }
+        // A new command that begins the work anew is meant to find the files that have come since.
+        let (mut changed, last) = (BTreeSet::new(), counter.outcome());
+        for gap in gaps.iter_mut().filter(|_| read.is_file() || !settings().is_begun_anew) {
+            match read.kept {
+                Kept::Listing => changed.extend(gap.changes_in_listing(&read.real, copy)?),
+                _ => changed.extend(gap.has_changed(read, last)?.then(|| name_in_key(&read.path).into())),
+            }
+        }
+        // The oldest gap knows of all that the job has done since.
+        for (path, oldest) in changed.iter().filter_map(|it| Some((it, gaps.first()?))) {
+            let is_own = match read.kept {
+                Kept::Listing => oldest.is_own_name(path, 0)?,
+                _ => oldest.is_own_change(read, last)?,
+            };
+            (!is_own).then(|| stop(path));
+        }
+        Ok(())
+    }
+}
+
+impl OpenGap {
+    fn baselines(&mut self, directory: &Path) -> io::Result<&[Baseline]> {
+        if !self.baselines.contains_key(directory) {
+            self.baselines.insert(directory.into(), self.gap.baselines(directory)?);
+        }
+        Ok(&self.baselines[directory])
+    }
+
+    /// True also if there is no baseline, since the lost work has then synced each first note.
+    fn agrees_with_baselines(&mut self, path: &Path) -> io::Result<bool> {
+        let journal = self.gap.journal.clone();
+        for step in path.ancestors() {
+            let Some(name) = step.file_name().map(Path::new) else { continue };
+            let baselines = self.baselines(disk::parent(step))?;
+            for baseline in baselines.iter().filter(|it| it.has(name) || !settings().is_begun_anew) {
+                let agrees = match step == path {
+                    true => baseline.agrees_with(path, &journal)?,
+                    false => baseline.has(name) || Status::at(path).is_err(),
+                };
+                if !agrees {
+                    return Ok(false);
+                }
+            }
+            if !baselines.is_empty() {
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// `last` is what the path's last use has found, which this one has not.
+    fn has_changed(&mut self, read: &Read, last: Outcome) -> io::Result<bool> {
+        let paths = Vec::from_iter(links_from(name_in_key(&read.path)));
+        let mut has_changed = match last {
+            Outcome::UNKNOWN => false,
+            Outcome::ABSENT_BEFORE_CUT => read.kept != Kept::Absence && self.has_come_since_cut(&paths)?,
+            _ => true,
+        };
+        for path in paths.iter().filter(|it| is_input(it)) {
+            has_changed = has_changed || !self.agrees_with_baselines(path)?;
+        }
+        Ok(has_changed)
+    }
+
+    fn is_own_change(&self, read: &Read, last: Outcome) -> io::Result<bool> {
+        let (name, kind) = (name_in_key(&read.path), FileType::from_raw_mode(read.mode));
+        let paths = Vec::from_iter(links_from(name));
+        // The job has emptied this name, and that says nothing about the file that has come to it.
+        let is_delivery = last == Outcome::ABSENT && kind.is_file() && paths.len() == 1;
+        Ok(match is_delivery && !self.gap.journal.is_remote()? {
+            true => {
+                self.is_own_file(read.file, name)? || self.is_own_name(&read.real, 1)? || {
+                    // A rank notes a file as the job's only after it has made it.
+                    nap_ns(1_000_000_000);
+                    self.is_own_file(read.file, name)?
+                }
+            }
+            false => {
+                let is_own = |found, path| Ok::<_, io::Error>(found || self.is_own_name(path, 0)?);
+                paths.iter().map(|it| &**it).chain([&*read.real]).try_fold(false, is_own)?
+                    || (kind.is_file() && self.is_own_file(read.file, name)?)
+            }
+        })
+    }
+
+    /// Whether the stamps say that anything on the way through `paths` has come to its name since the cut.
+    fn has_come_since_cut(&self, paths: &[PathBuf]) -> io::Result<bool> {
+        for path in BTreeSet::from_iter(paths.iter().flat_map(|it| it.ancestors())) {
+            if let Some((file, status)) = super::what_is_named(path, false)?
+                && !self.handled.has_file(file.id)
+                && self.gap.has_come_since_cut(&file, status)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn changes_in_listing(&mut self, directory: &Path, entries: &[u8]) -> io::Result<BTreeSet<PathBuf>> {
+        let (now, mut changed) = (BTreeSet::from_iter(listed::names_in(entries)), BTreeSet::new());
+        for baseline in self.baselines(directory)? {
+            changed
+                .extend(now.symmetric_difference(&baseline.names().collect()).map(|it| directory.join(it)));
+        }
+        Ok(changed)
+    }
+
+    /// Whether the job or cutline has made or removed `path`, or a directory above it. The records of the `skipped` last
+    /// names do not count.
+    fn is_own_name(&self, path: &Path, skipped: usize) -> io::Result<bool> {
+        let (journal, names) = (&self.gap.journal, || path.ancestors().skip(skipped));
+        if names().any(|it| self.handled.has_name(it))
+            || is_ours(path)
+            || (is_input(path) && resolve(path)?.is_none())
+        {
+            return Ok(true);
+        }
+        // In this order, since a commit drops records only once the others have their names.
+        for name in names() {
+            if journal.has_record_of_name(name)? {
+                return Ok(true);
+            }
+        }
+        let handled = self.gap.handled()?;
+        Ok(names().any(|it| handled.has_name(it)) || is_output(journal, path, skipped > 0)?)
+    }
+
+    fn is_own_file(&self, file: FileId, name: &Path) -> io::Result<bool> {
+        let journal = &self.gap.journal;
+        let is_listed = || super::what_is_at(name)?.map_or(Ok(false), |it| is_any_output(journal, it.1));
+        Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
+            || Own::so_far(journal, settings().incarnation)?.has_written(file)
+            || self.gap.handled()?.has_file(file)
+            || journal.is_successor(file)?
+            || is_listed()?)
+    }
+}
+
+fn is_output(journal: &Journal, path: &Path, is_file: bool) -> io::Result<bool> {
+    if is_file {
+        return crate::agent::is_name_of_output(journal, path);
+    }
+    Ok(outputs_in(journal)?.range(RawPath::from(path)..).next().is_some_and(|it| it.starts_with(path)))
+}
+
+/// A name that cutline makes, or a network client for a deleted file.
+fn is_ours(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    settings().layout.reserved().contains(path)
+        || name.starts_with(HIDDEN_PREFIX)
+        || name.contains(".set-aside-")
+        || cutline_undo::search::is_placeholder(path)
+}
+
+fn stop(name: &Path) {
+    (hooks().doubt)(&format!(
+        "may be redoing lost work that had used {0}, which has been changed since, and a machine has failed before it had \
+         synced its last notes; add --exclude {0} to have the job use what is there now, or start anew with --fresh",
+        name.display()
+    ));
+}

@@ -1,0 +1,424 @@
+//! Hides from redone work the files that others have put in place since the lost work looked, and shows it those that
+//! they have taken away.
+//!
+//! Every look for a path is numbered and noted, whether it is made by `stat`, `access` or `open`.
+//! The job's own files are left as they are, since its ranks need not be in the same order as they
+//! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
+
+use super::super::operation::{self, Stall};
+use super::super::process::{page, settings};
+use super::{Answer, InputReplay, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with};
+use crate::places::{Domain, medium_at};
+use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
+use cutline_guest::CriticalSection;
+use cutline_protocol::Epoch;
+use cutline_undo::disk;
+use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path};
+use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
+use rustix::fd::RawFd;
+use rustix::fs::FileType;
+use std::collections::BTreeSet;
+use std::ffi::CStr;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+const ABSENT: isize = -libc::ENOENT as isize;
+/// Programs search these for what is installed.
+const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
+
+#[derive(Clone, Copy)]
+pub(super) enum Call<'a> {
+    /// `stat` or `access`. The function makes it for another path, which stands in for what the lost work has found.
+    Look(&'a dyn Fn(&CStr) -> isize),
+    /// An open for reading, which has a note of its own for the file's bytes.
+    Reading,
+    /// An open of a directory, or for writing. Nothing can stand in for its file.
+    OtherOpen,
+    /// `chdir`, likewise.
+    Entering,
+}
+
+/// `chdir`.
+pub(in super::super) fn enter(path: &CStr, call: impl Fn() -> isize) -> isize {
+    name_of(libc::AT_FDCWD, path).map_or_else(&call, |name| counted(&name, Call::Entering, &call))
+}
+
+/// `stat` or `access`, which must show the file that the next open is going to find. `call` makes it for a path.
+pub(in super::super) fn look(
+    from: RawFd,
+    path: &CStr,
+    follows: bool,
+    call: impl Fn(&CStr) -> isize,
+) -> isize {
+    let Some(name) = name_of(from, path) else { return call(path) };
+    counted(&name, Call::Look(&call), || {
+        loop {
+            return match if follows { ask(&name).map(|it| it.1) } else { Ok(None) } {
+                Ok(Some(Answer::Instead(kept))) => match call(&c_path(&kept)) {
+                    // A commit has cleared it away.
+                    ABSENT => continue,
+                    result => result,
+                },
+                Ok(Some(Answer::Stop(why))) => stop(&name, why),
+                Ok(_) => call(path),
+                Err(error) => error,
+            };
+        }
+    })
+}
+
+/// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there.
+pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isize {
+    let call_for = if let Call::Look(call_for) = kind { Some(call_for) } else { None };
+    let key = name.join(LOOKS);
+    loop {
+        let (mut is_hidden, incarnation) = (false, shielded(|| settings().incarnation));
+        if is_due(&key) {
+            let work = || {
+                is_hidden = with(|it| it.is_hidden(name, &key))?;
+                Ok::<_, Stall>(0)
+            };
+            if let error @ ..0 = operation::change(&[], work) {
+                return error;
+            }
+        }
+        let (mut result, mut stand_in) = (if is_hidden { ABSENT } else { call() }, None);
+        let may_differ = match kind {
+            Call::Look(_) => result == ABSENT || result >= 0,
+            Call::Reading => false,
+            Call::OtherOpen | Call::Entering => result == ABSENT,
+        };
+        if may_differ && !is_hidden && is_due(&key) {
+            let work = || {
+                stand_in = with(|it| it.stand_in(name, &key, kind))?;
+                Ok::<_, Stall>(0)
+            };
+            if let error @ ..0 = operation::change(&[], work) {
+                return error;
+            }
+            if let Some((path, call_for)) = stand_in.as_ref().zip(call_for) {
+                result = call_for(&c_path(path));
+                // A commit has cleared it away.
+                if result == ABSENT && shielded(|| Status::at(path).is_err()) {
+                    continue;
+                }
+            }
+        }
+        let is_replayed = is_hidden || stand_in.is_some();
+        let mut is_outdated = false;
+        let work = || {
+            // After a restore in between, the lost work may have had another answer to this very look.
+            is_outdated = (result == ABSENT || call_for.is_some()) && incarnation != settings().incarnation;
+            if !is_outdated {
+                with(|it| it.note_look(name, &key, (!is_replayed).then_some(result), is_hidden))?;
+            }
+            Ok::<_, Stall>(0)
+        };
+        match operation::change(&[], work) {
+            0 if is_outdated => continue,
+            0 => {}
+            operation::JOB_HAS_ENDED => return result,
+            error => {
+                (result >= 0 && matches!(kind, Call::Reading | Call::OtherOpen))
+                    .then(|| super::closing::close(result as RawFd));
+                return error;
+            }
+        }
+        let _shield = CriticalSection::raise();
+        super::answers::handle_look(name, result == ABSENT);
+        let is_input = may_be_input(name);
+        if is_input && page().reads.count(&key) == 1 {
+            page().reads.names.fetch_add(hash_path(name), SeqCst);
+        }
+        super::super::own_disk::note_look(name, result, call_for.is_some());
+        return result;
+    }
+}
+
+/// Comes before a call that may make `name`, or that `replaces` what is there. After a power cut, a file that is found where the job has removed an input
+/// is taken for the next delivery, unless this says that it may be the job's.
+pub(super) fn note_creation(name: &Path, replaces: bool) {
+    // Any rank may have read the input, and by any path, so this goes by what the name has held.
+    let was_taken = || {
+        let Ok(Some((domain, real))) = resolve(name) else { return false };
+        let (journal, epoch) = (settings().layout.nearest(domain).1, page().epoch());
+        // The name may have been emptied just before the cut.
+        let epochs = (epoch.0.saturating_sub(1)..=epoch.0).map(Epoch);
+        epochs
+            .map(|it| journal.records(settings().incarnation, it))
+            .any(|it| it.was_taken(&real).unwrap_or(true))
+    };
+    let is_due = || match name.symlink_metadata() {
+        Ok(_) => replaces.then(|| with(|it| it.note_made(name))).is_some(),
+        Err(_) => {
+            with(|it| it.note_made(name));
+            super::answers::handle_new_file(name);
+            page().reads.may_have_been_foreign(name) || was_taken()
+        }
+    };
+    let note = |it: &mut InputReplay| {
+        it.follow_cut();
+        let key = name.join(CREATIONS);
+        let Some((domain, real)) = resolve(name)? else { return Ok(()) };
+        // The path may lead to another directory by the time of the rollback, or of the next such call.
+        let Ok(Some(directory)) = Inode::open(disk::parent(&real)) else { return Ok(()) };
+        let stamp = ((directory.id.0, 0), 0, 0, 0);
+        if it.noted.get(&key).is_none_or(|it| it.0 != stamp) {
+            let read = Read { file: directory.id, ..Read::without_file(&key, &real, 0, Kept::Creation, &[]) };
+            it.append(domain, &read, (0, true, Limit::default()), &[])?;
+            it.sync(domain)?;
+            it.noted.insert(key, (stamp, None));
+        }
+        io::Result::Ok(())
+    };
+    if shielded(is_due) {
+        operation::change(&[], || Ok(with(note).map(|()| 0)?));
+    }
+}
+
+fn shielded<T>(work: impl FnOnce() -> T) -> T {
+    let _shield = CriticalSection::raise();
+    super::with_room(work)
+}
+
+pub(super) fn is_software(path: &Path) -> bool {
+    SOFTWARE.iter().any(|it| path.starts_with(it))
+}
+
+/// Whether `name` lies where the job has its inputs.
+fn may_be_input(name: &Path) -> bool {
+    let is_read_from = |directory: &Path| page().reads.has_counter(&directory.join(READ_FROM));
+    let is_below = |top: &Path| name.strip_prefix(top).is_ok_and(|it| !it.starts_with(".."));
+    is_below(&settings().working_directory) || (!is_software(name) && name.parent().is_some_and(is_read_from))
+}
+
+/// Resolves the links in as much of `name` as there is. None if it is no input.
+pub(super) fn resolve(name: &Path) -> io::Result<Option<(Domain, PathBuf)>> {
+    for part in name.ancestors().skip(1) {
+        let (Ok(real), Ok(rest)) = (part.canonicalize(), name.strip_prefix(part)) else { continue };
+        match medium_at(&real) {
+            Ok(medium) => {
+                return Ok(domain_of_input(&real.join(rest), medium).map(|it| (it, real.join(rest))));
+            }
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                return Err(error);
+            }
+            // It has just gone.
+            Err(_) => {}
+        }
+    }
+    Ok(None)
+}
+
+impl InputReplay {
+    /// `result` is None if the lost work's answer has been given again.
+    fn note_look(
+        &mut self,
+        name: &Path,
+        key: &Path,
+        result: Option<isize>,
+        is_hidden: bool,
+    ) -> io::Result<()> {
+        if !is_hidden && is_due(key) {
+            self.skip_if_astray(key, result == Some(ABSENT));
+        }
+        let is_noted = !is_software(name) || may_be_input(name);
+        let found = match result.filter(|_| is_noted) {
+            Some(ABSENT) => Some(None),
+            Some(0..) => what_is_seen(name)?.map(Some),
+            _ => None,
+        };
+        let Some(found) = found else {
+            self.count_redone(key);
+            return Ok(());
+        };
+        // A directory's time moves with every file in it.
+        let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
+        let describe = |(domain, real): (_, PathBuf)| match &found {
+            Some((file, status)) => {
+                (domain, Read { kept: Kept::Presence, ..Read::of_file(key, &real, file.id, *status) })
+            }
+            None => (domain, Read::without_file(key, &real, 0, Kept::Absence, &[])),
+        };
+        let version = found.as_ref().map_or(Stamp::default(), |it| version_of(it.1));
+        self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)))
+    }
+
+    /// What to look at instead, if the lost work has found somebody else's file there, which has gone or changed since.
+    fn stand_in(&mut self, name: &Path, key: &Path, kind: Call) -> io::Result<Option<PathBuf>> {
+        let is_wanted =
+            |it: &std::sync::Arc<Lost>| it.entry.read.kept == Kept::Presence && !settings().is_begun_anew;
+        let Some(lost) = self.covering(key)?.filter(is_wanted) else { return Ok(None) };
+        let (read, now) = (&lost.entry.read, super::what_is_at(name)?);
+        let was = FileType::from_raw_mode(read.mode);
+        if let Some((_, now)) = &now
+            && (!(now.is_regular() && was == FileType::RegularFile)
+                || (now.size_bytes(), now.modified_ns()) == (read.size_bytes, read.modified_ns)
+                || lost.own.has_written(read.file)
+                // The look has shown what the next open is going to find.
+                || self.covering(name)?.is_some())
+        {
+            return Ok(None);
+        }
+        let known = (lost.entry.numbers.start, now.as_ref().map(|it| stamp(it.1)));
+        match self.answers.get(key).filter(|it| (it.0, it.1) == known).map(|it| &it.2) {
+            Some(Answer::Instead(path)) if Status::at(path).is_ok() => return Ok(Some(path.clone())),
+            Some(Answer::AsItIs) => return Ok(None),
+            _ => {}
+        }
+        let is_own = || {
+            let own = OwnNames::read(&lost)?;
+            let is_written = |(file, status): &(Inode, Status)| {
+                io::Result::Ok(
+                    !lost.journal.recorded_from(Epoch(0), &[file.id].into())?.is_empty()
+                        || crate::agent::is_any_output(&lost.journal, *status)?,
+                )
+            };
+            io::Result::Ok(
+                own.include(name, &read.real)
+                    || lost.is_overtaken()?
+                    || now.as_ref().map_or(Ok(false), is_written)?,
+            )
+        };
+        let path = match (kind, was) {
+            _ if is_moved(&lost, name) || (was == FileType::Symlink && name.is_symlink()) || is_own()? => {
+                None
+            }
+            (Call::Look(_), FileType::Directory) => Some(settings().working_directory.to_path_buf()),
+            (Call::Look(_), FileType::RegularFile) => Some(lost.stand_in(settings().incarnation)?),
+            _ => return Err(io::Error::from_raw_os_error(-stop(name, "that has been removed since") as i32)),
+        };
+        if path.is_some() {
+            let how = if now.is_some() { "changed" } else { "gone" };
+            self.warn(name, || {
+                format!(
+                    "{} has {how} since the lost work saw it; the repeated work still sees it as it was",
+                    name.display()
+                )
+            });
+        }
+        self.answers
+            .insert(key.into(), (known.0, known.1, path.clone().map_or(Answer::AsItIs, Answer::Instead)));
+        Ok(path)
+    }
+
+    /// After a look that has come out otherwise than in the lost work, the numbers of the next mean nothing. Going by
+    /// them could hide a file from the very `open` that follows a successful `stat`.
+    fn skip_if_astray(&mut self, key: &Path, is_absent: bool) {
+        if self
+            .covering(key)
+            .is_ok_and(|it| it.is_some_and(|it| (it.entry.read.kept == Kept::Absence) != is_absent))
+            && let Some(end) =
+                self.lost.iter().filter_map(|it| it.get(key)).flatten().map(|it| it.entry.numbers.end).max()
+            && page().reads.counter(key).count.fetch_max(end, SeqCst) < end
+        {
+            page().reads.note_done(key);
+        }
+    }
+
+    /// Whether the lost work has gone on to see somebody else put `file` where it had found nothing. If the job has then
+    /// removed that, the rollback has put it back, and the name would pass for the job's own.
+    pub(super) fn has_come_from_outside(&mut self, key: &Path, file: Option<FileId>) -> io::Result<bool> {
+        let (number, all) = (page().reads.count(key), self.lost()?.get(key).into_iter().flatten());
+        let later =
+            all.clone().filter(|it| it.entry.numbers.start > number && it.entry.read.kept != Kept::Absence);
+        let Some(next) = later.min_by_key(|it| it.entry.numbers.start) else { return Ok(false) };
+        // Within one epoch, whose records would have had the name if the job had filled it.
+        let is_just_before = |it: &Lost| {
+            (it.entry.read.kept, it.incarnation, it.epoch, it.entry.numbers.end)
+                == (Kept::Absence, next.incarnation, next.epoch, next.entry.numbers.start)
+        };
+        let read = &next.entry.read;
+        Ok(Some(read.file) == file
+            && !read.is_own
+            && next.own.has_moved_file(read.file)
+            && all.clone().any(|it| is_just_before(it)))
+    }
+
+    fn is_hidden(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
+        let Some(lost) =
+            self.covering(key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
+        else {
+            return Ok(false);
+        };
+        super::answers::handle_waiting(name, &lost);
+        let found = super::what_is_at(name)?;
+        // A delivery that the next open is to find has not come yet either.
+        if found.is_none()
+            && self.covering(name)?.is_some_and(|it| it.was_delivered() || !is_moved(&it, name))
+        {
+            return Ok(true);
+        }
+        let file = found.as_ref().map(|it| it.0.id);
+        let Some(now) = found.map(|it| it.1).or_else(|| Status::at(name).ok()) else { return Ok(false) };
+        let known = (lost.entry.numbers.start, Some(stamp(now)));
+        if let Some((.., answer)) = self.answers.get(key).filter(|it| (it.0, it.1) == known) {
+            return Ok(*answer == Answer::Hidden);
+        }
+        let is_delivery = self.covering(name)?.is_some_and(|it| it.was_delivered());
+        let is_hidden = is_delivery
+            || self.has_come_from_outside(key, file)?
+            || !(OwnNames::read(&lost)?.include(name, &lost.entry.read.real) || lost.is_overtaken()?);
+        // A program that keeps looking will soon find it.
+        if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {
+            self.warn(name, || format!(
+                "{} has come since the lost work looked for it; the repeated work does not find it either",
+                name.display()
+            ));
+        }
+        self.answers
+            .insert(key.into(), (known.0, known.1, if is_hidden { Answer::Hidden } else { Answer::AsItIs }));
+        Ok(is_hidden)
+    }
+}
+
+/// What `name` leads to, or else the symbolic link that leads nowhere.
+pub(super) fn what_is_seen(name: &Path) -> io::Result<Option<(Inode, Status)>> {
+    super::what_is_at(name)?.map_or_else(|| super::what_is_named(name, false), |it| Ok(Some(it)))
+}
+
+fn is_moved(lost: &Lost, name: &Path) -> bool {
+    lost.own.has_moved(name) || lost.own.has_moved(&lost.entry.read.real)
+}
+
+/// The names that the job has made, in the lost work or in any other.
+pub(super) struct OwnNames<'a> {
+    lost: &'a Own,
+    so_far: Own,
+    outputs: BTreeSet<RawPath>,
+}
+
+impl<'a> OwnNames<'a> {
+    pub(super) fn read(lost: &'a Lost) -> io::Result<Self> {
+        // In this order, since a commit drops records only once the lists have their paths.
+        let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+        Ok(Self { lost: &lost.own, so_far, outputs: crate::agent::outputs_in(&lost.journal)? })
+    }
+
+    pub(super) fn has_outputs_in(&self, path: &Path) -> bool {
+        self.outputs.range(RawPath::from(path)..).next().is_some_and(|it| it.starts_with(path))
+    }
+
+    /// Also if it is a link that the job has made, or one to a file that it has made or has yet to make again.
+    pub(super) fn include(&self, name: &Path, real: &Path) -> bool {
+        let is_own = |it: &Path| {
+            self.lost.has_moved(it)
+                || self.so_far.has_moved(it)
+                || self.has_outputs_in(it)
+                || settings().layout.excludes(it)
+        };
+        is_own(name) || links_from(real).any(|it| is_own(&it))
+    }
+}
+
+/// `path`, and the target of each symbolic link on the way from there to a file, whether or not that exists.
+pub(super) fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> {
+    const LINKS_MAX: usize = 40;
+    let target = |link: &PathBuf| {
+        let target = disk::parent(link).join(link.read_link().ok()?);
+        let real = || Some(disk::parent(&target).canonicalize().ok()?.join(target.file_name()?));
+        Some(real().unwrap_or(target.clone()))
+    };
+    std::iter::successors(Some(path.to_path_buf()), target).take(LINKS_MAX)
+}

@@ -1,0 +1,145 @@
+//! Under `--if-taken stop`, stops a rank that may be about to take a second answer to a request that it has repeated.
+//!
+//! A script that leaves the request where it is gives itself away only by its answers. If another program's file has come
+//! to a name for which the lost work was waiting, with no snapshot since the rank last put a file in place, that may have
+//! been a request. The script then meets it twice, and no file call tells which request a further file there answers.
+
+use super::super::process::{hooks, page, settings};
+use super::{domain_of_input, is_due};
+use crate::agent::{has_handled, is_name_of_output};
+use crate::read_counts::LOOKS;
+use cutline_guest::stack::with_room;
+use cutline_undo::identity::{Inode, kernel_name};
+use cutline_undo::reads::Lost;
+use cutline_undo::{Name, TakenFiles, disk};
+use rustix::fd::AsFd;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+// The keys of counters, which are part of the rank's image.
+/// The [`moment`] at which the rank last put a file in place.
+const PUT_AT: &str = "\0put at";
+/// For a name: that moment, as it was when the rank repeated a wait there.
+const ASKED_AT: &str = "\0asked at";
+/// How often it has looked there in vain since. A single look is no wait.
+const VAIN_LOOKS: &str = "\0vain looks";
+/// Whether a request that was lost may have been answered there, and the last file that has come.
+const STAGE: &str = "\0answered";
+const LAST_FILE: &str = "\0last answer";
+
+const HAS_COME: u64 = 1;
+const WAS_RECEIVED_BY_LOST_WORK: u64 = 2;
+
+/// None if the table is full, since a shared counter numbers the opens of other paths.
+fn counter(key: &Path) -> Option<&'static AtomicU64> {
+    Some(&page().reads.counter(key).count).filter(|_| page().reads.has_counter(key))
+}
+
+fn value(key: &Path) -> u64 {
+    if page().reads.has_counter(key) { page().reads.count(key) } else { 0 }
+}
+
+/// The incarnation and the epoch.
+fn moment() -> u64 {
+    settings().incarnation.0 << 32 | u64::from(page().epoch().0 as u32)
+}
+
+fn is_since_restore(then: u64) -> bool {
+    then >> 32 == moment() >> 32
+}
+
+fn is_active() -> bool {
+    settings().stops_if_taken && settings().incarnation.0 > 1
+}
+
+/// The rank is about to make, write, rename or link a file, which may be a request.
+pub(super) fn handle_putting(name: &Path) {
+    let _shield = cutline_guest::CriticalSection::raise();
+    if is_active() && !settings().layout.excludes(name) {
+        counter(PUT_AT.as_ref()).inspect(|it| it.store(moment(), SeqCst));
+    }
+}
+
+/// The redone work repeats a look for `name` that had found nothing. What is there now is hidden from it.
+pub(super) fn handle_waiting(name: &Path) {
+    if begin_watching(name) {
+        note_file(name, false, false);
+    }
+}
+
+/// An open has found at `name` what the lost work had read. A quick script has answered before the first look.
+pub(super) fn handle_redone(name: &Path, lost: &Lost) {
+    if is_active() && lost.own.has_moved(&lost.entry.read.real) && begin_watching(name) {
+        note_file(name, true, false);
+    }
+}
+
+/// A look or an open has found `name`. It `is_steering` if the rank makes its output whether or not that is there.
+pub(super) fn handle_found(name: &Path, is_steering: impl Fn() -> bool) {
+    if is_watched(name) {
+        let is_redone = is_due(&name.join(LOOKS));
+        let may_stop = value(&name.join(STAGE)) == WAS_RECEIVED_BY_LOST_WORK || !is_steering();
+        note_file(name, is_redone, may_stop && !is_redone);
+    }
+}
+
+/// A look or an open has found nothing at `name`.
+pub(super) fn handle_absent(name: &Path) {
+    if is_watched(name) {
+        counter(&name.join(VAIN_LOOKS)).map(|it| it.fetch_add(1, SeqCst));
+    }
+}
+
+pub(super) fn is_watched(name: &Path) -> bool {
+    is_active() && page().reads.has_counter(&name.join(ASKED_AT))
+}
+
+/// False unless the rank may have repeated a request.
+fn begin_watching(name: &Path) -> bool {
+    let put_at = value(PUT_AT.as_ref());
+    is_active()
+        && is_since_restore(put_at)
+        && counter(&name.join(ASKED_AT)).map(|it| it.store(put_at, SeqCst)).is_some()
+}
+
+fn note_file(name: &Path, is_redone: bool, may_stop: bool) {
+    if let Err(error) = with_room(|| check(name, is_redone, may_stop)) {
+        (hooks().fail)(&format!("could not tell who has made {}: {error}", name.display()));
+    }
+}
+
+fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
+    let open = || {
+        let directory = Inode::open(&disk::parent(name).join(".")).ok()??;
+        let file = Inode::open_in(&directory.fd, name.file_name()?.as_ref()).ok()??;
+        Some((directory, name.file_name()?, file)).filter(|it| it.2.glance.is_regular())
+    };
+    let Some((directory, last_part, file)) = open() else { return Ok(()) };
+    let (key, asked_at) = (name.join(STAGE), value(&name.join(ASKED_AT)));
+    // A script that waits for `cutline confirm` answers only after a snapshot, and so never a request that is lost.
+    let is_awaited = is_due(&name.join(LOOKS)) || value(&name.join(VAIN_LOOKS)) > 1;
+    if (is_awaited && asked_at == moment()) || (is_redone && is_since_restore(asked_at)) {
+        counter(&key)
+            .map(|it| it.fetch_max(if is_redone { WAS_RECEIVED_BY_LOST_WORK } else { HAS_COME }, SeqCst));
+    }
+    // The job may have put another directory there, with the files in it.
+    let last =
+        (value(&key) > 0).then(|| counter(&name.join(format!("{LAST_FILE} {}", directory.id)))).flatten();
+    if last.is_none_or(|it| [0, file.id.0].contains(&it.swap(file.id.0, SeqCst))) || !may_stop {
+        return Ok(());
+    }
+    let path = kernel_name(directory.fd.as_fd())?.join(last_part);
+    let Some(domain) = domain_of_input(&path, file.file_system.medium()) else { return Ok(()) };
+    let journal = settings().layout.nearest(domain).1;
+    // In this order, since a name is listed before the commit that removes its records.
+    let name = Name { directory: directory.id, name: last_part.into() };
+    if !journal.may_have_filled(settings().incarnation, &name)?
+        && !is_name_of_output(&journal, &path)?
+        && !has_handled(&journal, file.id)?
+    {
+        journal.note_taken(&path)?;
+        (hooks().doubt)(&format!("finds what may be a second answer, so {}", TakenFiles([path].into())));
+    }
+    Ok(())
+}

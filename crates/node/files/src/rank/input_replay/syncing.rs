@@ -1,0 +1,197 @@
+//! Decides, for each use of a path, what has to be on the disk before the call returns.
+//!
+//! Nothing, if the use finds one of the job's own files. Otherwise its number must be below a limit that the disk can tell,
+//! and its answer must be one that the disk can tell too: that of the path's last synced note, or of a baseline of its
+//! directory. See [`crate::read_syncs`] for the limits, and [`super::gaps`] for what redone work makes of this.
+
+use super::super::process::{page, settings};
+use super::names::links_from;
+use super::{InputReplay, Place, gaps, is_input};
+use crate::places::Domain;
+use crate::read_counts::{Counter, LOADS, Outcome, name_in_key};
+use crate::read_syncs::{next_slack, now_seconds};
+use cutline_undo::identity::hash_path;
+use cutline_undo::reads::{self, Baseline, Kept, Limit, RankLogs, Read};
+use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// So many baselines are remembered, which bounds a rank's memory. Any other is read again.
+const BASELINES_MAX: usize = 16;
+
+/// What has to vouch for a use's answer.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Proof {
+    /// It is the same as the last.
+    Nothing,
+    Baseline,
+    Sync,
+}
+
+fn logs(domain: Domain) -> RankLogs {
+    RankLogs {
+        journal: settings().layout.nearest(domain).1,
+        incarnation: settings().incarnation,
+        rank: settings().rank,
+    }
+}
+
+/// The limit that use `number` needs, and whether that is a new one.
+fn limit_for(counter: &Counter, number: u64, domain: Domain) -> (Limit, bool) {
+    let limit = counter.limit();
+    if number < limit.end {
+        return (limit, false);
+    }
+    let raised = Some(counter.raised_seconds.load(SeqCst)).filter(|it| *it > 0);
+    let seconds = raised.map(|it| now_seconds().saturating_sub(it));
+    let slack = next_slack(limit.slack, seconds, page().reads.syncs(domain).is_in_burst());
+    (Limit { end: number + 1 + u64::from(slack), slack }, true)
+}
+
+impl InputReplay {
+    /// Notes the first use that has found `read`.
+    pub(super) fn begin(
+        &mut self,
+        domain: Domain,
+        read: &Read,
+        is_closed: bool,
+        copy: &[u8],
+    ) -> io::Result<Place> {
+        let place =
+            |offset| Place { domain, offset, first: read.first, end: read.first + 1, is_own: read.is_own };
+        // Code is loaded before anything else, so work that begins again with other code is a plain run of that.
+        if read.is_own || read.path.ends_with(LOADS) {
+            return self.append(domain, read, (1, is_closed, Limit::default()), copy).map(place);
+        }
+        self.check_gaps(domain, read, copy)?;
+        let (counter, outcome) = (page().reads.counter(&read.path), gaps::outcome(read));
+        let (last, syncs) = (counter.outcome(), page().reads.syncs(domain));
+        // Redone work takes a change at a name that the job has made for the job's own, so a sync would only allow a replay.
+        // That is not worth the wait while a snapshot keeps the disk busy.
+        let is_own_name = page().newest_prepared.load(SeqCst) > page().newest_ended.load(SeqCst)
+            && self.made.contains(&hash_path(name_in_key(&read.path)))
+            && syncs.stay_in_burst();
+        let proof = match read.kept {
+            Kept::Listing => Proof::Baseline,
+            Kept::Absence if last.is_absence() => Proof::Nothing,
+            _ if is_own_name => Proof::Nothing,
+            _ if ![Outcome::UNKNOWN, outcome].contains(&last) || self.may_be_delivery(domain, read)? => {
+                Proof::Sync
+            }
+            _ => Proof::Baseline,
+        };
+        let (limit, is_raised) = match proof {
+            Proof::Sync => (Limit { end: read.first + 1, slack: 0 }, false),
+            _ => limit_for(counter, read.first, domain),
+        };
+        let offset = self.append(domain, read, (1, is_closed, limit), copy)?;
+        if read.is_foreign {
+            syncs.has_unsynced_input.store(true, SeqCst);
+        }
+        // Redone work compares repeated uses with the last outcome, where the counter has one.
+        let has_outcome = counter.is_own() && read.kept != Kept::Listing;
+        let mut is_synced = is_raised && self.raise(domain, counter)?;
+        // One sync costs less than a baseline.
+        let is_single = || has_outcome && !syncs.is_in_burst() && syncs.may_sync_singly();
+        if !is_synced && (proof == Proof::Sync || (proof == Proof::Baseline && is_single())) {
+            self.sync(domain)?;
+            is_synced = true;
+        }
+        let is_last = counter.is_own() && limit.end == read.first + 1;
+        let is_told = proof == Proof::Nothing || (is_synced && (has_outcome || is_last));
+        if !is_told && !self.agrees_with_baseline(domain, read, copy)? && !is_synced {
+            self.sync(domain)?;
+        } else if !is_synced {
+            syncs.mark(|| logs(domain))?;
+        }
+        counter.set_limit(limit);
+        counter.set_outcome(if is_own_name { Outcome::UNKNOWN } else { outcome });
+        Ok(place(offset))
+    }
+
+    /// Notes that use `number` of `key` has found the same as the entry at `place`.
+    pub(super) fn repeat(&mut self, key: &Path, place: Place, number: u64) -> io::Result<()> {
+        let (Place { domain, offset, first, is_own, .. }, counter) = (place, page().reads.counter(key));
+        let (limit, is_raised) = limit_for(counter, number, domain);
+        self.write(domain, |log| reads::write_count(log, offset, number + 1 - first, limit))?;
+        if is_own {
+            return Ok(());
+        }
+        if !(is_raised && self.raise(domain, counter)?) {
+            page().reads.syncs(domain).mark(|| logs(domain))?;
+        }
+        is_raised.then(|| counter.set_limit(limit));
+        Ok(())
+    }
+
+    /// Whether use `number` of `key` needs an entry of its own, although it finds the same as the last.
+    pub(super) fn needs_baseline(key: &Path, place: Place, number: u64) -> bool {
+        let counter = page().reads.counter(key);
+        !place.is_own
+            && number >= counter.limit().end
+            && (!counter.is_own() || key.ends_with(crate::read_counts::LISTINGS))
+    }
+
+    /// The process is about to make `name`. One that is forgotten only costs a sync.
+    pub(super) fn note_made(&mut self, name: &Path) {
+        const NAMES_MAX: usize = 4096;
+        (self.made.len() == NAMES_MAX).then(|| self.made.clear());
+        self.made.insert(hash_path(name));
+    }
+
+    /// Comes after a new limit has been written. True if that has taken a sync.
+    fn raise(&mut self, domain: Domain, counter: &Counter) -> io::Result<bool> {
+        let syncs = page().reads.syncs(domain);
+        let is_covered = syncs.use_burst(&counter.awaited_sync);
+        if !is_covered {
+            syncs.sync_limit(&logs(domain), || self.epoch)?;
+        }
+        counter.raised_seconds.store(now_seconds(), SeqCst);
+        Ok(!is_covered)
+    }
+
+    pub(super) fn sync(&mut self, domain: Domain) -> io::Result<()> {
+        page().reads.syncs(domain).sync(&logs(domain), page().epoch())
+    }
+
+    /// Without its note, a rollback would take a file under a name that the job has emptied for the job's own.
+    fn may_be_delivery(&self, domain: Domain, read: &Read) -> io::Result<bool> {
+        let was_taken =
+            |epoch| logs(domain).journal.records(settings().incarnation, epoch).was_taken(&read.real);
+        let previous = cutline_protocol::Epoch(page().previous_epoch.load(SeqCst));
+        Ok(read.is_foreign && (was_taken(self.epoch)? || was_taken(previous)?))
+    }
+
+    fn baseline(&mut self, domain: Domain, directory: &Path) -> io::Result<Option<&Baseline>> {
+        let key = (domain, directory.to_path_buf());
+        if !self.baselines.contains_key(&key) {
+            let baseline =
+                logs(domain).journal.records(settings().incarnation, self.epoch).baseline(directory)?;
+            (self.baselines.len() == BASELINES_MAX).then(|| self.baselines.pop_first());
+            self.baselines.insert(key.clone(), baseline);
+        }
+        Ok(self.baselines[&key].as_ref())
+    }
+
+    fn agrees_with_baseline(&mut self, domain: Domain, read: &Read, copy: &[u8]) -> io::Result<bool> {
+        let (name, journal) = (name_in_key(&read.path), logs(domain).journal);
+        if read.kept == Kept::Listing {
+            // What it had listed before is accounted for.
+            let names = Vec::from_iter(super::listed::names_in(copy).filter(|it| !self.has_listed(name, it)));
+            let Some(baseline) = self.baseline(domain, name)? else { return Ok(false) };
+            return super::listed::are_own(&journal, name, names.into_iter().filter(|it| !baseline.has(it)));
+        }
+        let mut agrees = true;
+        for path in links_from(name).filter(|it| is_input(it)) {
+            // For a path in a directory that is missing, that directory is the name to look at.
+            let Some(step) = path.ancestors().find(|it| it.parent().is_some_and(Path::is_dir)) else {
+                continue;
+            };
+            let baseline = self.baseline(domain, cutline_undo::disk::parent(step))?;
+            agrees &= baseline.map_or(Ok(false), |it| it.agrees_with(step, &journal))?
+                && (step == path || step.symlink_metadata().is_err());
+        }
+        // A baseline does not tell one directory from another.
+        Ok(agrees && !(read.kept == Kept::Source && name.is_dir()))
+    }
+}

@@ -1,0 +1,183 @@
+//! Listings of directories, each read whole when it is begun and then handed out from memory.
+//!
+//! A place in a listing means nothing on another disk, nor always on the same one after a rollback. Memory is
+//! in the image, so a restored rank goes on with the very listing that it had begun. The descriptor's offset
+//! still says where it is, so seeking needs no help.
+
+use super::conflicts::Target;
+use super::kernel::{Arguments, borrow, raw};
+use super::process::{Part, settings};
+use super::{known, operation, own_disk, virtual_stat};
+use cutline_guest::CriticalSection;
+use cutline_undo::identity::{FileId, kernel_name};
+use rustix::fd::RawFd;
+use rustix::fs::SeekFrom;
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::io;
+use std::mem::offset_of;
+use std::os::unix::ffi::OsStrExt;
+
+const BATCH_BYTES: usize = 32 << 10;
+
+/// The last that was begun through each descriptor.
+pub(super) struct Listings(BTreeMap<RawFd, Listing>);
+
+pub(super) static LISTINGS: Part<Listings> = Part::new(Listings(BTreeMap::new()));
+
+struct Listing {
+    /// None after a restore, which may have given it another identity.
+    directory: Option<FileId>,
+    /// As the kernel gave them, without cutline's own.
+    entries: Vec<u8>,
+    /// Where the entry that was last handed out begins.
+    last: usize,
+}
+
+/// `getdents64`.
+pub(super) fn read(arguments: Arguments) -> isize {
+    let (fd, buffer, capacity) = (arguments[0] as RawFd, arguments[1] as *mut u8, arguments[2]);
+    // SAFETY: the program passes a buffer of that capacity.
+    let call = || unsafe { read_visible(fd, buffer, capacity) };
+    if !known::may_be_file(fd) {
+        let _shield = CriticalSection::raise();
+        return call();
+    }
+    let start = Cell::new(None);
+    let take_back =
+        |_| start.get().is_some_and(|it| rustix::fs::seek(borrow(fd), SeekFrom::Start(it)).is_ok());
+    operation::look(&[Target::Fd(fd)], take_back, || {
+        let (Some(subject), Ok(offset)) = (known::subject(fd)?, rustix::fs::tell(borrow(fd))) else {
+            return Ok(call());
+        };
+        start.set(Some(offset));
+        if offset == 0 {
+            own_disk::note_listing(fd)?;
+            let listing = match read_to_end(fd) {
+                Ok(entries) => {
+                    let entries = super::input_replay::listing(fd, subject, entries)?;
+                    Listing { directory: Some(subject.file), entries, last: 0 }
+                }
+                Err(error) => return Ok(error),
+            };
+            LISTINGS.lock().0.insert(fd, listing);
+        }
+        let mut listings = LISTINGS.lock();
+        let listing = listings.0.get_mut(&fd).filter(|it| it.directory.is_none_or(|it| it == subject.file));
+        let Some((start, listing)) = listing.and_then(|it| Some((it.find(offset)?, it))) else {
+            return Ok(call());
+        };
+        let batch = listing.starts_from(start).take_while(|at| listing.end_of(*at) - start <= capacity);
+        let last = batch.last();
+        let next = last.map_or(offset, |it| listing.offset_after(it));
+        match rustix::fs::seek(borrow(fd), SeekFrom::Start(next)) {
+            // A deleted directory has lost its offsets, and the kernel ends its listing.
+            Err(_) if rustix::fs::fstat(borrow(fd))?.st_nlink == 0 => return Ok(call()),
+            moved => moved?,
+        };
+        let Some(last) = last else {
+            return Ok(if start == listing.entries.len() { 0 } else { -libc::EINVAL as isize });
+        };
+        listing.last = last;
+        let batch = &listing.entries[start..listing.end_of(last)];
+        // SAFETY: the program passes a buffer of that capacity.
+        unsafe { buffer.copy_from_nonoverlapping(batch.as_ptr(), batch.len()) };
+        Ok(batch.len() as isize)
+    })
+}
+
+/// The kernel's next entries, without cutline's own files. The offset in each entry still leads to the next one shown.
+///
+/// # Safety
+/// The kernel's answer at `buffer` must be the caller's to change.
+unsafe fn read_visible(fd: RawFd, buffer: *mut u8, capacity: usize) -> isize {
+    loop {
+        let result = raw(libc::SYS_getdents64, [fd as usize, buffer as usize, capacity, 0, 0, 0]);
+        // A model may ask `cutline files --settled`, which has to see the archive.
+        if result <= 0 || virtual_stat::is_cutline() {
+            return result;
+        }
+        // SAFETY: the kernel has just written that many bytes there.
+        match drop_reserved(fd, unsafe { std::slice::from_raw_parts_mut(buffer, result as usize) }) {
+            Ok(0) => {}
+            Ok(len) => return len as isize,
+            Err(error) => return -error.raw_os_error().unwrap_or(libc::EIO) as isize,
+        }
+    }
+}
+
+/// Moves the other entries to the front, and returns their length.
+fn drop_reserved(fd: RawFd, entries: &mut [u8]) -> io::Result<usize> {
+    let (reserved, mut start, mut kept) = (settings().layout.reserved(), 0, 0);
+    while start < entries.len() {
+        let len = entry_len(&entries[start..]);
+        let name = entries[start + offset_of!(libc::dirent64, d_name)..].split(|byte| *byte == 0).next();
+        let name = OsStr::from_bytes(name.unwrap_or_default());
+        if !(reserved.may_hide(name) && reserved.hides(&kernel_name(borrow(fd))?.join(name))?) {
+            entries.copy_within(start..start + len, kept);
+            kept += len;
+        }
+        start += len;
+    }
+    Ok(kept)
+}
+
+fn entry_len(entry: &[u8]) -> usize {
+    let len = entry[offset_of!(libc::dirent64, d_reclen)..].first_chunk();
+    u16::from_ne_bytes(*len.expect("the kernel gives whole entries")).into()
+}
+
+fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
+    let mut entries = Vec::new();
+    loop {
+        let len = entries.len();
+        entries.resize(len + BATCH_BYTES, 0);
+        // SAFETY: that many bytes have just been added.
+        let result = unsafe { read_visible(fd, entries[len..].as_mut_ptr(), BATCH_BYTES) };
+        entries.truncate(len + result.max(0) as usize);
+        match result {
+            0 => return Ok(entries),
+            1.. => {}
+            _ if result == -libc::EINTR as isize => {}
+            error => {
+                let _ = rustix::fs::seek(borrow(fd), SeekFrom::Start(0));
+                return Err(error);
+            }
+        }
+    }
+}
+
+impl Listings {
+    pub(super) fn handle_restore(&mut self) {
+        self.0.values_mut().for_each(|listing| listing.directory = None);
+    }
+}
+
+impl Listing {
+    /// Where the entries go on for a descriptor that stands at `offset`.
+    fn find(&self, offset: u64) -> Option<usize> {
+        let mut candidates = self.starts_from(self.last).chain(self.starts_from(0));
+        match offset {
+            0 => Some(0),
+            _ => candidates.find(|at| self.offset_after(*at) == offset).map(|at| self.end_of(at)),
+        }
+    }
+
+    fn starts_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        let within = |at: usize| (at < self.entries.len()).then_some(at);
+        std::iter::successors(within(first), move |at| within(self.end_of(*at)))
+    }
+
+    fn end_of(&self, at: usize) -> usize {
+        at + entry_len(&self.entries[at..])
+    }
+
+    fn offset_after(&self, at: usize) -> u64 {
+        u64::from_ne_bytes(self.field(at + offset_of!(libc::dirent64, d_off)))
+    }
+
+    fn field<const BYTES: usize>(&self, at: usize) -> [u8; BYTES] {
+        *self.entries[at..].first_chunk().expect("the kernel gives whole entries")
+    }
+}

@@ -1,0 +1,421 @@
+//! Creating, deleting and renaming. Each first records what its names led to, and pins a file that is to lose one.
+
+use super::aliases::ALIASES;
+use super::conflicts::Target;
+use super::contents::{self, ALL_BYTES};
+use super::kernel::{as_path, borrow, outcome};
+use super::operation::{self, Stall, leased};
+use super::place::{Found, Place, is_programs_error, place};
+use super::process::{hooks, settings};
+use super::{gates, known, name_events, own_disk, recorders, virtual_stat, watched};
+use crate::places::Domain;
+use cutline_protocol::Incarnation;
+use cutline_undo::gate::Change;
+use cutline_undo::identity::{FileId, Inode, kernel_name, magic_link};
+use cutline_undo::{Reach, Recorder};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+use std::cell::Cell;
+use std::ffi::CStr;
+use std::io;
+use std::path::Path;
+
+/// Runs `work` on `places`. Their directory may be deleted, or closed to us, at any moment, and then so be it.
+fn in_directories(places: &[&Place], work: impl FnOnce() -> Result<isize, Stall>) -> Result<isize, Stall> {
+    let is_deleted = |place: &&Place| {
+        place
+            .directory
+            .status()
+            .map_or_else(|it| it.raw_os_error() == Some(libc::ESTALE), |it| it.links() == 0)
+    };
+    match work() {
+        Err(Stall::Failed(_)) if places.iter().any(is_deleted) => Ok(-libc::ENOENT as isize),
+        Err(Stall::Failed(error)) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => {
+            Ok(-libc::ENAMETOOLONG as isize)
+        }
+        result => result,
+    }
+}
+
+/// `mknod`, `symlink` or `bind`. `plain` is the program's call, and `make` the same in an open directory.
+pub(super) fn create(
+    (from, path): (RawFd, &CStr),
+    plain: impl Fn() -> isize,
+    make: impl Fn(BorrowedFd, &Path) -> isize,
+) -> isize {
+    operation::change(&[Target::Path(from, path)], || {
+        let place = place!(from, as_path(path), plain);
+        create_at(&place, false, None, || make(place.directory.fd.as_fd(), &place.spelling))
+    })
+}
+
+/// `mkdirat`. A directory that a rollback has had to leave standing must not make the repeated call fail.
+pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: impl Fn() -> isize) -> isize {
+    operation::change(&[Target::Path(from, path)], || {
+        let place = match Place::find(from, as_path(path))? {
+            Found::Place(place) => *place,
+            Found::Unchangeable => return Ok(plain()),
+            // The archive or `--dir` may be the program's output directory too, or lie on the way to it.
+            Found::Error(Errno::ACCESS)
+                if rustix::fs::statat(borrow(from), path, AtFlags::SYMLINK_NOFOLLOW).is_ok() =>
+            {
+                return Ok(-libc::EEXIST as isize);
+            }
+            Found::Error(errno) => return Ok(outcome(Err(errno))),
+        };
+        let result = create_at(&place, false, None, || {
+            outcome(rustix::fs::mkdirat(&place.directory.fd, &place.spelling, mode))
+        })?;
+        let is_restored = settings().incarnation > Incarnation(1);
+        let Some(domain) = place.domain.filter(|_| result == -libc::EEXIST as isize && is_restored) else {
+            return Ok(result);
+        };
+        let Some(found) = place.occupant(true)?.filter(|_| settings().layout.journal(domain).is_some())
+        else {
+            return Ok(result);
+        };
+        match recorders::with(domain, |recorder| recorder.take_over(&place.directory, &place.name, found.id))?
+        {
+            true => noted(&[(&place, None, None)], Change::Nothing, || 0),
+            false => Ok(result),
+        }
+    })
+}
+
+/// Listings hide cutline's names, so a job that writes to or makes one in its own directory means a file of its own. If it
+/// took no heed of the error, it would end with 0 and without that file.
+pub(super) fn refuse_clash(from: RawFd, path: &Path) {
+    let _shield = cutline_guest::CriticalSection::raise();
+    let (reserved, working) = (settings().layout.reserved(), &*settings().working_directory);
+    let resolve = || {
+        let above = Path::new(".").join(path.parent()?).join(".");
+        let directory = Inode::open_in(borrow(from), &above).ok()??;
+        Some(kernel_name(directory.fd.as_fd()).ok()?.join(path.file_name()?))
+    };
+    if let Some(path) =
+        cutline_guest::stack::with_room(resolve).filter(|it| reserved.has_name_in(working, it))
+    {
+        (hooks().refuse)(&format!(
+            "writes {}, and cutline uses that name too; give --dir and --archive directories of their own",
+            path.display()
+        ));
+    }
+}
+
+/// Makes a call that creates `place` and fails if it exists. `linked` is the file that it gives a new name.
+/// See [`own_disk::allow_creation`] for `is_like_scratch`.
+pub(super) fn create_at(
+    place: &Place,
+    is_like_scratch: bool,
+    linked: Option<&Inode>,
+    call: impl Fn() -> isize,
+) -> Result<isize, Stall> {
+    in_directories(&[place], || {
+        let Some(domain) = place.changeable_domain()? else { return Ok(call()) };
+        if place.occupant(false)?.is_some()
+            || !(settings().watched.is_empty()
+                || recorders::with(domain, |it| it.is_free_of_watched(&place.path))?)
+        {
+            return Ok(-libc::EEXIST as isize);
+        }
+        own_disk::allow_creation(domain, &place.path, is_like_scratch)?;
+        recorders::with(domain, |recorder| {
+            linked.map_or(Ok(()), |file| recorder.record_inode(file, None))?;
+            recorder.record_name(&place.directory, &place.name)
+        })?;
+        name_events::filling(place, None, || {
+            noted(&[(place, linked.and_then(arrival), None)], Change::Creation(&place.path), call)
+        })
+    })
+}
+
+/// A name that a call is about to change, the file that is to be there afterwards, if that is known, and the file or the
+/// moved directory that loses the name.
+type Touch<'a> = (&'a Place, Option<FileId>, Option<FileId>);
+
+/// Makes a call whose names have been recorded. The notes, from which the agent learns what to sync and to save, are
+/// written first and taken back if the call fails.
+fn noted(touches: &[Touch], change: Change, call: impl FnOnce() -> isize) -> Result<isize, Stall> {
+    let mut notes = Vec::new();
+    let mut note_all = || {
+        for (domain, &(place, arrival, former)) in touches.iter().filter_map(|it| Some((it.0.domain?, it))) {
+            notes.push((
+                domain,
+                recorders::with(domain, |recorder| {
+                    recorder.note_name(place.directory.id, &place.path, arrival, former)
+                })?,
+            ));
+        }
+        io::Result::Ok(())
+    };
+    let mut domains = touches.iter().filter_map(|(place, ..)| place.domain);
+    let result = note_all().map_err(Stall::from).and_then(|()| match (domains.next(), domains.next()) {
+        // Only the rollback of the shared files may run on another machine.
+        (_, Some(domain @ Domain::Shared)) | (Some(domain), _) => gates::ticketed(domain, change, call),
+        (None, _) => leased(call),
+    });
+    for (domain, note) in notes.into_iter().filter(|_| !matches!(result, Ok(0..))) {
+        // A note that stays only has something synced and saved needlessly.
+        let _ = recorders::with(domain, |recorder| recorder.take_back(note));
+    }
+    result
+}
+
+/// What has to be synced of it.
+fn arrival(file: &Inode) -> Option<FileId> {
+    file.glance.is_regular().then_some(file.id)
+}
+
+/// `linkat`, with its flags.
+pub(super) fn link(
+    source: Target,
+    (from, path): (RawFd, &CStr),
+    flags: i32,
+    plain: impl Fn() -> isize,
+) -> isize {
+    const PATH: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
+    let how = if flags & libc::AT_SYMLINK_FOLLOW == 0 { OFlags::NOFOLLOW } else { OFlags::empty() };
+    if flags & !(libc::AT_SYMLINK_FOLLOW | libc::AT_EMPTY_PATH) != 0 {
+        return -libc::EINVAL as isize;
+    }
+    operation::change(&[Target::Path(from, path), source], || {
+        // The kernel looks for the source first.
+        let opened = match source {
+            Target::Path(from, path) => rustix::fs::openat(borrow(from), path, PATH | how, Mode::empty()),
+            Target::Fd(fd) if flags & libc::AT_EMPTY_PATH != 0 => {
+                rustix::fs::open(magic_link(borrow(fd)), PATH, Mode::empty())
+            }
+            _ => Err(Errno::NOENT),
+        };
+        let file = match opened {
+            Err(errno) if is_programs_error(errno) => return Ok(outcome(Err(errno))),
+            opened => Inode::new(opened?)?,
+        };
+        let (place, subject) = (place!(from, as_path(path), plain), known::classify(&file)?);
+        let call = || {
+            outcome(rustix::fs::linkat(
+                CWD,
+                file.magic_link(),
+                &place.directory.fd,
+                &place.spelling,
+                AtFlags::SYMLINK_FOLLOW,
+            ))
+        };
+        if file.glance.is_directory()
+            || place.occupant(false)?.is_some()
+            || place.changeable_domain()?.is_none()
+        {
+            return Ok(if place.occupant(false)?.is_some() { -libc::EEXIST as isize } else { call() });
+        }
+        if let Some(subject) = subject {
+            // The program has deleted it, and the kernel would give it no other name if it were not for our pin.
+            let (status, name_count) = recorders::journal(subject.domain)?.count_names(&file)?;
+            if status.links() > 0 && name_count == 0 {
+                return Ok(-libc::ENOENT as isize);
+            }
+            recorders::with(subject.domain, |recorder| {
+                contents::record(recorder, file.fd.as_fd(), subject)?;
+                recorder.before_linking_watched(&file)?;
+                // So that the file's names travel together.
+                recorder.note_modified(&kernel_name(file.fd.as_fd())?, None)
+            })?;
+        }
+        if let Some(domain) = place.domain {
+            let old = kernel_name(file.fd.as_fd())?;
+            own_disk::allow_naming((subject.map(|it| it.domain), &old), (domain, &place.path))?;
+        }
+        let result = create_at(&place, true, Some(&file), call)?;
+        ALIASES.lock().extend((result == 0).then_some((file.id, place.path)));
+        Ok(result)
+    })
+}
+
+/// Makes it safe for what is at `place` to lose that name. True if nothing of it need be synced afterwards.
+fn record_removal(recorder: &mut Recorder, place: &Place, victim: &Inode) -> Result<bool, Stall> {
+    recorder.record_inode(victim, Some((place.directory.borrowed(), &place.name)))?;
+    if !recorder.keep_alive(victim)? {
+        contents::save(recorder, (victim.id, victim.fd.as_fd()), &ALL_BYTES, Reach::Generous)?;
+    } else if recorder.pins_when_deleted(victim) && victim.glance.is_regular() {
+        virtual_stat::note_kept_alive(victim.glance.inode());
+    }
+    Ok(victim.glance.is_directory() || (recorder.is_new(victim.id) && victim.glance.links() == 1))
+}
+
+/// Makes a call that removes `victim` from `place`, or finds nothing there.
+fn replace(
+    (place, domain): (&Place, Domain),
+    victim: Option<Inode>,
+    touches: &[Touch],
+    call: impl FnOnce() -> isize,
+) -> Result<isize, Stall> {
+    let is_deletion = recorders::with(domain, |recorder| {
+        match touches.iter().any(|(_, arrival, _)| arrival.is_some()) {
+            true => recorder.end_watch_unless_renamed_to(&place.path)?,
+            false => recorder.end_watch(&place.path)?,
+        }
+        recorder.record_name(&place.directory, &place.name)?;
+        victim.as_ref().map_or(Ok(false), |victim| record_removal(recorder, place, victim))
+    })?;
+    // A network client would not delete a file that we still have open.
+    let (glance, victim) = victim.map(|it| (it.glance, it.id)).unzip();
+    let is_pinless =
+        recorders::with(domain, |recorder| io::Result::Ok(!recorder.can_pin_in(&place.directory)))?;
+    let _alone = match is_pinless {
+        true => recorders::journal(domain)?.lock_directory(settings().incarnation, place.directory.id)?,
+        false => None,
+    };
+    if is_pinless && place.occupant(victim.is_some())?.map(|it| it.id) != victim {
+        return Err(Stall::Again);
+    }
+    let result = match touches {
+        [(from, _, moved), _] => name_events::before_emptying(from)
+            .and_then(|()| name_events::filling(place, *moved, || noted(touches, Change::Destructive, call))),
+        _ => name_events::before_emptying(place).and_then(|()| noted(touches, Change::Destructive, call)),
+    }?;
+    if let Some(victim) = victim.filter(|_| is_deletion && result == 0) {
+        // The name is gone whatever happens. Without this note, the commit only syncs more.
+        let _ = recorders::with(domain, |recorder| recorder.note_deleted(victim, &place.directory));
+    } else if let Some(file) = glance.filter(|_| result == 0) {
+        super::held_room::note(file.size_bytes(), place.directory.fd.as_fd());
+    }
+    Ok(result)
+}
+
+/// `unlinkat`, with its flags.
+pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() -> isize) -> isize {
+    let met = Cell::new(None);
+    operation::change(&[Target::Path(from, path), Target::Met(&met)], || {
+        let place = place!(from, as_path(path), plain);
+        let call = || {
+            outcome(rustix::fs::unlinkat(
+                &place.directory.fd,
+                &place.spelling,
+                AtFlags::from_bits_retain(flags),
+            ))
+        };
+        in_directories(&[&place], || {
+            let Some(domain) = place.changeable_domain()? else { return Ok(call()) };
+            let Some(victim) = place.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
+            own_disk::allow_change(domain, &place.path)?;
+            met.set(Some(victim.id));
+            let touch = (&place, None, arrival(&victim));
+            replace((&place, domain), Some(victim), &[touch], call)
+        })
+    })
+}
+
+/// `renameat2`, with its flags.
+pub(super) fn rename(
+    old: (RawFd, &CStr),
+    new: (RawFd, &CStr),
+    flags: u32,
+    plain: impl Fn() -> isize,
+) -> isize {
+    // Few file systems can exchange two names, so callers are ready to do without.
+    if flags & !libc::RENAME_NOREPLACE != 0 {
+        return -libc::EINVAL as isize;
+    }
+    let met = [const { Cell::<Option<FileId>>::new(None) }; 2];
+    let targets =
+        [Target::Path(old.0, old.1), Target::Path(new.0, new.1), Target::Met(&met[0]), Target::Met(&met[1])];
+    operation::change(&targets, || {
+        let (from, to) = (place!(old.0, as_path(old.1), plain), place!(new.0, as_path(new.1), plain));
+        let flags = RenameFlags::from_bits_retain(flags);
+        let call = || {
+            outcome(rustix::fs::renameat_with(
+                &from.directory.fd,
+                &from.spelling,
+                &to.directory.fd,
+                &to.spelling,
+                flags,
+            ))
+        };
+        in_directories(&[&from, &to], || {
+            let (source, target) = (from.changeable_domain()?, to.changeable_domain()?);
+            if from.device() != to.device()
+                || (source, target) != (from.domain, to.domain)
+                || source.or(target).is_none()
+            {
+                return Ok(call());
+            }
+            let Some(moved) = from.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
+            let victim = to.occupant(true)?;
+            met.iter().zip([Some(&moved), victim.as_ref()]).for_each(|(met, it)| met.set(it.map(|it| it.id)));
+            // The kernel does nothing for two names of one file. Another rank may change either at any moment.
+            if victim.as_ref().is_some_and(|it| it.id == moved.id)
+                && (moved.glance.is_directory()
+                    || [&from, &to].iter().all(|it| it.spelling.as_os_str() == it.name.as_os_str()))
+            {
+                return Ok(if flags.is_empty() { 0 } else { -libc::EEXIST as isize });
+            }
+            if source != target && !moved.glance.is_regular() {
+                // A restore puts a deleted directory in the journal, and nothing can be moved into it anyway.
+                let is_deleted = to.directory.status()?.links() == 0;
+                return Ok(if is_deleted { call() } else { -libc::EXDEV as isize });
+            }
+            if let Some(domain) = source {
+                own_disk::allow_change(domain, &from.path)?;
+                recorders::with(domain, |recorder| {
+                    if let Some(found) =
+                        victim.as_ref().filter(|it| it.glance.is_directory() && moved.glance.is_directory())
+                    {
+                        recorder.make_way(&from.path, (found.id, &to.path))?;
+                    }
+                    match moved.glance.is_directory() {
+                        true => recorder.end_watch_below(&from.path, &to.path)?,
+                        false => recorder.end_watch(&from.path)?,
+                    }
+                    record_departure(recorder, &from, &moved, source != target)
+                })?;
+            }
+            if source != target {
+                known::forget_all();
+            }
+            let touches =
+                [(&from, None, Some(moved.id)), (&to, arrival(&moved), victim.as_ref().and_then(arrival))];
+            let Some(domain) = target else {
+                return name_events::before_emptying(&from)
+                    .and_then(|()| noted(&touches, Change::Destructive, call));
+            };
+            own_disk::allow_naming((source, &from.path), (domain, &to.path))?;
+            victim.as_ref().map_or(Ok(()), |_| own_disk::allow_change(domain, &to.path))?;
+            // Without these notes, a rollback sets a file that has come from elsewhere aside instead of deleting it.
+            let note_arrival = || {
+                let (file, fd) = (moved.id, moved.fd.as_fd());
+                let _ = recorders::with(domain, |it| {
+                    it.note_created(file, fd, false).and_then(|()| it.end_change(file, fd))
+                });
+            };
+            // Also beforehand, since the process may die just after the call.
+            (source != target).then(note_arrival);
+            if source.is_some_and(|it| it != domain) && moved.glance.is_regular() {
+                // Without these receipts, a rollback keeps a needless copy.
+                let _ = recorders::with(domain, |it| {
+                    it.expect_arrival(moved.id, super::readers::lend(moved.id, moved.fd.as_fd())?)
+                });
+            }
+            let result = replace((&to, domain), victim, &touches, call)?;
+            if result == 0 {
+                watched::hold_arrived(&to, &moved);
+                (source != target).then(note_arrival);
+            }
+            Ok(result)
+        })
+    })
+}
+
+/// A file that `leaves_journal` is copied, since this journal will not hear of what happens to it afterwards.
+fn record_departure(
+    recorder: &mut Recorder,
+    from: &Place,
+    moved: &Inode,
+    leaves_journal: bool,
+) -> Result<(), Stall> {
+    recorder.record_name(&from.directory, &from.name)?;
+    recorder.record_inode(moved, Some((from.directory.borrowed(), &from.name)))?;
+    if leaves_journal {
+        contents::save(recorder, (moved.id, moved.fd.as_fd()), &ALL_BYTES, Reach::Generous)?;
+    }
+    Ok(())
+}

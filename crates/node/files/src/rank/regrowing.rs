@@ -1,0 +1,53 @@
+//! Lets a restored rank grow memory that the kernel has come to hold as several regions.
+//!
+//! A mapping of which a part was inaccessible at the cut is restored in pieces. The kernel would have joined those again
+//! once they were alike, but not after a restore, and `mremap` takes only what lies in one region.
+
+use super::kernel::{Arguments, raw};
+use super::memory_map::{self, Line};
+use cutline_guest::{CriticalSection, identity};
+use libc::{MAP_ANONYMOUS, MAP_NORESERVE, MAP_PRIVATE, MREMAP_FIXED, MREMAP_MAYMOVE, SYS_mremap};
+
+/// After `mremap` has failed with `EFAULT`. `None` if it would have without a restore too.
+pub(super) fn grow_in_pieces([start, old_len, new_len, flags, ..]: Arguments) -> Option<isize> {
+    let _shield = CriticalSection::raise();
+    let [old_len, new_len] =
+        [old_len, new_len].map(|len| len.checked_next_multiple_of(rustix::param::page_size()));
+    let (end, growth) = (start.checked_add(old_len?)?, new_len?.checked_sub(old_len?)?);
+    if !identity::has_aliases() || flags as i32 & !MREMAP_MAYMOVE != 0 {
+        return None;
+    }
+    let map = memory_map::read().ok()?;
+    let lines =
+        Vec::from_iter(Line::all(&map).filter(|it| it.addresses.start < end && start < it.addresses.end));
+    let pieces =
+        Vec::from_iter(lines.iter().map(|it| it.addresses.start.max(start)..it.addresses.end.min(end)));
+    let is_alike = lines.iter().all(|it| it.access == lines[0].access && !it.is_shared && it.inode == 0);
+    if !is_alike || pieces.iter().map(|piece| piece.len()).sum::<usize>() != end - start {
+        return None;
+    }
+    let (last, others) = pieces.split_last()?;
+    let in_place = raw(SYS_mremap, [last.start, last.len(), last.len() + growth, 0, 0, 0]);
+    if in_place >= 0 || flags as i32 & MREMAP_MAYMOVE == 0 {
+        return Some(if in_place >= 0 { start as isize } else { in_place });
+    }
+    let reservation = (MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE) as usize;
+    let home = raw(libc::SYS_mmap, [0, end - start + growth, 0, reservation, usize::MAX, 0]);
+    if home < 0 {
+        return Some(home);
+    }
+    let carry = |piece: &std::ops::Range<usize>, growth: usize| {
+        let (how, to) = ((MREMAP_MAYMOVE | MREMAP_FIXED) as usize, home as usize + piece.start - start);
+        raw(SYS_mremap, [piece.start, piece.len(), piece.len() + growth, how, to, 0])
+    };
+    // The last goes first, since it alone needs more memory, and nothing has changed if that is refused.
+    let grown = carry(last, growth);
+    if grown < 0 {
+        raw(libc::SYS_munmap, [home as usize, end - start + growth, 0, 0, 0, 0]);
+        return Some(grown);
+    }
+    if others.iter().any(|piece| carry(piece, 0) < 0) {
+        (super::process::hooks().fail)("could move only a part of its memory; is vm.max_map_count too low?");
+    }
+    Some(home)
+}

@@ -1,0 +1,223 @@
+//! Asks the kernel what each of the program's descriptors is.
+
+use super::aliases::{self, ALIASES};
+use super::captured::{CaptureError, Captured, Descriptor, Draft, Object, OpenFile, Whereabouts};
+use super::kernel::{borrow, open_descriptors};
+use super::process::page;
+use super::views::{self, MAPPED};
+use super::{foreign, known, locks, recorders, unseen, virtual_stat};
+use crate::places::Domain;
+use cutline_descriptors::{self as descriptors, Unsupported, path_after_restore};
+use cutline_guest::private::{self, Fd};
+use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
+use rustix::fs::{FileType, Mode, OFlags, SealFlags};
+use rustix::io::{Errno, FdFlags};
+use std::collections::BTreeSet;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+
+#[derive(Clone, Copy)]
+struct Open {
+    fd: BorrowedFd<'static>,
+    status: Status,
+    flags: OFlags,
+}
+
+struct Survey {
+    open: Vec<Open>,
+    found: Captured,
+}
+
+pub(super) fn take() -> Result<Captured, CaptureError> {
+    let mut survey = Survey { open: Vec::new(), found: Captured::default() };
+    for fd in open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd())) {
+        survey.open.push(Open { fd, status: Status::glance(fd)?, flags: rustix::fs::fcntl_getfl(fd)? });
+    }
+    for index in 0..survey.open.len() {
+        let Open { fd, flags, .. } = survey.open[index];
+        let closes_on_exec = rustix::io::fcntl_getfd(fd)?.contains(FdFlags::CLOEXEC);
+        let object = survey.object(index)?;
+        survey.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
+    }
+    let views = views::list(&mut MAPPED.lock())?;
+    for (view, fd) in views {
+        let whereabouts = survey.whereabouts(&Inode::new(fd)?)?;
+        survey.found.views.push((view, whereabouts));
+    }
+    let non_files = survey.found.descriptors.iter().filter(|it| matches!(it.object, Object::NonFile));
+    survey.found.non_files =
+        descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))))?;
+
+    // A directory of a process that has ended cannot even be opened.
+    path_after_restore(std::fs::read_link("/proc/thread-self/cwd")?)?;
+    let working = Inode::new(rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+    // A program may well delete the scratch directory that it is in, so this is supported.
+    if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
+        let former = kernel_name(working.fd.as_fd())?.to_string_lossy().trim_end_matches(" (deleted)").into();
+        survey.found.deleted_working_directory = Some((survey.whereabouts(&working.borrowed())?, former));
+    } else {
+        survey.found.working_directory = Some(survey.whereabouts(&working.borrowed())?);
+    }
+    let open = BTreeSet::from_iter(survey.found.files.iter().map(|it| it.id));
+    ALIASES.lock().retain(|file, _| open.contains(file));
+    virtual_stat::forget_closed(survey.open.iter().map(|it| it.status.inode()).collect());
+    let umask = rustix::process::umask(Mode::empty());
+    rustix::process::umask(umask);
+    Ok(Captured { umask: umask.bits(), ..survey.found })
+}
+
+fn is_file(open: Open, name: &Path) -> bool {
+    // Some kernels show `eventfd` and its like as regular files.
+    matches!(open.status.kind(), FileType::RegularFile | FileType::Directory | FileType::Symlink)
+        && !name.to_string_lossy().starts_with("anon_inode:")
+}
+
+/// The seals of a `memfd`. Those that would keep its bytes from being restored are refused.
+fn restorable_seals(fd: BorrowedFd, name: &Path) -> Result<SealFlags, CaptureError> {
+    let binding = SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE | SealFlags::FUTURE_WRITE;
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let seals = match rustix::fs::fcntl_get_seals(fd) {
+        // It was opened with `O_PATH`.
+        Err(Errno::BADF) => {
+            rustix::fs::fcntl_get_seals(rustix::fs::open(magic_link(fd), flags, Mode::empty())?)
+        }
+        seals => seals,
+    }?;
+    if seals.intersects(binding) {
+        let resource = format_args!("the sealed file {} open", name.display());
+        return Err(Unsupported::new(resource, "do not seal it").into());
+    }
+    Ok(seals)
+}
+
+impl Survey {
+    fn object(&mut self, index: usize) -> Result<Object, CaptureError> {
+        let this @ Open { fd, status, flags } = self.open[index];
+        let mut earlier = self.open[..index].iter().filter(|it| it.status.inode() == status.inode());
+        if let Some(original) = earlier.find(|it| it.flags == flags && share_description(it.fd, this)) {
+            return Ok(Object::Duplicate(original.fd.as_raw_fd()));
+        }
+        let name = kernel_name(fd)?;
+        let offset = || match rustix::fs::tell(fd) {
+            Err(Errno::BADF | Errno::SPIPE) => Ok(0),
+            offset => offset,
+        };
+        let shown = virtual_stat::shown(status.inode());
+        if let Some(stream) = self.standard_stream(this).filter(|_| !flags.contains(OFlags::ASYNC)) {
+            Ok(Object::Standard(stream))
+        } else if is_file(this, &name) {
+            let (inode, fdinfo) = (Inode::new(fd)?, format!("/proc/thread-self/fdinfo/{}", fd.as_raw_fd()));
+            let locks = if locks::ever_locked() {
+                locks::listed_in(&std::fs::read_to_string(fdinfo)?)
+            } else {
+                Vec::new()
+            };
+            let subject = known::classify(&inode)?.filter(|_| flags.intersects(OFlags::RWMODE));
+            if subject.map_or(Ok(false), |it| unseen::was_written(fd, flags, it, offset()?))? {
+                let resource = format_args!("written to {} without the C library", name.display());
+                return Err(Unsupported::new(resource, "write through the C library").into());
+            }
+            let output = subject.and_then(|it| recorders::written_output(it.domain, it.file));
+            Ok(Object::File {
+                whereabouts: self.whereabouts(&inode)?,
+                offset: offset()?,
+                shown,
+                locks,
+                output,
+            })
+        } else if foreign::is_stateless_device(status) {
+            Ok(Object::File {
+                whereabouts: Whereabouts::Named(name),
+                offset: offset()?,
+                shown,
+                locks: Vec::new(),
+                output: None,
+            })
+        } else {
+            Ok(Object::NonFile)
+        }
+    }
+
+    /// If two streams are one pipe or device, a descriptor is taken for the one with its own number.
+    fn standard_stream(&self, open: Open) -> Option<usize> {
+        let is_stream = |stream: &usize| page().standard[*stream].load(SeqCst) == stream_key(open.status);
+        let own = Some(open.fd.as_raw_fd() as usize).filter(|number| *number < 3);
+        let others = (0..3).filter(|_| !foreign::is_stateless_device(open.status));
+        own.into_iter().chain(others).find(is_stream)
+    }
+
+    fn whereabouts(&mut self, inode: &Inode<BorrowedFd>) -> Result<Whereabouts, CaptureError> {
+        let (fd, file, medium) = (inode.fd, inode.id, inode.file_system.medium());
+        let name = kernel_name(fd)?;
+        let after_restore = path_after_restore(name.clone())?;
+        if medium == Medium::Synthetic {
+            return Ok(Whereabouts::Named(after_restore));
+        }
+        if let Some(path) = aliases::name_of(inode)? {
+            let open = |domain| OpenFile { id: file, domain, path: path.clone(), nameless: None };
+            self.found.files.extend(known::domain_of(&path, medium).map(open));
+            return Ok(Whereabouts::Named(path));
+        }
+        let (domain, status) = (known::domain_of(&name, medium).unwrap_or(Domain::Local), inode.status()?);
+        if status.kind() == FileType::Directory {
+            return Ok(Whereabouts::DeletedDirectory(domain, file, status.mode()));
+        }
+        if status.kind() != FileType::RegularFile {
+            let resource = format_args!("the symbolic link {} open", name.display());
+            return Err(Unsupported::new(resource, "close it before deleting it").into());
+        }
+        // Once a draft has had a name, it can get no other.
+        let is_draft =
+            name.ends_with(format!("#{} (deleted)", status.inode().1)) && !ALIASES.lock().contains_key(&file);
+        if let Some(directory) = name.parent().filter(|_| is_draft) {
+            self.found.drafts.insert(file, (Draft::Tmpfile(directory.into()), status.mode()));
+        }
+        if let Some(label) =
+            name.to_str().and_then(|it| it.strip_prefix("/memfd:")?.strip_suffix(" (deleted)"))
+        {
+            let draft = Draft::Memfd { name: label.into(), seals: restorable_seals(fd, &name)? };
+            self.found.drafts.insert(file, (draft, status.mode()));
+        }
+        if !self.found.orphans.contains_key(&file) {
+            // Closing a descriptor of this kind leaves the program's locks alone.
+            let handle =
+                Fd::adopt(rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+            // No name can be found for a file that has never had one, or that was restored without one.
+            let may_have_names = !self.found.drafts.contains_key(&file)
+                && super::process::settings().layout.owner(&name).is_none();
+            let open = OpenFile { id: file, domain, path: name, nameless: Some(handle.as_raw_fd()) };
+            self.found.files.extend(may_have_names.then_some(open));
+            self.found.orphans.insert(file, (domain, handle));
+        }
+        Ok(Whereabouts::Orphan(domain, file))
+    }
+}
+
+/// How the page remembers a standard stream.
+fn stream_key(status: Status) -> u64 {
+    let (device, number) = status.inode();
+    xxhash_rust::xxh3::xxh3_64_with_seed(&number.to_le_bytes(), device)
+}
+
+/// Only the first call for a page counts.
+pub(super) fn note_standard(standard: [BorrowedFd; 3]) -> io::Result<()> {
+    for (known, fd) in page().standard.iter().zip(standard) {
+        let _already_noted = known.compare_exchange(0, stream_key(Status::glance(fd)?), SeqCst, SeqCst);
+    }
+    Ok(())
+}
+
+/// A flag that is changed through one descriptor shows through its duplicates. `kcmp` is often forbidden.
+fn share_description(other: BorrowedFd, this: Open) -> bool {
+    let flip = || {
+        io::Result::Ok(
+            rustix::fs::fcntl_setfl(this.fd, this.flags ^ OFlags::NONBLOCK)
+                .and_then(|()| rustix::fs::fcntl_getfl(other))?,
+        )
+    };
+    let shows = flip().is_ok_and(|flags| flags != this.flags);
+    let _ = rustix::fs::fcntl_setfl(this.fd, this.flags);
+    shows
+}

@@ -1,0 +1,383 @@
+//! Hides from the program what cutline has changed: inode numbers, counts of links, times of change, and its
+//! entries in `/proc`.
+//!
+//! Fortran's runtime and HDF5 tell whether a file is open already by its inode number. A file that has moved
+//! to another machine has a new one, and its old one may since have been given to a different file.
+
+use super::conflicts::Target;
+use super::kernel::borrow;
+use super::known;
+use super::process::{Part, hooks, settings};
+use crate::places::Domain;
+use cutline_guest::CriticalSection;
+use cutline_guest::identity::{is_restored, real_pid_in_proc};
+use cutline_undo::identity::{Inode, Status, magic_link};
+use cutline_undo::times;
+use rustix::fs::{FileType, Mode, OFlags};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{CStr, CString, OsString};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// A device and an inode number.
+pub(super) type InodeNumber = (u64, u64);
+
+/// Spares most programs the lock.
+static ANY: AtomicBool = AtomicBool::new(false);
+
+/// The kernel takes a restored process for the restorer.
+static EXECUTABLE: OnceLock<CString> = OnceLock::new();
+
+pub(super) struct VirtualStats {
+    /// By the real number.
+    numbers: BTreeMap<InodeNumber, InodeNumber>,
+    /// The files that this process has deleted, and that a link in the journal may keep alive.
+    kept_alive: BTreeSet<InodeNumber>,
+    /// When each journal was created.
+    journals_created_ns: BTreeMap<Domain, u64>,
+    /// Each journal that has notes of [`times`]: its device, when it was created, and its directory.
+    timed_journals: Option<Vec<(u64, u64, PathBuf)>>,
+    /// The last few files that the program has looked at, each in the slot of its inode number.
+    sightings: [Option<Sighting>; SIGHTINGS],
+    /// The last few directories that the program has looked at by name, with the numbers that were shown. `rmtree` and
+    /// `fts` fail if one has another number when they open it, as it does if a rollback has made it again.
+    directories: Vec<(PathBuf, InodeNumber)>,
+}
+
+const DIRECTORIES_MAX: usize = 32;
+const SIGHTINGS: usize = 61;
+
+#[derive(Clone, Copy)]
+struct Sighting {
+    appearance: Appearance,
+    /// With the journal's.
+    links: u32,
+    /// The kernel's time of change, and the one that was shown.
+    real: Time,
+    shown: Time,
+}
+
+/// All else that the program is told of a file and that a change would alter.
+#[derive(Clone, Copy, PartialEq)]
+struct Appearance {
+    inode: InodeNumber,
+    mode: u32,
+    owners: (u32, u32),
+    names: u32,
+    size_bytes: u64,
+    modified: Time,
+}
+
+/// Seconds and nanoseconds.
+type Time = (i64, i64);
+
+pub(super) static VIRTUAL_STATS: Part<VirtualStats> = Part::new(VirtualStats::new());
+
+impl VirtualStats {
+    const fn new() -> Self {
+        Self {
+            numbers: BTreeMap::new(),
+            kept_alive: BTreeSet::new(),
+            journals_created_ns: BTreeMap::new(),
+            timed_journals: None,
+            sightings: [None; _],
+            directories: Vec::new(),
+        }
+    }
+
+    fn shown(&self, real: InodeNumber) -> InodeNumber {
+        let mut shown = real;
+        while self.numbers.values().any(|taken| *taken == shown) {
+            shown.1 = shown.1.wrapping_add(1 << 48);
+        }
+        self.numbers.get(&real).copied().unwrap_or(shown)
+    }
+}
+
+pub(super) fn handle_restore() {
+    let virtual_stats = &mut *VIRTUAL_STATS.lock();
+    *virtual_stats =
+        VirtualStats { directories: std::mem::take(&mut virtual_stats.directories), ..VirtualStats::new() };
+}
+
+/// After [`set`]. `relocate` says where a path of the last incarnation is now.
+pub(super) fn set_directories(relocate: impl Fn(&Path) -> Option<PathBuf>) {
+    let VirtualStats { numbers, directories, .. } = &mut *VIRTUAL_STATS.lock();
+    for (age, (path, shown)) in directories.iter_mut().rev().enumerate() {
+        *path = relocate(path).unwrap_or_else(|| path.clone());
+        if let Some(now) = Status::at(path).ok().filter(|it| it.is_directory() && it.inode() != *shown)
+            // On another device it would look like a mount point, which is worth it only for the very last.
+            && (now.inode().0 == shown.0 || age == 0)
+            && !numbers.iter().any(|(real, taken)| taken == shown || *real == now.inode())
+        {
+            numbers.insert(now.inode(), *shown);
+            ANY.store(true, SeqCst);
+        }
+    }
+}
+
+/// Just before a cut: forgets the names that lead to other directories by now.
+pub(super) fn check_directories() {
+    let noted = VIRTUAL_STATS.lock().directories.clone();
+    for entry in noted {
+        if !Status::at(&entry.0).is_ok_and(|it| shown(it.inode()) == entry.1) {
+            VIRTUAL_STATS.lock().directories.retain(|it| *it != entry);
+        }
+    }
+}
+
+/// Takes each real number with the one to show.
+pub(super) fn set(pairs: impl Iterator<Item = (InodeNumber, InodeNumber)>) {
+    let numbers = &mut VIRTUAL_STATS.lock().numbers;
+    *numbers = pairs.filter(|(real, shown)| real != shown).collect();
+    ANY.fetch_or(!numbers.is_empty(), SeqCst);
+}
+
+/// For a file that has taken another's place while that was open.
+pub(super) fn succeed(old: InodeNumber, new: InodeNumber) {
+    if old != new {
+        let virtual_stats = &mut *VIRTUAL_STATS.lock();
+        let shown = virtual_stats.shown(old);
+        virtual_stats.numbers.remove(&old);
+        virtual_stats.numbers.insert(new, shown);
+        ANY.store(true, SeqCst);
+    }
+}
+
+pub(super) fn shown(real: InodeNumber) -> InodeNumber {
+    if ANY.load(SeqCst) { VIRTUAL_STATS.lock().shown(real) } else { real }
+}
+
+pub(super) fn note_kept_alive(real: InodeNumber) {
+    VIRTUAL_STATS.lock().kept_alive.insert(real);
+    ANY.store(true, SeqCst);
+}
+
+/// At a cut.
+pub(super) fn forget_closed(open: BTreeSet<InodeNumber>) {
+    VIRTUAL_STATS.lock().kept_alive.retain(|it| open.contains(it));
+}
+
+/// What a call of the `stat` family has found.
+struct Seen {
+    real: InodeNumber,
+    mode: u32,
+    links: u32,
+    changed_ns: u64,
+}
+
+/// None if it has been removed or replaced since the call.
+fn open(target: Target, follows: bool, real: InodeNumber) -> io::Result<Option<Inode>> {
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let opened = match target {
+        Target::Path(from, path) if follows => rustix::fs::openat(borrow(from), path, flags, Mode::empty()),
+        Target::Path(from, path) => {
+            rustix::fs::openat(borrow(from), path, flags | OFlags::NOFOLLOW, Mode::empty())
+        }
+        Target::Fd(fd) => rustix::fs::open(magic_link(borrow(fd)), flags, Mode::empty()),
+        Target::Lock(..) | Target::Met(_) => return Ok(None),
+    };
+    Ok(opened.ok().map(Inode::new).transpose()?.filter(|it| it.glance.inode() == real))
+}
+
+/// The time of change from before the journal's links came and went, if the journal has a note of that.
+fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time) -> Option<Time> {
+    let (inode, real_ns) = (appearance.inode, nanoseconds(real.0, real.1));
+    let timed = |(_, journal): (Domain, cutline_undo::Journal)| {
+        let directory = Inode::open(&journal.directory).ok()??;
+        let created_ns = journal.created_ns().ok().filter(|_| !directory.file_system.is_remote())?;
+        Some((directory.glance.inode().0, created_ns, journal.directory))
+    };
+    // Most files have last been written, or are older than the job.
+    (real != appearance.modified).then_some(())?;
+    if VIRTUAL_STATS.lock().timed_journals.is_none() {
+        let journals = settings().layout.journals().filter_map(timed).collect();
+        VIRTUAL_STATS.lock().timed_journals = Some(journals);
+    }
+    let may_have_it = |it: &&(u64, u64, PathBuf)| it.0 == inode.0 && it.1 <= real_ns;
+    let journals =
+        Vec::from_iter(VIRTUAL_STATS.lock().timed_journals.iter().flatten().filter(may_have_it).cloned());
+    let ask = |it: &(_, _, PathBuf)| {
+        times::shown_ns(&it.2, (inode.1, real_ns), || open(target, follows, inode).ok()?)
+    };
+    journals.iter().find_map(ask).map(|it| ((it / 1_000_000_000) as i64, (it % 1_000_000_000) as i64))
+}
+
+/// The count of links without the journal's. `follows` says whether the call has followed a last symbolic link.
+fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
+    let is_kept_alive = || ANY.load(SeqCst) && VIRTUAL_STATS.lock().kept_alive.contains(&seen.real);
+    // Another process of the job may have deleted it.
+    let has_lost_its_name = |fd| {
+        let name = || cutline_undo::identity::kernel_name(super::kernel::borrow(fd));
+        FileType::from_raw_mode(seen.mode) == FileType::RegularFile
+            && name().is_ok_and(|it| it.as_os_str().as_encoded_bytes().ends_with(b" (deleted)"))
+    };
+    let may_count_ours = seen.links > 1
+        || (seen.links == 1 && matches!(target, Target::Fd(fd) if is_kept_alive() || has_lost_its_name(fd)));
+    if FileType::from_raw_mode(seen.mode) == FileType::Directory || !may_count_ours {
+        return Ok(seen.links);
+    }
+    let Some(inode) = open(target, follows, seen.real)? else { return Ok(seen.links) };
+    let with_journal =
+        |subject: known::Subject| Some((subject.domain, settings().layout.journal(subject.domain)?));
+    let Some((domain, journal)) = known::classify(&inode)?.and_then(with_journal) else {
+        return Ok(seen.links);
+    };
+    // Software is often installed as hard links, and thousands of its files are looked at when it starts.
+    let known = VIRTUAL_STATS.lock().journals_created_ns.get(&domain).copied();
+    let created_ns = known.map_or_else(|| journal.created_ns(), Ok)?;
+    VIRTUAL_STATS.lock().journals_created_ns.insert(domain, created_ns);
+    if seen.changed_ns < created_ns { Ok(seen.links) } else { Ok(journal.count_names(&inode)?.1) }
+}
+
+/// Making or removing a pin moves a file's time of change, and `tar` fails if that moves while it reads. So a process
+/// is shown the time that it last saw if nothing else differs, and either the pins do or it holds the file open. (A
+/// pin may have come and another gone.) Other processes have only the journal's notes to go by.
+fn time_of_change((target, follows): (Target, bool), appearance: Appearance, links: u32, real: Time) -> Time {
+    if FileType::from_raw_mode(appearance.mode) != FileType::RegularFile {
+        return real;
+    }
+    let real = noted_time(target, follows, appearance, real).unwrap_or(real);
+    let slot = &mut VIRTUAL_STATS.lock().sightings[appearance.inode.1 as usize % SIGHTINGS];
+    let is_ours =
+        |last: &Sighting| last.real == real || last.links != links || matches!(target, Target::Fd(_));
+    let shown =
+        slot.filter(|last| last.appearance == appearance && is_ours(last)).map_or(real, |last| last.shown);
+    *slot = Some(Sighting { appearance, links, real, shown });
+    shown
+}
+
+/// Before a call of the program's that moves a time of change, and may alter nothing else.
+pub(super) fn forget_times() {
+    let _shield = CriticalSection::raise();
+    VIRTUAL_STATS.lock().sightings = [None; _];
+}
+
+fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
+    seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
+}
+
+fn note_look(target: Target, mode: u32, shown: InodeNumber) {
+    if let (Target::Path(from, path), FileType::Directory) = (target, FileType::from_raw_mode(mode))
+        && let Some(name) = super::inputs::absolute(from, path.to_bytes())
+    {
+        let (name, directories) =
+            (PathBuf::from(OsString::from_vec(name)), &mut VIRTUAL_STATS.lock().directories);
+        directories.retain(|it| it.0 != name && it.1 != shown);
+        if directories.len() == DIRECTORIES_MAX {
+            directories.remove(0);
+        }
+        directories.push((name, shown));
+    }
+}
+
+pub(super) fn in_stat(target: Target, follows: bool, stat: &mut libc::stat) -> io::Result<()> {
+    let (real, changed_ns) = ((stat.st_dev, stat.st_ino), nanoseconds(stat.st_ctime, stat.st_ctime_nsec));
+    let seen = Seen { real, mode: stat.st_mode, links: stat.st_nlink as u32, changed_ns };
+    let (links, names) = (seen.links, name_count(target, follows, seen)?);
+    let appearance = Appearance {
+        inode: real,
+        mode: stat.st_mode,
+        owners: (stat.st_uid, stat.st_gid),
+        names,
+        size_bytes: stat.st_size as u64,
+        modified: (stat.st_mtime, stat.st_mtime_nsec),
+    };
+    (stat.st_ctime, stat.st_ctime_nsec) =
+        time_of_change((target, follows), appearance, links, (stat.st_ctime, stat.st_ctime_nsec));
+    stat.st_nlink = names.into();
+    (stat.st_dev, stat.st_ino) = shown(real);
+    note_look(target, stat.st_mode, (stat.st_dev, stat.st_ino));
+    Ok(())
+}
+
+pub(super) fn in_statx(target: Target, follows: bool, stat: &mut libc::statx) -> io::Result<()> {
+    let real = (libc::makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino);
+    let has_time = stat.stx_mask & libc::STATX_CTIME != 0;
+    let changed_ns =
+        if has_time { nanoseconds(stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec.into()) } else { u64::MAX };
+    let (mode, links) = (stat.stx_mode.into(), stat.stx_nlink);
+    stat.stx_nlink = name_count(target, follows, Seen { real, mode, links, changed_ns })?;
+    if stat.stx_mask & libc::STATX_BASIC_STATS == libc::STATX_BASIC_STATS {
+        let time = |it: libc::statx_timestamp| (it.tv_sec, it.tv_nsec.into());
+        let appearance = Appearance {
+            inode: real,
+            mode,
+            owners: (stat.stx_uid, stat.stx_gid),
+            names: stat.stx_nlink,
+            size_bytes: stat.stx_size,
+            modified: time(stat.stx_mtime),
+        };
+        let (seconds, nanoseconds) =
+            time_of_change((target, follows), appearance, links, time(stat.stx_ctime));
+        (stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec) = (seconds, nanoseconds as u32);
+    }
+    let (device, number) = shown(real);
+    note_look(target, mode, (device, number));
+    (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
+        (libc::major(device), libc::minor(device), number);
+    Ok(())
+}
+
+pub(super) fn note_executable() {
+    let _ = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).map(|path| EXECUTABLE.set(path));
+}
+
+pub(super) fn is_cutline() -> bool {
+    EXECUTABLE.get().is_some_and(|path| path.as_bytes().ends_with(b"/cutline"))
+}
+
+/// What `path` has to be turned into, if it lies in a restored rank's part of `/proc`, where the ids are the kernel's.
+pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
+    let old = path.to_str().ok()?;
+    let mut parts = Vec::from_iter(old.strip_prefix("/proc/")?.split('/').map(String::from));
+    let _shield = CriticalSection::raise();
+    let translate = |part: &mut String, real: fn(i32) -> i32| {
+        if let Ok(known @ 1..) = part.parse() {
+            *part = real(known).to_string();
+        }
+    };
+    translate(&mut parts[0], real_pid_in_proc);
+    // `realpath` first turns "self" into the kernel's number.
+    let is_self = parts[0] == "self" || parts[0].parse() == Ok(rustix::process::getpid().as_raw_pid());
+    match &mut parts[1..] {
+        [exe] if exe == "exe" && is_self && is_restored() => return EXECUTABLE.get().cloned(),
+        [task, thread, ..] if task == "task" && is_self => translate(thread, hooks().real_thread_id),
+        _ => {}
+    }
+    CString::new(Some(format!("/proc/{}", parts.join("/"))).filter(|new| new != old)?).ok()
+}
+
+pub(super) fn is_own_exe(path: &CStr) -> bool {
+    EXECUTABLE.get().is_some_and(|executable| **executable == *path)
+}
+
+/// Answers `readlink`, if it is about a restored process's own program.
+///
+/// # Safety
+/// `capacity` bytes at `buffer` must be writable.
+pub(super) unsafe fn read_own_exe(link: &CStr, buffer: usize, capacity: usize) -> Option<isize> {
+    let target = own_proc_path(link).filter(|target| is_own_exe(target))?;
+    let len = target.count_bytes().min(capacity as u32 as usize);
+    // SAFETY: the caller's promise.
+    unsafe { (buffer as *mut libc::c_char).copy_from_nonoverlapping(target.as_ptr(), len) };
+    Some(len as isize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_files_are_ever_shown_the_same_inode() {
+        let numbers = [((1, 20), (1, 10)), ((1, 21), (1, 11 + (1 << 48))), ((1, 22), (1, 11))].into();
+        let virtual_stats = VirtualStats { numbers, ..VirtualStats::new() };
+        assert_eq!(virtual_stats.shown((1, 20)), (1, 10));
+        let shown: std::collections::BTreeSet<_> =
+            (0..30).map(|number| virtual_stats.shown((1, number))).collect();
+        assert_eq!(shown.len(), 30);
+    }
+}

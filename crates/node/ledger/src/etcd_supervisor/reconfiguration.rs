@@ -1,0 +1,127 @@
+//! How the etcd supervisor beside etcd's leader keeps the membership whole: the lost go out, and learners come in.
+//!
+//! A lost member is removed even when nobody is there to replace it. Two voters are no less available than
+//! three of which one is gone, and each of two is known to hold every write: see [`super::rejoin`].
+
+use super::cluster_view::{ClusterView, Verdict};
+use super::membership::{Membership, Seat};
+use super::peer_state::{Health, PeerState};
+use std::time::Duration;
+
+/// On top of the silence that it takes to drop out of the scene.
+const GONE: Duration = Duration::from_millis(200);
+/// Its node answers, so this is a stalled disk or an etcd that keeps crashing, unless it is mere load.
+const AILING: Duration = Duration::from_secs(10);
+const NEVER_CATCHING_UP: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Change {
+    Remove(Seat),
+    Admit(Seat),
+    Promote(Seat),
+}
+
+pub(super) fn removal(cluster_view: &ClusterView, membership: &Membership) -> Verdict<Change> {
+    let unfit = membership.seats().filter_map(|seat| {
+        let wait = match cluster_view.holder(seat.id) {
+            None | Some(PeerState { health: Health::Aside, .. }) => GONE,
+            Some(peer_state)
+                if peer_state.health == Health::Serving && peer_state.has_recorded(membership) =>
+            {
+                return None;
+            }
+            Some(_) if membership.has_voter(seat.id) => AILING,
+            Some(_) => NEVER_CATCHING_UP,
+        };
+        // A new member votes at once, but may take seconds to serve. Waiting for that would delay a removal.
+        let enough = if wait == GONE { Health::Running } else { Health::Serving };
+        can_spare(cluster_view, membership, seat, enough).then(|| (Change::Remove(seat.clone()), wait))
+    });
+    unfit.min_by_key(|(_, wait)| *wait)
+}
+
+fn can_spare(cluster_view: &ClusterView, membership: &Membership, seat: &Seat, enough: Health) -> bool {
+    let rest: Vec<&Seat> = membership.voters.iter().filter(|voter| voter.id != seat.id).collect();
+    let fit = rest.iter().filter(|voter| cluster_view.health(voter) >= Some(enough)).count();
+    !membership.has_voter(seat.id) || (rest.len() >= 2 && fit > rest.len() / 2)
+}
+
+pub(super) fn growth(cluster_view: &ClusterView, membership: &Membership) -> Option<Change> {
+    let is_ready = |seat: &Seat| {
+        cluster_view.holder(seat.id).is_some_and(|peer_state| {
+            peer_state.has_recorded(membership) && peer_state.health >= Health::Running
+        })
+    };
+    // Nobody gets a vote before every member's disk knows of it, so no disk overlooks a voter.
+    if !membership.seats().all(is_ready) {
+        return None;
+    }
+    match &membership.learner {
+        Some(learner) => Some(Change::Promote(learner.clone())),
+        None if membership.voters.len() < cluster_view.group.voters_wanted => {
+            let offered = cluster_view
+                .everyone()
+                .filter(|peer_state| peer_state.has_recorded(membership))
+                .flat_map(|peer_state| &peer_state.seat);
+            most_apart(&membership.voters, offered).cloned().map(Change::Admit)
+        }
+        None => None,
+    }
+}
+
+/// The offered seat that shares its failure domain with the fewest of those `taken`.
+pub(super) fn most_apart<'a>(taken: &[Seat], offered: impl Iterator<Item = &'a Seat>) -> Option<&'a Seat> {
+    let neighbours = |seat: &Seat| taken.iter().filter(|other| other.domain == seat.domain).count();
+    offered.filter(|seat| !taken.contains(seat)).min_by_key(|seat| (neighbours(seat), seat.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::etcd_supervisor::cluster_view::fixtures::*;
+
+    #[test]
+    fn a_whole_membership_is_left_alone() {
+        let three = membership(&[1, 2, 3]);
+        let peer_states = [member(1, &three), member(2, &three), member(3, &three), idle(4, &three)];
+        assert_eq!(removal(&cluster_view(4, 0, &peer_states), &three), None);
+        assert_eq!(growth(&cluster_view(4, 0, &peer_states), &three), None);
+    }
+
+    #[test]
+    fn the_silent_go_at_once_and_the_slow_are_given_time() {
+        let three = membership(&[1, 2, 3]);
+        let peer_states =
+            [member(1, &three), member(2, &three), PeerState { health: Health::Running, ..idle(3, &three) }];
+        assert_eq!(
+            removal(&cluster_view(3, 0, &peer_states[..2]), &three),
+            Some((Change::Remove(seat(3)), GONE))
+        );
+        assert_eq!(
+            removal(&cluster_view(3, 0, &peer_states), &three),
+            Some((Change::Remove(seat(3)), AILING))
+        );
+    }
+
+    #[test]
+    fn a_leader_that_hears_nobody_removes_nobody() {
+        for membership in [membership(&[1, 2, 3]), membership(&[1, 2])] {
+            assert_eq!(removal(&cluster_view(3, 0, &[member(1, &membership)]), &membership), None);
+        }
+    }
+
+    #[test]
+    fn a_learner_is_promoted_only_once_every_disk_knows_of_it() {
+        let pair = membership(&[1, 2]);
+        let peer_states = [member(1, &pair), member(2, &pair), idle(3, &pair)];
+        assert_eq!(growth(&cluster_view(3, 0, &peer_states), &pair), Some(Change::Admit(seat(3))));
+
+        let mut growing = Membership { learner: Some(seat(3)), ..pair.clone() };
+        growing.version.revision += 1;
+        let learner = PeerState { health: Health::Running, ..idle(3, &growing) };
+        let mut peer_states = [member(1, &growing), member(2, &pair), learner];
+        assert_eq!(growth(&cluster_view(3, 0, &peer_states), &growing), None);
+        peer_states[1] = member(2, &growing);
+        assert_eq!(growth(&cluster_view(3, 0, &peer_states), &growing), Some(Change::Promote(seat(3))));
+    }
+}

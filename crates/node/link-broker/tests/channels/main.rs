@@ -1,0 +1,11 @@
+//! Both halves together: real endpoints and link brokers, over real sockets and shared memory.
+
+mod cluster;
+mod delivery;
+mod flow;
+mod matching;
+mod mending;
+mod relay;
+mod snapshots;
+mod strangers;
+mod traffic;

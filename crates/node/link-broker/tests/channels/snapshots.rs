@@ -1,0 +1,82 @@
+//! The checkpointer's side of a snapshot. What a restore makes of it is in `restore.rs`.
+
+use crate::cluster::*;
+use cutline_channel::Endpoint;
+use cutline_protocol::audit::Tally;
+use cutline_protocol::{Epoch, Rank};
+
+/// Two ranks with a link between them, and no keepers but the test.
+fn linked(placement: &[usize], test: impl Fn(&Endpoint, &Endpoint)) {
+    let cluster = Cluster::new(placement);
+    let [a, b] = &cluster.ranks[..] else { unreachable!() };
+    a.inject(LANE, Rank(1), 0, 0, &[]).unwrap();
+    eventually(|| a.poll(LANE).is_none() && b.claim(LANE, None, 0, 0).is_some());
+    test(a, b);
+}
+
+#[test]
+fn what_follows_a_marker_is_held_until_the_receiver_has_cut_or_closed() {
+    for (placement, release) in
+        BOTH_MEDIA.into_iter().flat_map(|placement| [(placement, true), (placement, false)])
+    {
+        linked(placement, |a, b| {
+            a.inject(LANE, Rank(1), 1, 0, b"before").unwrap();
+            a.cut(Epoch(1));
+            a.inject(LANE, Rank(1), 2, 0, b"after").unwrap();
+            assert_eq!(until(|| b.tend().cut_wanted), Epoch(1));
+            assert_eq!(b.get(0, 1, 10), b"before");
+            assert!((0..10_000).all(|_| b.peek(LANE, None, 2, 0).is_none()));
+            match release {
+                true => b.cut(Epoch(1)),
+                false => assert_eq!(b.close(Epoch(1)), []),
+            }
+            assert_eq!((b.get(0, 2, 10), b.tend().cut_wanted), (b"after".into(), None));
+        });
+    }
+}
+
+#[test]
+fn keepers_alone_complete_a_snapshot_and_record_what_was_in_flight() {
+    for placement in BOTH_MEDIA {
+        linked(placement, |a, b| {
+            a.inject(LANE, Rank(1), 1, 0, b"in flight").unwrap();
+            [a, b].iter().for_each(|rank| rank.cut(Epoch(1)));
+            a.inject(LANE, Rank(1), 1, 0, b"too late").unwrap();
+            let (mut tallies, mut record) = ([None; 2], Vec::new());
+            eventually(|| {
+                let tended = [a.tend(), b.tend()];
+                record.extend(&tended[1].recorded);
+                tallies = [0, 1].map(|rank| tended[rank].tally.or(tallies[rank]));
+                tallies.into_iter().sum::<Option<Tally>>().is_some_and(Tally::balances)
+            });
+            record.extend(b.close(Epoch(1)));
+            let has = |text: &[u8]| record.windows(text.len()).any(|window| window == text);
+            assert!(has(b"in flight") && !has(b"too late"));
+        });
+    }
+}
+
+#[test]
+fn a_record_that_nobody_collects_overflows_and_the_messages_go_on() {
+    linked(&[0, 0], |a, b| {
+        let (sent, mut received) = (vec![1u8; 140 << 20], vec![0; 140 << 20]);
+        // The sender never takes its cut, so all that it sends is in flight.
+        // SAFETY: both buffers outlive the completions.
+        unsafe {
+            a.send(LANE, Rank(1), 0, 0, sent.as_ptr(), sent.len(), Some(0));
+            b.receive(LANE, None, 0, 0, received.as_mut_ptr(), sent.len(), 0);
+        }
+        b.poll(LANE);
+        b.cut(Epoch(1));
+        until(|| [a.poll(LANE), b.poll(LANE)][1]);
+        let tended = b.tend();
+        assert!(
+            tended.record_overflow
+                && tended.tally.is_none()
+                && tended.recorded.is_empty()
+                && received == sent
+        );
+        assert_eq!(b.close(Epoch(1)), []);
+        assert!(!b.tend().record_overflow);
+    });
+}

@@ -1,0 +1,118 @@
+//! Chunks on their way to a pack: gathered in a buffer, and written from there while the next are gathered.
+
+use crate::Result;
+use crate::buffer::{BLOCK_BYTES, Buffer, SMALL_BYTES};
+use crate::hash::Hash;
+use crate::index::{Chunk, Place};
+use crate::io_pool::IoPool;
+use crate::open_piece::{Age, OpenPiece};
+use std::sync::Arc;
+
+/// Most parts are small, and never earn a large buffer.
+const BUSY_BYTES: usize = 2 << 20;
+
+pub(crate) struct Batcher {
+    open_piece: Arc<OpenPiece>,
+    age: Age,
+    open: Option<Batch>,
+    writes: IoPool,
+    writes_max: usize,
+    taken_bytes: usize,
+}
+
+struct Batch {
+    buffer: Buffer,
+    used_bytes: usize,
+    /// Each with its offset in the buffer, and its length.
+    chunks: Vec<(Hash, u64, u32)>,
+}
+
+impl Batcher {
+    pub(crate) fn new(open_piece: Arc<OpenPiece>, age: Age, writes_max: usize) -> Batcher {
+        Batcher { open_piece, age, open: None, writes: IoPool::new(), writes_max, taken_bytes: 0 }
+    }
+
+    /// Where the next chunk is to be put, so that it need not be copied. It counts only once it is kept.
+    pub(crate) fn room(&mut self, length: usize) -> Result<&mut [u8]> {
+        if self.open.as_ref().is_some_and(|batch| !batch.has_room(length)) {
+            self.write_behind()?;
+        }
+        if self.open.is_none() {
+            self.open = Some(Batch { buffer: self.next_buffer()?, used_bytes: 0, chunks: Vec::new() });
+        }
+        let batch = self.open.as_mut().expect("just opened");
+        Ok(&mut batch.buffer[batch.used_bytes..][..length])
+    }
+
+    /// Keeps so much of what was put into the last [`Batcher::room`].
+    pub(crate) fn keep(&mut self, hash: Hash, length: usize) {
+        let batch = self.open.as_mut().expect("room was asked for");
+        batch.chunks.push((hash, batch.used_bytes as u64, length as u32));
+        batch.used_bytes += length;
+        self.taken_bytes += length;
+    }
+
+    /// Returns once all that was kept has been written.
+    pub(crate) fn flush(&mut self) -> Result<()> {
+        self.open.take().map_or(Ok(()), |batch| batch.write(&self.open_piece, self.age))?;
+        self.writes.wait(0)
+    }
+
+    fn next_buffer(&mut self) -> Result<Buffer> {
+        while self.taken_bytes >= BUSY_BYTES {
+            match Buffer::large() {
+                Some(large) => return Ok(large),
+                None if self.writes.busy() == 0 => break,
+                None => self.writes.wait(self.writes.busy() - 1)?,
+            }
+        }
+        Ok(Buffer::small())
+    }
+
+    fn write_behind(&mut self) -> Result<()> {
+        let Some(mut batch) = self.open.take() else { return Ok(()) };
+        if !batch.buffer.is_large() {
+            batch
+                .append(&self.open_piece, self.age)
+                .map(|chunks| self.open_piece.record(self.age, chunks, None))?;
+            let large = (self.taken_bytes >= BUSY_BYTES).then(Buffer::large).flatten();
+            self.open = Some(Batch { buffer: large.unwrap_or(batch.buffer), ..batch });
+            return Ok(());
+        }
+        self.writes.wait(self.writes_max - 1)?;
+        let (open_piece, age) = (self.open_piece.clone(), self.age);
+        self.writes.give(move || batch.write(&open_piece, age))
+    }
+}
+
+impl Batch {
+    fn has_room(&self, length: usize) -> bool {
+        match self.buffer.is_large() {
+            true => self.used_bytes + length <= self.buffer.len(),
+            false => self.used_bytes < SMALL_BYTES,
+        }
+    }
+
+    fn write(mut self, open_piece: &OpenPiece, age: Age) -> Result<()> {
+        let chunks = self.append(open_piece, age)?;
+        open_piece.record(age, chunks, Some(self.buffer).filter(Buffer::is_large));
+        Ok(())
+    }
+
+    /// Leaves the batch empty, and its bytes in the buffer.
+    fn append(&mut self, open_piece: &OpenPiece, age: Age) -> Result<Vec<Chunk>> {
+        let (used_bytes, chunks) = (std::mem::take(&mut self.used_bytes), std::mem::take(&mut self.chunks));
+        if chunks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let blocks = &mut self.buffer[..used_bytes.next_multiple_of(BLOCK_BYTES)];
+        blocks[used_bytes..].fill(0);
+        let pack = open_piece.pack(age)?;
+        let start = pack.append(blocks)?;
+        let place = |offset, length| Place { pack: pack.id, offset: start + offset, length };
+        Ok(chunks
+            .into_iter()
+            .map(|(hash, offset, length)| Chunk { hash, place: place(offset, length) })
+            .collect())
+    }
+}

@@ -1,0 +1,139 @@
+//! How much a peer may send before anybody has asked for it.
+//!
+//! Credit comes back when a message is matched, so a slow receiver holds one window for each peer. But
+//! programs do send a flood and only then the message that the receiver is waiting for. So a receiver that
+//! keeps waiting while a starved sender's messages lie untouched stretches the credit, ever more reluctantly.
+
+use crate::frame::Label;
+use std::mem::replace;
+use std::time::{Duration, Instant};
+
+pub(crate) const WINDOW_BYTES: u64 = 512 << 10;
+
+/// A rank that holds this much gets no more from the checkpointer, whose last grant may have doubled it.
+pub(crate) const HELD_UNASKED_BYTES_MAX: u64 = 64 << 20;
+
+/// Roughly what it takes to remember a message that nobody has asked for.
+const BOOKKEEPING_BYTES: u64 = 192;
+
+/// A program that stays away for longer than this was computing, not waiting.
+const WAITING_GAP_MAX: Duration = Duration::from_millis(50);
+
+/// A rank that is getting on with other peers is less likely to be stuck, and waits this many times longer.
+const BUSY_RANK_DOUBT: u32 = 16;
+
+pub(crate) fn cost(label: Label) -> u64 {
+    BOOKKEEPING_BYTES + if label.is_eager() { label.len as u64 } else { 0 }
+}
+
+/// The receiver's account of one sender. All three counts are totals since the job began.
+pub(crate) struct Account {
+    arrived: u64,
+    matched: u64,
+    limit: u64,
+    stall: Option<Stall>,
+}
+
+/// The program's wait since it found the sender starved. A match from that sender ends it.
+#[derive(Clone, Copy)]
+struct Stall {
+    waited: Duration,
+    /// The last part of that, in which no other peer's message was matched either.
+    stuck: Duration,
+    looked: Instant,
+    matched_by_rank: u64,
+}
+
+/// Sums over all the accounts of a rank.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Totals {
+    arrived: u64,
+    matched: u64,
+}
+
+impl Totals {
+    pub(crate) fn held_bytes(self) -> u64 {
+        self.arrived - self.matched
+    }
+}
+
+impl Account {
+    pub(crate) fn new() -> Self {
+        Self { arrived: 0, matched: 0, limit: WINDOW_BYTES, stall: None }
+    }
+
+    pub(crate) fn is_starved(&self) -> bool {
+        self.arrived >= self.limit
+    }
+
+    pub(crate) fn handle_arrived(&mut self, label: Label, totals: &mut Totals) {
+        self.arrived += cost(label);
+        totals.arrived += cost(label);
+    }
+
+    /// Returns a new limit when it has moved far enough to be worth a frame.
+    pub(crate) fn handle_matched(&mut self, label: Label, totals: &mut Totals) -> Option<u64> {
+        self.matched += cost(label);
+        totals.matched += cost(label);
+        self.stall = None;
+        let due = self.matched + WINDOW_BYTES;
+        (due >= self.limit + WINDOW_BYTES / 4).then(|| self.raise(due))
+    }
+
+    /// The program is waiting for something, and this sender is starved. Returns a new limit if it is time.
+    pub(crate) fn handle_waiting(&mut self, now: Instant, totals: Totals) -> Option<u64> {
+        let (waited, stuck) = Default::default();
+        let stall =
+            self.stall.get_or_insert(Stall { waited, stuck, looked: now, matched_by_rank: totals.matched });
+        let gap = now.duration_since(replace(&mut stall.looked, now)).min(WAITING_GAP_MAX);
+        let got_on = replace(&mut stall.matched_by_rank, totals.matched) != totals.matched;
+        stall.waited += gap;
+        stall.stuck = if got_on { Duration::ZERO } else { stall.stuck + gap };
+        let is_time = stall.stuck.max(stall.waited / BUSY_RANK_DOUBT) >= patience(totals.held_bytes());
+        is_time.then(|| self.raise(self.arrived + (self.arrived - self.matched).max(WINDOW_BYTES)))
+    }
+
+    fn raise(&mut self, limit: u64) -> u64 {
+        (self.limit, self.stall) = (limit, None);
+        limit
+    }
+}
+
+/// A millisecond for each MiB held, and from 16 MiB on the square of that: memory then grows only with
+/// the root of the longest wait.
+fn patience(held_bytes: u64) -> Duration {
+    Duration::from_micros((held_bytes >> 10).saturating_mul((held_bytes >> 24).max(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Lane;
+
+    const MESSAGE: Label = Label { lane: Lane(0), tag: 0, data: 0, len: 60_000, sent_at: 0 };
+
+    /// The MiB held of an endless flood by a program that looks for something else at this pace, for a minute.
+    fn held_mib(pace: Duration, mut between_looks: impl FnMut(&mut Account, &mut Totals)) -> u64 {
+        let (mut account, mut totals, start) = (Account::new(), Totals::default(), Instant::now());
+        for look in 0..60_000 / pace.as_millis() as u32 {
+            while !account.is_starved() {
+                account.handle_arrived(MESSAGE, &mut totals);
+            }
+            account.handle_waiting(start + pace * look, totals);
+            between_looks(&mut account, &mut totals);
+        }
+        (account.arrived - account.matched) >> 20
+    }
+
+    #[test]
+    fn credit_stretches_as_far_as_the_receiver_looks_stuck() {
+        let (often, seldom) = (Duration::from_millis(1), Duration::from_secs(10));
+        let elsewhere = |_: &mut Account, totals: &mut Totals| {
+            (totals.arrived, totals.matched) = (totals.arrived + 1, totals.matched + 1);
+        };
+        assert_eq!(held_mib(often, |account, totals| _ = account.handle_matched(MESSAGE, totals)), 0);
+        assert!(held_mib(seldom, |_, _| ()) < 8);
+        assert!((100..400).contains(&held_mib(often, elsewhere)));
+        assert!((500..1500).contains(&held_mib(often, |_, _| ())));
+    }
+}

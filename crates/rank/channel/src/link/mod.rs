@@ -1,0 +1,109 @@
+//! The seam between the channels and whatever carries them.
+//!
+//! A new medium implements [`Link`], gets a [`Notice`](crate::wiring::Notice) of its own, and has the
+//! [`Transport`](crate::plug::Plug) say when it is worth draining. It need know nothing of snapshots.
+
+mod doorbell;
+mod kept;
+#[cfg(test)]
+mod orderings;
+mod ring;
+mod ring_memory;
+mod segment;
+mod socket;
+
+pub(crate) use doorbell::{Doorbell, Listener};
+pub(crate) use ring::RingLink;
+pub(crate) use segment::Segment;
+pub use segment::segment_bytes;
+pub(crate) use socket::SocketLink;
+
+use crate::fault::Garbled;
+use crate::frame::{HEADER_BYTES, Header};
+use cutline_guest::private::Fd;
+// `ring` and `doorbell` take their memory from here, so that `orderings` can give them loom's instead.
+use {ring_memory::RingMemory, std::sync::atomic};
+
+const PAYLOAD_BYTES_MAX: usize = 64 << 10;
+pub(crate) const FRAME_BYTES_MAX: usize = HEADER_BYTES + PAYLOAD_BYTES_MAX;
+
+/// The receiving end of a link.
+pub(crate) trait Taker {
+    /// Returns false if the frame has to stay where it is.
+    fn take(&mut self, header: &Header, payload: &[u8]) -> bool;
+
+    /// Where the payload of the next frame with this header will end up, and how long it may be. The link may put
+    /// it there itself, bit by bit, and show it from there. The answer stays the same until that frame is taken.
+    fn place(&self) -> Option<(Header, *mut [u8])> {
+        None
+    }
+}
+
+impl<F: FnMut(&Header, &[u8]) -> bool> Taker for F {
+    fn take(&mut self, header: &Header, payload: &[u8]) -> bool {
+        self(header, payload)
+    }
+}
+
+/// Carries whole frames both ways between two ranks, once each and in order, for one incarnation.
+///
+/// A restored image drops the links of its former life, so dropping one must touch nothing outside.
+pub(crate) trait Link: Send {
+    fn payload_bytes_max(&self) -> usize;
+
+    /// After a false, the plug reports the link when it is worth asking again.
+    fn has_room(&mut self, payload_len: usize) -> bool;
+
+    /// Takes a frame for which there is room.
+    fn push(&mut self, header: &Header, payload: &[u8]);
+
+    /// Like `push`, but the link may borrow the payload. Loans end in the order in which they began.
+    ///
+    /// # Safety
+    /// The payload stays readable and unchanged until its loan has ended, or the link is dropped.
+    unsafe fn lend(&mut self, header: &Header, payload: &[u8]) {
+        self.push(header, payload);
+    }
+
+    /// How many of the latest loans have not ended.
+    fn borrowed_count(&self) -> usize {
+        0
+    }
+
+    /// Ends the oldest loan, at the price of a copy.
+    fn give_back(&mut self) {}
+
+    /// True if several frames had better share one flush.
+    fn is_costly_to_flush(&self) -> bool {
+        false
+    }
+
+    /// Ends a run of pushes, or tries again with a backlog.
+    fn flush(&mut self);
+
+    /// Shows `taker` a bounded batch of frames. One that it refuses comes first the next time.
+    fn drain(&mut self, taker: &mut dyn Taker) -> Result<(), Garbled>;
+
+    /// True if it is known, at next to no cost, that no frame has come and a flush would do nothing.
+    fn is_quiet(&self) -> bool {
+        false
+    }
+
+    /// True if frames that were pushed will not arrive without further calls.
+    fn has_backlog(&self) -> bool {
+        false
+    }
+
+    /// Called now and then, to give back memory.
+    fn tidy(&mut self) {}
+
+    /// The number of a connection that has broken, once.
+    fn poll_broken(&mut self) -> Option<u64> {
+        None
+    }
+
+    /// Carries on over another connection, unless the link has had one with a higher number.
+    fn reconnect(&mut self, _number: u64, _connection: Fd) -> rustix::io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,53 @@
+//! The memory that the ranks of one node share: a bell for each, and a ring for each ordered pair.
+//!
+//! The file is sparse, so only the rings that are used take memory. All zeros is the starting state.
+
+use super::doorbell::DoorbellState;
+use super::ring_memory::RingMemory;
+use cutline_guest::private::Mapping;
+use rustix::fd::AsFd;
+use rustix::mm::{Advice, madvise};
+use std::io;
+
+/// What the rings into one rank take together, if every neighbour sends to it.
+const RINGS_BYTES_PER_RANK: usize = 4 << 20;
+
+fn ring_bytes(slots: usize) -> usize {
+    (RINGS_BYTES_PER_RANK / slots.next_power_of_two()).clamp(16 << 10, 256 << 10)
+}
+
+/// The size of the segment of a node with so many ranks.
+pub fn segment_bytes(slots: usize) -> usize {
+    slots * size_of::<DoorbellState>() + slots * slots * RingMemory::footprint_bytes(ring_bytes(slots))
+}
+
+pub(crate) struct Segment {
+    mapping: Mapping,
+    slots: usize,
+}
+
+impl Segment {
+    pub(crate) fn map(file: impl AsFd, slots: usize) -> io::Result<Self> {
+        let mapping = Mapping::shared(file, segment_bytes(slots))?;
+        // SAFETY: the advice changes no byte. Without it, a core dump would fill in every unused ring.
+        let _ = unsafe { madvise(mapping.as_ptr().cast(), mapping.len_bytes(), Advice::LinuxDontDump) };
+        Ok(Self { mapping, slots })
+    }
+
+    pub(super) fn doorbell(&self, slot: usize) -> &DoorbellState {
+        assert!(slot < self.slots);
+        // SAFETY: the bells are at the start of the mapping, which is aligned to a page, and hold only atomics.
+        unsafe { &*self.mapping.as_ptr().cast::<DoorbellState>().add(slot) }
+    }
+
+    /// # Safety
+    /// The ring must not be used after the segment is dropped.
+    pub(super) unsafe fn ring(&self, from: usize, to: usize) -> RingMemory {
+        assert!(from < self.slots && to < self.slots);
+        let bytes = ring_bytes(self.slots);
+        let offset = self.slots * size_of::<DoorbellState>()
+            + (to * self.slots + from) * RingMemory::footprint_bytes(bytes);
+        // SAFETY: `segment_bytes` counts a footprint for each pair, and all the sizes are multiples of 128.
+        unsafe { RingMemory::at(self.mapping.as_ptr().add(offset), bytes) }
+    }
+}

@@ -1,0 +1,172 @@
+//! Everything about one other rank, and the place where its frames pass through the cut.
+
+use crate::burst::Visit;
+use crate::common::Common;
+use crate::fault::{Fault, Garbled};
+use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::inbox::{Inbox, ReceiveQueues};
+use crate::link::{Link, Taker};
+use crate::outbox::{Outbox, Parcel};
+use crate::wire::Wire;
+use cutline_protocol::cut::{Cut, OnData, OnMarker, PairId};
+use cutline_protocol::{Epoch, Rank};
+
+pub(crate) struct Peer {
+    pub rank: Rank,
+    pair: PairId,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    pub link: Option<Box<dyn Link>>,
+    /// The link broker has been asked for the first link of this life.
+    pub is_dialled: bool,
+    /// The next frame is a marker for this epoch, which this rank has not reached.
+    pub held_for: Option<Epoch>,
+    pub is_on_agenda: bool,
+    pub visit: Visit,
+}
+
+/// The receiving end of a link, for one turn.
+struct Intake<'a> {
+    peer: &'a mut Peer,
+    common: &'a mut Common,
+    outcome: Result<bool, Fault>,
+}
+
+impl Taker for Intake<'_> {
+    fn take(&mut self, header: &Header, payload: &[u8]) -> bool {
+        self.outcome = self.peer.handle_frame(header, payload, self.common);
+        self.outcome == Ok(true)
+    }
+
+    fn place(&self) -> Option<(Header, *mut [u8])> {
+        self.peer.inbox.place_for_bulk().map(|place| (Frame::Bulk.encode(), place))
+    }
+}
+
+impl Peer {
+    pub(crate) fn new(rank: Rank, cut: &mut Cut) -> Self {
+        let (pair, inbox, outbox) = (cut.open(rank), Inbox::new(rank), Outbox::new());
+        Self {
+            rank,
+            pair,
+            inbox,
+            outbox,
+            link: None,
+            is_dialled: false,
+            held_for: None,
+            is_on_agenda: false,
+            visit: Visit::default(),
+        }
+    }
+
+    pub(crate) fn has_frames(&self) -> bool {
+        self.outbox.has_frames() || !self.inbox.replies.is_empty()
+    }
+
+    /// True if there is surely nothing to receive or to send.
+    #[inline]
+    pub(crate) fn is_quiet(&self, cut: &Cut) -> bool {
+        let is_link_quiet = self.link.as_ref().is_some_and(|link| link.is_quiet());
+        is_link_quiet
+            && self.outbox.is_empty()
+            && self.inbox.replies.is_empty()
+            && !cut.owes_marker(self.pair)
+    }
+
+    /// True if something for this peer would be left lying if nobody called again.
+    pub(crate) fn is_unfinished(&self, cut: &Cut) -> bool {
+        !self.outbox.is_empty()
+            || !self.inbox.replies.is_empty()
+            || self.link.as_ref().is_some_and(|link| cut.owes_marker(self.pair) || link.has_backlog())
+    }
+
+    /// Sends for one turn. Returns true if there is more to do, which the link will not announce.
+    pub(crate) fn send(&mut self, common: &mut Common) -> bool {
+        let wants_more = self.push(common);
+        let Some(link) = self.link.as_deref_mut() else { return false };
+        link.flush();
+        wants_more | self.outbox.call_in_loans(link, common)
+    }
+
+    /// The same without the flush.
+    pub(crate) fn push(&mut self, common: &mut Common) -> bool {
+        let has_frames = self.has_frames();
+        let Some(link) = self.link.as_deref_mut() else { return false };
+        let mut wire = Wire::new(link, &mut common.cut, self.pair);
+        if wire.put_marker_if_owed().is_some() && has_frames {
+            while self.inbox.replies.pop_front_if(|reply| wire.put(*reply, &[]).is_some()).is_some() {}
+            self.outbox.pump(&mut wire, &mut common.receive_queues);
+        }
+        common.news |= wire.has_sent();
+        wire.is_turn_over()
+    }
+
+    /// The short way for a short message. Returns false if it has to queue.
+    #[inline]
+    pub(crate) fn push_at_once(&mut self, parcel: &Parcel, common: &mut Common) -> bool {
+        let Some(link) = self.link.as_deref_mut() else { return false };
+        let mut wire = Wire::new(link, &mut common.cut, self.pair);
+        common.news = true;
+        wire.put_marker_if_owed().and_then(|()| self.outbox.bypass(parcel, &mut wire)).is_some()
+    }
+
+    /// Takes what the link has, up to a marker that is newer than this rank.
+    pub(crate) fn receive(&mut self, common: &mut Common) -> Result<(), Fault> {
+        let Some(mut link) = self.link.take() else { return Ok(()) };
+        let mut intake = Intake { peer: self, common, outcome: Ok(true) };
+        let (drained, outcome) = (link.drain(&mut intake), intake.outcome);
+        self.link = Some(link);
+        outcome.and(drained.map_err(|garbled| garbled.by(self.rank)))
+    }
+
+    /// Takes a frame of the record.
+    pub(crate) fn replay(&mut self, bytes: &[u8], common: &mut Common) -> Result<(), Garbled> {
+        let (header, payload) = Frame::split(bytes)?;
+        let frame = Frame::decode(header)?;
+        common.cut.handle_replayed(self.pair, bytes.len() as u64);
+        self.handle_data(frame, payload, &mut common.receive_queues)
+    }
+
+    /// Returns false if the frame has to stay where it is.
+    fn handle_frame(&mut self, header: &Header, payload: &[u8], common: &mut Common) -> Result<bool, Fault> {
+        let frame = Frame::decode(header).map_err(|garbled| garbled.by(self.rank))?;
+        if let Frame::Marker(marker) = frame {
+            self.held_for = match common.cut.handle_marker(self.pair, marker)? {
+                OnMarker::Continue => None,
+                OnMarker::CutFirst(epoch) => Some(epoch),
+            };
+            common.tally_is_stale |= self.held_for.is_none() && common.cut.is_recording();
+            return Ok(self.held_for.is_none());
+        }
+        if !common.cut.expects_data(self.pair) {
+            return Err(Garbled("data came before any marker").by(self.rank));
+        }
+        if common.cut.handle_data(self.pair, (HEADER_BYTES + payload.len()) as u64)
+            == OnData::RecordAndDeliver
+        {
+            common.recorder.push(self.rank, header, payload);
+        }
+        common.news = true;
+        self.handle_data(frame, payload, &mut common.receive_queues)
+            .map_err(|garbled| garbled.by(self.rank))?;
+        Ok(true)
+    }
+
+    fn handle_data(
+        &mut self,
+        frame: Frame,
+        payload: &[u8],
+        receive_queues: &mut ReceiveQueues,
+    ) -> Result<(), Garbled> {
+        crate::activity::note();
+        match frame {
+            Frame::Begin(label) => self.inbox.handle_begin(label, payload, receive_queues)?,
+            Frame::More => self.inbox.handle_more(payload, receive_queues)?,
+            Frame::Bulk => self.inbox.handle_bulk(payload, receive_queues)?,
+            Frame::Accept { offer, len } => self.outbox.handle_accept(offer, len, receive_queues)?,
+            Frame::Credit { limit } => self.outbox.handle_credit(limit),
+            Frame::Marker(_) => return Err(Garbled("a marker was recorded")),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! Descriptors and mappings that belong to us, not to the program.
+//!
+//! None of them survives a restore. The values that own them do, being in the image, so each remembers
+//! the life that made it and does nothing when it is dropped in a later one.
+
+use crate::CriticalSection;
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use rustix::io;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprotect, munlock, munmap};
+use rustix::process::{Resource, getrlimit};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::c_void;
+use std::ops::Range;
+use std::ptr::{NonNull, null_mut};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
+
+/// Ours start here, so that the program is given the low numbers that a plain run would give it.
+const FIRST_FD: RawFd = crate::JOURNAL_FD + 1;
+static LOWEST_FD: AtomicI32 = AtomicI32::new(FIRST_FD);
+
+struct Registry {
+    life: u64,
+    fds: BTreeSet<RawFd>,
+    mappings: BTreeMap<usize, usize>,
+}
+
+static REGISTRY: Mutex<Registry> =
+    Mutex::new(Registry { life: 0, fds: BTreeSet::new(), mappings: BTreeMap::new() });
+
+fn with_registry<T>(work: impl FnOnce(&mut Registry) -> T) -> T {
+    let _shield = CriticalSection::raise();
+    work(&mut REGISTRY.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
+/// Runs `work` while no other thread uses the list of what is ours, as `fork` needs if the child is to close anything.
+pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    with_registry(|_| work())
+}
+
+/// The first thing to do in a restored process.
+pub fn begin_new_life() {
+    crate::fence::forget_all();
+    with_registry(|registry| {
+        registry.life += 1;
+        registry.fds.clear();
+        registry.mappings.clear();
+    });
+}
+
+pub fn is_ours(fd: RawFd) -> bool {
+    [crate::AGENT_FD, crate::JOURNAL_FD, crate::LIBRARY_FD].contains(&fd)
+        || (fd >= LOWEST_FD.load(Relaxed) && with_registry(|registry| registry.fds.contains(&fd)))
+}
+
+/// The addresses that an image leaves out.
+pub fn mappings() -> Vec<Range<usize>> {
+    with_registry(|registry| registry.mappings.iter().map(|(&start, &end)| start..end).collect())
+}
+
+#[derive(Debug)]
+pub struct Fd {
+    number: RawFd,
+    life: u64,
+}
+
+impl Fd {
+    /// Moves a descriptor out of the program's way. Keep a shield up from its creation until this returns.
+    pub fn adopt(fd: OwnedFd) -> io::Result<Self> {
+        with_registry(|registry| {
+            let number = match io::fcntl_dupfd_cloexec(&fd, FIRST_FD) {
+                // The program has lowered its limit, so ours go just below that.
+                Err(io::Errno::INVAL | io::Errno::MFILE) => {
+                    let limit =
+                        getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(FIRST_FD as u64) as RawFd;
+                    let first = limit - (limit / 4).min(32);
+                    LOWEST_FD.fetch_min(first, Relaxed);
+                    io::fcntl_dupfd_cloexec(&fd, first)
+                }
+                result => result,
+            };
+            let number = number?.into_raw_fd();
+            registry.fds.insert(number);
+            Ok(Self { number, life: registry.life })
+        })
+    }
+}
+
+impl AsFd for Fd {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        // SAFETY: open until dropped. Owners replace their descriptors after a restore, before any use.
+        unsafe { BorrowedFd::borrow_raw(self.number) }
+    }
+}
+
+impl AsRawFd for Fd {
+    fn as_raw_fd(&self) -> RawFd {
+        self.number
+    }
+}
+
+impl Drop for Fd {
+    fn drop(&mut self) {
+        with_registry(|registry| {
+            if registry.life == self.life && registry.fds.remove(&self.number) {
+                // SAFETY: this life opened it, and nothing else owns it.
+                unsafe { io::close(self.number) };
+            }
+        });
+    }
+}
+
+/// Memory that is left out of the image.
+#[derive(Debug)]
+pub struct Mapping {
+    start: NonNull<u8>,
+    len_bytes: usize,
+    life: u64,
+}
+
+// SAFETY: a `Mapping` only hands out a raw pointer; its users order their own accesses.
+unsafe impl Send for Mapping {}
+// SAFETY: likewise.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// Maps the start of a file, shared with every other process that maps it.
+    pub fn shared(file: impl AsFd, len_bytes: usize) -> io::Result<Self> {
+        Self::new(file, len_bytes, ProtFlags::READ | ProtFlags::WRITE)
+    }
+
+    /// Anonymous memory, which has no pages yet, even if the program has asked for all memory to be locked.
+    pub fn fresh(start: usize, len_bytes: usize) -> io::Result<Self> {
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
+        // SAFETY: the kernel refuses if anything lies there, and nothing else is changed.
+        unsafe {
+            let mapping = Self::register(len_bytes, || {
+                mmap_anonymous(start as _, len_bytes, ProtFlags::empty(), flags)
+            })?;
+            munlock(mapping.as_ptr().cast(), len_bytes)?;
+            mprotect(mapping.as_ptr().cast(), len_bytes, MprotectFlags::READ | MprotectFlags::WRITE)?;
+            Ok(mapping)
+        }
+    }
+
+    /// Keeps a file in existence without taking a descriptor. Its bytes cannot be reached.
+    pub fn pin(file: impl AsFd) -> io::Result<Self> {
+        Self::new(file, 1, ProtFlags::empty())
+    }
+
+    fn new(file: impl AsFd, len_bytes: usize, access: ProtFlags) -> io::Result<Self> {
+        // Borrowed, because dropping an `Fd` takes the registry too.
+        let file = file.as_fd();
+        // SAFETY: the kernel picks an address that nothing else uses.
+        Self::register(len_bytes, || unsafe {
+            mmap(null_mut(), len_bytes, access, MapFlags::SHARED, file, 0)
+        })
+    }
+
+    fn register(len_bytes: usize, map: impl FnOnce() -> io::Result<*mut c_void>) -> io::Result<Self> {
+        with_registry(|registry| {
+            let start = map()?;
+            registry.mappings.insert(start as usize, start as usize + len_bytes.next_multiple_of(4096));
+            let start = NonNull::new(start.cast()).expect("the kernel never picks address zero");
+            Ok(Self { start, len_bytes, life: registry.life })
+        })
+    }
+
+    pub fn as_ptr(&self) -> *mut u8 {
+        self.start.as_ptr()
+    }
+
+    pub fn len_bytes(&self) -> usize {
+        self.len_bytes
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        with_registry(|registry| {
+            if registry.life == self.life {
+                registry.mappings.remove(&(self.as_ptr() as usize));
+                // SAFETY: this life mapped exactly this range, and its owner is done with it.
+                let _ = unsafe { munmap(self.as_ptr().cast(), self.len_bytes) };
+            }
+        });
+    }
+}

@@ -1,0 +1,110 @@
+//! The system calls that name a process or a thread. With an id from an earlier life they would fail, or
+//! reach another process. Each is made behind a shield, so that no restore comes between translation and call.
+//!
+//! # Safety
+//! The arguments of each handler must be right for its call.
+
+#![allow(clippy::missing_safety_doc, reason = "the module says it once")]
+
+use super::ids::{getpid, gettid, look_up};
+use cutline_guest::detour::{Arguments, c_result, syscall};
+use cutline_guest::{CriticalSection, identity};
+use libc::{c_long, pid_t, sigval};
+
+/// `IOPRIO_WHO_PROCESS`
+const IO_PRIORITY_OF_THREAD: u32 = 1;
+
+/// `getpid`, `getppid` or `gettid`.
+pub fn own_id(number: c_long, _: Arguments) -> isize {
+    match number {
+        libc::SYS_getpid => getpid() as isize,
+        libc::SYS_getppid => identity::known_parent() as isize,
+        _ => gettid() as isize,
+    }
+}
+
+/// For a call whose first argument is a thread's id.
+pub unsafe fn about_thread(number: c_long, mut arguments: Arguments) -> isize {
+    let _shield = CriticalSection::raise();
+    arguments[0] = look_up(arguments[0] as pid_t).real as usize;
+    // SAFETY: the caller's arguments.
+    unsafe { syscall(number, arguments) }
+}
+
+/// For a call whose first argument is a process's id. It leaves threads' ids alone, since another process may bear
+/// one of them by now.
+pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
+    let (_shield, known) = (CriticalSection::raise(), arguments[0] as pid_t);
+    // A negative id names a group by its leader.
+    arguments[0] = if known < -1 {
+        identity::real_pid(known.wrapping_neg()).wrapping_neg()
+    } else {
+        identity::real_pid(known)
+    } as usize;
+    // SAFETY: the caller's arguments.
+    unsafe { syscall(number, arguments) }
+}
+
+/// `kill`, which must not reach the agent or other ranks through the process group.
+pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
+    let (_shield, known, signal) = (CriticalSection::raise(), arguments[0] as pid_t, arguments[1] as u32);
+    super::notice::note_sender(signal as i32);
+    let is_for_a_group = (known == 0 || known < -1) && (1..=64).contains(&signal);
+    if is_for_a_group
+        && super::group_signal::signal_share(identity::real_pid(known.wrapping_neg()), signal as usize)
+    {
+        return 0;
+    }
+    // SAFETY: the caller's arguments.
+    unsafe { about_process(number, arguments) }
+}
+
+/// For a call whose first arguments are the ids of a process and of one of its threads.
+pub unsafe fn about_thread_of_process(number: c_long, mut arguments: Arguments) -> isize {
+    let _shield = CriticalSection::raise();
+    arguments[1] = look_up(arguments[1] as pid_t).real as usize;
+    // SAFETY: the caller's arguments.
+    unsafe { about_process(number, arguments) }
+}
+
+/// For a call whose first arguments are the ids of a process and of a group.
+pub unsafe fn about_group(number: c_long, mut arguments: Arguments) -> isize {
+    let _shield = CriticalSection::raise();
+    arguments[1] = identity::real_pid(arguments[1] as pid_t) as usize;
+    // SAFETY: the caller's arguments.
+    unsafe { about_process(number, arguments) }
+}
+
+/// For a call whose result is the leader of a group or a session.
+pub unsafe fn about_leader(number: c_long, arguments: Arguments) -> isize {
+    let _shield = CriticalSection::raise();
+    // SAFETY: the caller's arguments. The calls that have none ignore the first.
+    let leader = unsafe { about_process(number, arguments) };
+    if leader == rustix::process::getpid().as_raw_pid() as isize { getpid() as isize } else { leader }
+}
+
+/// For the calls about priorities, whose first argument says whether the second is a thread's id.
+pub unsafe fn about_priority(number: c_long, mut arguments: Arguments) -> isize {
+    let _shield = CriticalSection::raise();
+    let is_about_io = matches!(number, libc::SYS_ioprio_get | libc::SYS_ioprio_set);
+    if arguments[0] as u32 == if is_about_io { IO_PRIORITY_OF_THREAD } else { libc::PRIO_PROCESS } {
+        arguments[1] = look_up(arguments[1] as pid_t).real as usize;
+    }
+    // SAFETY: the caller's arguments.
+    unsafe { syscall(number, arguments) }
+}
+
+/// The words of a `siginfo_t` for a signal that the program queues.
+pub(super) fn queued(signal: i32, value: sigval) -> [i32; 32] {
+    let (value, user) = (value.sival_ptr as usize, rustix::process::getuid().as_raw() as i32);
+    let fields = [signal, 0, libc::SI_QUEUE, 0, getpid(), user, value as i32, (value >> 32) as i32];
+    std::array::from_fn(|index| fields.get(index).copied().unwrap_or(0))
+}
+
+/// Replaces the C library's, which would name the sender by its real id.
+pub extern "C" fn sigqueue(process: pid_t, signal: i32, value: sigval) -> i32 {
+    let info = queued(signal, value);
+    let arguments = [process as usize, signal as usize, info.as_ptr() as usize, 0, 0, 0];
+    // SAFETY: the kernel only reads `info`.
+    c_result(unsafe { about_process(libc::SYS_rt_sigqueueinfo, arguments) }) as i32
+}

@@ -1,0 +1,102 @@
+//! Lets a store that has run into a [fence](cutline_guest::fence) go on, unseen by the program.
+//!
+//! From its first fence on, a process always has our handler for `SIGSEGV`, and never blocks that signal:
+//! the kernel kills a thread that faults with it blocked.
+
+use super::handlers::bit;
+use crate::kernel;
+use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::{CriticalSection, fence};
+use libc::{SIGSEGV, siginfo_t, ucontext_t};
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+use std::arch::naked_asm;
+
+const SEGV_ACCERR: i32 = 2;
+/// In the processor's error code.
+const WAS_WRITING: i64 = 2;
+const STACK_BYTES: usize = 256 << 10;
+
+/// The signals that must not be blocked.
+pub(super) fn kept_open() -> u64 {
+    if fence::is_in_use() { bit(SIGSEGV) } else { 0 }
+}
+
+/// True if the handler should return at once, so that the store is made again.
+pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &ucontext_t) -> bool {
+    extern "C" fn admit(address: usize) -> bool {
+        fence::admit(&[address])
+    }
+    let was_writing = context.uc_mcontext.gregs[libc::REG_ERR as usize] & WAS_WRITING != 0;
+    if signal != SIGSEGV || info.si_code != SEGV_ACCERR || !was_writing || !fence::is_in_use() {
+        return false;
+    }
+    // SAFETY: a fault has an address.
+    let address = unsafe { info.si_addr() } as usize;
+    // Without memory, the store and its fault come again.
+    on_own_stack(admit, address).unwrap_or(true)
+}
+
+/// After a cut, which may have put a fence before the results of the system call that this thread goes on with.
+pub(crate) fn make_way_for_interrupted_call() {
+    extern "C" fn make_way(_: usize) -> bool {
+        fence::make_way();
+        true
+    }
+    if fence::is_call_in_progress() && on_own_stack(make_way, 0).is_none() {
+        make_way(0);
+    }
+}
+
+/// For a signal handler, whose stack may be tiny. `None` if there is no memory for another.
+fn on_own_stack(work: extern "C" fn(usize) -> bool, argument: usize) -> Option<bool> {
+    // No other handler may run meanwhile: the kernel would take an alternate stack for unused.
+    let mask = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX);
+    let (_shield, access) = (CriticalSection::raise(), ProtFlags::READ | ProtFlags::WRITE);
+    // SAFETY: the stack is fresh and used for this call alone, and `errno` is ours.
+    let answer = unsafe {
+        let errno = libc::__errno_location().read();
+        let stack = mmap_anonymous(std::ptr::null_mut(), STACK_BYTES, access, MapFlags::PRIVATE);
+        let answer = stack.ok().map(|stack| {
+            let answer = call_on(argument, work, stack as usize + STACK_BYTES);
+            let _ = munmap(stack, STACK_BYTES);
+            answer
+        });
+        libc::__errno_location().write(errno);
+        answer
+    };
+    kernel::change_signal_mask(libc::SIG_SETMASK, mask);
+    answer
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn call_on(argument: usize, work: extern "C" fn(usize) -> bool, stack_top: usize) -> bool {
+    naked_asm!("push rbp; mov rbp, rsp; mov rsp, rdx", "call rsi", "leave; ret")
+}
+
+/// `rt_sigprocmask`, which never blocks the signals that report a fence or a trapped call.
+///
+/// # Safety
+/// The arguments must be right for the call.
+pub unsafe fn change_mask(number: libc::c_long, [how, new, old, set_bytes, ..]: Arguments) -> isize {
+    let kept = if how as i32 == libc::SIG_UNBLOCK { 0 } else { kernel::NEVER_BLOCKED };
+    // Not the program's own, where a fence would fail the call after the mask had changed.
+    let mut before = 0u64;
+    // SAFETY: `new` is null or valid.
+    let result = unsafe {
+        let new = (new != 0).then(|| (new as *const u64).read_unaligned() & !kept);
+        let new = new.as_ref().map_or(0, |new| &raw const *new as usize);
+        syscall(number, [how, new, &raw mut before as usize, set_bytes])
+    };
+    // Afterwards, because the first fence may have gone up just before the call.
+    if kept_open() != 0 {
+        kernel::change_signal_mask(libc::SIG_UNBLOCK, kept_open());
+    }
+    if result == 0 && old != 0 {
+        if !cutline_guest::pointers::is_writable(old, size_of_val(&before)) {
+            return -libc::EFAULT as isize;
+        }
+        // SAFETY: the program has asked for the old mask there.
+        unsafe { (old as *mut u64).write_unaligned(before) };
+    }
+    result
+}

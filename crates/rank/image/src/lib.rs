@@ -1,0 +1,51 @@
+//! Stops a process at any instruction, saves it while it runs on, and wakes it from the image.
+//!
+//! One thread, the *checkpointer*, does the work. It [`freeze`]s the others, which park in a signal handler with
+//! their registers on their own stacks. [`Frozen::capture`] notes in memory what else the kernel knows about
+//! the process, and clones it. The clone writes its copy-on-write memory out while the threads run on.
+//! So an image is nothing but memory: the restorer maps it, and the code in it puts back the rest.
+
+mod capture;
+pub mod continuity;
+pub mod fork;
+mod kernel;
+mod loader;
+mod machine;
+mod memory;
+mod process;
+mod rounding;
+mod threads;
+
+pub use capture::{CaptureError, Captured};
+pub use machine::{Lacking, Machine};
+pub use memory::{Backings, Packing, Pressure, Reserve, WriteError, Writer, madvise, scratch};
+pub use threads::{
+    FreezeError, Frozen, freeze, lease_stop, lease_timer, on_thread_restored, rseq, spawn_checkpointer,
+};
+
+#[derive(Debug, thiserror::Error)]
+pub enum InstallError {
+    #[error("this kernel cannot restore processes ({0}); it needs CONFIG_CHECKPOINT_RESTORE")]
+    Kernel(std::io::Error),
+}
+
+/// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
+pub fn install_in_descendant() {
+    continuity::host_name::install();
+    cutline_guest::identity::inherit();
+    loader::thread_local_bytes();
+    process::vdso::install();
+    continuity::handlers::install_in_descendant();
+}
+
+/// Prepares this process for being saved. Call it once, while there is only one thread.
+pub fn install() -> Result<(), InstallError> {
+    threads::install().map_err(InstallError::Kernel)?;
+    process::vdso::install();
+    capture::install();
+    loader::install();
+    process::libraries::install();
+    memory::install();
+    continuity::install();
+    Ok(())
+}

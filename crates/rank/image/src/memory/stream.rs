@@ -1,0 +1,287 @@
+//! What the clone does: walks its memory and writes it out as chunks.
+//!
+//! Each chunk of pages covers one *window*, an aligned 256 KiB of addresses, and depends on nothing outside
+//! it. So a window that has not changed gives the same chunk as last time, whatever happened around it.
+//!
+//! The order is chosen to spare the program. A page that the clone has written and let go of need not be copied
+//! when the program changes it, so those that the program has not reached come first. It mostly sweeps upwards,
+//! and the clone goes down to meet it. The pages that it has copied already can wait for a second pass, and so
+//! can those that the clone copies when it is losing the [`Race`].
+
+use super::image_pipe::{ImagePipe, release};
+use super::maps::{self, Region, Unreadable};
+use super::pagemap::{OF_A_FILE, STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
+use super::race::Race;
+use super::staging;
+use crate::kernel::{self, File};
+use cutline_restorer::{
+    Header, NumaPolicy, PAGE_BYTES, PATH_BYTES_MAX, Plain, Record, SHARED_COPY_NAME, SHARED_COPY_PAGES_BYTES,
+    WINDOW_BYTES, WINDOW_PAGES, runs, traits,
+};
+use rustix::io::{self, Errno, IoSlice};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+
+/// Each file has so much room in the shared copy, at a place chosen by a hash. A collision only costs memory.
+const SHARED_FILE_BYTES: u64 = 1 << 36;
+/// The pages asked about at once, so that a huge empty reservation takes few calls.
+const SURVEY_PAGES: usize = 32 * STRETCH_PAGES;
+
+pub(super) struct Job<'a> {
+    pub(super) header: Header,
+    pub(super) image_pipe: ImagePipe<'a>,
+    pub(super) race: Race,
+    pub(super) smaps: &'a [u8],
+    pub(super) left_out: &'a [Range<usize>],
+    /// The mappings of files that are neither programs nor libraries.
+    pub(super) data: &'a [Range<usize>],
+    pub(super) own_code: [Range<usize>; 2],
+    /// Huge pages of our own, which are left out.
+    pub(super) reserve: Range<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    /// Whole stretches that the program has yet to change.
+    Ahead,
+    Rest,
+}
+
+pub(super) fn write(mut job: Job) -> io::Result<()> {
+    let (pagemap, memory) = (kernel::open(c"/proc/self/pagemap")?, kernel::open(c"/proc/self/mem")?);
+    let (smaps, left_out) = (job.smaps, job.left_out);
+    let parts = || {
+        maps::regions(smaps).flat_map(|region| {
+            maps::outside(region.range.clone(), left_out).map(move |part| (region.clone(), part))
+        })
+    };
+    job.image_pipe.write_chunk({ job.header }.bytes())?;
+    for (region, Range { start, end }) in parts() {
+        job.image_pipe
+            .write_chunk(Record { kind: Record::REGION, start, end, detail: region.traits }.bytes())?;
+        let policy @ NumaPolicy { mode, nodes } = NumaPolicy::of_address(start);
+        if policy != NumaPolicy::default() {
+            let mut record =
+                Record { kind: Record::NUMA_POLICY, start: mode as usize, end: 0, detail: nodes };
+            job.image_pipe.write_chunk(record.bytes())?;
+        }
+    }
+    if !job.reserve.is_empty() {
+        let is_anonymous = |region: &Region| region.file_offset.is_none() && region.may_have_pages;
+        let stretches = parts()
+            .filter(|(region, _)| {
+                is_anonymous(region) && region.is_writable() && region.traits & traits::READ != 0
+            })
+            .flat_map(|(_, part)| aligned_pieces(part, STRETCH_BYTES))
+            .filter(|stretch| job.spare(stretch).any(|it| it.len() == STRETCH_BYTES));
+        cutline_guest::background::step_back();
+        staging::copy_ahead(
+            stretches.map(|it| it.start),
+            job.reserve.clone(),
+            &pagemap,
+            &job.image_pipe.headroom,
+        )?;
+        release(job.reserve.clone());
+    }
+    for pass in [Pass::Ahead, Pass::Rest] {
+        if pass == Pass::Rest && job.reserve.is_empty() {
+            cutline_guest::background::step_back();
+        }
+        for (region, part) in parts() {
+            let is_file = region.file_offset.is_some() || region.name == b"[vdso]";
+            if is_file && pass == Pass::Rest {
+                job.file_pages(&region, part, &memory, &pagemap)?;
+            } else if !is_file && region.may_have_pages && (pass == Pass::Rest || region.is_writable()) {
+                job.anonymous_pages(&region, part, pass, &pagemap)?;
+            }
+        }
+        job.image_pipe.settle_loan()?;
+    }
+    job.image_pipe.write_chunk(Record { kind: Record::END, start: 0, end: 0, detail: 0 }.bytes())?;
+    job.image_pipe.write_chunk(&[])
+}
+
+impl Job<'_> {
+    /// A page that was never touched is all zeros, and is not even looked at.
+    fn anonymous_pages(
+        &mut self,
+        region: &Region,
+        part: Range<usize>,
+        pass: Pass,
+        pagemap: &File,
+    ) -> io::Result<()> {
+        if region.traits & traits::READ == 0 {
+            // SAFETY: only the clone's view changes, and its traits have been noted.
+            unsafe { rustix::mm::mprotect(part.start as _, part.len(), rustix::mm::MprotectFlags::READ)? };
+        }
+        let mut entries = [0; SURVEY_PAGES];
+        for surveyed in aligned_pieces(part.clone(), SURVEY_PAGES * PAGE_BYTES).rev() {
+            let entries = look_up(pagemap, &surveyed, &mut entries)?;
+            for stretch in aligned_pieces(surveyed.clone(), STRETCH_BYTES).rev() {
+                let entries =
+                    &entries[(stretch.start - surveyed.start) / PAGE_BYTES..][..stretch.len() / PAGE_BYTES];
+                let may_lend =
+                    region.is_writable() && self.spare(&stretch).any(|it| it.len() == STRETCH_BYTES);
+                let is_due = match pass {
+                    _ if entries.iter().all(|entry| entry & TOUCHED == 0) => false,
+                    Pass::Ahead => {
+                        may_lend
+                            && self.race.takes(&stretch, part.start, pagemap, &self.image_pipe.headroom)?
+                    }
+                    Pass::Rest => !self.race.has_taken(&stretch),
+                };
+                self.image_pipe.turns.give_way();
+                if is_due {
+                    self.stretch(region, stretch, entries, may_lend)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Released as a whole, since it may be one huge page.
+    fn stretch(
+        &mut self,
+        region: &Region,
+        stretch: Range<usize>,
+        entries: &[u64],
+        lends: bool,
+    ) -> io::Result<()> {
+        for window in aligned_pieces(stretch.clone(), WINDOW_BYTES) {
+            let entries = &entries[(window.start - stretch.start) / PAGE_BYTES..];
+            // SAFETY: the window is mapped and readable, and nobody else runs in the clone.
+            let bytes = unsafe { std::slice::from_raw_parts(window.start as _, window.len()) };
+            let present = present(bytes, |page| entries[page] & TOUCHED != 0);
+            if present != 0 {
+                self.window(Record::PAGES, window.start, bytes, present, lends)?;
+            }
+        }
+        if lends {
+            return self.image_pipe.release_once_read(stretch);
+        }
+        self.release(region, stretch);
+        Ok(())
+    }
+
+    /// Read through the kernel, because touching a page that cannot be read would kill the clone.
+    fn file_pages(
+        &mut self,
+        region: &Region,
+        part: Range<usize>,
+        memory: &File,
+        pagemap: &File,
+    ) -> io::Result<()> {
+        let is_data = self.data.iter().any(|data| data.contains(&part.start));
+        let has_file = self.name_file(region, &part, is_data)?;
+        let (mut buffer, mut entries) = ([0; WINDOW_BYTES], [0; WINDOW_PAGES]);
+        let (mut start, mut unreadable) = (part.start, part.start..part.start);
+        while start < part.end {
+            let window = start..(start + 1).next_multiple_of(WINDOW_BYTES).min(part.end);
+            let entries = look_up(pagemap, &window, &mut entries)?;
+            let is_own = |page: usize| entries[page] & TOUCHED != 0 && entries[page] & OF_A_FILE == 0;
+            let count = io::pread(memory, &mut buffer[..window.len()], start as u64).unwrap_or(0);
+            if count < PAGE_BYTES {
+                // The restore itself runs on our code and the C library's, so it must have all of those.
+                let is_ours =
+                    region.traits & traits::READ != 0 && self.own_code.iter().any(|it| it.contains(&start));
+                start =
+                    match region.why_unreadable(start).filter(|_| !is_own(0) && !is_ours).ok_or(Errno::IO)? {
+                        Unreadable::BeyondItsFile => part.end,
+                        Unreadable::FileIsGone => start + PAGE_BYTES,
+                    };
+                unreadable.end = start;
+                self.image_pipe.turns.give_way();
+                continue;
+            }
+            self.put_unreadable(unreadable)?;
+            let bytes = &buffer[..count - count % PAGE_BYTES];
+            let (own, unchanged) = match has_file {
+                true => (present(bytes, is_own), present(bytes, |page| !is_own(page))),
+                false => (present(bytes, |_| true), 0),
+            };
+            // Blank windows too, for data: the mappings on either side of each would otherwise not join up.
+            if unchanged != 0 || (has_file && is_data) {
+                self.window(Record::FILE_PAGES, start, bytes, unchanged, false)?;
+            }
+            if own != 0 {
+                self.window(Record::PAGES, start, bytes, own, false)?;
+            }
+            self.release(region, start..start + bytes.len());
+            start += bytes.len();
+            unreadable = start..start;
+        }
+        self.put_unreadable(unreadable)
+    }
+
+    /// Tells the restorer where it may find the pages of `part`, if that is worth its while.
+    fn name_file(&mut self, region: &Region, part: &Range<usize>, is_data: bool) -> io::Result<bool> {
+        let (path, base) = if is_data {
+            (region.name, 0)
+        } else if region.is_memfd(SHARED_COPY_NAME) {
+            (&[][..], 0)
+        } else {
+            let mut hasher = DefaultHasher::new();
+            (region.inode, region.name).hash(&mut hasher);
+            (
+                &[][..],
+                hasher.finish() % (SHARED_COPY_PAGES_BYTES as u64 / SHARED_FILE_BYTES) * SHARED_FILE_BYTES,
+            )
+        };
+        let is_file = region.file_offset.is_some() && !region.is_shared_anonymous();
+        if !is_file || part.len() < WINDOW_BYTES || path.len() > PATH_BYTES_MAX {
+            return Ok(false);
+        }
+        let detail = base.wrapping_add(region.offset_of(part.start)).wrapping_sub(part.start as u64);
+        let mut record = Record { kind: Record::FILE, start: part.end, end: path.len(), detail };
+        let mut path = [IoSlice::new(path)];
+        let count = usize::from(is_data);
+        self.image_pipe.put_chunk(record.bytes(), &mut path[..count], false).map(|()| true)
+    }
+
+    fn put_unreadable(&mut self, Range { start, end }: Range<usize>) -> io::Result<()> {
+        match start < end {
+            true => self
+                .image_pipe
+                .write_chunk(Record { kind: Record::UNREADABLE, start, end, detail: 0 }.bytes()),
+            false => Ok(()),
+        }
+    }
+
+    /// `detail` has a bit for each page to write.
+    fn window(&mut self, kind: u64, start: usize, bytes: &[u8], detail: u64, lends: bool) -> io::Result<()> {
+        let (mut slices, mut count) = ([IoSlice::new(&[]); WINDOW_PAGES / 2], 0);
+        for run in runs(detail) {
+            slices[count] = IoSlice::new(&bytes[run.start * PAGE_BYTES..run.end * PAGE_BYTES]);
+            count += 1;
+        }
+        let mut record = Record { kind, start, end: start + bytes.len(), detail };
+        self.image_pipe.put_chunk(record.bytes(), &mut slices[..count], lends)
+    }
+
+    fn release(&self, region: &Region, pages: Range<usize>) {
+        self.spare(&pages).filter(|_| region.is_writable()).for_each(release);
+    }
+
+    /// The parts that the clone itself can do without.
+    fn spare(&self, pages: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        maps::outside(pages.clone(), &self.own_code)
+    }
+}
+
+/// A bit for each page that is `wanted` and not all zeros.
+fn present(bytes: &[u8], wanted: impl Fn(usize) -> bool) -> u64 {
+    let pages = bytes.chunks(PAGE_BYTES).enumerate();
+    pages.filter(|&(index, page)| wanted(index) && !is_blank(page)).map(|(index, _)| 1 << index).sum()
+}
+
+/// The first word mostly tells, and without a call the processor can wait for many pages' at once.
+#[inline]
+fn is_blank(page: &[u8]) -> bool {
+    page.first_chunk() == Some(&[0; 8]) && page == [0; PAGE_BYTES]
+}
+
+/// Cuts `range` at every multiple of `step`.
+fn aligned_pieces(range: Range<usize>, step: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
+    let starts = (range.start - range.start % step..range.end).step_by(step);
+    starts.map(move |start| start.max(range.start)..(start + step).min(range.end))
+}

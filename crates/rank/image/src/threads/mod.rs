@@ -1,0 +1,21 @@
+//! Stops the program's threads, and makes them again in a restored process.
+
+mod attributes;
+pub(crate) mod bookmark;
+mod checkpointer;
+mod freeze;
+pub mod lease_stop;
+pub mod lease_timer;
+pub(crate) mod park;
+pub(crate) mod thread;
+pub(crate) mod vectors;
+
+pub use checkpointer::spawn_checkpointer;
+pub use freeze::{FreezeError, Frozen, freeze};
+pub(crate) use freeze::{await_all, note_pending_signals};
+pub use thread::{on_thread_restored, rseq};
+
+pub(crate) fn install() -> std::io::Result<()> {
+    vectors::install();
+    thread::install()
+}

@@ -1,0 +1,101 @@
+//! Does with one system call what its row in the table says.
+
+use crate::hooks::hooks;
+use crate::processes::{self, Start};
+use crate::refusal::refuse;
+use crate::table::{self, Action, Group, Row, Rule, Scope};
+use crate::{generated_code, interrupted, redirection};
+use cutline_guest::CriticalSection;
+use cutline_guest::detour::{Arguments, syscall};
+use libc::c_long;
+
+/// How the code that made a call goes on.
+pub(crate) enum Outcome {
+    /// With this result, in which an error is a negated number.
+    Done(isize),
+    /// As a new process, with a result of zero and this stack pointer.
+    ChildOnStack(usize),
+    /// The call has not been made, because it needs the caller's own registers and stack.
+    InPlace,
+}
+
+/// A thread that is behind a shield runs our own code, whose calls are neither checked nor refused, unless
+/// one of the program's signal handlers has interrupted that code.
+///
+/// # Safety
+/// The arguments must be right for the call, apart from pointers that the kernel would answer with `EFAULT`.
+#[inline]
+pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
+    let interruption = CriticalSection::interruption();
+    let is_ours = CriticalSection::is_raised() && interruption.is_none();
+    // SAFETY: the caller's promise, and the pointers that a handler reads have been checked by then.
+    unsafe {
+        let Some((group, row)) = table::look_up(number, &arguments) else {
+            if !is_ours {
+                refuse_unknown(number);
+            }
+            return Outcome::Done(syscall(number, arguments));
+        };
+        if !is_ours {
+            if !row.pointers.iter().all(|pointer| pointer.is_valid(&arguments)) {
+                return Outcome::Done(-libc::EFAULT as isize);
+            }
+            if let Some(signal) = interruption {
+                interrupted::refuse_file_change(signal, number, &arguments, group, row);
+            }
+            match group.rule {
+                Rule::Missing(errno) => return Outcome::Done(-errno as isize),
+                Rule::Refused { .. } => refuse_if_needed(number, &arguments, group, row),
+                _ => {}
+            }
+        }
+        Outcome::Done(match row.action {
+            Action::Files if generated_code::concerns(number) => keeping_errno(|| {
+                generated_code::around(number, arguments, || redirection::file_call(number, arguments))
+            }),
+            Action::Run(handler) if generated_code::concerns(number) => {
+                keeping_errno(|| generated_code::around(number, arguments, || handler(number, arguments)))
+            }
+            Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
+            Action::Files if is_ours => (hooks().file_call)(number, arguments),
+            Action::Files => redirection::file_call(number, arguments),
+            Action::Run(handler) => keeping_errno(|| handler(number, arguments)),
+            Action::InPlace => return Outcome::InPlace,
+            Action::Clone => {
+                return match processes::start(number, arguments) {
+                    Start::Forked(result) => Outcome::Done(result),
+                    Start::ChildOnStack(stack) => Outcome::ChildOnStack(stack),
+                    Start::SharesMemory => Outcome::InPlace,
+                };
+            }
+        })
+    }
+}
+
+/// A system call does not change `errno`, whatever our code has called meanwhile.
+#[inline]
+fn keeping_errno(work: impl FnOnce() -> isize) -> isize {
+    // SAFETY: each thread has an `errno`, for as long as it lives.
+    unsafe {
+        let (errno, before) = (libc::__errno_location(), *libc::__errno_location());
+        let result = work();
+        *errno = before;
+        result
+    }
+}
+
+#[cold]
+fn refuse_unknown(number: c_long) {
+    if !(hooks().has_job_ended)() {
+        refuse(format_args!("system call {number}"), table::UNKNOWN_REASON, table::UNKNOWN_CURE)
+    }
+}
+
+#[cold]
+fn refuse_if_needed(number: c_long, arguments: &Arguments, group: &Group, row: &Row) {
+    let Rule::Refused { scope, cure, unless } = group.rule else { return };
+    let is_exempt = unless.is_some_and(|exception| (exception.applies)(number, arguments));
+    if !is_exempt && (scope == Scope::Everywhere || (hooks().is_rank)()) && !(hooks().has_job_ended)() {
+        refuse(table::describe(number, arguments, row), group.note, cure);
+    }
+}

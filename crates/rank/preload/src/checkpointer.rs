@@ -1,0 +1,403 @@
+//! The checkpointer thread: takes this rank through each snapshot, whatever the program is doing meanwhile.
+
+use crate::cut::{Miss, Outcome, Program};
+use crate::record::RecordPipe;
+use crate::streams::Streams;
+use crate::wait_observer::WaitObserver;
+use crate::{agent, ending, endpoint};
+use cutline_files as files;
+use cutline_guest::private::Fd;
+use cutline_guest::{delays, fence};
+use cutline_image::{Packing, Pressure, Writer, lease_stop};
+use cutline_protocol::Epoch;
+use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+const RETRY_EVERY: Duration = Duration::from_millis(1);
+const REST: Duration = Duration::from_secs(1);
+/// How long a busy rank may put its cut off. Its peers' newer messages wait meanwhile.
+const CUT_PATIENCE: Duration = Duration::from_secs(1);
+/// Among thousands of ranks on a busy file server, one is always in a call that takes a second. It could not use its
+/// peers' messages meanwhile anyway, and giving up would only add the next snapshot's work to the server's.
+const FILE_CALL_PATIENCE: Duration = Duration::from_secs(30);
+/// A program that runs one command after another was prepared between two of them, and can cut only after the next.
+/// This holds while it does not ask for messages, since until then it does not miss those that wait.
+const CHILD_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
+/// for an instant, as in `getaddrinfo`.
+const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
+/// How long one connection may stand in the way of a rank's first snapshot.
+const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
+/// Time alone proves nothing, since the whole machine may have stood still.
+const UNSUPPORTED_ATTEMPTS_MIN: u32 = 100;
+
+/// The newest epoch that the program has met in a shared file.
+static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) fn want_cut(epoch: Epoch) {
+    CUT_WANTED.fetch_max(epoch.0, SeqCst);
+    endpoint().wake_checkpointer();
+}
+
+/// The program has asked for a snapshot since the checkpointer last looked.
+static SNAPSHOT_WANTED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn want_snapshot() {
+    if !SNAPSHOT_WANTED.swap(true, SeqCst) {
+        endpoint().wake_checkpointer();
+    }
+}
+
+pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
+    static HANDOVER: Mutex<Option<(Epoch, Streams)>> = Mutex::new(None);
+    *HANDOVER.lock().unwrap() = Some((epoch, streams));
+    cutline_image::spawn_checkpointer(|| {
+        let (epoch, streams) = HANDOVER.lock().unwrap().take().expect("it was just put there");
+        let mut checkpointer = Checkpointer {
+            program: Program::new(streams),
+            epoch: Epoch(0),
+            snapshot: None,
+            unsupported_since: None,
+            has_been_cut: false,
+            program_has_polled: false,
+            connection: None,
+            pressure: Pressure::None,
+            packing: None,
+            waits: WaitObserver::default(),
+        };
+        checkpointer.close(epoch);
+        checkpointer.run()
+    })
+}
+
+struct Checkpointer {
+    program: Program,
+    /// The newest snapshot that this rank has cut for, or passed by.
+    epoch: Epoch,
+    snapshot: Option<Snapshot>,
+    /// When this snapshot first met a descriptor that cannot be saved, and how often it has.
+    unsupported_since: Option<(Instant, u32)>,
+    has_been_cut: bool,
+    /// In the last round.
+    program_has_polled: bool,
+    /// The connection that last cost a snapshot, as it was described, and when it first did.
+    connection: Option<(String, Instant)>,
+    pressure: Pressure,
+    /// Only between snapshots.
+    packing: Option<Packing>,
+    waits: WaitObserver,
+}
+
+struct Snapshot {
+    epoch: Epoch,
+    record: RecordPipe,
+    step: Step,
+}
+
+enum Step {
+    /// Waiting for a moment at which a cut would be possible, such as the end of a child process.
+    Preparing {
+        image: Fd,
+        packing: Packing,
+    },
+    Prepared {
+        image: Fd,
+        packing: Packing,
+    },
+    Cutting {
+        image: Fd,
+        since: Instant,
+        packing: Packing,
+    },
+    Recording {
+        writer: Option<Writer>,
+    },
+    /// Told to seal, but the old bytes of shared mappings are not all saved yet.
+    Unfencing {
+        writer: Option<Writer>,
+    },
+    Sealing {
+        writer: Option<Writer>,
+    },
+}
+
+impl Step {
+    fn writer(&self) -> Option<&Writer> {
+        match self {
+            Self::Recording { writer } | Self::Unfencing { writer } | Self::Sealing { writer } => {
+                writer.as_ref()
+            }
+            Self::Preparing { .. } | Self::Prepared { .. } | Self::Cutting { .. } => None,
+        }
+    }
+}
+
+impl Checkpointer {
+    fn run(mut self) -> ! {
+        loop {
+            let is_retrying = self.snapshot.as_ref().is_some_and(|snapshot| {
+                matches!(
+                    snapshot.step,
+                    Step::Preparing { .. } | Step::Cutting { .. } | Step::Sealing { writer: None }
+                )
+            });
+            let is_busy = fence::any_stands() || self.pressure > Pressure::None || self.packing.is_some();
+            let rest = if is_retrying || is_busy {
+                RETRY_EVERY
+            } else if self.snapshot.is_some() {
+                RETRY_EVERY * 5
+            } else if lease_stop::is_imposed() {
+                lease_stop::KEEP_EVERY
+            } else {
+                REST
+            };
+            lease_stop::keep();
+            endpoint().checkpointer_wait(agent::socket(), rest);
+            while let Some((order, descriptors)) = agent::poll() {
+                self.handle_order(order, descriptors);
+            }
+            if SNAPSHOT_WANTED.swap(false, SeqCst) {
+                agent::tell(&FromRank::SnapshotWanted { after: self.epoch });
+            }
+            self.waits.look(self.program.is_lingering());
+            self.tend_channels();
+            self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
+            fence::advance();
+            if let Some(snapshot) = self.snapshot.take() {
+                let epoch = snapshot.epoch;
+                self.advance(snapshot).unwrap_or_else(|reason| self.fail(epoch, reason));
+            }
+            self.mind_memory();
+            self.packing.take_if(|packing| self.snapshot.is_some() || packing.advance());
+            if ending::has_finished() && !self.program.is_lingering() {
+                self.program.lay_to_rest();
+                self.tell_if_finished();
+            }
+        }
+    }
+
+    fn handle_order(&mut self, order: ToRank, descriptors: Vec<Fd>) {
+        match order {
+            ToRank::Prepare(epoch) => {
+                self.prepare(epoch, descriptors).unwrap_or_else(|reason| self.fail(epoch, reason))
+            }
+            ToRank::Cut(epoch) => self.want_cut(epoch),
+            ToRank::Seal(epoch) => self.seal(epoch).unwrap_or_else(|reason| self.fail(epoch, reason)),
+            ToRank::Hurry => {
+                if let Some(Step::Preparing { packing, .. }) = self.snapshot.as_mut().map(|it| &mut it.step) {
+                    packing.hurry();
+                }
+            }
+            ToRank::Abandon(epoch) => self.close(epoch),
+            ToRank::Welcome(_) | ToRank::Run => {}
+        }
+    }
+
+    fn prepare(&mut self, epoch: Epoch, descriptors: Vec<Fd>) -> Result<(), String> {
+        if epoch <= self.epoch {
+            return Err("a peer has already given this snapshot up".into());
+        }
+        let [image, record] =
+            descriptors.try_into().map_err(|_| "it has run out of descriptors; raise `ulimit -n`")?;
+        let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
+        fence::lift(0..usize::MAX);
+        delays::begin();
+        files::prepare(epoch);
+        self.unsupported_since = None;
+        self.snapshot =
+            Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::before_cut() } });
+        Ok(())
+    }
+
+    fn want_cut(&mut self, epoch: Epoch) {
+        if epoch <= self.epoch {
+            return;
+        }
+        match self.snapshot.take_if(|snapshot| snapshot.epoch == epoch) {
+            Some(Snapshot { step: Step::Prepared { image, packing }, record, .. }) => {
+                self.snapshot = Some(Snapshot {
+                    epoch,
+                    record,
+                    step: Step::Cutting { image, since: Instant::now(), packing },
+                });
+            }
+            Some(cutting @ Snapshot { step: Step::Cutting { .. }, .. }) => self.snapshot = Some(cutting),
+            // Nobody cuts before every rank is prepared, so this epoch was begun by giving the snapshot up.
+            _ => self.fail(epoch, "a peer has already given this snapshot up".into()),
+        }
+    }
+
+    fn tend_channels(&mut self) {
+        let tended = endpoint().tend();
+        self.program_has_polled = tended.program_has_polled;
+        if let Some(fault) = tended.fault {
+            ending::doubt(fault);
+        }
+        if let Some(Snapshot { epoch, record, step: Step::Recording { .. } }) = &mut self.snapshot {
+            let epoch = *epoch;
+            record.push(&tended.recorded);
+            if tended.record_overflow {
+                self.fail(epoch, "too many messages were in flight to record them".into());
+            } else if let Some(tally) = tended.tally {
+                agent::tell(&FromRank::Counted(epoch, tally));
+            }
+        }
+        tended.cut_wanted.into_iter().for_each(|epoch| self.want_cut(epoch));
+    }
+
+    fn seal(&mut self, epoch: Epoch) -> Result<(), String> {
+        let Some(Snapshot { mut record, step: Step::Recording { writer }, .. }) =
+            self.snapshot.take_if(|open| open.epoch == epoch)
+        else {
+            return Err("it has nothing to seal".into());
+        };
+        record.push(&endpoint().close(epoch));
+        record.end();
+        self.snapshot = Some(Snapshot { epoch, record, step: Step::Unfencing { writer } });
+        Ok(())
+    }
+
+    /// Takes the snapshot as far as it can go now, and puts it back unless that is its end.
+    fn advance(&mut self, Snapshot { epoch, mut record, step }: Snapshot) -> Result<(), String> {
+        let is_flushed = record.flush().map_err(|error| error.to_string())?;
+        let step = match step {
+            Step::Preparing { image, mut packing } => {
+                if packing.advance() && files::hold().is_ok() {
+                    // A long search is better made now than while other ranks have cut.
+                    files::find_names();
+                    agent::tell(&FromRank::Prepared(epoch));
+                    Step::Prepared { image, packing }
+                } else {
+                    Step::Preparing { image, packing }
+                }
+            }
+            Step::Cutting { image, since, mut packing } => {
+                let wait = self.waits.before_cut(self.program.is_lingering());
+                match self.program.cut(epoch, &image, &mut packing.reserve) {
+                    Ok(Outcome::Taken(writer, facts)) => {
+                        (self.epoch, self.has_been_cut) = (epoch, true);
+                        agent::tell(&FromRank::Cut(epoch, CutFacts { wait, ..facts }));
+                        Step::Recording { writer: Some(writer) }
+                    }
+                    Ok(Outcome::Restored(epoch)) => {
+                        (self.has_been_cut, self.waits) = (true, WaitObserver::default());
+                        self.close(epoch);
+                        self.tell_if_finished();
+                        return Ok(());
+                    }
+                    Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::HasChild) if since.elapsed() < self.child_patience() => {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::HasChild) => return Err(files::Busy::Child.to_string()),
+                    Err(Miss::InFileCall) if since.elapsed() < FILE_CALL_PATIENCE => {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::InFileCall) => return Err(files::Busy::Operation.to_string()),
+                    Err(Miss::UnsupportedDescriptor(_) | Miss::Connection(_))
+                        if self.may_yet_be_closed(epoch) =>
+                    {
+                        Step::Cutting { image, since, packing }
+                    }
+                    Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => return Err(reason),
+                    Err(
+                        Miss::UnsupportedDescriptor(reason)
+                        | Miss::Connection(reason)
+                        | Miss::Unsupported(reason),
+                    ) => ending::refuse(&reason),
+                    Err(Miss::Busy(reason) | Miss::Failed(reason)) => return Err(reason),
+                }
+            }
+            Step::Recording { writer } => Step::Recording { writer: still_writing(writer)? },
+            Step::Unfencing { writer } if fence::any_stands() => {
+                Step::Unfencing { writer: still_writing(writer)? }
+            }
+            Step::Unfencing { writer } => {
+                files::close(epoch).map_err(|spoiled| spoiled.to_string())?;
+                Step::Sealing { writer }
+            }
+            Step::Sealing { writer } => match still_writing(writer)? {
+                None if is_flushed => {
+                    self.mind_memory();
+                    agent::tell(&FromRank::Sealed(epoch, delays::end()));
+                    self.packing = Some(Packing::after_snapshot());
+                    return Ok(());
+                }
+                writer => Step::Sealing { writer },
+            },
+            waiting => waiting,
+        };
+        self.snapshot = Some(Snapshot { epoch, record, step });
+        Ok(())
+    }
+
+    fn child_patience(&self) -> Duration {
+        if self.program_has_polled { CUT_PATIENCE } else { CHILD_PATIENCE }
+    }
+
+    fn may_yet_be_closed(&mut self, epoch: Epoch) -> bool {
+        // A file operation that waits for this very cut goes on after a second, and only then can its thread close anything.
+        let patience = UNSUPPORTED_PATIENCE * if CUT_WANTED.load(SeqCst) >= epoch.0 { 3 } else { 1 };
+        let (since, attempts) = self.unsupported_since.get_or_insert_with(|| (Instant::now(), 0));
+        *attempts += 1;
+        since.elapsed() < patience || *attempts < UNSUPPORTED_ATTEMPTS_MIN
+    }
+
+    /// A connection costs the snapshots that meet it. It ends the job only if that looks as if it could never be saved.
+    fn may_be_saved_later(&mut self, reason: &str) -> bool {
+        self.connection.take_if(|(known, _)| known != reason);
+        let (_, since) = self.connection.get_or_insert_with(|| (reason.into(), Instant::now()));
+        self.has_been_cut || since.elapsed() < CONNECTION_PATIENCE
+    }
+
+    fn mind_memory(&mut self) {
+        if let Some(
+            Step::Preparing { packing, .. } | Step::Prepared { packing, .. } | Step::Cutting { packing, .. },
+        ) = self.snapshot.as_mut().map(|it| &mut it.step)
+        {
+            packing.mind_memory();
+        }
+        let writer = self.snapshot.as_ref().and_then(|snapshot| snapshot.step.writer());
+        self.pressure = writer.map_or(Pressure::None, Writer::pressure);
+        if let Some(held) = self.program.heed(self.pressure) {
+            agent::tell(&FromRank::Held(self.epoch, held.as_micros() as u64));
+        }
+    }
+
+    fn fail(&mut self, epoch: Epoch, reason: String) {
+        agent::tell(&FromRank::Failed(epoch, agent::brief(reason)));
+        self.close(epoch);
+    }
+
+    fn close(&mut self, epoch: Epoch) {
+        files::note_ended(epoch);
+        self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
+        if self.snapshot.is_none() {
+            (_, self.program.missed) = (delays::end(), Duration::ZERO);
+        }
+        self.mind_memory();
+        self.epoch = self.epoch.max(epoch);
+        endpoint().close(epoch);
+        fence::lift(0..usize::MAX);
+        // Only says whether the snapshot is spoiled, which no longer matters. A failed sync does not return.
+        let _ = files::close(epoch);
+    }
+
+    fn tell_if_finished(&self) {
+        if self.program.is_lingering() {
+            agent::tell(&FromRank::Finished);
+        }
+    }
+}
+
+fn still_writing(mut writer: Option<Writer>) -> Result<Option<Writer>, String> {
+    match writer.as_mut().and_then(Writer::try_finish) {
+        Some(verdict) => verdict.map(|()| None).map_err(|error| error.to_string()),
+        None => Ok(writer),
+    }
+}

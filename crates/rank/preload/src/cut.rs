@@ -1,0 +1,194 @@
+//! The pause: stopping the program, cutting its files and channels, and cloning it.
+//!
+//! This is also where a restored process wakes, since that is where its image was taken.
+
+use crate::streams::Streams;
+use crate::{agent, ending, endpoint};
+use cutline_files as files;
+use cutline_guest::private::Fd;
+use cutline_image::{self as image, Backings, Captured, FreezeError, Frozen, Pressure, Reserve, Writer};
+use cutline_protocol::rank::CutFacts;
+use cutline_protocol::{Epoch, is_io_failure};
+use rustix::fd::AsFd;
+use std::error::Error;
+use std::io::{self, Read};
+use std::time::{Duration, Instant, SystemTime};
+
+/// Parking takes as long as the busiest core needs to get round to each thread.
+const FREEZE_PATIENCE: Duration = Duration::from_secs(2);
+/// Anything shorter is no pause, by the promise.
+const GAP_MIN: Duration = Duration::from_millis(10);
+
+pub(crate) enum Outcome {
+    Taken(Writer, CutFacts),
+    /// This is a new process, in the given epoch, with nothing open.
+    Restored(Epoch),
+}
+
+pub(crate) enum Miss {
+    /// Try again in a moment.
+    Busy(String),
+    /// Likewise, but it will end by itself, as soon as the disk or the file server has answered.
+    InFileCall,
+    /// Likewise, as soon as the program has waited for its children.
+    HasChild,
+    Failed(String),
+    /// The program holds something that no restore could bring back.
+    Unsupported(String),
+    /// Likewise, but nothing has been cut, and the program may close it in a moment.
+    UnsupportedDescriptor(String),
+    /// Likewise, and it is a connection, which may take a server's time to be closed.
+    Connection(String),
+}
+
+/// The program, as the checkpointer sees it.
+pub(crate) struct Program {
+    streams: Streams,
+    /// Held for good once the program has exited.
+    lingering: Option<Frozen>,
+    /// Held for want of memory, and since when.
+    held: Option<(Frozen, Instant)>,
+    /// For how long it has been stopped by this snapshot's cuts that had to be tried again.
+    pub(crate) missed: Duration,
+}
+
+impl Program {
+    pub(crate) fn new(streams: Streams) -> Self {
+        Self { streams, lingering: None, held: None, missed: Duration::ZERO }
+    }
+
+    pub(crate) fn is_lingering(&self) -> bool {
+        self.lingering.is_some()
+    }
+
+    /// Does what a real exit would have: stops the other threads, and releases files and their locks.
+    pub(crate) fn lay_to_rest(&mut self) {
+        self.lingering =
+            self.held.take().map(|(frozen, _)| frozen).or_else(|| image::freeze(FREEZE_PATIENCE).ok());
+        if self.is_lingering() {
+            files::retire();
+            self.streams.close_redirections();
+        }
+    }
+
+    /// Stops the program from changing more pages than there is memory to hold twice, and lets it go on once the
+    /// writer has made room. Then it returns how long that took.
+    pub(crate) fn heed(&mut self, pressure: Pressure) -> Option<Duration> {
+        if pressure >= Pressure::High && self.held.is_none() && !self.is_lingering() {
+            let since = Instant::now();
+            self.held = image::freeze(FREEZE_PATIENCE).ok().map(|frozen| (frozen, since));
+        }
+        self.held.take_if(|_| pressure == Pressure::None).map(|(_, since)| since.elapsed())
+    }
+
+    pub(crate) fn cut(
+        &mut self,
+        epoch: Epoch,
+        image_pipe: &Fd,
+        reserve: &mut Reserve,
+    ) -> Result<Outcome, Miss> {
+        files::find_names();
+        let staged_bytes = reserve.len_bytes() as u64;
+        let paused_at = Instant::now();
+        let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let mut hold = files::hold().map_err(|busy| match busy {
+            files::Busy::Operation => Miss::InFileCall,
+            files::Busy::Child => Miss::HasChild,
+            busy => Miss::Busy(busy.to_string()),
+        })?;
+        let (stopped_at, missed_before) = (Instant::now(), self.missed);
+        let mut miss = |miss: Miss| {
+            self.missed += Some(stopped_at.elapsed()).filter(|it| *it >= GAP_MIN).unwrap_or_default();
+            miss
+        };
+        let mut for_now;
+        let frozen = match &mut self.lingering {
+            Some(frozen) => frozen,
+            None => {
+                for_now = image::freeze(FREEZE_PATIENCE).map_err(|error| miss(error.into()))?;
+                &mut for_now
+            }
+        };
+        let stream_bytes = self.streams.positions().map_err(|error| miss(Miss::Busy(error.to_string())))?;
+        let leave_out = hold.capture(epoch).map_err(|error| miss(error.into()))?;
+        endpoint().cut(epoch);
+        match frozen
+            .capture(image_pipe.as_fd(), &leave_out, reserve)
+            .map_err(|error| Miss::new(error.is_unsupported(), error))?
+        {
+            Captured::Original(writer) => {
+                let pause_us = (paused_at.elapsed() + missed_before).as_micros() as u64;
+                self.missed = Duration::ZERO;
+                Ok(Outcome::Taken(
+                    writer,
+                    CutFacts { unix_us, pause_us, staged_bytes, wait: None, stream_bytes },
+                ))
+            }
+            Captured::Restored(backings) => {
+                let (epoch, streams) = wake(backings).unwrap_or_else(|error| {
+                    let reason = format!("cannot be restored: {error}");
+                    let is_lost_output = error.downcast_ref().is_some_and(files::ReopenError::is_lost_output);
+                    if is_lost_output || is_io_failure(&*error) {
+                        ending::fail(reason)
+                    } else {
+                        ending::doubt(reason)
+                    }
+                });
+                self.streams = streams;
+                Ok(Outcome::Restored(epoch))
+            }
+        }
+    }
+}
+
+/// Gives a restored process its files and channels back, while its threads are still parked.
+fn wake(backings: Backings) -> Result<(Epoch, Streams), Box<dyn Error>> {
+    let (welcome, parcel) = agent::greet()?;
+    files::reopen(parcel.streams.pipes(), |origins| backings.put_back(origins))?;
+    let record = parcel.record.ok_or("its recorded messages are missing")?;
+    endpoint().resume(welcome.epoch, parcel.link_broker, io::BufReader::new(Pipe(record)))?;
+    cutline_mpi::forget_thread_ids();
+    agent::await_run();
+    files::finish_reopening()?;
+    Ok((welcome.epoch, parcel.streams))
+}
+
+struct Pipe(Fd);
+
+impl Read for Pipe {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(rustix::io::read(&self.0, buffer)?)
+    }
+}
+
+impl Miss {
+    fn new(is_unsupported: bool, reason: impl ToString) -> Self {
+        if is_unsupported { Self::Unsupported(reason.to_string()) } else { Self::Failed(reason.to_string()) }
+    }
+}
+
+impl From<FreezeError> for Miss {
+    fn from(error: FreezeError) -> Self {
+        if matches!(error, FreezeError::Busy) {
+            Self::Busy(error.to_string())
+        } else {
+            Self::Failed(error.to_string())
+        }
+    }
+}
+
+impl From<files::CaptureError> for Miss {
+    fn from(error: files::CaptureError) -> Self {
+        if matches!(error, files::CaptureError::Busy(files::Busy::Child)) {
+            Self::HasChild
+        } else if error.is_transient() {
+            Self::Busy(error.to_string())
+        } else if matches!(&error, files::CaptureError::Unsupported(it) if it.is_connection) {
+            Self::Connection(error.to_string())
+        } else if error.is_unsupported() {
+            Self::UnsupportedDescriptor(error.to_string())
+        } else {
+            Self::Failed(error.to_string())
+        }
+    }
+}

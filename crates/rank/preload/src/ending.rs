@@ -1,0 +1,82 @@
+//! The ways in which a rank ends.
+//!
+//! A rank that exits with 0 does not go away: it lingers, with all its threads parked, until the job ends.
+//! It is then saved and restored like any other, and no snapshot needs a rule for the departed.
+
+use crate::agent::{self, Relation};
+use cutline_guest::CriticalSection;
+use cutline_guest::detour;
+use cutline_mpi::Phase;
+use cutline_protocol::rank::FromRank;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+static HAS_FINISHED: AtomicBool = AtomicBool::new(false);
+
+pub(crate) fn has_finished() -> bool {
+    HAS_FINISHED.load(SeqCst)
+}
+
+/// Reached after the exit handlers have run and every stream is flushed.
+pub(crate) fn exit(code: i32) -> ! {
+    if !CriticalSection::is_raised() && !matches!(agent::relation(), Relation::Rank) {
+        cutline_files::leave_files();
+    }
+    if code & 0xff != 0 || CriticalSection::is_raised() || !matches!(agent::relation(), Relation::Rank) {
+        exit_now(code);
+    }
+    if cutline_mpi::phase() == Phase::Running {
+        let _ = rustix::io::write(
+            rustix::stdio::stderr(),
+            b"cutline: this rank exited without calling MPI_Finalize\n",
+        );
+        exit_now(1);
+    }
+    if cutline_mpi::phase() == Phase::NotStarted {
+        cutline_mpi::stay_away();
+    }
+    cutline_files::check_all_redone();
+    HAS_FINISHED.store(true, SeqCst);
+    crate::endpoint().wake_checkpointer();
+    wait_for_ever()
+}
+
+pub(crate) fn abort(code: i32) -> ! {
+    part_with(&FromRank::Aborted(code & 0xff))
+}
+
+pub(crate) fn refuse(reason: &str) -> ! {
+    if matches!(agent::relation(), agent::Relation::Stranger) {
+        // The agent cannot be told. It will warn of a child that does not end.
+        let _ = rustix::io::write(rustix::stdio::stderr(), format!("cutline: a child {reason}\n").as_bytes());
+    }
+    part_with(&FromRank::Unsupported(agent::brief(reason)))
+}
+
+pub(crate) fn doubt(reason: impl ToString) -> ! {
+    part_with(&FromRank::InDoubt(agent::brief(reason)))
+}
+
+/// After a transient error. The job is restored from its last commit.
+pub(crate) fn fail(reason: impl ToString) -> ! {
+    part_with(&FromRank::IoFailed(agent::brief(reason)))
+}
+
+/// Behind a shield, so that no image can hold a rank that has already said its last words.
+fn part_with(last_words: &FromRank) -> ! {
+    let _shield = CriticalSection::raise();
+    agent::tell(last_words);
+    wait_for_ever()
+}
+
+fn wait_for_ever() -> ! {
+    loop {
+        rustix::event::pause();
+    }
+}
+
+pub(crate) fn exit_now(code: i32) -> ! {
+    loop {
+        // SAFETY: ends the process.
+        unsafe { detour::syscall(libc::SYS_exit_group, [code as usize]) };
+    }
+}

@@ -1,0 +1,131 @@
+//! The library that is preloaded into every rank. It ties channels, files, image and MPI together.
+//!
+//! Before `main` it greets the agent and starts the *checkpointer*, the one thread of ours in the process. The
+//! programs that a rank starts get the library too, but only its file journal.
+
+mod agent;
+mod checkpointer;
+mod cut;
+mod ending;
+mod fork;
+mod group;
+mod other_threads;
+mod record;
+mod startup_order;
+mod stores;
+mod streams;
+mod wait_observer;
+
+use cutline_channel::Endpoint;
+use cutline_files as files;
+use cutline_guest::{CriticalSection, Heap};
+use cutline_image as image;
+use cutline_intercept as intercept;
+use cutline_mpi as mpi;
+use cutline_protocol::rank::Welcome;
+use std::error::Error;
+use std::ffi::{c_char, c_int};
+use std::sync::OnceLock;
+
+#[global_allocator]
+static HEAP: Heap = Heap::new();
+
+intercept::export_interposers!();
+
+static ENDPOINT: OnceLock<Endpoint> = OnceLock::new();
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: startup_order::Constructor = start;
+
+/// # Safety
+/// Only the loader may call it.
+unsafe extern "C" fn start(count: c_int, arguments: *mut *mut c_char, environment: *mut *mut c_char) {
+    // Dropped last, when the handlers are in place.
+    let _blocked = image::continuity::notice::Blocked::find();
+    let _shield = CriticalSection::raise();
+    let start: fn() -> Result<(), Box<dyn Error>> = match agent::relation() {
+        agent::Relation::Rank => start_rank,
+        agent::Relation::Descendant if !files::has_job_ended() => start_descendant,
+        agent::Relation::Descendant | agent::Relation::Stranger => return,
+    };
+    // SAFETY: these are the loader's arguments.
+    let initialised = unsafe { startup_order::initialise_c_library(count, arguments, environment) };
+    let outcome = initialised.map_err(Box::from).and_then(|()| start());
+    if let Err(error) = outcome {
+        ending::refuse(&error.to_string());
+    }
+    // C promises that a program starts with no error, and `strtol` is often checked on the strength of that.
+    // SAFETY: the C library keeps one `errno` for each thread.
+    unsafe { *libc::__errno_location() = 0 };
+}
+
+const FILE_HOOKS: files::Hooks = files::Hooks {
+    cut_wanted: checkpointer::want_cut,
+    snapshot_wanted: checkpointer::want_snapshot,
+    storing_begun: stores::watch,
+    arm_lease_timer: image::lease_timer::arm,
+    disarm_lease_timer: image::lease_timer::disarm,
+    refuse: |reason| ending::refuse(reason),
+    doubt: |reason| ending::doubt(reason),
+    fail: |reason| ending::fail(reason),
+    real_thread_id: image::continuity::ids::real_id_of_thread,
+    known_id: image::continuity::ids::known_id_of,
+    received: cutline_channel::received_checksum,
+};
+
+const CALL_HOOKS: intercept::Hooks = intercept::Hooks {
+    file_call,
+    check_program: files::vet_program,
+    is_excluded: files::is_excluded,
+    has_job_ended: files::has_job_ended,
+    around_fork: fork::around,
+    exit: ending::exit,
+    is_rank: || matches!(agent::relation(), agent::Relation::Rank),
+    refuse: ending::refuse,
+    fail: |reason| ending::fail(reason),
+};
+
+/// # Safety
+/// The arguments must be right for the call.
+unsafe fn file_call(number: std::ffi::c_long, arguments: [usize; 6]) -> isize {
+    wait_observer::note_file_call(number);
+    // SAFETY: the caller's promise.
+    unsafe { files::file_call(number, arguments) }
+}
+
+fn start_descendant() -> Result<(), Box<dyn Error>> {
+    mpi::install_in_child(ending::refuse);
+    image::install_in_descendant();
+    files::install(None, FILE_HOOKS)?;
+    fork::install();
+    Ok(intercept::install(CALL_HOOKS)?)
+}
+
+fn start_rank() -> Result<(), Box<dyn Error>> {
+    let (Welcome { job, rank, size, program_index, epoch }, parcel) = agent::greet()?;
+    // `mpirun` gives a rank a terminal, and programs count on the line buffering that follows from that.
+    streams::buffer_by_line();
+    image::install()?;
+    if !image::lease_timer::reserve() {
+        return Err(
+            "needs a timer in order to change files safely, and you have none left; raise `ulimit -i`".into(),
+        );
+    }
+    files::install(Some(parcel.streams.pipes()), FILE_HOOKS)?;
+    fork::install();
+    intercept::install(CALL_HOOKS)?;
+    image::continuity::ids::keep_across_exec();
+    let endpoint = Endpoint::new(rank, size, epoch, parcel.link_broker)?;
+    let endpoint = ENDPOINT.get_or_init(|| endpoint);
+    let host =
+        mpi::Host { abort: ending::abort, refuse: ending::refuse, count_threads: other_threads::count };
+    mpi::install(endpoint, mpi::World { job, rank, size, program_index }, host);
+    group::install(rank, size);
+    agent::await_run();
+    Ok(checkpointer::start(epoch, parcel.streams)?)
+}
+
+fn endpoint() -> &'static Endpoint {
+    ENDPOINT.get().expect("only a rank uses its channels")
+}

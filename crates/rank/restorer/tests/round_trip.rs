@@ -1,0 +1,248 @@
+//! Saves a real process and restores it, with this test's own executable as the program.
+//!
+//! What programs do that could trouble a restore is tried in the system tests; these are about the image.
+
+use cutline_guest::{Heap, IMAGE_FD, SHARED_COPY_FD};
+use cutline_image::{Captured, Reserve};
+use cutline_restorer::{EXIT_UNRESTORABLE, HOME, Header, Plain, Record, SHARED_COPY_BYTES, SHARED_COPY_NAME};
+use libtest_mimic::{Arguments, Trial};
+use std::collections::HashSet;
+use std::io::{BufRead, BufReader, Read, Write, pipe};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Output, Stdio};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+#[global_allocator]
+static HEAP: Heap = Heap::new();
+
+cutline_intercept::export_interposers!();
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const TABLE_WORDS: u64 = 2 << 20;
+const LARGE_TABLE_WORDS: u64 = 15 << 20;
+static LARGE_TABLE: OnceLock<Vec<u64>> = OnceLock::new();
+static LAPS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
+
+fn main() {
+    if std::env::args().nth(1).as_deref() == Some("--be-the-program") {
+        program();
+    }
+    let promises: [(&str, fn()); 5] = [
+        ("a_process_lives_on_through_many_restores_without_growing", many_restores),
+        ("unchanged_memory_gives_the_same_chunks", same_chunks),
+        ("a_large_process_shares_no_memory_with_its_clone_however_slow_the_disk", staged),
+        ("a_truncated_image_is_refused", truncated),
+        ("an_image_cannot_overwrite_the_restorer_or_itself", hostile),
+    ];
+    let trial = |(name, promise): (&str, fn())| {
+        Trial::test(name, move || {
+            promise();
+            Ok(())
+        })
+    };
+    libtest_mimic::run(&Arguments::from_args(), promises.map(trial).into()).exit();
+}
+
+/// Three threads check a table and a sparse reservation, over and over, against sums held in registers.
+fn program() -> ! {
+    cutline_image::install().unwrap();
+    cutline_intercept::install(cutline_intercept::Hooks::PLAIN).unwrap();
+    align_the_next_stack();
+    cutline_image::spawn_checkpointer(checkpointer).unwrap();
+    let table: &[u64] = Vec::from_iter(0..TABLE_WORDS).leak();
+    if std::env::args().nth(2).is_some() {
+        LARGE_TABLE.get_or_init(|| Vec::from_iter(0..LARGE_TABLE_WORDS));
+    }
+    let (access, flags) =
+        (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANON | libc::MAP_NORESERVE);
+    // SAFETY: a fresh mapping of 16 GiB, of which one word is used.
+    let lonely = unsafe {
+        AtomicU64::from_ptr(
+            libc::mmap(std::ptr::null_mut(), 16 << 30, access, flags, -1, 0).byte_add(9 << 30).cast(),
+        )
+    };
+    lonely.store(42, SeqCst);
+    let check = move |laps: &AtomicU64| -> ! {
+        loop {
+            let sum: f64 = std::hint::black_box(table).iter().map(|&word| word as f64).sum();
+            assert_eq!((sum as u64, lonely.load(SeqCst)), (TABLE_WORDS * (TABLE_WORDS - 1) / 2, 42));
+            std::hint::black_box(std::time::Instant::now());
+            laps.fetch_add(1, SeqCst);
+        }
+    };
+    for laps in &LAPS[1..] {
+        std::thread::spawn(move || check(laps));
+    }
+    check(&LAPS[0])
+}
+
+/// The kernel touches the top of the checkpointer's stack in the clone too. This makes it the end of a whole huge page.
+fn align_the_next_stack() {
+    let reserve = |start, len_bytes, flags| {
+        // SAFETY: it is inaccessible, and put only where nothing else is.
+        unsafe {
+            libc::mmap(start as _, len_bytes, 0, flags | libc::MAP_PRIVATE | libc::MAP_ANON, -1, 0) as usize
+        }
+    };
+    let stack_bytes = rustix::process::getrlimit(rustix::process::Resource::Stack).current.unwrap_or(2 << 20);
+    let len_bytes = stack_bytes as usize + 4096;
+    let end = reserve(0, len_bytes, 0) + len_bytes;
+    // SAFETY: it was only made to see where the next one will go.
+    unsafe { libc::munmap((end - len_bytes) as _, len_bytes) };
+    reserve(end - end % (2 << 20), end % (2 << 20), libc::MAP_FIXED_NOREPLACE);
+}
+
+/// In each life: lets every thread finish a lap, writes an image to standard output, and ends the process.
+fn checkpointer() -> ! {
+    loop {
+        let before = LAPS.each_ref().map(|laps| laps.load(SeqCst));
+        while LAPS.iter().zip(before).any(|(laps, before)| laps.load(SeqCst) < before + 2) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        assert!(LARGE_TABLE.get().is_none_or(|table| table.iter().copied().eq(0..LARGE_TABLE_WORDS)));
+        let mut reserve = LARGE_TABLE.get().map_or_else(Reserve::default, |_| Reserve::at_once(80));
+        let reserve_bytes = reserve.len_bytes();
+        let captured = cutline_image::freeze(PATIENCE)
+            .unwrap()
+            .capture(rustix::stdio::stdout(), &[], &mut reserve)
+            .unwrap();
+        if let Captured::Original(mut writer) = captured {
+            if let Some(table) = LARGE_TABLE.get() {
+                // A machine that is short of huge pages has a smaller reserve. Other memory takes a part of it.
+                await_unshared(table, reserve_bytes.saturating_sub(32 << 20));
+            }
+            loop {
+                std::thread::sleep(Duration::from_millis(1));
+                if let Some(verdict) = writer.try_finish() {
+                    verdict.unwrap();
+                    std::process::exit(0);
+                }
+            }
+        }
+    }
+}
+
+/// Says so on standard error, once the process can write to so much of `table` without making a copy.
+fn await_unshared(table: &[u64], wanted_bytes: usize) {
+    const EXCLUSIVE: u8 = 1;
+    let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
+    let (mut entries, began) = (vec![0; table.len() / 512 * 8], std::time::Instant::now());
+    while entries.chunks(8).filter(|entry| entry[7] & EXCLUSIVE != 0).count() * 4096
+        < wanted_bytes.min(100 << 20)
+    {
+        assert!(began.elapsed() < PATIENCE, "the table is still shared with the clone");
+        std::thread::sleep(Duration::from_millis(10));
+        pagemap.read_exact_at(&mut entries, table.as_ptr() as u64 / 4096 * 8).unwrap();
+    }
+    std::io::stderr().write_all(format!("unshared {wanted_bytes}\n").as_bytes()).unwrap();
+}
+
+/// B95. Nobody reads the image at first, so writing it frees nothing.
+fn staged() {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--be-the-program", "large"]).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let (mut child, mut said) = (command.spawn().unwrap(), String::new());
+    let mut complaints = BufReader::new(child.stderr.take().unwrap());
+    complaints.read_line(&mut said).unwrap();
+    if !said.starts_with("unshared") {
+        let _ = (complaints.read_line(&mut said), complaints.read_line(&mut said), child.kill());
+    }
+    let output = child.wait_with_output().unwrap();
+    assert!(said.starts_with("unshared"), "{said}");
+    let _ = std::io::stderr().write_all(said.as_bytes());
+    chunks(restore(&chunks(output).concat()));
+}
+
+fn first_image() -> Vec<Vec<u8>> {
+    chunks(Command::new(std::env::current_exe().unwrap()).arg("--be-the-program").output().unwrap())
+}
+
+fn restore(image: &[u8]) -> Output {
+    let (source, mut feed) = pipe().unwrap();
+    let shared_copy = rustix::fs::memfd_create(SHARED_COPY_NAME, rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+    rustix::fs::ftruncate(&shared_copy, SHARED_COPY_BYTES as u64).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cutline-restorer"));
+    // SAFETY: `dup2` is safe between fork and exec.
+    unsafe {
+        command.pre_exec(move || {
+            libc::dup2(source.as_raw_fd(), IMAGE_FD);
+            libc::dup2(shared_copy.as_raw_fd(), SHARED_COPY_FD);
+            Ok(())
+        })
+    };
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    drop(command);
+    // The restorer may give up before it has read everything.
+    let _ = feed.write_all(image);
+    drop(feed);
+    child.wait_with_output().unwrap()
+}
+
+fn chunks(output: Output) -> Vec<Vec<u8>> {
+    assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
+    let mut stream = &output.stdout[..];
+    let next = || {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        let chunk = stream.split_off(..u32::from_le_bytes(length) as usize).unwrap();
+        assert!(chunk.len() <= 1 << 20);
+        (!chunk.is_empty()).then(|| chunk.to_vec())
+    };
+    std::iter::from_fn(next).collect()
+}
+
+fn assert_refused(image: &[u8], reason: &str) {
+    let output = restore(image);
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(EXIT_UNRESTORABLE) && said.contains(reason),
+        "{}: {said}",
+        output.status
+    );
+}
+
+fn many_restores() {
+    let first = first_image();
+    let last = (0..25).fold(first.clone(), |image, _| chunks(restore(&image.concat())));
+    assert!(first.concat().len() < 64 << 20, "the reservation should cost nothing");
+    assert!(last.concat().len() < first.concat().len() + (256 << 10));
+    assert!(last.len() < first.len() + 10);
+}
+
+fn same_chunks() {
+    let first = first_image();
+    let second = chunks(restore(&first.concat()));
+    let known: HashSet<_> = first.iter().collect();
+    let new_bytes: usize = second.iter().filter(|chunk| !known.contains(chunk)).map(Vec::len).sum();
+    assert!(new_bytes < TABLE_WORDS as usize * 8 / 4, "{new_bytes} bytes are new");
+}
+
+fn truncated() {
+    let image = first_image().concat();
+    for length in [0, 7, size_of::<Header>() + 1, image.len() / 2, image.len() - 1] {
+        assert_refused(&image[..length], "cut short");
+    }
+}
+
+fn hostile() {
+    let header = &first_image()[0];
+    let record = |kind, start, end, detail| Record { kind, start, end, detail };
+    let region = record(Record::REGION, 0x10_0000, 0x10_2000, 3);
+    for [mut first, mut second] in [
+        [region, record(Record::REGION, HOME.start, HOME.start + 0x1000, 3)],
+        [region, region],
+        [region, record(Record::PAGES, HOME.start, HOME.start + 0x1000, 1)],
+        [region, record(Record::PAGES, region.start, region.end, 0b100)],
+        [region, record(Record::REGION, 0x20_0000, usize::MAX, 3)],
+        [region, record(Record::END, 0, 0, 0)],
+        [region, record(99, 0, 0, 0)],
+    ] {
+        assert_refused(&[&header[..], first.bytes(), second.bytes()].concat(), "damaged");
+    }
+    assert_refused(&[b'x'; 100], "not a process image");
+    assert_refused(&[&header[..8], &[9], &header[9..]].concat(), "format 9");
+}

@@ -1,0 +1,84 @@
+//! The archive on shared storage, and a later allocation that has nothing else to go on.
+
+use crate::disk::{Content, Disk};
+use crate::group::Pid;
+use crate::ledger::Ledger;
+use crate::{Group, millis, secs};
+use cutline_protocol::{Archived, Digest, Epoch, Incarnation, PieceName, Record, Report, RunFailure, Stamp};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    /// The one with the highest term and sequence.
+    pub(crate) note: Option<Arc<Record>>,
+    pieces: BTreeMap<PieceName, Rc<Content>>,
+}
+
+impl Group {
+    /// The snapshot that a later allocation would resume from.
+    pub fn archived(&self) -> Epoch {
+        self.archive.note.as_deref().map_or(Epoch(0), archived_in)
+    }
+
+    /// Ends the allocation without warning, and runs the command on new machines with a new ledger.
+    pub fn move_to_new_allocation(&mut self) {
+        note!(self, "FAULT   the allocation ends; the archive has snapshot {}", self.archived());
+        self.cut_all_power();
+        self.hardware.iter_mut().for_each(|hardware| hardware.disk = Disk::default());
+        self.ledger = Ledger { generation: self.ledger.generation + 1, ..Ledger::default() };
+        self.oracle.see_retreat(self.archived());
+        self.start_all();
+    }
+
+    pub(crate) fn write_note(&mut self, pid: Pid, record: Arc<Record>) {
+        self.later(pid, millis(30), move |group| {
+            let (archived, order) = (archived_in(&record), |note: &Record| (note.term, note.sequence));
+            if group.archive.note.as_deref().map(order) < Some(order(&record)) {
+                group.archive.note = Some(record);
+            }
+            group.report(pid, Report::Noted(Ok(archived)));
+        });
+    }
+
+    pub(super) fn put_in_archive(&mut self, pid: Pid, id: Stamp, pieces: &[(PieceName, Digest)]) {
+        let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
+        let outcome = pieces.iter().try_for_each(|&(name, _)| {
+            let content = self.read_piece(pid, name).ok_or("the piece cannot be read")?;
+            let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
+            self.archive.pieces.retain(|other, _| noted.holds(other.snapshot) || !is_obsolete(other));
+            self.archive.pieces.insert(name, content);
+            Ok(())
+        });
+        self.report(pid, Report::Archived(id, outcome));
+    }
+
+    pub(super) fn get_from_archive(
+        &mut self,
+        pid: Pid,
+        incarnation: Incarnation,
+        (name, digest): (PieceName, Digest),
+    ) {
+        if self.hardware[self.machine_of(pid).0].is_disk_full {
+            return self
+                .later(pid, secs(10), move |group| group.get_from_archive(pid, incarnation, (name, digest)));
+        }
+        let content = self.archive.pieces.get(&name).filter(|content| content.digest == digest).cloned();
+        let outcome =
+            content.ok_or("it is not there".into()).and_then(|content| self.store_piece(pid, content));
+        if let Err(reason) = outcome {
+            self.report(
+                pid,
+                Report::NotUnarchived(
+                    incarnation,
+                    RunFailure::InDoubt(format!("cannot get {name}: {reason}")),
+                ),
+            );
+        }
+    }
+}
+
+fn archived_in(note: &Record) -> Epoch {
+    note.archive.as_ref().map_or(Epoch(0), Archived::snapshot)
+}

@@ -1,0 +1,47 @@
+//! A command's request is granted or visibly void, whatever else is asked for or lost meanwhile.
+
+use cutline_protocol::{Interval, Step, Then};
+use cutline_sim::{Group, Setup, secs};
+
+fn job_without_snapshots() -> Group {
+    let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
+    group.pass(secs(10));
+    group
+}
+
+#[test]
+fn a_drain_that_loses_its_spare_does_not_take_a_request_for_a_snapshot_with_it() {
+    let mut group = job_without_snapshots();
+    let worker = group.worker();
+    group.slow_disk(worker, secs(30));
+    group.user_request(worker, Then::Continue);
+    group.user_request(worker, Then::Drain(worker.to_string()));
+    let spare = group.spare();
+    group.destroy(spare);
+    group.until_lost(spare);
+    group.keep_a_rank_busy(worker);
+    group.slow_disk(worker, secs(0));
+    group.next_commit();
+}
+
+#[test]
+fn a_prune_before_the_first_commit_outlasts_an_abort() {
+    let mut group = job_without_snapshots();
+    group.user_request(group.worker(), Then::Prune);
+    group.until_step(Step::Cut);
+    group.keep_a_rank_busy(group.worker());
+    group.next_commit();
+}
+
+#[test]
+fn a_node_that_a_drain_would_not_use_is_not_shown_as_a_spare() {
+    let mut group = Setup::of(3, 1).running();
+    let failing = group.worker();
+    for _ in 0..2 {
+        group.give_an_io_error(failing);
+        group.next_restore();
+    }
+    group.pass(secs(1));
+    assert_eq!(group.spare(), failing);
+    assert!(!group.desired_state_on(group.worker()).unwrap().has_spare());
+}
