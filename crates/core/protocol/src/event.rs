@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Event {
     NodeUp { node: NodeName, pid: u32, store: String },
     NodeLost { node: NodeName },
+    NodeSlow { node: NodeName, reason: String },
     CoordinatorElected { node: NodeName },
     RankStarted { rank: Rank, node: NodeName, pid: u32 },
     SnapshotStarted { snapshot: Epoch },

@@ -58,6 +58,8 @@ pub struct Record {
     /// Restores since the newest commit which the job's own processes caused.
     pub setbacks: Setbacks,
     pub stalls: crate::wait::Stalls,
+    /// One entry for each such node, oldest first.
+    pub slow_nodes: Vec<crate::SlowNode>,
     /// The job was suspended, and this is the last record until it is resumed.
     pub is_suspended: bool,
     /// The sequence of the last such record in this ledger that the job has been resumed from, or 0.

@@ -93,6 +93,7 @@ impl Reporter {
             Event::SnapshotArchived { snapshot } if std::io::stderr().is_terminal() => {
                 format!("snapshot {snapshot} archived")
             }
+            Event::NodeSlow { node, reason } => format!("{node} is slower than its peers: {reason}"),
             Event::JobStalled { seconds } => format!(
                 "the job has stalled: every rank has been waiting in MPI for {seconds} s, and nothing has arrived; \
                  the program has probably deadlocked"

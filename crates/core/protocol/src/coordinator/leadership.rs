@@ -197,6 +197,7 @@ fn first_record(
         is_refused: false,
         setbacks: Default::default(),
         stalls: Default::default(),
+        slow_nodes: Vec::new(),
         exit_code: None,
         left_files: Default::default(),
         first_inputs: Default::default(),
