@@ -41,6 +41,9 @@ pub struct Group {
     /// Ranks wait before this step.
     pub(crate) step_limit: u32,
     pub(crate) vain_wait: Option<crate::agent::VainWait>,
+    pub(crate) imbalance: Option<crate::agent::Imbalance>,
+    /// Some machine or rank has been slowed down. Until then no rate could matter.
+    pub(crate) is_measuring: bool,
     pub(crate) oracle: Oracle,
     pub(crate) violation: Option<Violation>,
     pub(crate) events: Vec<(Duration, Event)>,
@@ -76,6 +79,7 @@ pub(crate) struct Hardware {
     pub(crate) disk_hung_since: Option<Duration>,
     /// Added to the time that storing a piece takes.
     pub(crate) disk_delay: Duration,
+    pub(crate) drag: crate::agent::Drag,
     /// How the last command on it returned.
     pub(crate) ending: Option<Ending>,
 }
@@ -130,6 +134,8 @@ impl Group {
             shape,
             step_limit: u32::MAX,
             vain_wait: None,
+            imbalance: None,
+            is_measuring: false,
             oracle: Oracle::new(&setup, pattern),
             violation: None,
             events: Vec::new(),
@@ -234,6 +240,7 @@ impl Group {
         }
         if self.processes[pid.0].is_some() {
             self.look_for_hangs(pid);
+            self.measure(pid);
         }
         self.drive(pid, Node::handle_tick);
     }

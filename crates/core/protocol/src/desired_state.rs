@@ -72,6 +72,8 @@ pub struct Orders {
     pub avoided: Vec<AgentInstance>,
     /// Nodes that are being shut down, and that the job no longer needs.
     pub released: Vec<AgentInstance>,
+    /// Hosts whose disks are too slow for their pieces. They hand them to peers, as when a disk is full.
+    pub relaying: Vec<AgentInstance>,
     pub witnesses: Option<Witnesses>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,

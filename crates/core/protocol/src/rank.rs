@@ -56,6 +56,8 @@ pub enum FromRank {
     Finished,
     /// The program has waited for a while, or no longer does. Sent when that changes.
     Waits(Option<crate::wait::RankWait>),
+    /// See [`crate::Load::busy_percent`]. Sent when that changes.
+    Busy(u8),
     Aborted(i32),
     Unsupported(String),
     InDoubt(String),

@@ -39,6 +39,7 @@ pub struct NodeReport {
     /// The channel addresses of nodes that its ranks have long been unable to reach.
     pub unreachable: Vec<String>,
     pub hang: Option<Hang>,
+    pub rates: crate::Rates,
     pub user_requests: Vec<UserRequest>,
     /// How its share of the last order for the archive has ended.
     pub archived: Option<(Stamp, Result<(), String>)>,

@@ -102,6 +102,7 @@ pub enum Report {
     Fetched(CopyId, Result<(), CopyFault>),
     Unreachable(Vec<String>),
     Hang(Option<crate::Hang>),
+    Rates(crate::Rates),
     UserRequest(UserRequest),
     Archived(Stamp, Result<(), String>),
     NotUnarchived(Incarnation, RunFailure),

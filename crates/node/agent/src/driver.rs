@@ -5,6 +5,7 @@ use crate::control_socket::{self, ControlSocket, Request, View};
 use crate::inputs::{Input, Inputs};
 use crate::links::Links;
 use crate::output::Printer;
+use crate::rates::Meters;
 use crate::records::{self, LedgerClient, Memory};
 use crate::rejoin::{Rejoin, Successor};
 use crate::startup::{describe, open_ledger};
@@ -78,6 +79,7 @@ struct Driver<'a> {
     ledger_client: Arc<LedgerClient>,
     etcd_supervisor: Option<EtcdSupervisor>,
     worker: Worker,
+    meters: Meters,
     memory: Memory,
     /// Written only as coordinator.
     archive_notes: Option<Memory>,
@@ -90,7 +92,8 @@ struct Driver<'a> {
     count_heads_at: Time,
     /// Local nodes are told everything by their command.
     rejoin: Option<Rejoin>,
-    /// Both as in [`worker::Site`].
+    /// These as in [`worker::Site`].
+    is_relaying: Arc<AtomicBool>,
     has_notice: Arc<AtomicBool>,
     shortfall: Arc<OnceLock<String>>,
 }
@@ -128,6 +131,7 @@ async fn serve(
     let site = worker::Site {
         is_clearing_up: Arc::default(),
         on_clearing_up: console.on_clearing_up,
+        is_relaying: Arc::default(),
         has_notice: Arc::default(),
         shortfall: Arc::default(),
         config: config.clone(),
@@ -153,6 +157,8 @@ async fn serve(
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),
+        meters: Meters::start(&config, &me.name, network.clone(), inputs.clone()),
+        is_relaying: site.is_relaying.clone(),
         has_notice: site.has_notice.clone(),
         shortfall: site.shortfall.clone(),
         worker: Worker::start(site)?,
@@ -319,6 +325,7 @@ impl Driver<'_> {
         match (purpose, &self.etcd_supervisor, &self.console.printer) {
             (Purpose::Control, ..) => self.links.accept(connection),
             (Purpose::Copy, ..) => self.worker.serve_copy(connection),
+            (Purpose::Echo, ..) => drop(tokio::spawn(crate::rates::echo(connection))),
             (Purpose::Ledger, Some(etcd_supervisor), _) => etcd_supervisor.answer(connection),
             (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => {
                 self.route_output();
@@ -360,6 +367,10 @@ impl Driver<'_> {
         }
         if let Some((rejoin, desired_state)) = self.rejoin.as_mut().zip(self.node.desired_state()) {
             rejoin.handle_desired_state(clock::now(), desired_state);
+        }
+        if let Some(desired_state) = self.node.desired_state() {
+            self.meters.handle_roster(&desired_state.roster, &self.me);
+            self.is_relaying.store(desired_state.orders.relaying.contains(&self.me.life), SeqCst);
         }
         // Events come first. A disk that hangs under the log holds this thread, perhaps until they are no longer true.
         let actions = Vec::from_iter(std::iter::from_fn(|| self.node.poll_action()));

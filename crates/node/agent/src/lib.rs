@@ -32,6 +32,7 @@ pub mod orphans;
 mod outage;
 pub mod output;
 mod overflow;
+mod rates;
 pub mod records;
 mod rejoin;
 mod room;

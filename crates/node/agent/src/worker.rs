@@ -46,6 +46,8 @@ pub(crate) struct Site {
     /// Set while the worker removes what the job has left among its files.
     pub(crate) is_clearing_up: Arc<AtomicBool>,
     pub(crate) on_clearing_up: fn(),
+    /// Set while this node is among [`cutline_protocol::Orders::relaying`].
+    pub(crate) is_relaying: Arc<AtomicBool>,
     /// Set once the node has been told to stop by a signal.
     pub(crate) has_notice: Arc<AtomicBool>,
     /// Why this node must not return the job's exit code 0.

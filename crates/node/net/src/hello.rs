@@ -17,6 +17,8 @@ pub enum Purpose {
     Copy = 1,
     Output = 2,
     Ledger = 3,
+    /// Whatever is sent comes back, so that the caller can measure its link.
+    Echo = 4,
 }
 
 /// Why something that answered cannot be talked to. Trying again will not help.
@@ -71,7 +73,7 @@ pub(crate) async fn answer(
     }
     require_our_version(version)?;
     require_our_build(connection).await?;
-    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger];
+    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger, Purpose::Echo];
     purposes
         .into_iter()
         .find(|purpose| *purpose as u8 == code)

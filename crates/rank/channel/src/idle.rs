@@ -12,6 +12,7 @@ use cutline_guest::detour::syscall;
 use rustix::event::Timespec;
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use rustix::thread::{futex, sched_yield};
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
@@ -23,6 +24,8 @@ const SPIN_BETWEEN_YIELDS: Duration = Duration::from_micros(6);
 const CROWDED_SPINS_PER_YIELD: u32 = 2;
 const QUIET_BEFORE_SLEEP: Duration = Duration::from_millis(10);
 const CROWDED_YIELDS_BEFORE_SLEEP: u32 = 16;
+/// A loop that takes longer for each poll does work between them.
+const POLL_MAX: Duration = Duration::from_micros(8);
 const SLEEP_MIN: Duration = Duration::from_millis(2);
 const SLEEP_MAX: Duration = Duration::from_millis(50);
 
@@ -36,6 +39,9 @@ pub(crate) struct Idlers {
     crowded_yields: AtomicU32,
     /// Time spent yielding and sleeping since the last news. A sum, because clocks jump at a restore.
     quiet_nanos: AtomicU64,
+    /// All the time that the program has waited, and when and after how many calls it last came back from a rest.
+    waited_nanos: AtomicU64,
+    rested: Mutex<Option<(Instant, u32)>>,
     crowd: Crowd,
     /// Changed only under the endpoint's lock, like `watches`.
     has_watcher: AtomicBool,
@@ -73,7 +79,13 @@ impl Idlers {
         let start = Instant::now();
         wait();
         let taken = start.elapsed();
-        self.quiet_nanos.fetch_add(taken.as_nanos() as u64, Relaxed);
+        let is_same_wait = self.quiet_nanos.fetch_add(taken.as_nanos() as u64, Relaxed) > 0;
+        let calls = self.calls.load(Relaxed);
+        let last = self.rested.try_lock().ok().and_then(|mut it| it.replace((start + taken, calls)));
+        let spun = last.filter(|_| is_same_wait).and_then(|(at, calls_then)| {
+            Some(start - at).filter(|spun| *spun < POLL_MAX * calls.saturating_sub(calls_then))
+        });
+        self.waited_nanos.fetch_add((taken + spun.unwrap_or_default()).as_nanos() as u64, Relaxed);
         taken
     }
 
@@ -129,6 +141,11 @@ impl Idlers {
 }
 
 impl Endpoint {
+    /// How long the program has waited for messages so far, leaving out waits of a few microseconds.
+    pub fn waited(&self) -> Duration {
+        Duration::from_nanos(self.idlers.waited_nanos.load(Relaxed))
+    }
+
     /// Call after a poll that found nothing, and poll again afterwards. A sleep ends when there is news, or
     /// when a cut is waiting for this thread.
     pub fn idle(&self, may_sleep: bool) {

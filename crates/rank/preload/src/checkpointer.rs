@@ -1,6 +1,7 @@
 //! The checkpointer thread: takes this rank through each snapshot, whatever the program is doing meanwhile.
 
 use crate::cut::{Miss, Outcome, Program};
+use crate::load::LoadObserver;
 use crate::record::RecordPipe;
 use crate::streams::Streams;
 use crate::wait_observer::WaitObserver;
@@ -67,6 +68,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             pressure: Pressure::None,
             packing: None,
             waits: WaitObserver::default(),
+            load: LoadObserver::default(),
         };
         checkpointer.close(epoch);
         checkpointer.run()
@@ -89,6 +91,7 @@ struct Checkpointer {
     /// Only between snapshots.
     packing: Option<Packing>,
     waits: WaitObserver,
+    load: LoadObserver,
 }
 
 struct Snapshot {
@@ -163,6 +166,7 @@ impl Checkpointer {
                 agent::tell(&FromRank::SnapshotWanted { after: self.epoch });
             }
             self.waits.look(self.program.is_lingering());
+            self.load.look(self.program.is_lingering());
             self.tend_channels();
             self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
             fence::advance();
@@ -284,6 +288,7 @@ impl Checkpointer {
                     }
                     Ok(Outcome::Restored(epoch)) => {
                         (self.has_been_cut, self.waits) = (true, WaitObserver::default());
+                        self.load = LoadObserver::default();
                         self.close(epoch);
                         self.tell_if_finished();
                         return Ok(());

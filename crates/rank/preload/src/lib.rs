@@ -9,6 +9,7 @@ mod cut;
 mod ending;
 mod fork;
 mod group;
+mod load;
 mod other_threads;
 mod record;
 mod startup_order;

@@ -4,11 +4,14 @@
 mod archive;
 mod hangs;
 mod ranks;
+mod rates;
 mod saving;
 mod store;
 mod waits;
 
 pub(crate) use archive::Archive;
+pub use rates::Part;
+pub(crate) use rates::{Drag, Imbalance};
 pub use saving::RANK_BYTES;
 pub(crate) use waits::VainWait;
 
@@ -33,6 +36,7 @@ pub(crate) struct Agent {
     witness_since: Option<Duration>,
     /// As last reported.
     hang: Option<cutline_protocol::Hang>,
+    rates: cutline_protocol::Rates,
 }
 
 impl Agent {

@@ -140,7 +140,8 @@ impl Group {
             return self.finish_rank(seat);
         }
         let pace_ms = self.setup.pace.as_millis() as u64;
-        let pause = self.some_ms(pace_ms / 4..pace_ms + 1);
+        let pause =
+            self.some_ms(pace_ms / 4..pace_ms + 1) * self.step_times(self.machine_of(seat.pid), seat.rank);
         self.later_with(Needs::Ranks, seat.pid, pause, move |group| group.compute(seat));
     }
 

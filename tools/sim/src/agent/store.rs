@@ -3,7 +3,7 @@
 use super::Needs;
 use crate::disk::{Content, Disk, Stored};
 use crate::group::Pid;
-use crate::{Group, Machine, millis, secs};
+use crate::{Group, Machine, Part, millis, secs};
 use cutline_protocol::{CopyFault, CopyOrder, Keep, PieceName, Record, Report};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -84,8 +84,14 @@ impl Group {
                 self.read_piece(peer, order.piece).or_else(|| self.take_relayed(peer, order.piece))
             {
                 let writing = self.writing_time(pid) + self.latency(source, self.machine_of(pid));
-                return self.later_with(Needs::Disk, pid, writing, move |group| {
-                    group.finish_copy(pid, order, content)
+                let here = self.machine_of(pid);
+                let mut way = vec![(source, Part::Link), (here, Part::Link), (here, Part::Disk)];
+                // A piece that is being made comes from memory.
+                way.extend(order.digest.map(|_| (source, Part::Disk)));
+                return self.after_passing(pid, way, 0.0, move |group| {
+                    group.later_with(Needs::Disk, pid, writing, move |group| {
+                        group.finish_copy(pid, order, content)
+                    })
                 });
             } else if order.digest.is_some() {
                 return fail(self, "the peer lacks the piece");

@@ -12,6 +12,7 @@ impl Group {
         note!(self, "the calm begins");
         self.heal();
         self.shared_hung_since = None;
+        self.hardware.iter_mut().for_each(|hardware| hardware.drag = Default::default());
         self.ledger.mood = Mood::Prompt;
         self.machines().for_each(|machine| self.mend(machine));
         // A job that ran to its end would hide a snapshot that hangs.

@@ -16,6 +16,9 @@ use std::thread;
 /// Seeds from this one on have hung ranks and disks as well. The others keep the stories that they had before.
 pub const WITH_HANGS: u64 = 1_000_000_000;
 
+/// From this one on, they also have slow processors, disks and links, and jobs that last long enough to be moved.
+pub const WITH_LIMPS: u64 = 2_000_000_000;
+
 /// What a run went through, to show that the seeds reach what they are meant to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tale {
@@ -26,6 +29,8 @@ pub struct Tale {
     pub elections: u64,
     /// Nodes that were given up for a hang.
     pub given_up: u64,
+    /// Nodes that were replaced for being slow.
+    pub left_behind: u64,
     pub recorded_words: u64,
     pub virtual_us: u64,
 }
@@ -37,6 +42,7 @@ impl std::ops::AddAssign for Tale {
         self.aborts += other.aborts;
         self.restores += other.restores;
         self.given_up += other.given_up;
+        self.left_behind += other.left_behind;
         self.elections += other.elections;
         self.recorded_words += other.recorded_words;
         self.virtual_us += other.virtual_us;
@@ -58,6 +64,7 @@ pub fn run(seed: u64, is_traced: bool) -> Result<Tale, Violation> {
             Event::RestoreFinished { .. } => tale.restores += 1,
             Event::CoordinatorElected { .. } => tale.elections += 1,
             Event::Warning { message } if message.contains("counts as failed") => tale.given_up += 1,
+            Event::Warning { message } if message.contains("is too slow: ") => tale.left_behind += 1,
             _ => {}
         }
     }
@@ -84,7 +91,7 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         has_archive: dice.u8(..4) == 0,
         machines_per_rack: dice.usize(1..=2),
         sees_deaths: dice.u8(..3) == 0,
-        steps: dice.u32(8..70),
+        steps: dice.u32(8..70) * if seed >= WITH_LIMPS { 4 } else { 1 },
         skew: millis([1, 50, 400, 1500][dice.usize(..4)]),
         tears_writes: dice.u8(..4) == 0,
         // So that a hang is as often shorter as longer.

@@ -1,7 +1,7 @@
 //! The first part of a run: faults that overlap, many of them timed to land on a step of the protocol.
 
 use crate::disk::Disk;
-use crate::{Group, Machine, Mood, Site, Violation, secs};
+use crate::{Group, Machine, Mood, Part, Site, Violation, secs};
 use Fault::*;
 use cutline_protocol::{PieceName, Then};
 use std::time::Duration;
@@ -36,7 +36,10 @@ enum Fault {
     HungRank,
     HungFileServer,
     ShutDown,
+    Limp,
 }
+
+const PARTS: [Part; 3] = [Part::Processor, Part::Disk, Part::Link];
 
 #[rustfmt::skip]
 const FAULTS: &[Fault] = &[
@@ -54,6 +57,9 @@ impl Group {
         if self.setup.seed >= super::WITH_HANGS {
             kinds.extend([HungDisk, HungDisk, HungRank, HungRank, HungFileServer, ShutDown]);
         }
+        if self.setup.seed >= super::WITH_LIMPS {
+            kinds.extend([Limp; 6]);
+        }
         let mut old_disks = Vec::new();
         let faults = self.dice.u64(1..12);
         for _ in 0..faults {
@@ -68,7 +74,7 @@ impl Group {
             let fault = kinds[self.dice.usize(..kinds.len())];
             self.inflict(fault, victim, &old_disks);
         }
-        let aftermath = self.some_ms(0..8000);
+        let aftermath = self.some_ms(0..if self.setup.seed >= super::WITH_LIMPS { 50_000 } else { 8000 });
         self.try_until(aftermath, |_| false)?;
         Ok(faults)
     }
@@ -119,6 +125,17 @@ impl Group {
             }
             FullDisk => self.set_disk_full(victim, true),
             SlowDisk => self.slow_disk(victim, lasts),
+            // It outlasts the other faults, and its machine's restarts.
+            Limp => {
+                let part = PARTS[self.dice.usize(..PARTS.len())];
+                let times = if part == Part::Processor {
+                    self.dice.u32(2..10)
+                } else {
+                    10u32.pow(self.dice.u32(1..5))
+                };
+                self.slow_down(victim, part, times);
+                return self.after(lasts * 15, move |group| group.slow_down(victim, part, 1));
+            }
             HungDisk => self.hang_disk(victim),
             HungRank => self.hang_a_rank(victim),
             HungFileServer => self.set_shared_files_hung(true),

@@ -11,6 +11,7 @@ mod detection;
 mod ending;
 mod exhaustive;
 mod hangs;
+mod limping;
 mod requests;
 mod restore;
 mod scale;

@@ -53,6 +53,7 @@ impl Agent {
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
             hang: None,
+            rates: Default::default(),
             user_requests: Vec::new(),
             archived: None,
             noted: None,
@@ -118,6 +119,10 @@ impl Agent {
             }
             Report::Hang(hang) => {
                 facts.hang = hang;
+                return ReportPriority::WithNextHeartbeat;
+            }
+            Report::Rates(rates) => {
+                facts.rates = rates;
                 return ReportPriority::WithNextHeartbeat;
             }
             Report::UserRequest(user_request) => {
@@ -229,6 +234,7 @@ impl Agent {
             Report::Holdings(holdings) => self.facts.has_listed_holdings && *holdings == self.facts.holdings,
             Report::UserRequest(user_request) => self.facts.user_requests.contains(user_request),
             Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
+            Report::Rates(rates) => rates.resemble(&self.facts.rates),
             _ => false,
         }
     }

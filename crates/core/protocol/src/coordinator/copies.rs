@@ -148,10 +148,18 @@ impl Copies {
     }
 
     /// The best of `holders` for `to` to fetch from, unless all are busy.
-    pub(super) fn source(&self, now: Time, holders: &[&Member], to: AgentInstance) -> Option<AgentInstance> {
+    pub(super) fn source(
+        &self,
+        now: Time,
+        members: &Members,
+        holders: &[&Member],
+        to: AgentInstance,
+    ) -> Option<AgentInstance> {
         let busy = |from| self.sending.get(&from).copied().unwrap_or(0);
         let sources = holders.iter().map(|holder| holder.life).filter(|&from| self.may_try(now, from, to));
-        let (_, busy, from) = sources.map(|from| (self.failed_at(from, to), busy(from), from)).min()?;
+        let (.., busy, from) = sources
+            .map(|from| (self.failed_at(from, to), members.is_impaired(from), busy(from), from))
+            .min()?;
         (busy < PER_SOURCE_MAX).then_some(from)
     }
 

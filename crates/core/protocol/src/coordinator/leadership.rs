@@ -60,6 +60,7 @@ impl Coordinator {
             copies: Copies::new(record.term),
             phase: Phase::Inheriting { predecessor: predecessor.life },
             hangs: Default::default(),
+            slowness: Default::default(),
             leases: Leases::default(),
             snapshot: None,
             job_wait: None,

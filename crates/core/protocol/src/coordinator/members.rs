@@ -4,7 +4,7 @@ use super::holders::Holders;
 use super::patience::Patience;
 use crate::crowd::Crowd;
 use crate::time::{HEARTBEAT, SILENCE};
-use crate::{AgentInstance, Event, HangKind, Member, NodeReport, Stamp, Status, Time};
+use crate::{AgentInstance, Event, HangKind, Member, NodeReport, SlowCause, SlowNode, Stamp, Status, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,8 @@ pub(super) struct Members {
     patience: Patience,
     /// The nodes are still arriving: this coordinator inherited no roster and has placed no ranks.
     is_new: bool,
+    /// The slow machines, and whether each has been replaced.
+    slow: BTreeMap<AgentInstance, bool>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +83,7 @@ impl Members {
             all_heard_at: now,
             patience: Patience::default(),
             is_new: roster.is_empty(),
+            slow: BTreeMap::new(),
         }
     }
 
@@ -183,6 +186,16 @@ impl Members {
         hang.is_some_and(|hang| matches!(hang.kind, HangKind::Disk | HangKind::Stuck))
     }
 
+    pub(super) fn set_slow(&mut self, nodes: &[SlowNode]) {
+        let machines = nodes.iter().filter(|it| it.cause != SlowCause::Imbalance);
+        self.slow = machines.map(|it| (it.life, it.is_replaced())).collect();
+    }
+
+    /// Whether it hangs or is slow. It keeps the work that it has, and gets more only if no other node can take that.
+    pub(super) fn is_impaired(&self, life: AgentInstance) -> bool {
+        self.slow.contains_key(&life) || self.hangs(life)
+    }
+
     pub(super) fn give_up(&mut self, now: Time, life: AgentInstance, events: &mut Vec<Event>) {
         events.extend(self.facts_of(life).map(|facts| Event::NodeLost { node: facts.member.name.clone() }));
         self.entries.entry(life).and_modify(|entry| entry.is_given_up = true);
@@ -212,7 +225,7 @@ impl Members {
     pub(super) fn is_avoided(&self, now: Time, life: AgentInstance) -> bool {
         self.entries.get(&life).is_some_and(|entry| {
             entry.is_drained || entry.is_left_out || entry.is_given_up || now < entry.avoided_until
-        })
+        }) || self.slow.get(&life) == Some(&true)
     }
 
     /// Who holds what, by each node's own word.

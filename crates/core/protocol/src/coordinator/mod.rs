@@ -14,6 +14,7 @@ mod last_run;
 mod leadership;
 mod leases;
 mod members;
+mod outliers;
 mod patience;
 mod phase;
 mod placement;
@@ -22,6 +23,7 @@ mod redundancy;
 mod restore;
 mod schedule;
 mod shutdowns;
+mod slowness;
 mod snapshot;
 mod stalls;
 mod targets;
@@ -67,6 +69,7 @@ pub(crate) struct Coordinator {
     members: Members,
     copies: Copies,
     hangs: hangs::Hangs,
+    slowness: slowness::Slowness,
     phase: Phase,
     leases: Leases,
     snapshot: Option<OpenSnapshot>,
@@ -210,6 +213,7 @@ impl Coordinator {
             drained: self.members.drained().collect(),
             avoided: self.members.lives().filter(|&life| self.members.is_avoided(now, life)).collect(),
             released: self.released(now),
+            relaying: self.relaying_hosts(),
             witnesses: self.hangs.witnesses.clone(),
             refusal: self.phase.refusal(),
             ending: self.ending.clone(),
@@ -275,6 +279,7 @@ impl Coordinator {
         }
         self.members.drop_lost(now, contact.is_steady(now), self.settings.slack, dead, &mut self.events);
         self.tend_hangs(now);
+        self.tend_slow_nodes(now);
         self.copies.review(now, &self.members, &mut self.events);
         self.record.commit.iter_mut().for_each(|commit| commit.announced = true);
         self.tend_shutdowns(now);

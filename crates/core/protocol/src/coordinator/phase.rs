@@ -42,13 +42,20 @@ impl Coordinator {
         match self.phase {
             Phase::Inheriting { .. } => self.inherit(now),
             Phase::Halted { since, .. } => self.place(now, since, dead),
-            Phase::Starting(stage) => self.start(now, stage, dead),
+            Phase::Starting(stage) => {
+                if !self.replace_slow_in_restore(now, stage) {
+                    self.start(now, stage, dead);
+                }
+            }
             Phase::Running if self.have_all_finished() => self.conclude(now),
             Phase::Running => {
                 self.note_inputs_elsewhere();
                 self.grant_user_requests(now);
                 if !self.record.halted && self.ending.is_none() {
                     self.tend_stall(now);
+                }
+                if !self.record.halted && self.ending.is_none() {
+                    self.move_from_slow_hosts(now);
                 }
             }
         }

@@ -101,14 +101,18 @@ pub(super) fn plan(
         if hosts[block.0 as usize].is_some() {
             continue;
         }
-        let is_fit =
-            |member: &&Member| suits(member, block) && !is_avoided(member) && !members.hangs(member.life);
+        let is_fit = |member: &&Member| {
+            suits(member, block) && !is_avoided(member) && !members.is_impaired(member.life)
+        };
         let holders =
             record.committed_piece(block).map_or(&[][..], |piece| holders.of(piece)).iter().copied();
         let spare = (holders.filter(|holder| free.contains_key(&natural_order(&holder.name))).find(is_fit))
             .or_else(|| free.values().copied().find(is_fit))
             .or_else(|| {
-                free.values().copied().filter(|it| suits(it, block)).min_by_key(|it| members.hangs(it.life))
+                free.values()
+                    .copied()
+                    .filter(|it| suits(it, block))
+                    .min_by_key(|it| (members.hangs(it.life), members.is_impaired(it.life)))
             });
         let packed = || pack(&record.commit.as_ref().filter(|_| settings.pack)?.pieces, &hosts, block);
         let Some(host) = spare.or_else(packed) else {

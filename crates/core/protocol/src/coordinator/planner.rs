@@ -85,7 +85,7 @@ impl<'a> Planner<'a> {
         let is_coming = self.copies.of(piece.0).iter().any(|transfer| transfer.order.to == to);
         if !is_coming
             && !self.holders.include(piece, to)
-            && let Some(from) = self.copies.source(self.now, &self.sources(piece, purpose), to)
+            && let Some(from) = self.copies.source(self.now, self.members, &self.sources(piece, purpose), to)
             && let Some(target) = self.member(to)
         {
             self.order(piece.0, purpose, from, target);
@@ -122,7 +122,7 @@ impl<'a> Planner<'a> {
         while !self.spread.is_met_by(&expected)
             && let Some(&source) = holders.first()
             && let Some(target) = self.choose(name, source, &expected, late.as_slice())
-            && let Some(from) = self.copies.source(self.now, &holders, target.life)
+            && let Some(from) = self.copies.source(self.now, self.members, &holders, target.life)
         {
             self.order(name, purpose, from, target);
             expected.push(target);

@@ -97,7 +97,7 @@ impl<'m> Targets<'m> {
             let shares = burden / (self.spread.nodes - 1);
             (
                 copies.failed_at(source.life, target.life),
-                self.members.is_avoided(self.now, target.life) || self.members.hangs(target.life),
+                self.members.is_avoided(self.now, target.life) || self.members.is_impaired(target.life),
                 shares,
             )
         };

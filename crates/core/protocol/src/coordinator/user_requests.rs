@@ -11,6 +11,7 @@ const LAST_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
 impl Coordinator {
     pub(super) fn is_snapshot_wished(&self) -> bool {
         self.user_requests().any(|user_request| user_request.after >= self.record.restore_point())
+            || self.does_move_await_commit()
     }
 
     pub(super) fn is_snapshot_urgent(&self) -> bool {
@@ -19,6 +20,7 @@ impl Coordinator {
         self.user_requests()
             .filter(is_leaving)
             .any(|user_request| user_request.after >= self.record.restore_point())
+            || self.does_move_await_commit()
     }
 
     pub(super) fn is_suspension_wished(&self) -> bool {

@@ -167,6 +167,7 @@ impl SupervisorTask {
         self.saver = None;
         self.processes.iter_mut().for_each(Process::kill);
         for process in self.processes {
+            crate::rates::forget_load(process.pid);
             process.bury().await;
         }
     }
@@ -251,6 +252,10 @@ impl SupervisorTask {
             FromRank::Looked(path, look) => self.inputs.handle_look(path, look),
             FromRank::Warning(text) => self.inputs.warn_once(text),
             FromRank::Waits(wait) => self.handle_wait(index, wait),
+            FromRank::Busy(busy_percent) => crate::rates::note_load(
+                self.processes[index].pid,
+                cutline_protocol::Load { rank, busy_percent },
+            ),
             FromRank::Loaded => self.handle_loaded(index),
             FromRank::Finished => self.handle_finished(index),
             FromRank::SnapshotWanted { after } => {

@@ -100,7 +100,8 @@ impl Saver {
         }
         let name = PieceName { snapshot: epoch, block };
         let Storage { store, overflow, .. } = &*job_context.storage;
-        let is_relayed = overflow.should_relay(block, || store.room_bytes());
+        let is_relayed = overflow.should_relay(block, || store.room_bytes())
+            || job_context.site.is_relaying.load(std::sync::atomic::Ordering::SeqCst);
         let mut assembly = Assembly {
             job_context: job_context.clone(),
             inbox: inbox.clone(),
