@@ -305,9 +305,29 @@ once() {
     return $code
 }
 
+# sync_mount PATH: a plain `sync` would wait for ever for any mount that is stuck. One that does not even say how large
+# it is cannot have served the hook that has just ended.
+sync_mount() {
+    blocks=$(timeout -s KILL 20 stat -f -c %b "$1" 2>/dev/null)
+    [ $? != 137 ] || say "$1 does not answer, and is not synced"
+    [ "${blocks:-0}" = 0 ] || sync -f "$1" 2>/dev/null || {
+        say "$1 cannot be synced alone, so waiting for all file systems"
+        sync
+    }
+}
+
 # What a hook has written, on whichever file system, must be on the disk before the note that it is done.
 run_hook() {
-    [ -z "$1" ] || { sh -ec "$1" && sync && sync -f .; }
+    [ -n "$1" ] || return 0
+    sh -ec "$1" || return
+    sync -f . || return
+    (
+        while read -r _ mount kind options _; do
+            case $kind,$options in autofs,* | *tmpfs,* | "$kind",ro,* | "$kind",ro) continue ;; esac
+            sync_mount "$(printf %b "$(printf %s "$mount" | sed 's/\\/\\0/g')")" </dev/null &
+        done </proc/self/mounts
+        wait
+    )
 }
 
 # ---- A segment ----
