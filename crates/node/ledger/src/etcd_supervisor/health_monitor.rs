@@ -29,7 +29,7 @@ struct Heartbeat {
 
 pub(super) async fn run(shared: Arc<Shared>, pems: Certificates) {
     let mut news = shared.news.subscribe();
-    let mut removals = Patience::new();
+    let mut patience = Patience::new();
     let mut kept = None;
     let is_running = |health| health >= Health::Running;
     loop {
@@ -58,16 +58,16 @@ pub(super) async fn run(shared: Arc<Shared>, pems: Certificates) {
         };
         shared.learn(|known| known.own.has_removed = removed.unwrap_or_default());
         let Some((mut client, heartbeat)) = probed else {
-            removals = Patience::new();
+            patience = Patience::new();
             continue;
         };
         if heartbeat.is_serving && !heartbeat.is_founded && shared.judge(founding::is_written_down) {
             let _ = timeout(PROBE_PATIENCE, client.put(FOUNDED, "", None)).await;
         }
         if !heartbeat.is_leader || shared.judge(|cluster_view| cluster_view.own.is_leaving) {
-            removals = Patience::new();
+            patience = Patience::new();
         } else if let Ok(Err(error)) =
-            timeout(CHANGE_PATIENCE, lead(&shared, &mut client, &heartbeat, &mut removals)).await
+            timeout(CHANGE_PATIENCE, lead(&shared, &mut client, &heartbeat, &mut patience)).await
         {
             tracing::debug!("etcd has put off a change of members: {error}");
         }
@@ -138,7 +138,7 @@ async fn lead(
     shared: &Shared,
     client: &mut Client,
     heartbeat: &Heartbeat,
-    removals: &mut Patience<Change>,
+    patience: &mut Patience<Change>,
 ) -> Result<(), Error> {
     let Some(membership) = shared.judge(|cluster_view| cluster_view.open_membership().cloned()) else {
         return Ok(());
@@ -152,8 +152,11 @@ async fn lead(
     let mut new = as_listed(&membership, &members, None);
     if new == membership {
         let change = shared.judge(|cluster_view| {
-            let removal = removals.ripen(reconfiguration::removal(cluster_view, &membership), Instant::now());
-            removal.or_else(|| reconfiguration::growth(cluster_view, &membership))
+            let removal = reconfiguration::removal(cluster_view, &membership);
+            let verdict = removal.or_else(|| reconfiguration::spreading(cluster_view, &membership));
+            patience
+                .ripen(verdict, Instant::now())
+                .or_else(|| reconfiguration::growth(cluster_view, &membership))
         });
         let Some(change) = change else { return Ok(()) };
         new = apply(client, &change, &membership, &members).await?;

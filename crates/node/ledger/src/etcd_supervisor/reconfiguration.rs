@@ -13,6 +13,8 @@ const GONE: Duration = Duration::from_millis(200);
 /// Its node answers, so this is a stalled disk or an etcd that keeps crashing, unless it is mere load.
 const AILING: Duration = Duration::from_secs(10);
 const NEVER_CATCHING_UP: Duration = Duration::from_secs(30);
+/// A rack comes back machine by machine, and may go again.
+const BACK_FOR_GOOD: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Change {
@@ -59,20 +61,47 @@ pub(super) fn growth(cluster_view: &ClusterView, membership: &Membership) -> Opt
     match &membership.learner {
         Some(learner) => Some(Change::Promote(learner.clone())),
         None if membership.voters.len() < cluster_view.group.voters_wanted => {
-            let offered = cluster_view
-                .everyone()
-                .filter(|peer_state| peer_state.has_recorded(membership))
-                .flat_map(|peer_state| &peer_state.seat);
-            most_apart(&membership.voters, offered).cloned().map(Change::Admit)
+            best_offer(cluster_view, membership).cloned().map(Change::Admit)
         }
         None => None,
     }
 }
 
+/// Moves one member from a crowded failure domain to an emptier one, while all are well. The new one comes before the
+/// old one goes, so that as many losses are survived throughout.
+pub(super) fn spreading(cluster_view: &ClusterView, membership: &Membership) -> Verdict<Change> {
+    let voters = &membership.voters;
+    let is_well = |seat: &Seat| {
+        cluster_view
+            .holder(seat.id)
+            .is_some_and(|it| it.health == Health::Serving && it.has_recorded(membership))
+    };
+    if membership.learner.is_some() || !voters.iter().all(is_well) {
+        return None;
+    }
+    // The leader stays, which spares an election.
+    let others = voters.iter().filter(|seat| Some(seat.id) != cluster_view.own.seat_id());
+    let crowded = others.max_by_key(|seat| (neighbours(voters, seat), seat.id))?;
+    if voters.len() > cluster_view.group.voters_wanted {
+        return Some((Change::Remove(crowded.clone()), Duration::ZERO));
+    }
+    let offer = best_offer(cluster_view, membership)?;
+    (neighbours(voters, offer) + 1 < neighbours(voters, crowded))
+        .then(|| (Change::Admit(offer.clone()), BACK_FOR_GOOD))
+}
+
+fn best_offer<'a>(cluster_view: &ClusterView<'a>, membership: &Membership) -> Option<&'a Seat> {
+    let informed = cluster_view.everyone().filter(|peer_state| peer_state.has_recorded(membership));
+    most_apart(&membership.voters, informed.flat_map(|peer_state| &peer_state.seat))
+}
+
+fn neighbours(taken: &[Seat], seat: &Seat) -> usize {
+    taken.iter().filter(|other| other.domain == seat.domain).count()
+}
+
 /// The offered seat that shares its failure domain with the fewest of those `taken`.
 pub(super) fn most_apart<'a>(taken: &[Seat], offered: impl Iterator<Item = &'a Seat>) -> Option<&'a Seat> {
-    let neighbours = |seat: &Seat| taken.iter().filter(|other| other.domain == seat.domain).count();
-    offered.filter(|seat| !taken.contains(seat)).min_by_key(|seat| (neighbours(seat), seat.id))
+    offered.filter(|seat| !taken.contains(seat)).min_by_key(|seat| (neighbours(taken, seat), seat.id))
 }
 
 #[cfg(test)]
@@ -86,6 +115,25 @@ mod tests {
         let peer_states = [member(1, &three), member(2, &three), member(3, &three), idle(4, &three)];
         assert_eq!(removal(&cluster_view(4, 0, &peer_states), &three), None);
         assert_eq!(growth(&cluster_view(4, 0, &peer_states), &three), None);
+    }
+
+    #[test]
+    fn a_rack_that_is_back_gets_a_member_before_the_fullest_loses_one() {
+        let in_rack = |seat: Seat| Seat { domain: format!("rack {}", seat.id.0 / 10), ..seat };
+        let next = |voters: &[u64], idlers: &[u64], unwell| {
+            let mut now = membership(voters);
+            now.voters = now.voters.into_iter().map(in_rack).collect();
+            let voters = voters.iter().map(|&n| if n == unwell { idle(n, &now) } else { member(n, &now) });
+            let all = voters.chain(idlers.iter().map(|&n| idle(n, &now)));
+            let all = Vec::from_iter(all.map(|it| PeerState { seat: it.seat.clone().map(in_rack), ..it }));
+            spreading(&cluster_view(6, 0, &all), &now).map(|(change, _)| change)
+        };
+        assert_eq!(next(&[12, 11, 21], &[22, 31], 0), Some(Change::Admit(in_rack(seat(31)))));
+        assert_eq!(next(&[12, 11, 21, 31], &[22], 0), Some(Change::Remove(in_rack(seat(11)))));
+        assert_eq!(next(&[12, 21, 31], &[11, 22], 0), None);
+        assert_eq!(next(&[12, 11, 21], &[22], 0), None, "two racks can do no better");
+        assert_eq!(next(&[12, 11, 21], &[31], 21), None);
+        assert_eq!(next(&[12, 11, 21, 31], &[], 31), None);
     }
 
     #[test]
