@@ -172,6 +172,7 @@ impl Group {
         let pid = Pid(self.processes.len());
         let me = Member {
             is_store_in_memory: false,
+            is_domain_inferred: self.setup.infers_racks,
             directories: Default::default(),
             paths: Default::default(),
             name: machine.to_string(),

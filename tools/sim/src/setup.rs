@@ -26,6 +26,8 @@ pub struct Setup {
     /// Names, addresses and paths as long as on a real cluster, for counting bytes.
     pub has_long_names: bool,
     pub machines_per_rack: usize,
+    /// The racks are known from the batch system.
+    pub infers_racks: bool,
     pub memory_bytes: u64,
     /// All nodes share one computer, where the death of a process can be seen.
     pub sees_deaths: bool,
@@ -64,6 +66,7 @@ impl Setup {
             has_archive: false,
             has_long_names: false,
             machines_per_rack: 1,
+            infers_racks: false,
             memory_bytes: 1 << 40,
             sees_deaths: false,
             tears_writes: false,

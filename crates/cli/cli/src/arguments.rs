@@ -318,9 +318,9 @@ pub(crate) struct Run {
     /// Use an etcd that the site runs
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(crate) etcd: Vec<String>,
-    // Puts the copies in different racks; the gain was not measured. Off, each host is a domain, since
-    // cutline knows no racks. Turn it on if machines fail together (docs/sizing.md). It has no journal entry
-    // of its own; journal/simulation.md tests it.
+    // Puts the copies in different racks; the gain was not measured. Off, the racks are those of Slurm's
+    // topology, or else each host is a domain. Turn it on if other machines fail together (docs/sizing.md). See
+    // journal/far-copies.md.
     /// The failure domain of this machine, such as its rack; for local nodes, a list that is dealt in turn
     #[arg(long, alias = "rack", env = "CUTLINE_DOMAIN", value_name = "LABEL", value_delimiter = ',')]
     pub(crate) domain: Vec<String>,

@@ -34,6 +34,8 @@ pub struct Member {
     pub channel_address: String,
     /// Nodes of one domain are expected to fail together.
     pub domain: String,
+    /// The batch system has named it, and not the user. Such a domain may hold a single node of a thousand.
+    pub is_domain_inferred: bool,
     pub store: String,
     /// A power cut would empty it.
     pub is_store_in_memory: bool,

@@ -96,6 +96,8 @@ pub enum LedgerChoice {
 pub struct Identity {
     pub name: NodeName,
     pub domain: String,
+    /// See [`cutline_protocol::Member::is_domain_inferred`].
+    pub is_domain_inferred: bool,
     pub address: String,
     pub listener: std::net::TcpListener,
 }

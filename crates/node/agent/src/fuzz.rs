@@ -55,6 +55,7 @@ impl Obedient {
             domain,
             store,
             is_store_in_memory: false,
+            is_domain_inferred: false,
             directories: Default::default(),
             paths: Default::default(),
             memory_bytes,

@@ -77,6 +77,7 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         address: identity.address.clone(),
         channel_address: channel_address.to_string(),
         domain: identity.domain.clone(),
+        is_domain_inferred: identity.is_domain_inferred,
         store: config.layout.node(&identity.name).display().to_string(),
         is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
         directories: lasting_directories(config),

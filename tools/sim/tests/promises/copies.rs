@@ -78,6 +78,35 @@ fn a_whole_rack_may_be_destroyed() {
 }
 
 #[test]
+fn any_two_neighbours_may_be_destroyed_also_after_spares_have_taken_over() {
+    for (nodes, spares) in [(2, 2), (6, 3), (7, 4), (20, 4)] {
+        let mut group = Setup { is_traced: false, ..Setup::of(nodes, spares) }.running();
+        for victim in (1..nodes.min(spares - 1) as usize).map(Machine).map(Some).chain([None]) {
+            for block in 0..nodes {
+                let holders = group.holders(Block(block));
+                assert!(holders[0].0.abs_diff(holders[holders.len() - 1].0) > 1, "{holders:?} of {nodes}");
+            }
+            let Some(victim) = victim else { break };
+            group.destroy(victim);
+            group.next_restore();
+            group.next_commit();
+            group.pass(secs(1));
+        }
+    }
+}
+
+#[test]
+fn racks_from_the_batch_system_take_the_copies_unless_one_is_too_small_for_that() {
+    let racks =
+        |machines_per_rack| Setup { machines_per_rack, infers_racks: true, ..Setup::of(12, 0) }.running();
+    let (even, lopsided) = (racks(9), racks(11));
+    let count = |group: &Group, first| {
+        (0..12).filter(|&it| group.holders(Block(it)).last().unwrap().0 >= first).count()
+    };
+    assert_eq!((count(&even, 9), count(&lopsided, 11)), (12, 2));
+}
+
+#[test]
 fn a_copy_that_the_scrub_finds_damaged_is_repaired_from_the_good_one() {
     let mut group = saved_once(Setup::of(3, 0));
     group.rot(Machine(1), PieceName { snapshot: Epoch(1), block: Block(1) });

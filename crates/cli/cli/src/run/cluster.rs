@@ -78,9 +78,11 @@ pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) 
     })?;
     // Nodes that share loopback are somebody's rehearsal of separate machines.
     let host = if config.ip.is_loopback() { place.address.clone() } else { config.ip.to_string() };
+    let rack = super::topology::rack();
     let identity = Identity {
         name: place.address.clone(),
-        domain: place.domain.unwrap_or(host),
+        is_domain_inferred: place.domain.is_none() && rack.is_some(),
+        domain: place.domain.or(rack).unwrap_or(host),
         address: place.address,
         listener,
     };

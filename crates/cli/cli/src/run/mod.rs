@@ -18,6 +18,7 @@ mod resume;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
+mod topology;
 mod volatile;
 
 use crate::arguments::Run;

@@ -6,6 +6,11 @@ use super::placement::natural_order;
 use crate::{AgentInstance, Epoch, Member, NodeName, PieceName, Record, Settings, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Machines whose names lie closer together than this may share a chassis or a power strip.
+const NEIGHBOURHOOD: usize = 8;
+/// A rack that the user has not declared gets copies only if that leaves each of its nodes with so many pieces at most.
+const PIECES_PER_NODE_MAX: usize = 4;
+
 /// On enough nodes, in as many failure domains as the group can offer.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Spread {
@@ -16,6 +21,13 @@ pub(super) struct Spread {
 impl Spread {
     pub(super) fn new(settings: &Settings, members: &Members) -> Self {
         let nodes = settings.replicas as usize;
+        if members.facts().any(|it| it.member.is_domain_inferred) {
+            let mut sizes = BTreeMap::<&str, usize>::new();
+            members.facts().for_each(|it| *sizes.entry(&it.member.domain).or_default() += 1);
+            let all: usize = sizes.values().sum();
+            let room: usize = sizes.values().map(|size| all.min(size * PIECES_PER_NODE_MAX)).sum();
+            return Self { nodes, domains: nodes.min(room / all) };
+        }
         let mut seen = BTreeSet::new();
         Self {
             nodes,
@@ -53,7 +65,7 @@ pub(super) struct Targets<'m> {
     now: Time,
     members: &'m Members,
     spread: Spread,
-    /// All nodes in an order that stays put, so that neighbours become partners and copysets stay few.
+    /// All nodes in an order that stays put, so that partners stay the same and copysets few.
     ring: Vec<&'m Member>,
     /// How many pieces of other nodes' blocks each node holds or has been given, by snapshot.
     burdens: BTreeMap<(Epoch, AgentInstance), usize>,
@@ -82,8 +94,8 @@ impl<'m> Targets<'m> {
         Self { now, members, spread, ring, burdens }
     }
 
-    /// A partner by choice, and otherwise the next node round the ring that gives no trouble and does not
-    /// have its share yet.
+    /// A partner by choice, and otherwise the first node from the far side of the ring on that gives no trouble, is
+    /// no holder's neighbour, and does not have its share yet.
     pub(super) fn choose(&self, need: &Need<'_, 'm>, copies: &Copies) -> Option<&'m Member> {
         let Need { piece, source, expected, unfit, partners } = *need;
         let wants_domain = self.spread.wants_another_domain(expected);
@@ -92,21 +104,32 @@ impl<'m> Targets<'m> {
                 && !(wants_domain && expected.iter().any(|other| other.domain == target.domain))
                 && copies.may_try(self.now, source.life, target.life)
         };
+        let (length, copies_wanted) = (self.ring.len(), self.spread.nodes);
+        let holders = Vec::from_iter(expected.iter().filter_map(|it| self.place_of(&it.name)));
+        let is_neighbour = |target: &Member| {
+            let distance = |place: usize| {
+                holders.iter().map(move |it| it.abs_diff(place).min(length - it.abs_diff(place)))
+            };
+            let mut distances = self.place_of(&target.name).into_iter().flat_map(distance);
+            distances.any(|it| {
+                it < (length / copies_wanted).min((length / copies_wanted / 2).clamp(2, NEIGHBOURHOOD))
+            })
+        };
         let drawbacks = |target: &Member| {
             let burden = self.burdens.get(&(piece.snapshot, target.life)).copied().unwrap_or(0);
             let shares = burden / (self.spread.nodes - 1);
             (
                 copies.failed_at(source.life, target.life),
                 self.members.is_avoided(self.now, target.life) || self.members.is_impaired(target.life),
+                is_neighbour(target),
                 shares,
             )
         };
-        let place =
-            self.ring.partition_point(|member| natural_order(&member.name) <= natural_order(&source.name));
-        let (before, after) = self.ring.split_at(place);
+        let stride = (length * expected.len().max(1) / copies_wanted).max(1);
+        let (before, after) = self.ring.split_at((self.place_of(&source.name)? + stride) % length);
         let partners = partners.iter().filter_map(|name| self.ring.get(self.place_of(name)?));
         let candidates = || partners.clone().chain(after).chain(before).copied().filter(is_possible);
-        let flawless = candidates().find(|target| drawbacks(target) == (None, false, 0));
+        let flawless = candidates().find(|target| drawbacks(target) == (None, false, false, 0));
         flawless.or_else(|| candidates().min_by_key(|target| drawbacks(target)))
     }
 

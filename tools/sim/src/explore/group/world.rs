@@ -257,6 +257,7 @@ impl World {
         computer.lives += 1;
         let me = Member {
             is_store_in_memory: false,
+            is_domain_inferred: false,
             directories: Default::default(),
             paths: Default::default(),
             name: machine.to_string(),

@@ -35,7 +35,13 @@ pub(crate) fn be_node(dir: PathBuf, name: String) -> anyhow::Result<i32> {
     keep_log(&config.layout, &name);
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let domain = std::env::var(DOMAIN_VARIABLE).unwrap_or_else(|_| name.clone());
-    let identity = Identity { name, domain, address: listener.local_addr()?.to_string(), listener };
+    let identity = Identity {
+        name,
+        domain,
+        is_domain_inferred: false,
+        address: listener.local_addr()?.to_string(),
+        listener,
+    };
     let console = Console {
         announce: &mut |event| say(Word::Event(event)),
         printer: None,

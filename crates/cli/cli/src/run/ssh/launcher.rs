@@ -25,7 +25,8 @@ const SEEDS: usize = 5;
 /// How long the other hosts get to leave once the job has ended, and to stop once they are told to.
 const PARTING: Duration = Duration::from_secs(10);
 /// Variables that describe this machine or this login. The hosts get all others, as under `srun`.
-const PRIVATE_VARIABLES: [&str; 6] = ["SSH_", "XDG_", "DISPLAY", "HOSTNAME", "TMPDIR", "CUTLINE_DOMAIN"];
+const PRIVATE_VARIABLES: [&str; 7] =
+    ["SSH_", "XDG_", "DISPLAY", "HOSTNAME", "TMPDIR", "CUTLINE_DOMAIN", "SLURM_TOPOLOGY_"];
 /// The name under which `--dir` keeps the newest record that a host has left, for `status`.
 const MEMORY: &str = "hosts";
 
