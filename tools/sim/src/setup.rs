@@ -144,7 +144,7 @@ impl Setup {
             retry,
             replace: false,
             unix_origin,
-            slack: self.slack,
+            timeouts: cutline_protocol::Timeouts::default().stretched(self.slack),
             new_secret: Default::default(),
         }
     }

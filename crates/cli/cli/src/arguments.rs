@@ -1,7 +1,7 @@
 //! The command line.
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use cutline_protocol::{Epoch, Interval};
+use cutline_protocol::{Epoch, Interval, Timeouts};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -247,6 +247,9 @@ pub(crate) struct Run {
     /// How long to wait for enough machines [default: for ever]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) wait: Option<Duration>,
+    /// A machine that is silent for this long has failed; raise it if the network has longer outages
+    #[arg(long, default_value = "4300ms", value_name = "DURATION", value_parser = parse_failure_timeout)]
+    pub(crate) failure_timeout: Timeouts,
     /// A rank or disk that hangs for this long has failed
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) rank_timeout: Duration,
@@ -508,6 +511,12 @@ fn parse_duration(text: &str) -> Result<Duration, String> {
 fn parse_timeout(text: &str) -> Result<Duration, String> {
     let timeout = Some(parse_duration(text)?).filter(|it| *it >= Duration::from_secs(1));
     timeout.ok_or_else(|| "write a time of one second or more".into())
+}
+
+fn parse_failure_timeout(text: &str) -> Result<Timeouts, String> {
+    Timeouts::with_failure(parse_duration(text)?).ok_or_else(|| {
+        format!("write a time from {:?} to {:?}", Timeouts::FAILURE_MIN, Timeouts::FAILURE_MAX)
+    })
 }
 
 fn parse_interval(text: &str) -> Result<Interval, String> {

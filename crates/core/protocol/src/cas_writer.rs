@@ -4,14 +4,11 @@
 //! write, the old record (then it tries again, and only one of the tries can win), or somebody else's.
 //! Between writes it keeps reading, and each read that finds its own record renews the group's lease.
 
-use crate::time::STEADY;
+use crate::time::{READ_EVERY, STEADY, WRITE_PATIENCE};
 use crate::{Record, Time};
 use std::sync::Arc;
 use std::time::Duration;
 
-const READ_EVERY: Duration = Duration::from_millis(300);
-/// A write with no answer after this long is treated as timed out, so that the lease does not lapse behind it.
-const WRITE_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq)]

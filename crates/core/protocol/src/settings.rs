@@ -47,8 +47,7 @@ pub struct Settings {
     pub new_secret: Secret,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
     pub unix_origin: Duration,
-    /// Added to every silence that would cost a rollback, on a machine so overloaded that nodes starve.
-    pub slack: Duration,
+    pub timeouts: crate::Timeouts,
 }
 
 /// What a snapshot can only be resumed as.

@@ -27,8 +27,6 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
 const HEAD_COUNT_GAP_PER_NODE: Duration = Duration::from_micros(250);
-/// A node that was told to suspend stops without a snapshot once it has been this long without a coordinator.
-const ELECTION_PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot start {node}")]
@@ -153,7 +151,8 @@ async fn serve(
     };
     let (now, unix_origin) = (clock::now(), clock::unix_origin());
     let new_secret = Secret(key.derive(&format!("secret of job {}", JobId(me.life.nonce))));
-    let settings = Settings { new_secret, unix_origin, slack: crowd::slack(), ..config.settings.clone() };
+    let timeouts = config.settings.timeouts.stretched(crowd::slack());
+    let settings = Settings { new_secret, unix_origin, timeouts, ..config.settings.clone() };
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),
@@ -291,10 +290,11 @@ impl Driver<'_> {
         }
         let unled_for = self.wait_reporter.unled_for(now);
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.handle_tick(now, &self.node, unled_for));
-        if self.has_notice.load(SeqCst) && unled_for > ELECTION_PATIENCE {
+        // It was told to suspend, and no coordinator will take a snapshot for that.
+        if self.has_notice.load(SeqCst) && unled_for > self.config.settings.timeouts.abandonment() {
             return Some(Ending::Suspended);
         }
-        self.wait_reporter.gives_up(now, self.config.settings.wait)
+        self.wait_reporter.gives_up(now, &self.config.settings)
     }
 
     /// On one machine a death can be seen, which saves waiting for silence.

@@ -42,7 +42,7 @@ impl Obedient {
             heritage: None,
             last_claim: Default::default(),
             unix_origin: Duration::ZERO,
-            slack: Duration::ZERO,
+            timeouts: Default::default(),
             new_secret: Default::default(),
         };
         let [name, address, channel_address, domain, store] = ["n"; 5].map(String::from);

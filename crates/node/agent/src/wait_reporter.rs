@@ -98,9 +98,10 @@ impl WaitReporter {
         now - self.led_at
     }
 
-    /// `wait` is the user's patience. An election takes none of it.
-    pub(crate) fn gives_up(&self, now: Time, wait: Option<Duration>) -> Option<Ending> {
-        (now - self.led_at > wait? + SILENCE * 2).then(|| Ending::TooFewMachines(self.state()))
+    /// An election takes none of the user's patience.
+    pub(crate) fn gives_up(&self, now: Time, settings: &cutline_protocol::Settings) -> Option<Ending> {
+        (now - self.led_at > settings.wait? + settings.timeouts.election())
+            .then(|| Ending::TooFewMachines(self.state()))
     }
 
     fn state(&self) -> String {

@@ -23,8 +23,6 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
 
-/// Longer than any cut that must pass without a rollback, and than it takes to find a dead node.
-const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
 /// After a restore all ranks call their peers at once, which a large network takes a while to get over.
 const UNREACHABLE_AFTER_EACH: Duration = Duration::from_millis(15);
 /// How long a node that is leaving waits for a printer that takes nothing.
@@ -531,9 +529,10 @@ impl ActiveWork {
     }
 
     fn report_unreachable(&self) {
+        let config = &self.job_context.site.config;
         let peers = self.job_context.site.link_broker.unreachable().into_iter();
         let patience =
-            UNREACHABLE_AFTER.max(UNREACHABLE_AFTER_EACH * self.job_context.site.config.working_nodes);
+            config.settings.timeouts.unreachable().max(UNREACHABLE_AFTER_EACH * config.working_nodes);
         let lost = peers.filter(|(_, since)| *since > patience && !self.supervisors.is_empty());
         self.job_context.report(Report::Unreachable(lost.map(|(address, _)| address.to_string()).collect()));
     }

@@ -6,13 +6,9 @@ use crate::group::Pid;
 use crate::network::StreamId;
 use crate::program::Program;
 use crate::rank::{Frame, RankProcess};
-use crate::{Group, Machine, millis, secs};
+use crate::{Group, Machine, millis};
 use cutline_protocol::{Block, BlockNews, BlockState, Incarnation, Launch, Rank, Report, RunFailure};
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-/// A channel that has been stuck for this long is complained of.
-const UNREACHABLE_AFTER: Duration = secs(10);
 
 /// The ranks of one incarnation on one machine.
 pub(super) struct Supervisor {
@@ -204,9 +200,9 @@ impl Group {
         let Some(supervisor) = supervisor.filter(|supervisor| supervisor.incarnation == incarnation) else {
             return;
         };
-        let is_stuck = |stream| {
-            self.network.stuck_since(stream).is_some_and(|since| self.now - since > UNREACHABLE_AFTER)
-        };
+        let patience = cutline_protocol::Timeouts::default().stretched(self.setup.slack).unreachable();
+        let is_stuck =
+            |stream| self.network.stuck_since(stream).is_some_and(|since| self.now - since > patience);
         let stuck =
             supervisor.channels.values().filter(|(_, stream)| is_stuck(*stream)).map(|(machine, _)| *machine);
         let unreachable: BTreeSet<_> = stuck.collect();

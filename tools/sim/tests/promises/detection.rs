@@ -250,3 +250,22 @@ fn a_restore_outwaits_the_lease_of_a_host_that_it_cannot_reach() {
     group.heal();
     group.finish();
 }
+
+#[test]
+fn a_longer_failure_timeout_rides_out_longer_silences_and_still_finds_a_death() {
+    let failure = secs(30);
+    for (victim, silence) in [Group::freeze, Group::isolate].into_iter().flat_map(|it| [(0, it), (1, it)]) {
+        let slack = cutline_protocol::Timeouts::with_failure(failure).unwrap().slack();
+        let mut group = Setup { slack, ..Setup::of(3, 1) }.running_under(Machine(0));
+        silence(&mut group, Machine(victim));
+        group.pass(secs(22));
+        group.heal();
+        group.thaw(Machine(victim));
+        group.next_commit();
+        assert_eq!(group.rollbacks(), 0);
+        group.cut_power(Machine(victim));
+        assert!((failure - secs(1)..failure + secs(1)).contains(&group.until_lost(Machine(victim))));
+        group.next_restore();
+        group.finish();
+    }
+}

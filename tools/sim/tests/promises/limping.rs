@@ -133,6 +133,21 @@ fn two_slow_hosts_are_moved_at_once_as_far_as_there_are_spares() {
     }
 }
 
+#[test]
+fn a_slow_host_that_falls_silent_and_comes_back_is_the_last_choice() {
+    let mut group = lasting(3, 2).running_under(Machine(0));
+    group.slow_down(Machine(1), Part::Processor, 20);
+    group.pass(secs(15));
+    group.freeze(Machine(1));
+    group.next_restore();
+    group.thaw(Machine(1));
+    group.pass(secs(5));
+    assert_eq!(group.orders().unwrap().avoided.len(), 1);
+    group.destroy(Machine(2));
+    group.next_restore();
+    assert!(!group.hosts().contains(&Machine(1)));
+}
+
 /// The spares join after the only commit, so none of them holds a piece.
 fn with_empty_spares(replicas: u32) -> Group {
     let mut group =

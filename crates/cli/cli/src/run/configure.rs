@@ -81,7 +81,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             last_claim: Default::default(),
             new_secret: Default::default(),
             unix_origin: Default::default(),
-            slack: Default::default(),
+            timeouts: run.failure_timeout,
         },
         programs,
         archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),

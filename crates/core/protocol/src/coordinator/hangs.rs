@@ -102,7 +102,8 @@ impl Coordinator {
     fn judge_hang(&mut self, now: Time, life: AgentInstance, hang: &Hang, is_common: bool) {
         let timeout = self.settings.rank_timeout;
         // The witnesses need this long to notice a hang of their own, and to say so.
-        let hearing = (timeout / 2).max(hang_notice(timeout) + HEARTBEAT * 15) + self.settings.slack;
+        let hearing =
+            (timeout / 2).max(hang_notice(timeout) + HEARTBEAT * 15) + self.settings.timeouts.slack();
         let excuse = match hang.is_overdue {
             false => None,
             true if is_common => Some("other machines hang too, so the job waits for their file system"),

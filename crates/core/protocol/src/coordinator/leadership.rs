@@ -7,7 +7,7 @@ use super::members::Members;
 use super::phase::Phase;
 use super::schedule::Schedule;
 use crate::cas_writer::CasWriter;
-use crate::time::{LEASE, SILENCE};
+use crate::time::LEASE;
 use crate::{
     Epoch, Event, History, Host, Incarnation, JobId, LedgerAnswer, Member, Record, Settings, Term, Time,
 };
@@ -103,7 +103,7 @@ impl Coordinator {
 
     /// True if it has been without the ledger for so long that another had better try.
     pub(crate) fn has_lost_the_ledger(&self, now: Time) -> bool {
-        now - self.vouched_at().max(self.awake_since) > SILENCE * 2 + self.settings.slack
+        now - self.vouched_at().max(self.awake_since) > self.settings.timeouts.election()
             && !self.is_leaving()
     }
 

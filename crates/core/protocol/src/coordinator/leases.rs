@@ -3,13 +3,10 @@
 //! A lease covers a whole incarnation, and is handed down the tree without ever growing. No rank, however
 //! cut off, can therefore hold one that ends later than the last that a coordinator granted.
 
-use crate::time::{LEAP, LEASE, SILENCE};
+use crate::time::{LEAP, LEASE, LEASE_MARGIN, SILENCE};
 use crate::{AgentInstance, Incarnation, Record, Stamp, Term, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
-
-/// Allows for clocks that run up to 5% apart.
-const MARGIN: Duration = Duration::from_millis(LEASE.as_millis() as u64 / 20);
 
 /// What a host knows of the leases: its coordinator grants none beyond [`SILENCE`] after the sending of the last
 /// heartbeat that this host has echoed. So a host that takes over from a silent coordinator has little left to outwait.
@@ -59,8 +56,9 @@ impl Leases {
     pub(super) fn handle_time(&mut self, now: Time) {
         let before = std::mem::replace(&mut self.watched_at, now);
         if now - before > LEAP {
-            let running =
-                [&mut self.end_at, &mut self.fenced_end_at].into_iter().filter(|end| **end + MARGIN > before);
+            let running = [&mut self.end_at, &mut self.fenced_end_at]
+                .into_iter()
+                .filter(|end| **end + LEASE_MARGIN > before);
             running.for_each(|end| *end = *end + (now - before));
         }
     }
@@ -85,6 +83,6 @@ impl Leases {
     }
 
     pub(super) fn are_outwaited(&self, now: Time) -> bool {
-        now >= self.fenced_end_at + MARGIN
+        now >= self.fenced_end_at + LEASE_MARGIN
     }
 }

@@ -3,7 +3,7 @@
 use super::holders::Holders;
 use super::patience::Patience;
 use crate::crowd::Crowd;
-use crate::time::{HEARTBEAT, SILENCE};
+use crate::time::{FRESH, SILENCE};
 use crate::{AgentInstance, Event, HangKind, Member, NodeReport, SlowCause, SlowNode, Stamp, Status, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,8 +11,6 @@ use std::time::Duration;
 
 /// A node is admitted only on the echo of a recent heartbeat, so a status that lay in a buffer raises no ghost.
 const ECHO_HEARTBEATS_MAX: u64 = 15;
-/// How recently a node must have been heard not to be late, and for its copies to count towards a commit.
-const FRESH: Duration = HEARTBEAT.saturating_mul(6);
 
 #[derive(Clone, Debug)]
 pub(super) struct Members {
@@ -301,12 +299,12 @@ impl Members {
         &mut self,
         now: Time,
         is_in_touch: bool,
-        slack: Duration,
+        timeouts: crate::Timeouts,
         dead: &BTreeSet<AgentInstance>,
         events: &mut Vec<Event>,
     ) {
         let late = self.entries.values().filter(|entry| now - entry.heard_at > FRESH).count();
-        let patience = self.patience.review(now, Crowd::among(self.entries.len()), late) + slack;
+        let patience = self.patience.review(now, Crowd::among(self.entries.len()), late, timeouts);
         let is_lost =
             |life, entry: &Entry| dead.contains(life) || (is_in_touch && now - entry.heard_at > patience);
         let lost: Vec<_> =

@@ -277,7 +277,7 @@ impl Coordinator {
         if let Some(exit_code) = self.record.exit_code {
             return self.finish(now, exit_code);
         }
-        self.members.drop_lost(now, contact.is_steady(now), self.settings.slack, dead, &mut self.events);
+        self.members.drop_lost(now, contact.is_steady(now), self.settings.timeouts, dead, &mut self.events);
         self.tend_hangs(now);
         self.tend_slow_nodes(now);
         self.copies.review(now, &self.members, &mut self.events);

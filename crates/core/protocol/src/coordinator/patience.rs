@@ -4,9 +4,9 @@
 //! a node above them in the tree: that is a *turmoil*. And where one machine has stalled and come back, another
 //! of a thousand will soon stall for longer.
 
-use crate::Time;
 use crate::crowd::Crowd;
-use crate::time::{ABANDONED_AFTER, SILENCE};
+use crate::time::SILENCE;
+use crate::{Time, Timeouts};
 use std::time::Duration;
 
 /// More that are late at once make a turmoil. Fewer than the children of one node.
@@ -35,17 +35,17 @@ impl Patience {
     }
 
     /// Returns how long a member may have been silent, given how many are `late`.
-    pub(super) fn review(&mut self, now: Time, crowd: Crowd, late: usize) -> Duration {
+    pub(super) fn review(&mut self, now: Time, crowd: Crowd, late: usize, timeouts: Timeouts) -> Duration {
         self.crowd = crowd;
         if late > LATE_MAX && !crowd.is_empty() {
             self.turmoil_until = now + AFTERMATH;
         }
         if self.is_in_turmoil(now) {
-            ABANDONED_AFTER
+            timeouts.abandonment()
         } else if now < self.wary_until {
-            SILENCE * 3 / 2
+            timeouts.failure_after_near_miss()
         } else {
-            SILENCE
+            timeouts.failure()
         }
     }
 }

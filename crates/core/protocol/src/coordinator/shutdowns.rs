@@ -57,7 +57,7 @@ impl Coordinator {
     fn lone_shutdowns(&self, now: Time) -> impl Iterator<Item = (AgentInstance, Time)> {
         let is_alone = !self.shutdowns.is_empty() && !self.is_suspension_wished();
         let all = self.shutdowns.iter().map(|(&life, &since)| (life, since));
-        all.filter(move |(_, since)| is_alone && now - *since > SPREAD + self.settings.slack)
+        all.filter(move |(_, since)| is_alone && now - *since > SPREAD + self.settings.timeouts.slack())
     }
 
     fn is_working(&self, life: AgentInstance) -> bool {

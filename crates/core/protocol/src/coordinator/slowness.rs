@@ -39,6 +39,8 @@ pub(super) struct Slowness {
     /// When there last was a sign against each node of the record's list.
     seen_at: BTreeMap<AgentInstance, Time>,
     announced_at: BTreeMap<(AgentInstance, SlowCause), Time>,
+    /// Slow nodes that were then lost, and when. Silence is only the worst form of slowness, so they may be back.
+    lost: BTreeMap<AgentInstance, Time>,
     /// A move is waiting for a commit newer than this, until then.
     departure: Option<(Epoch, Time)>,
     /// When the restore that is under way was first seen.
@@ -160,18 +162,23 @@ impl Coordinator {
                 (SlowState::Lasting, SlowCause::Disk) => TEN_MINUTES,
                 _ => LASTING,
             };
-            if self.members.contains(slow.life) && now - last < memory {
+            if !self.members.contains(slow.life) {
+                self.slowness.lost.extend((slow.cause != SlowCause::Imbalance).then_some((slow.life, now)));
+            } else if now - last < memory {
                 seen_at.insert(slow.life, last);
             }
         }
         self.record.slow_nodes.retain(|slow| seen_at.contains_key(&slow.life));
         self.slowness.seen_at = seen_at;
+        self.slowness.lost.retain(|_, at| now - *at < PROBATION);
+        self.slowness.lost.iter().for_each(|(&life, &at)| self.members.avoid(life, at + PROBATION));
         self.slowness.announced_at.retain(|_, at| now - *at < TEN_MINUTES);
     }
 
     fn name_outliers(&mut self, now: Time, found: Outliers) {
         for ((life, cause), reason) in found {
-            let lasted = (now - self.slowness.since[&(life, cause)]).saturating_sub(self.settings.slack);
+            let lasted =
+                (now - self.slowness.since[&(life, cause)]).saturating_sub(self.settings.timeouts.slack());
             let is_imbalance = cause == SlowCause::Imbalance;
             let list = &self.record.slow_nodes;
             let place = list.iter().position(|it| it.life == life);

@@ -2,7 +2,6 @@
 
 use super::Coordinator;
 use super::phase::Phase;
-use crate::time::SILENCE;
 use crate::{AgentInstance, Ending, Host, Rank, RunFailure, Stage, Stamp, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -46,7 +45,7 @@ impl Coordinator {
     fn is_lost(&self, now: Time, host: &Host, dead: &BTreeSet<AgentInstance>) -> bool {
         let may_still_come = matches!(self.phase, Phase::Inheriting { predecessor } if predecessor != host.life)
             && self.members.is_new()
-            && now - self.stood_at < SILENCE
+            && now - self.stood_at < self.settings.timeouts.failure()
             && !dead.contains(&host.life)
             && !self.members.has_name(&host.name);
         !self.members.contains(host.life) && !may_still_come

@@ -5,12 +5,11 @@
 
 use crate::cas_writer::Contact;
 use crate::crowd::Crowd;
-use crate::time::SILENCE;
-use crate::{JobId, Knowledge, LedgerAnswer, Member, Record, Term, Time};
+use crate::time::{LOOK_AFTER, SILENCE};
+use crate::{JobId, Knowledge, LedgerAnswer, Member, Record, Term, Time, Timeouts};
 use std::sync::Arc;
 use std::time::Duration;
 
-const LOOK_AFTER: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const TURN: Duration = Duration::from_millis(150);
 /// Those further down the roster wait until a new coordinator has had ample time to reach them.
@@ -52,7 +51,7 @@ pub(crate) struct Outlook {
     /// In the roster, not counting the coordinator.
     pub(crate) place: usize,
     pub(crate) crowd: Crowd,
-    pub(crate) slack: Duration,
+    pub(crate) timeouts: Timeouts,
 }
 
 impl Outlook {
@@ -145,12 +144,13 @@ impl Election {
             _ => self.term_found_at + outlook.crowd.times(CROWD_JOIN_EACH),
         };
         let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32 + outlook.wait_in_crowd();
-        now - silent_since >= SILENCE * LONELY_FACTOR.pow(lonely_terms) + turn + outlook.slack
+        now - silent_since >= SILENCE * LONELY_FACTOR.pow(lonely_terms) + turn + outlook.timeouts.slack()
     }
 
     /// Whether the job that was just read has gone without a write for longer than any election takes.
-    pub(crate) fn is_deserted(&self, now: Time) -> bool {
-        now - self.write_found_at >= SILENCE * 2 && self.contact.is_some_and(|contact| contact.is_steady(now))
+    pub(crate) fn is_deserted(&self, now: Time, timeouts: Timeouts) -> bool {
+        now - self.write_found_at >= timeouts.election()
+            && self.contact.is_some_and(|contact| contact.is_steady(now))
     }
 
     /// This node was deposed from an office in which it had no other node with it.

@@ -4,7 +4,6 @@ use super::Node;
 use super::election::{Finding, Outlook};
 use crate::coordinator::{LeaseBound, ledger_is_behind};
 use crate::crowd::Crowd;
-use crate::time::ABANDONED_AFTER;
 use crate::tree::Grant;
 use crate::{Ending, LedgerAnswer, LedgerRequest, LinkId, Record, Stamp, Time};
 
@@ -15,7 +14,7 @@ impl Node {
             self.election_ticket = Some(self.ask(LedgerRequest::Read));
         }
         let heard_at = self.branch.uplink.heard_at();
-        let patience = ABANDONED_AFTER + self.settings.slack;
+        let patience = self.settings.timeouts.abandonment();
         if heard_at.is_some_and(|heard_at| now - heard_at.max(self.awake_since) > patience) {
             self.agent.handle_abandonment(&mut self.actions);
         }
@@ -60,7 +59,7 @@ impl Node {
             },
             Finding::Job(found) if self.would_replace(&found) => {
                 // A machine that joins a running job has been given the same command, `--fresh` and all.
-                if found.ended().is_some() || self.election.is_deserted(now) {
+                if found.ended().is_some() || self.election.is_deserted(now, self.settings.timeouts) {
                     self.stand(now, Some(found));
                 } else {
                     self.take_bearings();
@@ -112,7 +111,7 @@ impl Node {
             coordinator_is_dead: coordinator.is_some_and(|life| self.dead.contains(&life)),
             place: self.branch.place().map_or(drawn, |place| place.saturating_sub(1)),
             crowd: Crowd::among(self.settings.shape.blocks as usize),
-            slack: self.settings.slack,
+            timeouts: self.settings.timeouts,
         }
     }
 

@@ -10,7 +10,7 @@ mod leading;
 use crate::agent::Agent;
 use crate::coordinator::{Coordinator, LeaseBound};
 use crate::crowd::Crowd;
-use crate::time::{HEARTBEAT, LEAP, SILENCE};
+use crate::time::{LEAP, SILENCE, STALL};
 use crate::tree::{Branch, ReportPriority};
 use crate::{
     AgentInstance, DesiredState, Down, Ending, Event, Incarnation, Knowledge, LedgerAnswer, LedgerRequest,
@@ -21,9 +21,6 @@ use election::Election;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-
-/// A node that was not called for this long was frozen or starved, and cannot say who else was silent.
-const STALL: Duration = HEARTBEAT.saturating_mul(4);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {

@@ -10,18 +10,15 @@
 
 use super::abridged::Crossed;
 use super::{Down, LinkId, ReportPriority, Up};
-use crate::time::SILENCE;
+use crate::time::{LOYALTY, SILENCE, STALE_AFTER};
 use crate::{Action, DesiredState, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-const STALE_AFTER: Duration = Duration::from_millis(900);
 const SEARCH_EVERY: Duration = Duration::from_millis(300);
 const MOVE_EVERY: Duration = Duration::from_secs(3);
 /// How long a new connection has to bring a heartbeat.
 const TRIAL: Duration = Duration::from_secs(3);
-/// Time for an election, and for the first level to find its winner.
-const LOYALTY: Duration = Duration::from_secs(8);
 /// A longer way down the tree may deliver a heartbeat this much later and still count as working.
 const HEARTBEATS_BEHIND_MAX: u64 = 2;
 
