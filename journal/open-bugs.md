@@ -77,6 +77,5 @@ It goes strictly by what the bug's page shows:
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
 | [B981](bug-981-from-undoes-confirmed-files.md) | not reached | A cure is named, and has not been built. |
 | [B982](bug-982-open-input-grows.md) | not reached | Two cures are named, and neither has been built. |
-| [B983](bug-983-signal-would-end-the-deadlock.md) | not reached | A cure is named, and has not been built. |
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |

@@ -5,8 +5,13 @@
 
 #include <mpi.h>
 #include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 static char block[1 << 22];
@@ -20,6 +25,25 @@ static void *send_once_cured(void *unused) {
     await_cue("cured");
     MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
     return unused;
+}
+
+static sem_t signalled;
+
+static void note_signal(int signal) { sem_post(&signalled); }
+
+static void *send_once_signalled(void *unused) {
+    while (sem_wait(&signalled) || !cued("cured")) continue;
+    return send_once_cured(unused);
+}
+
+/* The timers repeat, but not before the test has sent their signal itself. */
+static void expect_signal(const char *way) {
+    timer_t timer;
+    sem_init(&signalled, 0, 0), signal(SIGALRM, note_signal), signal(SIGCHLD, note_signal);
+    if (strstr(way, "interval")) setitimer(ITIMER_REAL, &(struct itimerval){{3600}, {3600}}, NULL);
+    if (strstr(way, "posix") && !timer_create(CLOCK_MONOTONIC, NULL, &timer))
+        timer_settime(timer, 0, &(struct itimerspec){{3600}, {3600}}, NULL);
+    if (strstr(way, "child") && !fork()) await_cue("cured"), _exit(0);
 }
 
 static void deadlock(const char *way) {
@@ -49,6 +73,9 @@ int main(int argc, char **argv) {
         }
         if (!strcmp(way, "helper-thread")) {
             pthread_create(&helper, NULL, send_once_cured, NULL), receive(NULL), pthread_join(helper, NULL);
+        } else if (strstr(way, "signal")) {
+            expect_signal(way), pthread_create(&helper, NULL, send_once_signalled, NULL);
+            receive(NULL), pthread_join(helper, NULL), wait(NULL);
         } else {
             send_once_cured(NULL), receive(NULL);
         }

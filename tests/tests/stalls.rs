@@ -1,6 +1,7 @@
 //! What real ranks report of their waits. The policy that follows from it is tested in the simulator.
 
 use cutline_tests::{Job, Mpi, Workload};
+use rustix::process::Signal;
 
 fn start_waiting(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
     let plan = Workload::new(2, mpi.program("waits")).on(mpi).arg(way).protected();
@@ -54,6 +55,18 @@ fn a_rank_that_a_thread_or_a_file_will_bring_on_gets_a_warning_and_no_more() {
         job.next_where("warning", |it| it.text("message").contains("proves no deadlock"));
         job.fresh_commit();
         job.cue("cured");
+        job.wait().exits_with(0);
+        assert_eq!([job.all("job_stalled"), job.all("restore_started")], [[], []]);
+    }
+}
+
+#[test]
+fn nor_is_a_deadlock_proved_while_a_timer_or_a_child_could_wake_a_thread() {
+    let ways = ["interval", "posix", "child"].map(|source| format!("thread-signal-{source}"));
+    for mut job in ways.map(|way| start_waiting(Mpi::OpenMpi, &way, "off", "1s")) {
+        job.next_where("warning", |it| it.text("message").contains("proves no deadlock"));
+        job.cue("cured");
+        job.signal_rank(0, Signal::ALARM);
         job.wait().exits_with(0);
         assert_eq!([job.all("job_stalled"), job.all("restore_started")], [[], []]);
     }

@@ -11,6 +11,7 @@ mod fork;
 mod group;
 mod other_threads;
 mod record;
+mod signal_sources;
 mod startup_order;
 mod stores;
 mod streams;

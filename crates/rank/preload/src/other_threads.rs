@@ -81,7 +81,7 @@ fn open(path: &str) -> Option<OwnedFd> {
     rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
-fn read(path: &str) -> Option<String> {
+pub(crate) fn read(path: &str) -> Option<String> {
     let (file, mut bytes, mut chunk) = (open(path)?, Vec::new(), [0; 4096]);
     while let len @ 1.. = rustix::io::read(&file, &mut chunk).ok()? {
         bytes.extend_from_slice(&chunk[..len]);

@@ -3,7 +3,7 @@
 //! Only [`WaitKind::Blocked`] can cost a restore, and it rests on no measure of time. Processor time only tells a loop of
 //! tests from work, for the sake of a warning.
 
-use crate::{agent, endpoint, other_threads};
+use crate::{agent, endpoint, other_threads, signal_sources};
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::syscall;
 use cutline_mpi::Poller;
@@ -142,18 +142,8 @@ fn are_blocked(pollers: &[Poller], polls_min: u32) -> bool {
 }
 
 fn is_all_else_asleep(pollers: &[Poller]) -> bool {
-    !is_alarm_set() && other_threads::are_all_asleep(&Vec::from_iter(pollers.iter().map(|it| it.thread_id)))
-}
-
-/// A program may limit its wait with `alarm`. A timer that repeats is a profiler's or a heartbeat's, and never runs out.
-fn is_alarm_set() -> bool {
-    // SAFETY: zeros are a valid `itimerval`, and the kernel fills in one.
-    let timer = unsafe {
-        let mut timer: libc::itimerval = std::mem::zeroed();
-        syscall(libc::SYS_getitimer, [libc::ITIMER_REAL as usize, &raw mut timer as usize]);
-        timer
-    };
-    !duration(timer.it_value).is_zero() && duration(timer.it_interval).is_zero()
+    !signal_sources::exist()
+        && other_threads::are_all_asleep(&Vec::from_iter(pollers.iter().map(|it| it.thread_id)))
 }
 
 fn duration(time: libc::timeval) -> Duration {
