@@ -1,5 +1,6 @@
 # make demo      carry a coupled climate model through a machine's death
 # make test      formatting, lints and every test
+# make test-quick  the tests that start no whole job: unit tests, the simulator, the store and the rollback
 # make test-nfs  jobs on a real NFS server, in emulated machines; ONLY=WORDS for the tests named so
 # make known-issues  the tests that show the open bugs, and are expected to fail
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
@@ -43,6 +44,11 @@ test: lint released
 	then cargo nextest run --workspace || { scripts/failures.py; exit 1; }; cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
 
+test-quick: setup-tests
+	if cargo nextest --version >/dev/null 2>&1; \
+	then cargo nextest run --workspace --exclude cutline-tests; \
+	else cargo test --workspace --exclude cutline-tests --no-fail-fast; fi
+
 # Each of these tests boots four machines, and wants about four cores.
 test-nfs: setup-tests
 	@scripts/unpack-guest.sh
@@ -79,4 +85,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released install dist test test-nfs known-issues soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released install dist test test-quick test-nfs known-issues soak fuzz planted lint setup setup-tests clean
