@@ -12,6 +12,7 @@ mod group;
 mod load;
 mod other_threads;
 mod record;
+mod signal_sources;
 mod startup_order;
 mod stores;
 mod streams;
