@@ -124,9 +124,13 @@ impl Lan {
 
     /// Limits what each machine can send.
     pub fn throttle(&self, mbit_per_s: u32) {
+        (0..MACHINES_MAX).for_each(|machine| self.throttle_one(machine, mbit_per_s));
+    }
+
+    pub fn throttle_one(&self, machine: usize, mbit_per_s: u32) {
         let limit =
             format!("tc qdisc replace dev eth0 root tbf rate {mbit_per_s}mbit burst 100k latency 50ms");
-        self.places[..MACHINES_MAX].iter().for_each(|place| _ = place.shell(&limit).unwrap());
+        self.places[machine].shell(&limit).unwrap();
     }
 
     /// Resets every TCP connection between this machine and another. Returns how many there were.

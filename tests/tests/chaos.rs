@@ -44,6 +44,28 @@ fn a_rank_and_a_disk_that_hang_break_no_promise() {
 }
 
 #[test]
+fn a_slow_disk_link_and_processor_are_each_named_and_left_behind() {
+    Chaos::check(3, 3, Files::Shared, |chaos| {
+        chaos.round_until_replaced(
+            &[Blow::new(SlowDisk, HostOf(0)), Blow::new(SlowLink, HostOf(2))],
+            &["disk", "link"],
+        );
+        chaos.round_until_replaced(&[Blow::new(SlowProcessor, HostOf(4))], &["processor"]);
+    });
+}
+
+#[test]
+#[ignore = "takes five minutes"]
+fn random_faults_beside_a_machine_that_limps_break_no_promise() {
+    let mut dice = Rng::with_seed(seed());
+    let (nodes, spares) = [(2, 1), (3, 0), (3, 2)][seed() as usize % 3];
+    let files = [Files::Shared, Files::Local][seed() as usize % 2];
+    Chaos::check(nodes, spares, files, |chaos| {
+        (0..6).for_each(|_| chaos.round(&Blow::after_limping(&mut dice)))
+    });
+}
+
+#[test]
 fn files_on_the_machines_own_disks_follow_their_ranks_and_leave_nothing_behind() {
     Chaos::check(3, 1, Files::Local, |chaos| {
         chaos.round(&[Blow::new(Kill, At("counted")).lasting(6000)]);

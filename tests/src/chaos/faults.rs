@@ -30,6 +30,11 @@ pub enum Fault {
     StopRank,
     /// The disk of a host's `--dir`, until the job has been restored without it and has committed.
     HangDisk,
+    /// These three last until the round is mended.
+    SlowDisk,
+    SlowLink,
+    /// For the machine's ranks.
+    SlowProcessor,
 }
 
 use Fault::*;
@@ -49,7 +54,7 @@ impl Fault {
     }
 
     pub(super) fn needs_a_lan(self) -> bool {
-        matches!(self, Unplug | Mute | Deafen | CutFromNeighbour | ResetConnections | Throttle)
+        matches!(self, Unplug | Mute | Deafen | CutFromNeighbour | ResetConnections | Throttle | SlowLink)
     }
 }
 
@@ -60,6 +65,8 @@ pub enum Target {
     Worker,
     /// Counted among those that are running, round and round.
     Machine(usize),
+    /// The machine that runs this rank.
+    HostOf(usize),
     /// Whoever gets there first, at that very moment. Only for a healthy job, which is sure to get there.
     At(&'static str),
 }
@@ -91,6 +98,13 @@ impl Blow {
         let second = Self::random(dice);
         let fits = second.fault != Suspend && !(first.fault.loses_a_disk() && second.fault.loses_a_disk());
         [first].into_iter().chain(fits.then_some(second)).collect()
+    }
+
+    /// A machine that limps, for so long that it is sometimes replaced, and then an ordinary blow.
+    pub fn after_limping(dice: &mut Rng) -> [Self; 2] {
+        let limp = [SlowDisk, SlowLink, SlowProcessor][dice.usize(..3)];
+        let second = std::iter::repeat_with(|| Self::random(dice)).find(|it| it.fault != Suspend).unwrap();
+        [Self::new(limp, Target::Machine(dice.usize(..840))).lasting(dice.u64(5000..50_000)), second]
     }
 
     /// Always two, each left to take effect for up to 7 s. Neither waits for a named point, which needs a healthy job.

@@ -43,6 +43,8 @@ pub struct Chaos {
     has_lan: bool,
     /// The machine whose disk has been put by, to come back as an old one.
     backed_up: Option<usize>,
+    /// The machines that have been slowed down in this round, and by what.
+    limping: Vec<(usize, Option<crate::cgroup::Group>)>,
     rounds: usize,
     last_step: Option<u64>,
 }
@@ -98,6 +100,7 @@ impl Chaos {
             files,
             has_lan,
             backed_up: None,
+            limping: Vec::new(),
             rounds: 0,
             last_step: None,
         }
@@ -113,12 +116,35 @@ impl Chaos {
         self.play(blows, |chaos| drop(chaos.cluster.fresh_commit()));
     }
 
-    fn play(&mut self, blows: &[Blow], recover: fn(&mut Self)) {
+    /// Mends nothing until each machine that the blows have slowed down has been named for its `part`, and has lost its ranks.
+    pub fn round_until_replaced(&mut self, blows: &[Blow], parts: &[&str]) {
+        self.deal(blows);
+        for (machine, _) in &self.limping {
+            let is_named = |event: &Event| {
+                event["node"] == self.cluster.name_of(*machine)
+                    && parts.iter().any(|part| event["reason"].as_str().unwrap().contains(part))
+            };
+            patiently("it to be named", || self.cluster.all("node_slow").iter().any(is_named).then_some(()));
+        }
+        for machine in Vec::from_iter(self.limping.iter().map(|(machine, _)| *machine)) {
+            self.cluster.wait_until("its ranks to be moved", |it| {
+                (0..RANKS).all(|rank| it.machine_of(rank) != machine)
+            });
+        }
+        self.cluster.fresh_commit();
+        self.round(&[]);
+    }
+
+    fn deal(&mut self, blows: &[Blow]) {
         for blow in blows {
             println!("{:.3} round {}: {blow:?}", recorder::now(), self.rounds);
             self.strike(blow);
             sleep(blow.pause);
         }
+    }
+
+    fn play(&mut self, blows: &[Blow], recover: fn(&mut Self)) {
+        self.deal(blows);
         self.mend();
         recover(self);
         self.rounds += 1;
@@ -160,6 +186,7 @@ impl Chaos {
     fn mend(&mut self) {
         self.recorder.all_come_back();
         self.cluster.lan.heal();
+        self.limping.drain(..).filter_map(|(_, group)| group).for_each(crate::cgroup::Group::release);
         let running = self.cluster.machines();
         for machine in 0..self.disks.len() {
             if running.contains(&machine) {

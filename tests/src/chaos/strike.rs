@@ -2,6 +2,7 @@
 
 use super::faults::RESTORE_POINTS;
 use super::{Blow, Chaos, Disk, Fault, Target};
+use crate::cgroup::Group;
 use crate::procfs::{is_stopped, parent_of};
 use crate::{Lan, patiently};
 use rustix::process::{Pid, Signal, kill_process};
@@ -14,6 +15,7 @@ impl Chaos {
             _ if running.is_empty() => return self.mend(),
             Target::Coordinator => self.cluster.coordinator(),
             Target::Worker => self.cluster.worker(),
+            Target::HostOf(rank) => self.cluster.machine_of(rank),
             Target::Machine(count) => running[count % running.len()],
             Target::At(point) => self.trap(point),
         };
@@ -50,7 +52,19 @@ impl Chaos {
                 self.cluster.next("restore_finished");
                 self.cluster.fresh_commit();
             }
-            Fault::HangDisk => {}
+            Fault::SlowDisk if self.disks[machine][0].is_mounted() => {
+                let group = Group::with_writes_per_second(&self.disks[machine][0].folder, 1 << 20);
+                self.slow_down(machine, group, self.cluster.processes_of(machine));
+            }
+            Fault::HangDisk | Fault::SlowDisk => {}
+            Fault::SlowProcessor => {
+                let ranks = self.cluster.processes(machine, "witness");
+                self.slow_down(machine, Group::with_processor_percent(1), ranks);
+            }
+            Fault::SlowLink => {
+                lan.throttle_one(machine, 10);
+                self.limping.push((machine, None));
+            }
             Fault::KillEtcd => _ = self.signal_one(machine, "etcd", Signal::KILL),
             Fault::Kill => self.kill(machine, false),
             Fault::Freeze => {
@@ -90,6 +104,13 @@ impl Chaos {
             Fault::CutFromNeighbour => lan.cut(&[machine], &[(machine + 1) % self.disks.len()]),
             Fault::Throttle => lan.throttle(40),
             Fault::ResetConnections => _ = lan.reset_connections(machine),
+        }
+    }
+
+    fn slow_down(&mut self, machine: usize, group: Option<Group>, processes: Vec<Pid>) {
+        if let Some(group) = group {
+            processes.into_iter().for_each(|pid| _ = group.admit(pid));
+            self.limping.push((machine, Some(group)));
         }
     }
 

@@ -58,7 +58,7 @@ impl Cluster {
         self.processes_of(machine).into_iter().filter(is_named).collect()
     }
 
-    fn processes_of(&self, machine: usize) -> Vec<Pid> {
+    pub(crate) fn processes_of(&self, machine: usize) -> Vec<Pid> {
         let session = Pid::from_child(&self.commands[&machine]);
         self.sandbox
             .processes()
