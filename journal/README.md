@@ -15,6 +15,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [restoring-sooner](restoring-sooner.md) | Using the seconds in which a dead node is waited for |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
+| [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
+| [far-copies](far-copies.md) | Keeping copies, and etcd's members, away from their neighbours |
 | [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |
 
 ## Messages
