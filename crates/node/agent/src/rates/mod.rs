@@ -87,7 +87,9 @@ fn report_for_ever(shared: &Weak<Shared>, inputs: &Inputs) {
         let loads = lock(&LOADS).clone();
         let (processor, load) = processor.read(&loads);
         let (disk, link) = (lock(&shared.disk).read(), lock(&shared.link).rate());
-        inputs.report(Report::Rates(Rates { processor, disk, link, load }));
+        let rates = Rates { processor, disk, link, load };
+        tracing::trace!("{rates:?}");
+        inputs.report(Report::Rates(rates));
     }
 }
 
