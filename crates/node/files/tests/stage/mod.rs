@@ -6,6 +6,7 @@ mod shelf;
 
 use cutline_files::{FileManager, Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Precedent};
+use cutline_undo::identity::Medium;
 pub(crate) use rank::Rank;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps};
 pub(crate) use shelf::Shelf;
@@ -41,7 +42,10 @@ impl Stage {
     }
 
     pub(crate) fn within(folder: &Path, seed: u64) -> Self {
-        let [work, journal] = [folder, Path::new("/dev/shm")].map(|it| tempfile::tempdir_in(it).unwrap());
+        // FUSE is refused unless it has the journal too.
+        let is_fuse = Medium::of(fs::File::open(folder).unwrap()).unwrap() == Medium::Unknown;
+        let [work, journal] = [folder, if is_fuse { folder } else { Path::new("/dev/shm") }]
+            .map(|it| tempfile::tempdir_in(it).unwrap());
         let stage = Self { work, journal, precedent: Precedent { has_run: false }, stops_if_taken: true };
         stage.replace_disk(seed);
         stage
