@@ -25,4 +25,11 @@ The older check at each cut stays.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
 
-**Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).
+**Since then.** The searches of generated code gave way to [a refusal of executable memory](stated-identity-and-seals.md), which spared stacks and the C library. Those are closed too, by the processor: no memory is both writable and executable.
+
+- The C library cannot be made writable. Its exception was for MPI libraries' memory hooks, which cutline turns off anyway.
+- Stacks lose the right to execute, at the start and after each `dlopen`. A jump there faults, and `trampolines.rs` carries out the compiler's trampoline, which only loads constants and jumps. Any other code is refused.
+- Before Linux 5.8 a program with an executable stack gets `READ_IMPLIES_EXEC`, so its heap was executable too. That flag is cleared. No such kernel was at hand, so this is untested.
+
+A seccomp filter by instruction pointer lost. It outlives `exec`, where a child's libraries can lie at those addresses, a stack can grow out of its range, and it would have missed that heap.
+The cost is a signal for each call through a trampoline, on old kernels only; it was not timed. The tests are `without_syscall_user_dispatch_generated_code_is_refused_before_it_runs` and `without_syscall_user_dispatch_fortran_may_pass_nested_procedures`.

@@ -231,7 +231,7 @@ fn without_syscall_user_dispatch_code_that_makes_its_own_calls_is_refused_before
 #[test]
 fn without_syscall_user_dispatch_generated_code_is_refused_before_it_runs() {
     let workload = |how| Workload::new(1, program("syscalls/generates")).arg(how);
-    for how in ["sealed", "writable", "aliased", "patched"] {
+    for how in ["sealed", "writable", "aliased", "patched", "libc", "stack", "thread"] {
         let mut job = as_on_an_old_kernel(&workload(how)).start();
         job.wait().exits_with(2).says("generated code").says("Linux 5.11");
         assert!(!job.sandbox.path("work/unseen").exists());
@@ -244,6 +244,17 @@ fn without_syscall_user_dispatch_generated_code_is_refused_before_it_runs() {
         .start_in(sandbox)
         .wait()
         .exits_with(0);
+}
+
+#[test]
+fn without_syscall_user_dispatch_fortran_may_pass_nested_procedures() {
+    let nested = program("syscalls/nested");
+    let in_a_child = Workload::new(1, "sh").arg("-c").arg("../bin/nested && :");
+    for workload in [Workload::new(1, &nested), in_a_child] {
+        let sandbox = workload.sandbox();
+        sandbox.install(&nested);
+        assert_eq!(as_on_an_old_kernel(&workload).start_in(sandbox).finish().exits_with(0).stdout, "231\n");
+    }
 }
 
 #[test]

@@ -61,6 +61,7 @@ extern "C" fn check() {
     if (hooks().has_job_ended)() {
         return;
     }
+    crate::generated_code::seal_writable_memory();
     let Some(objects) = object::all_loaded() else {
         refuse("loads libraries with dlmopen or LD_AUDIT, and so makes system calls", "");
     };

@@ -49,13 +49,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
                 _ => {}
             }
         }
+        let arguments = generated_code::restrict(number, arguments, is_ours);
         Outcome::Done(match row.action {
-            Action::Files if generated_code::concerns(number) => keeping_errno(|| {
-                generated_code::around(number, arguments, || redirection::file_call(number, arguments))
-            }),
-            Action::Run(handler) if generated_code::concerns(number) => {
-                keeping_errno(|| generated_code::around(number, arguments, || handler(number, arguments)))
-            }
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
             Action::Files if is_ours => (hooks().file_call)(number, arguments),
             Action::Files => redirection::file_call(number, arguments),

@@ -29,6 +29,7 @@ mod refusal;
 mod sigsys;
 mod sites;
 pub mod table;
+mod trampolines;
 mod trap;
 mod user_dispatch;
 
@@ -64,8 +65,8 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     let rewrite = sites::Rewrite::of_c_library(&library, &replaced)?;
     if !user_dispatch::prepare() {
         rewrite.first_unaccounted().map_or(Ok(()), |offset| Err(InstallError::UnseenCall(offset)))?;
+        generated_code::install()?;
         code_check::install(&library)?;
-        generated_code::install(&library);
     }
     trap::install()?;
     library.while_writable(|| {

@@ -10,21 +10,34 @@ use cutline_guest::{CriticalSection, fence};
 use libc::{SIGSEGV, siginfo_t, ucontext_t};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use std::arch::naked_asm;
+use std::sync::OnceLock;
 
 const SEGV_ACCERR: i32 = 2;
 /// In the processor's error code.
 const WAS_WRITING: i64 = 2;
+const WAS_FETCHING: i64 = 16;
 const STACK_BYTES: usize = 256 << 10;
+
+static ON_FETCH: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
+
+/// From now on `handler` sees each jump to memory that is not executable. If it returns true, the program does not.
+pub fn catch_fetches(handler: fn(&mut ucontext_t) -> bool) -> rustix::io::Result<()> {
+    ON_FETCH.get_or_init(|| handler);
+    super::handlers::expect_faults()
+}
 
 /// The signals that must not be blocked.
 pub(super) fn kept_open() -> u64 {
-    if fence::is_in_use() { bit(SIGSEGV) } else { 0 }
+    if fence::is_in_use() || ON_FETCH.get().is_some() { bit(SIGSEGV) } else { 0 }
 }
 
 /// True if the handler should return at once, so that the store is made again.
-pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &ucontext_t) -> bool {
+pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &mut ucontext_t) -> bool {
     extern "C" fn admit(address: usize) -> bool {
         fence::admit(&[address])
+    }
+    if is_caught_fetch(signal, info, context) {
+        return true;
     }
     let was_writing = context.uc_mcontext.gregs[libc::REG_ERR as usize] & WAS_WRITING != 0;
     if signal != SIGSEGV || info.si_code != SEGV_ACCERR || !was_writing || !fence::is_in_use() {
@@ -34,6 +47,13 @@ pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &ucontext_t) -> bo
     let address = unsafe { info.si_addr() } as usize;
     // Without memory, the store and its fault come again.
     on_own_stack(admit, address).unwrap_or(true)
+}
+
+pub(super) fn is_caught_fetch(signal: i32, info: &siginfo_t, context: &mut ucontext_t) -> bool {
+    let was_fetching = context.uc_mcontext.gregs[libc::REG_ERR as usize] & WAS_FETCHING != 0;
+    (signal, info.si_code) == (SIGSEGV, SEGV_ACCERR)
+        && was_fetching
+        && ON_FETCH.get().is_some_and(|it| it(context))
 }
 
 /// After a cut, which may have put a fence before the results of the system call that this thread goes on with.

@@ -159,6 +159,9 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
 }
 
 extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
+    if faults::is_caught_fetch(signal, info, context) {
+        return;
+    }
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal_in_descendant);
     }
@@ -168,7 +171,7 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     }
     // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
     let held = CriticalSection::take_held();
-    kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL));
+    kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
     let action = Action::raw(HANDLERS[signal as usize].load(SeqCst) & !MARKS, 0, 0);
     stack::note_signal_stack(&context.uc_stack);
     CriticalSection::run_handler(signal, || action.run(signal, info, context));
