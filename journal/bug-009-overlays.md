@@ -38,7 +38,16 @@ so a loss doubled what it appended. A process now forgets a new file when it del
 The same happened if the deleted file was older than the snapshot, where forgetting does not help. Refusing only the deletion would have left a script's deletion open. So the first change on a FUSE or SMB
 file system that no check has seen is now refused, and the test above became `the_first_change_on_a_fuse_file_system_that_was_not_checked_is_refused`.
 
-A file system that reuses numbers only after a delay passes the check at the start. A new directory may get a deleted one's identity, since a directory cannot be pinned; six
-scenarios with that on `bindfs` all ended with the right files.
+## The trial is gone
+Eight files were a sample: a file system that reuses numbers after a delay passed. Now FUSE, SMB and unknown kinds are accepted only if they hold the journal, whose pins keep each deleted file's number taken. Where no pin can be made, the deletion is refused.
+The test is `a_named_fuse_file_system_without_the_journal_is_refused_at_the_start`. Refusing all FUSE would have refused MooseFS.
+
+A directory cannot be pinned. If the job wrote into a script's new directory with a deleted one's number, the rollback looked for those changes under the old name. Now the records are asked whether they know that number under a name that the job has changed,
+and the write is refused unless the job has given it the new name (`recorder/reused.rs`, and `on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_is_refused`). That costs a listing of the journal for each directory and epoch.
+
+**The limit.** A script can itself delete one of the job's files that has no pin, and make another that gets its number. The names, numbers and bytes are then exactly those that `mv` and a rewrite in place would have left, so nothing can tell the two apart.
+A script may do that on any file system, and it has the same outcome here: the stop for taken files, and copies of all bytes that no receipt proves. Pinning every file for good would make `gzip` refuse finished output.
+
+**Left open.** A script's directory that has both the number of one that the job has deleted and a name that the job has changed, since the last commit, is taken for that one, and moved back with its contents.
 
 **Found by** the review of the rollback, at 493d1ef.

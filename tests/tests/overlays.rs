@@ -157,10 +157,52 @@ fn the_first_change_on_a_fuse_file_system_that_was_not_checked_is_refused() {
         let model = Workload::new(1, "bash").arg("-c").arg(&format!("cat ../side/old; {change}"));
         let mut job = model.protected().interval("off").start_in(sandbox);
         let mounted = Mounted(side);
-        job.wait().exits_with(2).says("name its directory with --shared");
+        job.wait().exits_with(2).says("unless the undo journal lies there too");
         assert_eq!(std::fs::read_dir(&mounted.0).unwrap().count(), 1, "{change}");
         assert_eq!(job.sandbox.read("side/old"), "given\n");
     }
+}
+
+/// B9. Below it is a tmpfs, which gives a number out again only after very many files, so no trial would show that.
+#[test]
+fn a_named_fuse_file_system_without_the_journal_is_refused_at_the_start() {
+    let sandbox = Sandbox::default();
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let (below, side) = (sandbox.make_folder("below"), sandbox.make_folder("side"));
+    mount("tmpfs", &below, "tmpfs", MountFlags::empty(), None).unwrap();
+    assert!(std::process::Command::new("bindfs").args([&below, &side]).status().unwrap().success());
+    let model = Workload::new(1, "bash").arg("-c").arg("echo new >../side/log");
+    let mut job = model.protected().interval("off").options("--shared ../side").start_in(sandbox);
+    let mounted = [Mounted(side), Mounted(below)];
+    job.wait().exits_with(2).says("cannot be protected").says("unless the undo journal lies there too");
+    assert_eq!(std::fs::read_dir(&mounted[0].0).unwrap().count(), 0);
+}
+
+/// B9. No link can hold a deleted directory.
+#[test]
+fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_is_refused() {
+    use std::os::unix::fs::MetadataExt;
+    let sandbox = Sandbox::default();
+    let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
+    let (old, work) = (sandbox.make_folder("disk/old").metadata().unwrap().ino(), sandbox.path("work"));
+    assert!(
+        std::process::Command::new("bindfs").arg(sandbox.path("disk")).arg(&work).status().unwrap().success()
+    );
+    let script =
+        "rmdir old; echo deleted; until [ -e ../cues/go ]; do sleep .05; done; echo line >>theirs/log";
+    let mut job =
+        Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start_in(sandbox);
+    let _mounted = Mounted(work);
+    job.prints("deleted");
+    // ext4 spreads directories over its groups, so the number comes after some others.
+    let make = |number: usize| job.sandbox.make_folder(&format!("disk/{number}"));
+    let reused = (0..2000).map(make).find(|it| it.metadata().unwrap().ino() == old).unwrap();
+    std::fs::rename(reused, job.sandbox.path("disk/theirs")).unwrap();
+    job.cue("go");
+    job.wait().exits_with(2).says("has the inode number of another");
+    assert!(!job.sandbox.path("disk/theirs/log").exists());
 }
 
 /// B102.

@@ -354,11 +354,6 @@ impl Layout {
     }
 
     /// Those of `--shared` and `--local`.
-    pub(crate) fn named_directories(&self) -> impl Iterator<Item = &Path> {
-        let named = self.rules.iter().filter(|(top, rule)| *rule != Rule::Excluded && top.parent().is_some());
-        named.map(|(top, _)| &**top)
-    }
-
     pub(crate) fn excludes(&self, path: &Path) -> bool {
         cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
     }

@@ -5,7 +5,6 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, StatxT
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::ops::Deref;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -86,6 +85,7 @@ pub(crate) const OVERLAY: u32 = 0x794c_7630;
 const NFS: u32 = 0x6969;
 const LUSTRE: u32 = 0x0bd0_0bd0;
 const GPFS: u32 = 0x4750_4653;
+const FUSE: u32 = 0x6573_5546;
 const SMB: u32 = 0xff53_4d42;
 const SMB2: u32 = 0xfe53_4d42;
 
@@ -154,6 +154,16 @@ impl FileSystem {
     /// Whether a client that was cut off sends its cached writes when it returns. Lustre and GPFS evict it instead.
     pub(crate) fn accepts_stale_writes(self) -> bool {
         self.is_remote() && ![LUSTRE, GPFS].contains(&self.magic)
+    }
+
+    /// Whether nothing but an inode number tells its files apart, with no promise that a free one is not used again.
+    pub(crate) fn has_only_numbers(self) -> bool {
+        self.medium() == Medium::Unknown || [SMB, SMB2].contains(&self.magic)
+    }
+
+    /// Whether a process that is killed in a call stays until the file server has answered. NFS lets it go at once.
+    pub(crate) fn holds_killed_callers(self) -> bool {
+        self.magic == FUSE
     }
 
     pub(crate) fn is_nfs(self) -> bool {
@@ -328,15 +338,15 @@ impl<F: AsFd> Inode<F> {
 
     /// Fails if the next file to be created may get this one's identity. These file systems give a free inode number
     /// out again at once, and within one tick of the clock, so that only the generation in a handle tells them apart.
-    /// FUSE and SMB may do so too, which only a trial shows. `is_checked` says whether a device needs none any more.
-    pub(crate) fn check_is_lasting(&self, is_checked: impl FnOnce(u64) -> bool) -> io::Result<()> {
-        const UNCHECKED: &str = "its file system (FUSE, SMB or an unknown kind) may give a deleted file's inode number to the \
-             next, so a rollback could confuse the two; name its directory with --shared or --local, which has that checked \
-             at the start, or with --exclude";
-        let is_unknown =
-            self.file_system.medium() == Medium::Unknown || [SMB, SMB2].contains(&self.file_system.magic);
-        if is_unknown && !is_checked(self.glance.inode().0) {
-            return Err(io::Error::new(io::ErrorKind::Unsupported, UNCHECKED));
+    /// FUSE and SMB may do so at any time. There the journal has to hold what the job deletes, which takes `journal_device`
+    /// to be the file's own.
+    pub(crate) fn check_is_lasting(&self, journal_device: Option<u64>) -> io::Result<()> {
+        const UNHELD: &str = "its file system (FUSE, SMB or an unknown kind) may give a deleted file's inode number to \
+             another, so a rollback could confuse the two unless the undo journal lies there too; start the job in a \
+             directory on that file system, or name its directory with --local if each machine has its own, or with \
+             --exclude";
+        if self.file_system.has_only_numbers() && journal_device != Some(self.glance.inode().0) {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, UNHELD));
         }
         let reuses_numbers = [EXT4, XFS, F2FS, OVERLAY].contains(&self.file_system.magic);
         if reuses_numbers && !self.has_handle { Err(no_lasting_identity()) } else { Ok(()) }
@@ -356,26 +366,16 @@ impl<F: AsFd> Inode<F> {
     }
 }
 
-/// Fails if the files in `directory` have no lasting identity. Where there are no handles and the type of the file
-/// system does not tell, as with FUSE, it creates and deletes a few files to find out. There, a `journal` on the
-/// same file system is enough: it pins what the job deletes, and so keeps the inode numbers from being given out again.
+/// Fails if the files in `directory` have no lasting identity, given where their `journal` is.
 pub fn check_lasting_identities(directory: &Path, journal: &Path) -> io::Result<()> {
-    const TRIALS: usize = 8;
     let Ok(Some(inode)) = Inode::open(directory) else { return Ok(()) };
-    inode.check_is_lasting(|_| true)?;
-    let has_pins = inode.file_system.medium() == Medium::Unknown
-        && Status::at(journal).is_ok_and(|it| it.inode().0 == inode.glance.inode().0);
-    if inode.has_handle || has_pins || !inode.file_system.is_remote() {
-        return Ok(());
-    }
-    let path = directory.join(format!(".cutline-trial.{:x}", crate::records::random()?));
-    let trial = || {
-        let id = std::fs::File::create_new(&path).and_then(|file| identify(file.as_fd()));
-        std::fs::remove_file(&path).and(id).ok()
-    };
-    // A full disk is waited out later, and is no reason to refuse the job.
-    let ids = Vec::from_iter(std::iter::from_fn(trial).take(TRIALS));
-    if BTreeSet::from_iter(&ids).len() < ids.len() { Err(no_lasting_identity()) } else { Ok(()) }
+    inode.check_is_lasting(Status::at(journal).ok().map(|it| it.inode().0))
+}
+
+pub(crate) fn cannot_hold() -> io::Error {
+    const WHY: &str = "its file system (FUSE, SMB or an unknown kind) may give its inode number to another file, and \
+         allows no hard link by which the undo journal could hold it; use another file system, or name it with --exclude";
+    io::Error::new(io::ErrorKind::Unsupported, WHY)
 }
 
 fn no_lasting_identity() -> io::Error {

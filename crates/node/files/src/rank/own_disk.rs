@@ -177,11 +177,3 @@ fn tell_of_look(name: &Path, look: Look) {
         inputs::tell(&FromRank::Looked(path, file.map_or(look, Look::File)));
     }
 }
-
-/// Whether the job's start has checked that the file system on `device` keeps its files apart.
-pub(super) fn is_checked(device: u64) -> bool {
-    let is_on_it = |path: &Path| {
-        path.ancestors().find_map(|it| Status::at(it).ok()).is_some_and(|it| it.inode().0 == device)
-    };
-    is_on_it(&settings().working_directory) || settings().layout.named_directories().any(is_on_it)
-}

@@ -43,10 +43,6 @@ impl Writer for ThisProcess {
         gates::confirm_open(self.0)
     }
 
-    fn is_checked(&self, device: u64) -> bool {
-        super::own_disk::is_checked(device)
-    }
-
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
         Ok(if owns_memory() { Box::new(Fd::adopt(fd)?) } else { Box::new(fd) })
     }
@@ -63,10 +59,6 @@ impl Writer for Ahead {
 
     fn is_leased(&self) -> bool {
         self.1.is_leased()
-    }
-
-    fn is_checked(&self, device: u64) -> bool {
-        super::own_disk::is_checked(device)
     }
 
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {

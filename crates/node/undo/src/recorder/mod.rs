@@ -6,13 +6,14 @@ mod old_bytes;
 mod output;
 pub(crate) mod pins;
 mod receipts;
+mod reused;
 mod saved;
 mod sessions;
 
 use crate::attributes::Attributes;
 use crate::claims::Access;
 use crate::disk::{parent, read_or_zeros, unless_absent};
-use crate::identity::{FileId, Inode, Medium, Status, kernel_name};
+use crate::identity::{FileId, Inode, Status, kernel_name};
 use crate::journal::Journal;
 use crate::new_names::NewNames;
 use crate::notes::Note;
@@ -56,7 +57,8 @@ pub struct Recorder {
     /// What needs no further record in this epoch.
     files: BTreeMap<FileId, FileState>,
     names: BTreeSet<Name>,
-    located: BTreeSet<FileId>,
+    /// Each with a hash of its path, where another directory may get its identity.
+    located: BTreeSet<(FileId, Option<u64>)>,
     name_events: BTreeSet<String>,
     /// The last epoch before this one in which the process recorded anything.
     previous: (Epoch, BTreeMap<FileId, FileState>),
@@ -211,7 +213,10 @@ impl Recorder {
 
     /// Records where a directory is, and first where its parents are.
     fn record_location(&mut self, directory: &Inode<BorrowedFd>) -> io::Result<()> {
-        if self.located.contains(&directory.id) {
+        let seen_at =
+            directory.file_system.has_only_numbers().then(|| kernel_name(directory.fd)).transpose()?;
+        let key = (directory.id, seen_at.as_deref().map(crate::identity::hash_path));
+        if self.located.contains(&key) {
             return Ok(());
         }
         // Other ranks may be moving it about, or have just deleted it.
@@ -239,9 +244,12 @@ impl Recorder {
             None if search::leads_to(&path, directory.glance)? => Location::Root((&path).into()),
             None => return Err(io::ErrorKind::Interrupted.into()),
         };
+        if let (Some(_), Location::In(name)) = (seen_at, &location) {
+            reused::check(&self.output.journal, directory.id, name)?;
+        }
         let rights = crate::attributes::Rights::of(directory.status()?);
         self.output.put(&Record::Location(directory.id, location, rights), self.output.due_for(directory))?;
-        self.located.insert(directory.id);
+        self.located.insert(key);
         Ok(())
     }
 
@@ -271,7 +279,7 @@ impl Recorder {
         home: Option<(Inode<BorrowedFd>, &Path)>,
     ) -> io::Result<()> {
         if !self.files.contains_key(&file.id) {
-            file.check_is_lasting(|device| self.can_pin_in(file) || self.output.writer.is_checked(device))?;
+            file.check_is_lasting(Some(self.output.device))?;
             let key = Key::of_file(file.id, "inode");
             self.output.claim(&Key::of_file(file.id, "claim"))?;
             let due = if self.may_defer(file.id, &(0..0)) { Due::BeforeCommit } else { Due::BeforeChange };
@@ -394,11 +402,13 @@ impl Recorder {
     pub fn keep_alive(&mut self, file: &Inode<impl AsFd>) -> io::Result<bool> {
         if !self.pins_when_deleted(file) {
             return Ok(true);
-        } else if self.is_new(file.id) {
-            return self.pin(file).map(|_| true);
         }
         let is_pinned = self.pin(file)?;
-        if is_pinned {
+        if !is_pinned && file.file_system.has_only_numbers() && file.status()?.links() > 0 {
+            return Err(crate::identity::cannot_hold());
+        } else if self.is_new(file.id) {
+            return Ok(true);
+        } else if is_pinned {
             self.output.sync_entry(&Key::of_file(file.id, "pin"), self.output.due_for(file));
         }
         self.output.settle().map(|()| is_pinned || !file.glance.is_regular())
@@ -407,7 +417,7 @@ impl Recorder {
     /// A new file needs a pin only where nothing but the inode number tells files apart, as on FUSE. The number then
     /// stays taken for as long as any note names it.
     pub fn pins_when_deleted(&self, file: &Inode<impl AsFd>) -> bool {
-        !file.glance.is_directory() && (!self.is_new(file.id) || file.file_system.medium() == Medium::Unknown)
+        !file.glance.is_directory() && (!self.is_new(file.id) || file.file_system.has_only_numbers())
     }
 
     /// Whether the job has created the recorded file in this epoch.

@@ -31,10 +31,6 @@ pub trait Writer: Send {
         Ok(())
     }
 
-    /// Whether the file system on `device` has passed [`check_lasting_identities`](crate::identity::check_lasting_identities).
-    fn is_checked(&self, _device: u64) -> bool {
-        true
-    }
     /// Takes a descriptor that stays open between the program's calls.
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>>;
 }
