@@ -45,4 +45,9 @@ Other programs can see that name, and a script that takes every file can take it
 other's `unlink` has returned, gets `ENOTEMPTY` where a plain run succeeds. If it takes no heed, the directory stays and the job ends with 0. No fix has been tried, and no test shows it.
 The gate stays, since a late delete takes a finished file without a word.
 
+**A rank that is killed in its call.** The agent gave back the ticket of any dead thread. But an NFS client goes on with a killed process's request, and the server need not serve it before the ticket's removal.
+Nothing on the client says when it has. So a dead holder proves nothing now, except on FUSE, which keeps a killed caller until the answer has come. A ticket goes back if the agent has seen its holder stopped, or if the count of
+calls in the ranks' shared pages shows that none was in flight. Any other is renamed `doubt.*`, and the restore waits for a reboot or `cutline node off`. That holds for a killed agent's rollback too. A node that leaves now lets its ranks' calls return first, or an ordinary
+suspension could have needed a person. The test is `a_killed_process_is_waited_for_unless_its_agent_knows_that_it_was_in_no_call`.
+
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

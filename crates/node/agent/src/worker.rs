@@ -390,6 +390,9 @@ impl ActiveWork {
     /// Likewise for a node that is leaving. A restore on other machines would wait for its tickets.
     async fn stop_for_good(&mut self) {
         let had_ranks = !self.supervisors.is_empty();
+        self.job_context.file_manager.end_ranks_leases();
+        // If the file server does not answer, the tickets stay, and the next restore names them.
+        let _ = tokio::time::timeout(TICKETS_PATIENCE, calls_in_flight::finish(&self.job_context)).await;
         self.stop().await;
         if had_ranks {
             let _ =

@@ -55,13 +55,21 @@ impl FileManager {
     pub fn finish_ticketed_calls(&self) {
         let mut poll = POLL_MIN;
         while self.has_ticketed_calls() {
-            // After an error there is nothing better to do than to end them.
-            if self.remote_journals().all(|it| it.finish_calls(&self.machine).unwrap_or(true)) {
-                return self.roster().has_ticketed_calls = false;
+            let finish = |is_done, it: Journal| io::Result::Ok(it.finish_calls(&self.machine)? && is_done);
+            match self.remote_journals().try_fold(true, finish) {
+                Ok(true) => return self.roster().forget_ticketed_calls(),
+                Ok(false) => {}
+                // There is nothing better to do than to end them. Their tickets stay, and the restore names them.
+                Err(_) => return,
             }
             std::thread::sleep(poll);
             poll = POLL_MAX.min(poll * 2);
         }
+    }
+
+    /// For a node that is leaving. Its ranks begin no more changes, while its own lease goes on.
+    pub fn end_ranks_leases(&self) {
+        self.roster().end_ranks_leases();
     }
 
     /// Whether [`finish_ticketed_calls`](Self::finish_ticketed_calls) has anything to do. It waits for no disk.
@@ -69,9 +77,10 @@ impl FileManager {
         self.roster().has_ticketed_calls
     }
 
-    /// Gives back the tickets that this machine's processes have died with, in this boot or an earlier one.
+    /// Gives back the tickets that this machine's processes have died with, unless one may have died in its call.
     pub fn return_spent_tickets(&self) -> io::Result<()> {
-        self.remote_journals().try_for_each(|it| it.return_spent_tickets(&self.machine))
+        let is_all_answered = || !self.roster().has_unanswered_calls();
+        self.remote_journals().try_for_each(|it| it.return_spent_tickets(&self.machine, is_all_answered))
     }
 
     /// The user says that the machine `name` is off. Returns how many tickets it had in the job's journals.

@@ -71,9 +71,24 @@ impl Roster {
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(end_ns, SeqCst));
         if end_ns == 0 {
             self.withheld_lease_ns = self.withheld_lease_ns.and(Some(0));
-            self.has_ticketed_calls |=
-                self.ranks.values().any(|it| Page::within(&it.page).ticketed_calls.load(SeqCst) > 0);
+            self.end_ranks_leases();
         }
+    }
+
+    pub(super) fn end_ranks_leases(&mut self) {
+        self.ranks.values().for_each(|rank| Page::within(&rank.page).lease_end_ns.store(0, SeqCst));
+        self.has_ticketed_calls = self.has_unanswered_calls();
+    }
+
+    /// Each has returned, or its ticket says that it may not have.
+    pub(super) fn forget_ticketed_calls(&mut self) {
+        self.ranks.values().for_each(|rank| Page::within(&rank.page).ticketed_calls.store(0, SeqCst));
+        self.has_ticketed_calls = false;
+    }
+
+    pub(super) fn has_unanswered_calls(&self) -> bool {
+        self.has_ticketed_calls
+            || self.ranks.values().any(|it| Page::within(&it.page).ticketed_calls.load(SeqCst) > 0)
     }
 
     /// What the ranks of `block` have listed.

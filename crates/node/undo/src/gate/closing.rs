@@ -13,6 +13,7 @@ use cutline_protocol::Incarnation;
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::Mode;
 use rustix::io::Errno;
+use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -26,6 +27,8 @@ const NO_LOCKS: [i32; 5] = [libc::ENOSYS, libc::EOPNOTSUPP, libc::ENOLCK, libc::
 pub enum Holder {
     /// Another machine, by its name.
     Machine(String),
+    /// A process that was killed in a call, by the name of its machine. Its request may have outlived it.
+    Killed(String),
     /// A thread on this machine, by its id, that has not returned from a call.
     Thread(i32),
     /// Likewise in another PID namespace, where it can be neither inspected nor ended.
@@ -43,6 +46,11 @@ impl Holder {
                 "{name} was in the middle of renaming, deleting or rolling back files, and its request may still reach \
                  the file server; let it join the job again, after a reboot if need be, or make sure that it is \
                  powered off and say so with `cutline node off {name} --dir {journal}`"
+            ),
+            Self::Killed(name) => format!(
+                "a process on {name} was killed in the middle of renaming, deleting or rolling back files, and the file \
+                 server may still carry out its request; reboot {name} and let it join the job again, or make sure \
+                 that the server has answered all its requests and say so with `cutline node off {name} --dir {journal}`"
             ),
             Self::Thread(id) => {
                 format!(
@@ -78,24 +86,35 @@ impl Journal {
         Ok(closing)
     }
 
-    /// For an agent that is about to end its ranks. Each that has a ticket is stopped, and ended once its call has
-    /// returned. True if none is left.
+    /// For an agent that is about to end its ranks, of which one at least was in a call. Each that has a ticket is
+    /// stopped, and ended once its call has returned. True if none is left.
     pub fn finish_calls(&self, here: &Machine) -> io::Result<bool> {
         let mut is_done = true;
-        self.return_tickets(|ticket| {
-            if let Some(thread) =
-                ticket.holder(here)?.filter(|_| ticket.machine == *here && ticket.role == Role::Job)
-            {
-                is_done &= thread.halt(Role::Job)?;
+        self.each_gate_before(AFTER_ALL, |_, _, gate| {
+            is_done &= gate.end_callers(here, |ticket| ticket.machine == *here)?.is_empty();
+            for ticket in gate.tickets()?.into_iter().filter(|_| is_done) {
+                if (&ticket.machine, ticket.role, ticket.kind) == (here, Role::Job, Kind::Destructive)
+                    && ticket.has_ended(here)?
+                {
+                    gate.mark_unvouched(ticket)?;
+                }
             }
-            Ok(false)
+            Ok(())
         })?;
         Ok(is_done)
     }
 
-    /// Gives back the tickets of this machine's threads that have ended, in this boot or with an earlier one.
-    pub fn return_spent_tickets(&self, here: &Machine) -> io::Result<()> {
-        self.return_tickets(|ticket| ticket.is_spent(here))
+    /// Gives back the tickets of this machine's threads that have ended with no call in flight, or with an earlier boot.
+    /// `is_all_answered` says that every call which this agent's ranks have begun has returned.
+    pub fn return_spent_tickets(&self, here: &Machine, is_all_answered: impl Fn() -> bool) -> io::Result<()> {
+        self.each_gate_before(AFTER_ALL, |_, _, gate| {
+            let is_vouched = |it: &Ticket| {
+                (&it.machine, it.role) == (here, Role::Job) && it.kind != Kind::Unvouched && is_all_answered()
+            };
+            // The count comes second, since the holder may die at any moment.
+            gate.return_tickets(|it| Ok(gate.is_spent(it, here)? || (it.has_ended(here)? && is_vouched(it))))
+                .map(drop)
+        })
     }
 
     /// The user says that the machine of this name is off. Returns how many tickets it had. Those that nobody waits for
@@ -109,10 +128,6 @@ impl Journal {
             Ok(())
         })?;
         Ok(count)
-    }
-
-    fn return_tickets(&self, mut is_due: impl FnMut(&Ticket) -> io::Result<bool>) -> io::Result<()> {
-        self.each_gate_before(AFTER_ALL, |_, _, gate| gate.return_tickets(&mut is_due).map(drop))
     }
 
     /// Others may be removing them meanwhile.
@@ -156,32 +171,74 @@ impl Ticket {
         Ok(found.filter(|it| it.started == self.started))
     }
 
-    fn is_spent(&self, here: &Machine) -> io::Result<bool> {
-        Ok(here.is_reboot_of(&self.machine) || (here.sees(&self.machine) && self.holder(here)?.is_none()))
+    fn has_ended(&self, here: &Machine) -> io::Result<bool> {
+        Ok(here.sees(&self.machine) && self.holder(here)?.is_none())
+    }
+
+    /// Whether it is one of this very process's. Such a thread has ended by itself, since a kill takes them all.
+    fn is_of_this_agent(&self, here: &Machine) -> io::Result<bool> {
+        let pid = here.agent_pid as i32;
+        Ok((self.role, self.machine.agent_pid) == (Role::Agent, here.agent_pid)
+            && Thread::find(pid, pid)?.is_some_and(|it| it.started <= self.started))
     }
 }
 
 impl Gate {
+    /// A holder's end alone does not show that, since an NFS client goes on with the request of a killed process.
+    fn is_spent(&self, ticket: &Ticket, here: &Machine) -> io::Result<bool> {
+        let is_answered = self.file_system.holds_killed_callers()
+            || ticket.kind == Kind::Probe
+            || ticket.is_of_this_agent(here)?;
+        Ok(here.is_reboot_of(&ticket.machine) || (is_answered && ticket.has_ended(here)?))
+    }
+
+    /// Stops the job's threads that hold such tickets, and returns those that are still in a call. Once there is none, it
+    /// kills them all and gives their tickets back. Killing one sooner might hit another thread of its process in a call.
+    fn end_callers(&self, here: &Machine, is_meant: impl Fn(&Ticket) -> bool) -> io::Result<Vec<Holder>> {
+        let (mut stopped, mut busy) = (Vec::new(), Vec::new());
+        for ticket in self.tickets()?.into_iter().filter(|it| it.role == Role::Job && is_meant(it)) {
+            match ticket.holder(here)? {
+                Some(thread) if thread.stop()? => stopped.push((thread, ticket)),
+                Some(_) => busy.push(Holder::Thread(ticket.thread)),
+                None => {}
+            }
+        }
+        if busy.is_empty() {
+            stopped.iter().try_for_each(|(thread, _)| thread.signal(Signal::KILL))?;
+            stopped.into_iter().try_for_each(|(_, ticket)| self.return_ticket(ticket))?;
+        }
+        Ok(busy)
+    }
+
     fn close(&self, path: &Path, here: &Machine, closing: &mut Closing) -> io::Result<()> {
         match rustix::fs::fchmod(&self.fd, Mode::RWXU | CLOSING) {
             // Some file servers have no modes. The removal is what counts there.
             Err(_) if self.file_system.is_remote() => {}
             result => result?,
         }
+        let busy = self.end_callers(here, |it| it.kind.is_awaited())?;
+        if !busy.is_empty() {
+            closing.holders.extend(busy);
+            return Ok(());
+        }
         let mut holders = self.halt_lock_holders(here)?;
         for ticket in self.tickets()? {
             // A thread whose lock does not show uses another client, which may be cut off like any other machine's.
-            let is_awaited =
-                ticket.kind == Kind::Destructive || holders.contains(&Holder::Thread(ticket.thread));
+            let is_awaited = ticket.kind.is_awaited() || holders.contains(&Holder::Thread(ticket.thread));
             let holder = match ticket.holder(here)?.filter(|_| is_awaited) {
                 _ if ticket.kind == Kind::Probe => None,
+                // It has come just now, and the next attempt ends it.
+                Some(_) if ticket.role == Role::Job && ticket.kind.is_awaited() => {
+                    Some(Holder::Thread(ticket.thread))
+                }
                 Some(thread) => (!thread.halt(ticket.role)?).then_some(Holder::Thread(ticket.thread)),
-                None if ticket.is_spent(here)? => None,
+                None if self.is_spent(&ticket, here)? => None,
                 None if ticket.kind == Kind::Creation => {
                     let name = unless_gone(read_link(self.fd.as_fd(), ticket.to_string().as_ref()))?;
                     closing.late_creations.extend(name.map(|it| (ticket.machine.name.clone(), it)));
                     None
                 }
+                None if ticket.has_ended(here)? => Some(Holder::Killed(ticket.machine.name.clone())),
                 None => Some(Holder::Machine(ticket.machine.name.clone())),
             };
             match holder {

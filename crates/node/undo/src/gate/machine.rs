@@ -127,7 +127,22 @@ impl Thread {
         Ok(self.state == b'T' || matches!(place()?.as_deref(), Some("do_freezer_trap" | "__refrigerator")))
     }
 
-    /// Takes one step towards that, and says whether the thread is sure to have no call in flight and to make no more.
+    /// Whether it has no call in flight. Otherwise it is told to stop once the call has returned.
+    pub(super) fn stop(&self) -> io::Result<bool> {
+        if self.state == b't' || self.is_frozen()? {
+            return Ok(true);
+        }
+        self.signal(Signal::STOP).map(|()| false)
+    }
+
+    pub(super) fn signal(&self, signal: Signal) -> io::Result<()> {
+        match Pid::from_raw(self.id).map(|id| kill_process(id, signal)) {
+            None | Some(Ok(()) | Err(Errno::SRCH)) => Ok(()),
+            Some(Err(errno)) => Err(errno.into()),
+        }
+    }
+
+    /// Takes one step towards freezing or ending it, and says whether the thread is sure to have no call in flight and to make no more.
     /// For the agent's threads this holds only once their lease has ended.
     pub(super) fn halt(&self, role: Role) -> io::Result<bool> {
         let is_frozen = self.is_frozen()?;
@@ -139,11 +154,8 @@ impl Thread {
             // If it were killed now, an NFS client would go on with its request, and nothing would show for how long.
             Role::Job => Some(Signal::STOP),
         };
-        let Some((signal, id)) = signal.zip(Pid::from_raw(self.id)) else { return Ok(is_frozen) };
-        match kill_process(id, signal) {
-            Ok(()) | Err(Errno::SRCH) => {}
-            Err(errno) => return Err(errno.into()),
-        }
+        let Some(signal) = signal else { return Ok(is_frozen) };
+        self.signal(signal)?;
         // The debugger may hold it once more, on its way out.
         Ok(signal == Signal::KILL && Self::find(self.id, self.id)?.is_none_or(|it| it.state == b't'))
     }

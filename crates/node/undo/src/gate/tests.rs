@@ -83,7 +83,9 @@ fn a_node_that_thaws_cannot_open_its_gate_again() {
 fn another_machines_ticket_counts_until_that_answers_has_rebooted_or_is_said_to_be_off() {
     let ways: [fn(&Scene, Ticket); 3] = [
         |scene, ticket| scene.gate.return_ticket(ticket).unwrap(),
-        |scene, _| scene.journal.return_spent_tickets(&Machine { boot: 8, ..other_machine() }).unwrap(),
+        |scene, _| {
+            scene.journal.return_spent_tickets(&Machine { boot: 8, ..other_machine() }, || true).unwrap()
+        },
         |scene, _| assert_eq!(scene.journal.return_tickets_of("b.example:7640").unwrap(), 1),
     ];
     for end_the_wait in ways {
@@ -95,7 +97,7 @@ fn another_machines_ticket_counts_until_that_answers_has_rebooted_or_is_said_to_
         // Neither a third machine can speak for it, nor a new one of its name, nor it itself while the thread lives.
         for machine in [scene.here.clone(), Machine { host: 1, boot: 8, ..other_machine() }, other_machine()]
         {
-            scene.journal.return_spent_tickets(&machine).unwrap();
+            scene.journal.return_spent_tickets(&machine, || true).unwrap();
         }
         assert_eq!(scene.journal.return_tickets_of("b").unwrap(), 0);
         assert_eq!(scene.close().holders, only_the_other_machine());
@@ -123,4 +125,31 @@ fn a_lost_machines_creation_is_named_and_not_waited_for() {
     let _ticket = scene.ticket(&other_machine(), Change::Creation("/run/out.nc".as_ref())).unwrap();
     let Closing { holders, late_creations } = scene.close();
     assert_eq!((holders, late_creations), ([].into(), vec![("b.example".into(), "/run/out.nc".into())]));
+}
+
+/// B100. An NFS client goes on with the request of a process that has been killed.
+#[test]
+fn a_killed_process_is_waited_for_unless_its_agent_knows_that_it_was_in_no_call() {
+    for (role, is_in_call) in [(Role::Job, false), (Role::Job, true), (Role::Agent, true)] {
+        let scene = Scene::new();
+        let (journal, here) = (&scene.journal, &scene.here);
+        let agent_pid = here.agent_pid + u32::from(role == Role::Agent);
+        let take =
+            || scene.gate.put_ticket(&Machine { agent_pid, ..here.clone() }, role, Change::Destructive);
+        let mut ticket = take().unwrap();
+        let link = entries(&journal.gate_link(OLD)).unwrap().remove(0).path;
+        ticket.started += 1;
+        std::fs::rename(&link, link.with_file_name(ticket.to_string())).unwrap();
+
+        let killed = BTreeSet::from([Holder::Killed("a".into())]);
+        journal.return_spent_tickets(here, || false).unwrap();
+        assert_eq!(scene.close().holders, killed);
+        assert!(!is_in_call || journal.finish_calls(here).unwrap());
+        journal.return_spent_tickets(here, || true).unwrap();
+        if is_in_call {
+            assert_eq!(scene.close().holders, killed);
+            assert_eq!(journal.return_tickets_of("a").unwrap(), 1);
+        }
+        assert_eq!(scene.close().holders, [].into());
+    }
 }

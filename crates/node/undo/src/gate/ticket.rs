@@ -23,6 +23,8 @@ const TARGET_BYTES_MAX: usize = 59;
 pub enum Change<'a> {
     /// A rename or a removal, for example. The rollback waits for it.
     Destructive,
+    /// Likewise, where the agent cannot tell whether the caller has died before the server's answer.
+    Unvouched,
     /// It fails if this name is taken. The rollback only warns of it.
     Creation(&'a Path),
     /// The ticket only shows that the gate is open.
@@ -32,12 +34,23 @@ pub enum Change<'a> {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Kind {
     Destructive,
+    Unvouched,
     Creation,
     Probe,
 }
 
-const KINDS: [(Kind, &str); 3] =
-    [(Kind::Destructive, "change"), (Kind::Creation, "create"), (Kind::Probe, "probe")];
+impl Kind {
+    pub(super) fn is_awaited(self) -> bool {
+        matches!(self, Self::Destructive | Self::Unvouched)
+    }
+}
+
+const KINDS: [(Kind, &str); 4] = [
+    (Kind::Destructive, "change"),
+    (Kind::Unvouched, "doubt"),
+    (Kind::Creation, "create"),
+    (Kind::Probe, "probe"),
+];
 const ROLES: [(Role, &str); 2] = [(Role::Job, "job"), (Role::Agent, "agent")];
 
 /// All of it is in the link's name, so that one listing tells whom a rollback waits for.
@@ -65,6 +78,7 @@ impl<F: AsFd> Gate<F> {
     pub(super) fn put_ticket(&self, machine: &Machine, role: Role, change: Change) -> io::Result<Ticket> {
         let (kind, target) = match change {
             Change::Destructive => (Kind::Destructive, &b"ticket"[..]),
+            Change::Unvouched => (Kind::Unvouched, &b"ticket"[..]),
             Change::Creation(path) => (Kind::Creation, path.as_os_str().as_bytes()),
             Change::Nothing => (Kind::Probe, &b"ticket"[..]),
         };
@@ -78,6 +92,15 @@ impl<F: AsFd> Gate<F> {
             // A request that had to be repeated finds its own work done.
             Ok(()) | Err(Errno::EXIST) => Ok(ticket),
             Err(errno) => Err(Closed::if_gone(errno)),
+        }
+    }
+
+    /// For a holder that has died, perhaps in its call. Its agent will then not give the ticket back.
+    pub(super) fn mark_unvouched(&self, ticket: Ticket) -> io::Result<()> {
+        let (old, new) = (ticket.to_string(), Ticket { kind: Kind::Unvouched, ..ticket }.to_string());
+        match retry_on_intr(|| rustix::fs::renameat(&self.fd, &old, &self.fd, &new)) {
+            Ok(()) | Err(Errno::NOENT) => Ok(()),
+            Err(errno) => Err(errno.into()),
         }
     }
 
@@ -104,8 +127,10 @@ impl Journal {
         let opened = Inode::open(&self.gate_link(incarnation).join(".")).map_err(Closed::if_gone)?;
         let Inode { fd, file_system, .. } = opened.ok_or_else(|| io::Error::other(Closed))?;
         let gate = Gate { fd, file_system };
+        // The agent does not count these calls.
+        let change = if matches!(change, Change::Destructive) { Change::Unvouched } else { change };
         let (ticket, result) = (gate.take_ticket(machine, Role::Job, change)?, work());
-        // If this fails, the agent returns the ticket once the process has ended.
+        // If this fails, the next restore names the ticket.
         let _ = ticket.map(|it| gate.return_ticket(it));
         result
     }
