@@ -23,4 +23,13 @@ keeps all that it would destroy. That costs a reading of the clock and a lock fo
 
 **The second fix.** Spans and times missed a write within a tick of the job's, among several writers, under a mapping or on a file server, and the copies had limits. [Receipts](receipts.md) have replaced them.
 
+**The third fix.** Two cases were left. A file that the job could write to and not read was passed over, and now stops the rollback before it changes anything (`another_users_log_that_cannot_be_read_is_not_cut`).
+An edit during the rollback was looked for once, by the time of modification. That guess is gone. `rollback/seen.rs` keeps a hash of each 4 KiB that has been judged, and compares right before each write and each cut.
+A file that is no log is cut a MiB at a time, so that no long reading lies between a look and its call. A deleted file is compared once more after the `unlink`, on a file server through a link in the journal.
+Of a file that gets a new inode, the part that is copied is watched too. The test is `an_edit_that_comes_at_any_step_of_a_rollback_stays_or_is_kept`. The cost is two or three more readings of the lost output, which was not timed.
+
+**The limit.** An edit between the last look and the call is still lost. Linux has no call that writes or truncates only if the bytes are unchanged, so every order of calls has such a gap, as with [B834](bug-834-lines-during-a-rollback.md).
+Locks bind only those who ask for them. A lease is refused while anybody has the file open, is for its owner alone, and does not reach a file server's other clients. A new inode only moves the gap: whoever has the old one open writes into a deleted file.
+A log is cut in one call, since each further cut could meet an append, so its gap includes one reading of its new lines. Afterwards the file is the same, byte for byte, whether or not the edit came, so no later check can tell.
+
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

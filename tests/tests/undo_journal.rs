@@ -385,3 +385,32 @@ fn an_input_that_the_job_removes_before_a_cut_and_links_again_after_it_does_not_
     job.cue("end");
     job.finish().exits_with(0);
 }
+
+/// B101. Root plays the other user.
+#[test]
+fn another_users_log_that_cannot_be_read_is_not_cut() {
+    use std::os::unix::fs::PermissionsExt;
+    if !as_root() {
+        return;
+    }
+    let workload = Workload::new(1, program("files/held_log")).arg("0");
+    let sandbox = workload.sandbox();
+    let log = sandbox.path("work/shared.log");
+    let set_mode = |mode| fs::set_permissions(&log, fs::Permissions::from_mode(mode)).unwrap();
+    fs::write(&log, "").unwrap();
+    set_mode(0o622);
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    job.prints("step 1");
+    job.snapshot_now();
+    job.cue("2");
+    job.prints("step 2");
+    fs::write(&log, "model 1\nmodel 2\ncolleague\n").unwrap();
+    job.kill_rank(0);
+    job.wait().exits_with(65).says("shared.log cannot be read").says("have its owner let you read it");
+    assert_eq!(job.sandbox.read("work/shared.log"), "model 1\nmodel 2\ncolleague\n");
+    set_mode(0o666);
+    job.run_again();
+    job.cue("end");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/shared.log"), "model 1\ncolleague\nmodel 2\n");
+}

@@ -40,6 +40,11 @@ pub enum RollbackError {
          make room there, or name another place with --kept-files, and run again"
     )]
     NoRoom(PathBuf),
+    #[error(
+        "{0} cannot be read, so the rollback can neither tell the job's bytes in it from other people's nor keep a copy; \
+         it has been left as it is, and the last commit is intact; have its owner let you read it, and run again"
+    )]
+    Unreadable(PathBuf),
     #[error("the undo journal is damaged or forged ({0}); start again with --fresh")]
     Damaged(String),
     #[error(
@@ -111,6 +116,7 @@ impl RollbackError {
             source => match source.get_ref().and_then(|it| it.downcast_ref()) {
                 Some(Self::Replaced(path, owner)) => Self::Replaced(path.clone(), *owner),
                 Some(Self::NoRoom(path)) => Self::NoRoom(path.clone()),
+                Some(Self::Unreadable(path)) => Self::Unreadable(path.clone()),
                 _ => Self::Io { path: path.into(), source },
             },
         }

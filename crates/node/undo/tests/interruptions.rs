@@ -367,3 +367,45 @@ fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {
     }
     assert!(stops.is_empty(), "{stops:#?}");
 }
+
+/// B101. The edit leaves the time of modification as it was.
+#[test]
+fn an_edit_that_comes_at_any_step_of_a_rollback_stays_or_is_kept() {
+    use std::os::unix::fs::FileExt;
+    let ours = vec![b'x'; 3 << 20];
+    for offset in [1, 2 << 20] {
+        for step in 1.. {
+            let job = Job::new();
+            let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("log"));
+            let data = File::options().read(true).write(true).open(&path).unwrap();
+            let file = Inode::new(data.as_fd()).unwrap();
+            recorder.record_inode(&file, None).unwrap();
+            let _ = recorder.save_bytes(file.id, &(0..4), Reach::Exact, || Ok(&data)).unwrap();
+            recorder.begin_change(file.id, file.fd, false).unwrap();
+            data.write_all_at(&ours, 0).unwrap();
+            drop((recorder, data));
+
+            let (count, is_edited) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let edit = || {
+                let file = File::options().write(true).open(&path).unwrap();
+                let modified = file.metadata().unwrap().modified().unwrap();
+                file.write_all_at(b"!", offset).and_then(|()| file.set_modified(modified)).unwrap();
+                is_edited.set(true);
+            };
+            let outcome = job.roll_back(2, || {
+                count.set(count.get() + 1);
+                (count.get() == step).then(edit);
+                true
+            });
+            if !is_edited.get() {
+                outcome.unwrap();
+                job.has_only_the_log("old\n");
+                break;
+            }
+            let places = [job.work.clone(), job.journal.directory.join("doubtful")];
+            let mut files = places.iter().filter_map(|it| fs::read_dir(it).ok()).flatten();
+            let is_kept = files.any(|it| fs::read(it.unwrap().path()).unwrap().contains(&b'!'));
+            assert!(is_kept, "at offset {offset} and step {step}: {outcome:?}");
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
 
-use super::tails::Tails;
+use super::seen::STEP_BYTES;
+use super::tails::{Rest, Tails};
 use crate::attributes::{Attributes, Rights, create_private, grant_to_owner};
 use crate::bytes::{ranges, take_from};
 use crate::disk::{self, read_or_zeros, unless_absent};
@@ -86,15 +87,24 @@ pub(super) fn restore(
         return Ok(());
     }
     let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
+    let mut rest = Rest::open(tails, (inode.id, &inode.magic_link()))?;
     // Also if the size is right, since the call waits for a frozen rank's write, which can outlast the lease.
     if !inode.file_system.is_remote() || target.metadata()?.len() != size_bytes {
-        Tails::keep_rest((past, tails), (inode.id, &inode.magic_link()), || target.set_len(size_bytes))?;
+        rest.as_mut().map_or_else(|| target.set_len(size_bytes), |it| it.shorten(&target, size_bytes))?;
     }
     each_saved(past, file, size_bytes, |offset, bytes| {
         present.resize(bytes.len(), 0);
         read_or_zeros(&target, &mut present, offset)?;
         // Writing only what differs keeps holes holes.
-        if present == bytes { Ok(()) } else { permit().and_then(|()| target.write_all_at(bytes, offset)) }
+        if present == bytes {
+            return Ok(());
+        }
+        for (at, part) in (offset..).step_by(STEP_BYTES as usize).zip(bytes.chunks(STEP_BYTES as usize)) {
+            permit()?;
+            rest.iter().try_for_each(|it| it.keep_edits(&(at..at + part.len() as u64), true))?;
+            target.write_all_at(part, at)?;
+        }
+        Ok(())
     })
 }
 

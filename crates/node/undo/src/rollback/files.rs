@@ -362,6 +362,9 @@ impl Plan {
                 .map(|file| (file, self.size_bytes())),
             None => self.open_copy(names)?,
         };
+        if let Some((base, len_bytes)) = base.as_ref().filter(|_| !self.uses_copy) {
+            super::tails::Tails::watch(names.tails.as_ref(), (self.id, base), *len_bytes)?;
+        }
         let (at, path) = (names.tree.anchor(name)?, &names.tree.path_of(name));
         unless_absent(fs::remove_file(&*at))?;
         let made = self.original.attributes.create(&at)?;

@@ -11,6 +11,7 @@ mod names;
 mod notice;
 mod other_names;
 pub(crate) mod ownership;
+mod seen;
 mod tails;
 mod taken;
 mod verdict;

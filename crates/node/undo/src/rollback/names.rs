@@ -248,7 +248,7 @@ impl<'a> Names<'a> {
         let failed = RollbackError::at::<io::Error>(&path);
         let directory = self.tree.open(name.directory).map_err(&failed)?;
         let unlink = || rustix::fs::unlinkat(&directory.fd, &*name.name, rustix::fs::AtFlags::empty());
-        Tails::keep_rest((&self.past, self.tails.as_ref()), (file, &path), || Ok(unlink()?)).map_err(&failed)
+        Tails::delete(self.tails.as_ref(), (file, &path), || Ok(unlink()?)).map_err(&failed)
     }
 
     pub(super) fn aside_name(&self, name: &Name) -> Name {

@@ -7,16 +7,21 @@ use super::contents;
 use super::files::open_regardless;
 use super::names::{Names, is_temporary};
 use super::ownership::Ownership;
+use super::seen::{STEP_BYTES, Seen};
 use super::verdict::Verdict;
+use crate::RollbackError;
 use crate::bytes::ranges;
 use crate::disk::{self, read_or_zeros};
-use crate::identity::{FileId, Inode, Status};
+use crate::identity::{FileId, Inode, Status, magic_link};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
 use crate::unproved::Copier;
 use rangemap::RangeSet;
+use rustix::fd::AsFd;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -33,6 +38,8 @@ const SYNCED_ROUNDS: usize = 4;
 pub(super) struct Tails {
     pub copier: Copier,
     files: BTreeMap<FileId, Examined>,
+    /// The name in the journal that a file on a file server has while it is being deleted.
+    held: PathBuf,
 }
 
 struct Examined {
@@ -44,12 +51,20 @@ struct Examined {
     /// The bytes that the rollback may change, and the size up to which it puts saved ones back.
     destroyed: RangeSet<u64>,
     restored_bytes: u64,
-    /// Its size when it was looked at, and its time of modification unless it is a shared log.
+    /// Its size when it was looked at.
     end: u64,
-    modified_ns: Option<u64>,
+    seen: RefCell<Seen>,
 }
 
 impl Examined {
+    /// Fails for another user's file that the job may write to and not read.
+    fn open(&self, inode: &Inode) -> io::Result<File> {
+        open_regardless(inode).map_err(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied => io::Error::other(RollbackError::Unreadable(self.path.clone())),
+            _ => error,
+        })
+    }
+
     fn copy_unproved(&self, file: &File, past: &Past, copier: &Copier) -> io::Result<()> {
         let mut saved = contents::Saved::of(past, self.id);
         let at_cut = Bytes::new(self.restored_bytes, |offset, buffer| {
@@ -73,53 +88,113 @@ impl Examined {
 }
 
 impl Tails {
-    /// Calls `destroy`, which shortens or deletes the file at `path`, and keeps what has been written to it since [`keep`].
-    pub(super) fn keep_rest(
-        (past, tails): (&Past, Option<&Self>),
+    /// Calls `unlink`, which deletes the file at `path`, and keeps what has been written to it since [`keep`].
+    pub(super) fn delete(
+        tails: Option<&Self>,
         file: (FileId, &Path),
-        destroy: impl FnOnce() -> io::Result<()>,
+        unlink: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let Some(mut rest) = Rest::open(tails, file)? else { return destroy() };
-        let (copier, is_remote) = (rest.copier, Inode::new(&rest.log)?.file_system.is_remote());
-        let modified_ns = Status::of(&rest.log)?.modified_ns();
-        if rest.file.modified_ns.is_some_and(|it| it != modified_ns) {
-            rest.file.copy_unproved(&rest.log, past, copier).and_then(|()| copier.sync())?;
-        }
-        rest.catch_up()?;
-        // A deleted file can be read to its very end, but a network client would give it a name of its own.
-        let rest = (!is_remote).then_some(rest);
-        destroy()?;
-        rest.map(|mut it| it.copy_more()).transpose().and_then(|_| copier.sync())
+        let Some(mut rest) = Rest::open(tails, file)? else { return unlink() };
+        let whole = 0..rest.end;
+        rest.keep_edits(&whole, false).and_then(|()| rest.catch_up())?;
+        // A deleted file can still be read, but a network client would give one that is open a name of its own.
+        let held = if Inode::new(&rest.log)?.file_system.is_remote() { rest.hold()? } else { None };
+        unlink()?;
+        rest.keep_edits(&whole, false).and_then(|()| rest.copy_more()).and_then(|_| rest.copier.sync())?;
+        drop(rest);
+        held.map_or(Ok(()), std::fs::remove_file)
     }
 
-    /// Likewise for `rewrite`, which puts those lines back durably. So their copies stay only if it is interrupted.
+    /// Likewise for `rewrite`, which puts a log's new lines back durably. So their copies stay only if it is interrupted.
     pub(super) fn keep_rest_during(
         tails: Option<&Self>,
         file: (FileId, &Path),
         rewrite: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let Some(mut rest) = Rest::open(tails, file)? else { return rewrite() };
+        rest.keep_edits(&(0..rest.end), true)?;
         let earlier = rest.copier.made.borrow().clone();
         rest.catch_up().and_then(|()| rewrite()).and_then(|()| rest.copier.remove_all_but(earlier))
     }
+
+    /// Comes before the first `len_bytes` of a file are copied to its successor, which will lack any later edit.
+    pub(super) fn watch(tails: Option<&Self>, (id, file): (FileId, &File), len_bytes: u64) -> io::Result<()> {
+        let examined = tails.and_then(|it| it.files.get(&id));
+        examined.map_or(Ok(()), |it| it.seen.borrow_mut().watch(file, &ranges(0..len_bytes)))
+    }
 }
 
-/// A file that may be growing, and how far it has been looked at.
-struct Rest<'a> {
+/// A file that others may be writing to, and how far it has been looked at.
+pub(super) struct Rest<'a> {
     copier: &'a Copier,
     file: &'a Examined,
+    held: &'a Path,
     log: File,
     end: u64,
 }
 
 impl<'a> Rest<'a> {
-    fn open(tails: Option<&'a Tails>, (file, path): (FileId, &Path)) -> io::Result<Option<Self>> {
-        let Some((tails, file)) = tails.and_then(|it| Some((it, it.files.get(&file)?))) else {
+    pub(super) fn open(tails: Option<&'a Tails>, (id, path): (FileId, &Path)) -> io::Result<Option<Self>> {
+        let Some((tails, file)) = tails.and_then(|it| Some((it, it.files.get(&id)?))) else {
             return Ok(None);
         };
-        match disk::open_unseen(path) {
-            Err(error) if matches!(error.raw_os_error(), Some(libc::EACCES | libc::ENOENT)) => Ok(None),
-            log => Ok(Some(Self { copier: &tails.copier, file, log: log?, end: file.end })),
+        let log = match disk::open_unseen(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let inode =
+                    Inode::new(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+                let status = inode.status()?;
+                // It loses only a name, or has nothing to lose.
+                if file.destroyed.is_empty() && status.size_bytes() <= file.end {
+                    return Ok(None);
+                }
+                file.open(&inode)?
+            }
+            log => log?,
+        };
+        Ok(Some(Self { copier: &tails.copier, file, held: &tails.held, log, end: file.end }))
+    }
+
+    /// Comes right before `range` is destroyed.
+    pub(super) fn keep_edits(&self, range: &Range<u64>, is_destroyed: bool) -> io::Result<()> {
+        self.file.seen.borrow_mut().keep_edits(&self.log, (range, is_destroyed), |parts| {
+            let copy = |it: &Range<u64>| {
+                self.copier.copy((&self.file.path, &self.log), std::slice::from_ref(it), false)
+            };
+            parts.iter().try_for_each(copy).and_then(|()| self.copier.sync())
+        })
+    }
+
+    /// Shortens `target`, which is this file. It goes step by step, so that each byte is looked at just before it goes.
+    /// A log is cut at once, since each cut can meet an append.
+    pub(super) fn shorten(&mut self, target: &File, size_bytes: u64) -> io::Result<()> {
+        let mut data = match self.file.is_log {
+            true => RangeSet::new(),
+            false => &self.file.seen.borrow().watched & &disk::data_ranges(&self.log, self.end)?,
+        };
+        loop {
+            let cut = size_bytes.max(data.last().map_or(0, |it| (it.end - 1) / STEP_BYTES * STEP_BYTES));
+            data.remove(cut..u64::MAX);
+            self.catch_up()?;
+            self.keep_edits(&(cut..self.end.max(cut)), true)?;
+            self.copy_more()?;
+            target.set_len(cut)?;
+            self.end = cut;
+            if cut == size_bytes {
+                return self.copier.sync();
+            }
+        }
+    }
+
+    /// Gives the file a name in the journal, and reads it through that from now on. None if it can have none.
+    fn hold(&mut self) -> io::Result<Option<&'a Path>> {
+        match rustix::fs::linkat(CWD, magic_link(self.log.as_fd()), CWD, self.held, AtFlags::SYMLINK_FOLLOW) {
+            // It stays open, and the client removes its own name for it at the close.
+            Err(_) => Ok(None),
+            Ok(()) => {
+                self.log = open_regardless(&Inode::open(self.held)?.ok_or(io::ErrorKind::NotFound)?)?;
+                Ok(Some(self.held))
+            }
         }
     }
 
@@ -153,7 +228,9 @@ pub(super) fn keep(
     verdicts: &BTreeMap<FileId, Verdict>,
 ) -> io::Result<Option<Tails>> {
     let Some(copier) = Copier::of(journal) else { return Ok(None) };
-    let (mut tails, past) = (Tails { copier, files: BTreeMap::new() }, &names.past);
+    let held = journal.directory.join("being-deleted");
+    disk::unless_absent(std::fs::remove_file(&held))?;
+    let (mut tails, past) = (Tails { copier, files: BTreeMap::new(), held }, &names.past);
     // An interrupted attempt may have built a file's successor, under which its records are then found.
     let latest = |id| past.successors.of(id, past.epochs[0].incarnation);
     let verdict = |id| verdicts.get(&id).unwrap_or(&Verdict::Own);
@@ -189,20 +266,14 @@ pub(super) fn keep(
             destroyed: ranges(size_at_cut..now.size_bytes()),
             restored_bytes: size_at_cut,
             end: now.size_bytes().max(size_at_cut),
-            modified_ns: Some(now.modified_ns()),
+            seen: RefCell::default(),
         };
         if let Verdict::Shared { theirs, doubtful, judged } = verdict(it.id) {
             let saved = super::files::theirs_path(past, id);
             if saved.with_added_extension("done").exists() {
                 continue;
             }
-            file = Examined {
-                destroyed: ranges(judged.clone()),
-                restored_bytes: 0,
-                end: judged.end,
-                modified_ns: None,
-                ..file
-            };
+            file = Examined { destroyed: ranges(judged.clone()), restored_bytes: 0, end: judged.end, ..file };
             // An interrupted attempt may have cut the log back, and other lines may be at those offsets now.
             if !saved.exists() {
                 let staying = theirs.iter().chain(doubtful.iter().filter(|_| original.is_some()));
@@ -210,13 +281,13 @@ pub(super) fn keep(
             }
         }
         file.destroyed.extend(past.extents.get(&id).into_iter().flatten().map(|(_, it)| it.range.clone()));
-        match (!file.destroyed.is_empty()).then(|| open_regardless(&inode)) {
-            // Another user's log, which the job may append to and not read.
-            Some(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {}
-            Some(opened) => {
-                file.copy_unproved(&opened.inspect(|it| _ = disk::hide_reads(it))?, past, &tails.copier)?
-            }
-            None => {}
+        if !file.destroyed.is_empty() {
+            let opened = file.open(&inode).inspect(|it| _ = disk::hide_reads(it))?;
+            // First, so that whatever comes later than the judgement differs from what has been seen.
+            let rewritten =
+                if let Verdict::Shared { judged, .. } = verdict(it.id) { judged.clone() } else { 0..0 };
+            file.seen.get_mut().watch(&opened, &(&file.destroyed | &ranges(rewritten)))?;
+            file.copy_unproved(&opened, past, &tails.copier)?;
         }
         tails.files.insert(it.id, file);
     }
