@@ -186,18 +186,21 @@ fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_i
     use std::os::unix::fs::MetadataExt;
     let sandbox = Sandbox::default();
     let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
-    let (old, work) = (sandbox.make_folder("disk/old").metadata().unwrap().ino(), sandbox.path("work"));
+    sandbox.make_folder("disk/in");
+    // The journal's own files take the free numbers that come before.
+    let spare = Vec::from_iter((0..300).map(|it| sandbox.make_folder(&format!("disk/in/{it}"))));
+    let (old, work) = (sandbox.make_folder("disk/in/old").metadata().unwrap().ino(), sandbox.path("work"));
+    spare.iter().for_each(|it| std::fs::remove_dir(it).unwrap());
     assert!(
         std::process::Command::new("bindfs").arg(sandbox.path("disk")).arg(&work).status().unwrap().success()
     );
     let script =
-        "rmdir old; echo deleted; until [ -e ../cues/go ]; do sleep .05; done; echo line >>theirs/log";
+        "rmdir in/old; echo deleted; until [ -e ../cues/go ]; do sleep .05; done; echo line >>theirs/log";
     let mut job =
         Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start_in(sandbox);
     let _mounted = Mounted(work);
     job.prints("deleted");
-    // ext4 spreads directories over its groups, so the number comes after some others.
-    let make = |number: usize| job.sandbox.make_folder(&format!("disk/{number}"));
+    let make = |number: usize| job.sandbox.make_folder(&format!("disk/in/{number}"));
     let reused = (0..2000).map(make).find(|it| it.metadata().unwrap().ino() == old).unwrap();
     std::fs::rename(reused, job.sandbox.path("disk/theirs")).unwrap();
     job.cue("go");

@@ -100,7 +100,7 @@ fn an_open_file_that_somebody_has_emptied_or_rewritten_stops_the_rollback() {
                 ranks[0].ask("append log line");
                 stage::cut(&mut ranks, epoch);
                 node.save(epoch);
-                node.file_manager.committed(epoch).unwrap();
+                stage.trim(&node, epoch);
             }
             fs::write(stage.path("hist"), theirs).unwrap();
             ranks[0].ask(lost);

@@ -36,7 +36,7 @@ impl Scene {
     pub(crate) fn commit(&mut self, epoch: Epoch) {
         stage::cut(&mut self.ranks, epoch);
         self.piece = self.node.save(epoch);
-        self.node.file_manager.committed(epoch).unwrap();
+        self.stage.trim(&self.node, epoch);
     }
 
     pub(crate) fn restore(&mut self, epoch: Epoch) {

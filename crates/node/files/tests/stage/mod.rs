@@ -43,9 +43,8 @@ impl Stage {
 
     pub(crate) fn within(folder: &Path, seed: u64) -> Self {
         // FUSE is refused unless it has the journal too.
-        let is_fuse = Medium::of(fs::File::open(folder).unwrap()).unwrap() == Medium::Unknown;
-        let [work, journal] = [folder, if is_fuse { folder } else { Path::new("/dev/shm") }]
-            .map(|it| tempfile::tempdir_in(it).unwrap());
+        let journal = if is_fuse(folder) { folder } else { Path::new("/dev/shm") };
+        let [work, journal] = [folder, journal].map(|it| tempfile::tempdir_in(it).unwrap());
         let stage = Self { work, journal, precedent: Precedent { has_run: false }, stops_if_taken: true };
         stage.replace_disk(seed);
         stage
@@ -98,6 +97,15 @@ impl Stage {
         fs::write(self.path("crowd/0"), "").unwrap();
         (1..20_000).for_each(|number| link("crowd/0", format!("crowd/{number}")));
         link("a", "crowd/far/twin".into());
+    }
+
+    /// FUSE keeps the name of a file that a rank still has open. An agent then tries again at the next commit.
+    pub(crate) fn trim(&self, node: &Node, epoch: Epoch) {
+        match node.file_manager.committed(epoch) {
+            Err(error)
+                if is_fuse(self.journal.path()) && error.kind() == std::io::ErrorKind::DirectoryNotEmpty => {}
+            outcome => outcome.unwrap(),
+        }
     }
 
     pub(crate) fn path(&self, name: &str) -> PathBuf {
@@ -454,4 +462,8 @@ pub(crate) fn cut(ranks: &mut [Rank], epoch: Epoch) {
     for step in ["prepare", "cut", "close"] {
         ranks.iter_mut().for_each(|rank| assert_eq!(rank.ask(&format!("{step} {epoch}")), "ok"));
     }
+}
+
+fn is_fuse(folder: &Path) -> bool {
+    Medium::of(fs::File::open(folder).unwrap()).unwrap() == Medium::Unknown
 }
