@@ -43,6 +43,11 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn it_generates_and_patches_no_code_on_an_old_kernel() {
+                runs_as_plain(exercise($mpi, "collectives").env("CUTLINE_NO_SYSCALL_DISPATCH", "1"));
+            }
+
+            #[test] $(#[$attribute])?
             fn messages_arrive_once_however_they_are_sent_and_probed() {
                 exercise($mpi, "messages").survives_node_losses(LOSSES);
             }

@@ -188,7 +188,7 @@ fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_i
     let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
     sandbox.make_folder("disk/in");
     // The journal's own files take the free numbers that come before.
-    let spare = Vec::from_iter((0..300).map(|it| sandbox.make_folder(&format!("disk/in/{it}"))));
+    let spare = Vec::from_iter((0..300).map(|it| sandbox.make_folder(format!("disk/in/{it}"))));
     let (old, work) = (sandbox.make_folder("disk/in/old").metadata().unwrap().ino(), sandbox.path("work"));
     spare.iter().for_each(|it| std::fs::remove_dir(it).unwrap());
     assert!(
@@ -200,7 +200,7 @@ fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_i
         Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start_in(sandbox);
     let _mounted = Mounted(work);
     job.prints("deleted");
-    let make = |number: usize| job.sandbox.make_folder(&format!("disk/in/{number}"));
+    let make = |number: usize| job.sandbox.make_folder(format!("disk/in/{number}"));
     let reused = (0..2000).map(make).find(|it| it.metadata().unwrap().ino() == old).unwrap();
     std::fs::rename(reused, job.sandbox.path("disk/theirs")).unwrap();
     job.cue("go");
