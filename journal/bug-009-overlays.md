@@ -44,10 +44,9 @@ The test is `a_named_fuse_file_system_without_the_journal_is_refused_at_the_star
 
 A directory cannot be pinned. If the job wrote into a script's new directory with a deleted one's number, the rollback looked for those changes under the old name. Now the records are asked whether they know that number under a name that the job has changed,
 and the write is refused unless the job has given it the new name (`recorder/reused.rs`, and `on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_is_refused`). That costs a listing of the journal for each directory and epoch.
+At a name that the job has changed too, the rollback would move such a directory into the deleted one's place. So a deletion is recorded first, and the rollback stops with 65 if the directory holds anything without a record (`nor_is_a_scripts_directory_moved_into_the_place_of_that_one`).
 
 **The limit.** A script can itself delete one of the job's files that has no pin, and make another that gets its number. The names, numbers and bytes are then exactly those that `mv` and a rewrite in place would have left, so nothing can tell the two apart.
 A script may do that on any file system, and it has the same outcome here: the stop for taken files, and copies of all bytes that no receipt proves. Pinning every file for good would make `gzip` refuse finished output.
-
-**Left open.** A script's directory that has both the number of one that the job has deleted and a name that the job has changed, since the last commit, is taken for that one, and moved back with its contents.
 
 **Found by** the review of the rollback, at 493d1ef.

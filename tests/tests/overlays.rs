@@ -180,12 +180,11 @@ fn a_named_fuse_file_system_without_the_journal_is_refused_at_the_start() {
     assert_eq!(std::fs::read_dir(&mounted[0].0).unwrap().count(), 0);
 }
 
-/// B9. No link can hold a deleted directory.
-#[test]
-fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_is_refused() {
+/// B9. No link can hold a deleted directory. Once `script` has deleted `in/old`, another program's `theirs` gets its number.
+fn beside_a_reused_number(script: &str) -> Option<(Job, Mounted, Disk)> {
     use std::os::unix::fs::MetadataExt;
     let sandbox = Sandbox::default();
-    let Some(_disk) = Disk::forgetful(sandbox.make_folder("disk")) else { return };
+    let disk = Disk::forgetful(sandbox.make_folder("disk"))?;
     sandbox.make_folder("disk/in");
     // The journal's own files take the free numbers that come before.
     let spare = Vec::from_iter((0..300).map(|it| sandbox.make_folder(format!("disk/in/{it}"))));
@@ -194,18 +193,38 @@ fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_i
     assert!(
         std::process::Command::new("bindfs").arg(sandbox.path("disk")).arg(&work).status().unwrap().success()
     );
-    let script =
-        "rmdir in/old; echo deleted; until [ -e ../cues/go ]; do sleep .05; done; echo line >>theirs/log";
+    let script = format!(
+        "{script}; echo deleted; until [ -e ../cues/go ]; do sleep .05; done; echo line >>theirs/log"
+    );
     let mut job =
-        Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off").start_in(sandbox);
-    let _mounted = Mounted(work);
+        Workload::new(1, "bash").arg("-c").arg(&script).protected().interval("off").start_in(sandbox);
+    let mounted = Mounted(work);
     job.prints("deleted");
     let make = |number: usize| job.sandbox.make_folder(format!("disk/in/{number}"));
     let reused = (0..2000).map(make).find(|it| it.metadata().unwrap().ino() == old).unwrap();
     std::fs::rename(reused, job.sandbox.path("disk/theirs")).unwrap();
+    Some((job, mounted, disk))
+}
+
+#[test]
+fn on_fuse_a_scripts_directory_with_the_number_of_one_that_the_job_has_deleted_is_refused() {
+    let Some((mut job, _mounted, _disk)) = beside_a_reused_number("rmdir in/old") else { return };
     job.cue("go");
     job.wait().exits_with(2).says("has the inode number of another");
     assert!(!job.sandbox.path("disk/theirs/log").exists());
+}
+
+#[test]
+fn nor_is_a_scripts_directory_moved_into_the_place_of_that_one() {
+    let script = "touch theirs; rm theirs; rmdir in/old";
+    let Some((mut job, _mounted, _disk)) = beside_a_reused_number(script) else { return };
+    job.sandbox.write("disk/theirs/notes", "kept\n");
+    // The kernel may remember for a second that the name was free.
+    job.wait_until("the name", |job| job.sandbox.path("work/theirs/notes").exists());
+    job.kill_rank(0);
+    job.cue("go");
+    job.wait().exits_with(65).says("has the inode number of a directory that the job has deleted");
+    assert_eq!(job.sandbox.read("disk/theirs/notes"), "kept\n");
 }
 
 /// B102.

@@ -45,6 +45,11 @@ pub enum RollbackError {
          it has been left as it is, and the last commit is intact; have its owner let you read it, and run again"
     )]
     Unreadable(PathBuf),
+    #[error(
+        "{0} has the inode number of a directory that the job has deleted, and holds files that the job has not made; \
+         its file system has nothing else by which a rollback could tell the two apart; move it away, and run again"
+    )]
+    NumberReused(PathBuf),
     #[error("the undo journal is damaged or forged ({0}); start again with --fresh")]
     Damaged(String),
     #[error(
@@ -116,6 +121,7 @@ impl RollbackError {
             source => match source.get_ref().and_then(|it| it.downcast_ref()) {
                 Some(Self::Replaced(path, owner)) => Self::Replaced(path.clone(), *owner),
                 Some(Self::NoRoom(path)) => Self::NoRoom(path.clone()),
+                Some(Self::NumberReused(path)) => Self::NumberReused(path.clone()),
                 Some(Self::Unreadable(path)) => Self::Unreadable(path.clone()),
                 _ => Self::Io { path: path.into(), source },
             },

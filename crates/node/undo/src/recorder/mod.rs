@@ -6,7 +6,7 @@ mod old_bytes;
 mod output;
 pub(crate) mod pins;
 mod receipts;
-mod reused;
+pub(crate) mod reused;
 mod saved;
 mod sessions;
 
@@ -400,6 +400,9 @@ impl Recorder {
 
     /// For a recorded file that is about to lose a name. False if its bytes have to be saved instead.
     pub fn keep_alive(&mut self, file: &Inode<impl AsFd>) -> io::Result<bool> {
+        if file.glance.is_directory() && file.file_system.has_only_numbers() {
+            reused::note_deletion(&mut self.output, file)?;
+        }
         if !self.pins_when_deleted(file) {
             return Ok(true);
         }

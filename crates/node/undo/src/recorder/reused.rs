@@ -2,11 +2,17 @@
 //!
 //! A deleted file is pinned so that this cannot happen, but a directory can have no second link.
 
-use crate::identity::FileId;
+use super::output::{Due, Output};
+use crate::RollbackError;
+use crate::disk::entries;
+use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
+use crate::past::Past;
 use crate::record::{Key, Location, Name, Record};
 use cutline_protocol::Epoch;
+use rustix::fd::AsFd;
 use std::io;
+use std::path::Path;
 
 /// Fails if the records know `directory` under a name that the job has changed, and the job has not given it `name`.
 /// A rollback would look for the job's changes in the wrong place.
@@ -29,6 +35,34 @@ pub(super) fn check(journal: &Journal, directory: FileId, name: &Name) -> io::Re
             && !is_changed(name)?
         {
             return Err(io::Error::new(io::ErrorKind::Unsupported, WHY));
+        }
+    }
+    Ok(())
+}
+
+fn deletion_key(directory: FileId) -> Key {
+    Key::of_file(directory, "deleted")
+}
+
+/// Comes before a call that would delete `directory`.
+pub(super) fn note_deletion(output: &mut Output, directory: &Inode<impl AsFd>) -> io::Result<()> {
+    let key = deletion_key(directory.id);
+    output.records.create(&key, &())?;
+    output.sync_entry(&key, Due::BeforeChange);
+    output.settle()
+}
+
+/// For a rollback that would move the directory at `path` back. Fails if the job may have deleted the one with its
+/// number, and this one holds something that is not the job's.
+pub(crate) fn check_moved(past: &Past, directory: FileId, path: &Path) -> io::Result<()> {
+    let mut notes = past.epochs.iter().map(|it| it.read::<()>(&deletion_key(directory)));
+    if notes.find_map(Result::transpose).transpose()?.is_none() {
+        return Ok(());
+    }
+    for entry in entries(path)?.iter().filter(|it| !it.name().starts_with(".cutline.")) {
+        if past.entry(&Name { directory, name: entry.path.file_name().unwrap_or_default().into() }).is_none()
+        {
+            return Err(io::Error::other(RollbackError::NumberReused(path.into())));
         }
     }
     Ok(())

@@ -79,6 +79,11 @@ impl<'a> Names<'a> {
         };
         let unrooted = Vec::from_iter(names.wanted.keys().copied().filter(|id| names.depth(*id).is_none()));
         unrooted.iter().for_each(|id| drop(names.wanted.remove(id)));
+        for (id, place) in &names.tree.places {
+            if names.wanted.get(id).is_some_and(|it| it != place) {
+                crate::recorder::reused::check_moved(&names.past, *id, &names.tree.path(*id))?;
+            }
+        }
         names.adopt_replacements()?;
         Ok(names)
     }
