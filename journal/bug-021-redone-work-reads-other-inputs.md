@@ -59,8 +59,17 @@ The slowest look took 36 ms. Nothing was measured on a file server, or with many
 The allowances have given way to [bounds on what a log can lose](lost-notes-of-reads.md). The watch on edits lasts until the file is closed and unmapped, and goes by all its stamps or a hash of all its bytes.
 A size that was only looked at, a name that was only listed, and a flag that the job has gone on to remove are now replayed too. The tests are in `redone_uses`.
 
+**Where notes were lost, a name that the job had used excused every change.** Now a file that has come since the cut must be the job's by its identity, and one that the job has only named must have its old time.
+Anything else must be of the kind that the rollback has left, unless later work has a record of that name. The test is `a_change_is_not_the_jobs_own_because_the_job_has_used_that_name`.
+
+**One thread ended the doubt for all.** Each thread now counts its own new paths (`one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another`).
+
 **Limits.**
 
+- An edit that keeps the size and time of an input with no hash, which the job also renames, links or writes. The old bytes are gone, so the time of change is the only trace, and the job's call overwrites it.
+  No call renames a file only if that time is unchanged, so an edit just before it leaves the very same inode. One just after it could be told by a note of the new time, but a kill or a power cut can take that note,
+  and a job that nobody has disturbed would then have to stop. Notes around each call would narrow this, and could not close it.
+- Committed output that somebody removes after lost work has read it, if that note is lost. An archiver of settled files makes the same calls ([B4](bug-004-directory-archived-twice.md)).
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.
 - A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.

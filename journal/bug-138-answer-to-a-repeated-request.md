@@ -22,10 +22,19 @@ remove its request, which works today, then waited for ever. They were not kept.
 
 **What was left open, since.** The run now stops by default: see [taken-output.md](taken-output.md), which also has what remains a limit.
 
-**Still open.** A model that posts a request, computes on and collects later gets `1 1` for `1 2`, and so does one in which another rank asks.
-Commit c6a11845 stopped both: it looked for a removed answer, a withdrawn request and a new file, with no snapshot in between. It also stopped four of seven
-runs of a job that renames its own files at random through power cuts, with nobody else there. Asking for the same directory did not cure that, so it was reverted.
-One run then stopped under the older rule too. That knew the job's committed files only by their paths, which change when the job renames a directory.
-It now asks for the file's identity as well. The reverted rule has not been tried with that.
+**Answers that nobody was waiting for.** A model that collects later, or in another rank than the one that asked, got `1 1` for `1 2`. Commit c6a11845 looked for a removed answer, a withdrawn request and
+a first answer born before the restore. It was reverted for false stops, whose cause was in the older rule: that knew the job's files only by their paths
+(`nor_is_a_file_that_the_job_has_made_while_its_directory_had_another_name`).
+
+The present rule asks for less, and needs no clock. A second answer needs a repeated request, and a name that the first answer has left. So if any rank has put a file of lost work in place again since the
+last snapshot, no other program's new file may come to a name that has been emptied since then. That is checked when a rank finds the file, and again before the next commit. A script that waits for `cutline confirm`
+answers only after that. The tests are `so_it_does_if_the_lost_work_had_not_begun_to_wait_or_another_rank_has_asked` and the three after it, in `taken_output`.
+A failed `rename` leaves a record of its source too, so the first version took that file for its own successor.
+
+**Limits.** An answer that comes only after a later snapshot has the calls of a script that waits for `confirm`. One that replaces a file which is always there, or that the model does not wait for, has those of a steering file.
+
+**Still open.** The rule spares a name at which the lost work had looked exactly once, in vain, if the first answer comes only after the redone look. The test
+`a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_script` makes those very calls with two plain deliveries, and must end with 0.
+Removing that clause from `is_spared` closes the case, and stops that test.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# B982: Redone work reads what was appended to an open input (open)
+# B982: Redone work reads what was appended to an open input
 
 **How it showed.** A model keeps an input open, and at each step takes all that is there, by reading to the end, `fstat` or `SEEK_END`.
 A script appends record 3 once it has seen step 2. That step is lost and redone. The output is `1 3 3` for `1 2 3`, with exit code 0.
@@ -6,5 +6,13 @@ A script appends record 3 once it has seen step 2. That step is lost and redone.
 **Cause.** A restore proves that the bytes which the file had at the snapshot are unchanged. It says nothing about where the file ended
 for each of the lost work's reads, since reads through an open descriptor are not noted.
 
-**Left open.** Two cures, neither built. Stopping at any growth is simple, but ends runs whose forcing file grows far ahead of the model.
-Noting each read that meets the end, and each question about the size, would let redone work get the same answers.
+**Fix.** Each read that comes out short, and each question about the size, is a numbered *sighting* of the end, with a note. Until redone work has repeated a sighting, it finds the file
+as long as it was then. The reads before it were within that length, so they agree too. A call that cannot be shortened stops the run. The notes are not synced, so after a gap in the log any growth stops it.
+The tests are `a_record_that_is_appended_in_answer_to_a_lost_step_is_not_seen_early` and the two after it, in `redone_uses`.
+
+**Options not taken.** Stopping at any growth needs no notes, but ends runs whose forcing grows far ahead of the model, and a buffered read of one line already reaches the end.
+Cutting reads short at the snapshot's length, without notes, hides bytes that the lost work had rightly seen. Stopping only where redone work meets the end misses a model that takes one record if there is one.
+
+**Cost, counted and not timed.** Each sighting takes one write to the rank's log, four to six other calls, and no sync. A full read takes none, unless work is being redone.
+
+**What went wrong on the way.** A read far beyond the end was noted with its offset as the size, and the next sighting was chosen by size. That skipped sightings.

@@ -33,7 +33,7 @@ and a read, and A synced both; with care its second row would be 2,000.
 - Before a first answer goes unsynced, its directory gets a *baseline*, one for all ranks in each epoch: its identity, its names, its links' targets, and a time from its own file system.
   A rank syncs any answer that disagrees with the baseline. Redone work applies the same test, so agreement proves that the answer is the same. A change in the baseline's own tick counts as a change.
 - A use that finds one of the job's own files needs none of this.
-- The doubt ends for a path at its limit, and for all paths when the rank has used more new ones than its log and its burst allow.
+- The doubt ends for a path at its limit, and for one thread when that has itself used more new paths than the rank's log and its burst allow.
 
 The clock only sets the width of a bound. It decides between a sync now and a possible stop later, and never between right and wrong.
 
@@ -56,4 +56,4 @@ Opens did that before, and looks did not. A polled path's sync, every 10 to 60 s
 Snapshots back to back are the worst case, since each epoch needs its own baselines. In 40 steps of `files_at_random`'s program with an interval of 30 ms, four ranks waited for 951 such syncs over
 13 snapshots, against 431 over 7 at 4b149fb3. Of those, 390 were for 195 baselines. On ext4 and XFS a baseline now takes one sync.
 
-After a crash in a burst, a rank that uses no new paths keeps its doubt for good. One rank then reads the name records at each commit, to keep the list of the job's own changes.
+After a crash in a burst, the gap is kept for good, since another thread or a child may still be behind. One rank then reads the name records at each commit, to keep the list of the job's own changes.

@@ -42,9 +42,9 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 
 ## Limits
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
-- A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`, if the lost work had not begun to wait, as for any delivery,
+- A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`,
   or if the model treats the answer like a steering file.
-  A file that is always there, and is answered in place, is a steering file too. And a request that another rank wrote is like any output that other ranks write beside a script that waits for `confirm`.
+  A file that is always there, and is answered in place, is a steering file too. [B138](bug-138-answer-to-a-repeated-request.md) has the rule for answers that nobody was waiting for.
 - A name stays excused for the rest of its epoch if two of the job's calls have raced to remove it, or one has failed to. It also is if the job has removed it in another epoch that is lost too, and,
   after a power cut where records are not ordered, if the job has removed it and made it again.
 - A process that dies between a creation and its claim leaves that one name unclaimed. Between an interrupted rollback and its repetition, the first one's removals cannot be told from a script's.

@@ -4,7 +4,7 @@ use cutline_tests::*;
 
 /// `at(NAME)` prints that name and waits for its cue, and `say` adds to `result`. `burst()` uses so many paths that the
 /// rank stops syncing its notes.
-const TOOLS: &str = "import mmap, os, time
+const TOOLS: &str = "import mmap, os, subprocess, threading, time
 from os.path import exists
 def at(name):
     print('at', name, flush=True)
@@ -135,6 +135,85 @@ say(read('in/c'), read('other/a'), os.listdir('in'), *map(exists, ['in/a', 'in/b
     job.cue("past");
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "1 3 ['c'] False False True True False\n4\n");
+}
+
+/// B21.
+#[test]
+fn a_change_is_not_the_jobs_own_because_the_job_has_used_that_name() {
+    let made = "open('flag', 'w').close(); os.remove('flag')";
+    let moved = |name| format!("os.rename('{name}', 'away'); os.rename('away', '{name}')");
+    for (own, look, change, name, same) in [
+        (made.into(), "exists('flag')", "touch flag", "flag", "False"),
+        (made.into(), "exists('flag')", "mkdir flag", "flag", "False"),
+        (moved("in/a"), "read('in/a')", "echo 9 >in/a", "in/a", "1"),
+        (moved("in/a"), "exists('in/a')", "rm in/a", "in/a", "True"),
+        (moved("in"), "exists('in/b')", "rm in/b", "in/b", "True"),
+    ] {
+        // As if another rank had done that, and were behind in the redone work.
+        let lost = format!("if not exists(os.environ['TEST_CUES'] + '/done'): {own}\nburst(); say({look})");
+        stops_or_finds_the_same("", &lost, change, (name, same));
+    }
+}
+
+/// B21.
+#[test]
+fn one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another() {
+    let lost = "def ahead(): burst('later', 2000)
+if exists(os.environ['TEST_CUES'] + '/done'): thread = threading.Thread(target=ahead); thread.start(); thread.join()
+burst(); say(exists('warm'))";
+    stops_or_finds_the_same("", lost, "rm warm", ("warm", "True"));
+}
+
+/// How a model can find out how many records `fd` has, at two bytes each.
+const COUNTS: [&str; 6] = [
+    "len(os.pread(fd, 99, 0)) // 2",
+    "sum(len(os.pread(fd, 2, 2 * n)) for n in range(5)) // 2",
+    "os.fstat(fd).st_size // 2",
+    "os.lseek(fd, 0, os.SEEK_END) // 2",
+    "os.sendfile(os.open('copy', os.O_WRONLY | os.O_CREAT), fd, 0, 99) // 2",
+    "os.lseek(fd, 0, 0) + len(subprocess.check_output('cat', stdin=fd)) // 2",
+];
+
+/// B982.
+#[test]
+fn a_record_that_is_appended_in_answer_to_a_lost_step_is_not_seen_early() {
+    let opens = ["fd = os.open('in/a', 0); at('saved')", "at('saved'); fd = os.open('in/a', 0)"];
+    for open in opens {
+        let step = COUNTS.join(", ");
+        let model = model(&format!("{open}; say({step}); at('two'); say({step}); at('lost'); say({step})"));
+        let mut job = save(&model, model.sandbox());
+        job.cue("saved");
+        job.prints("at two");
+        shell(&job.sandbox, "echo 2 >>in/a");
+        job.cue("two");
+        job.prints("at lost");
+        shell(&job.sandbox, "echo 3 >>in/a");
+        job.kill_rank(0);
+        job.next("restore_finished");
+        finish(&mut job).exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "1 1 1 1 1 1\n2 2 2 2 2 2\n3 3 3 3 3 3\n");
+    }
+}
+
+#[test]
+fn a_call_that_cannot_be_given_the_former_end_stops_the_run() {
+    for call in ["os.readv(fd, [bytearray(99)])", "__import__('fcntl').ioctl(fd, 0x541b, bytes(4))"] {
+        let mut job = restore(&format!("fd = os.open('in/a', 0); at('saved'); say({call}); at('lost')"));
+        shell(&job.sandbox, "echo 2 >>in/a");
+        finish(&mut job).exits_with(65).says("work/in/a, and that file has grown");
+    }
+}
+
+#[test]
+fn nor_is_such_a_record_seen_early_after_a_power_cut() {
+    for count in &COUNTS[1..3] {
+        stops_or_finds_the_same(
+            "fd = os.open('in/a', 0)",
+            &format!("say({count})"),
+            "echo 2 >>in/a",
+            ("in/a", "1"),
+        );
+    }
 }
 
 /// B21.

@@ -7,8 +7,12 @@ use std::path::Path;
 
 /// One rank that runs `script`, in which `at NAME` prints that name and waits for its cue.
 fn plan(script: &str) -> Plan {
+    plan_for(1, script)
+}
+
+fn plan_for(ranks: usize, script: &str) -> Plan {
     let at = "at() { echo at $1; : >$TEST_CUES/at.$1; until [ -e $TEST_CUES/$1 ]; do sleep 0.02; done; }";
-    let model = Workload::new(1, "bash").arg("-c").arg(&format!("{at}; {script}"));
+    let model = Workload::new(ranks, "bash").arg("-c").arg(&format!("{at}; {script}"));
     model.protected().interval("off").options("--exclude ../cues")
 }
 
@@ -62,6 +66,90 @@ fn a_second_answer_stops_the_run_although_the_script_leaves_the_request_and_no_t
     job.wait().exits_with(65).says("work/answer").says("--if-taken redo");
     job.run_again();
     job.wait().exits_with(65).says("work/answer");
+}
+
+const TAKE: &str = "await() { until [ -e $1 ]; do sleep 0.02; done; }
+    take() { await answer; cat answer >>result; rm $1 answer; }";
+const LATE: &str = "at saved; echo 1 >request; at lost; take; at next; take";
+
+fn deliver(job: &Job, text: &str) {
+    shell(job, &format!("echo {text} >../next; mv ../next answer"));
+}
+
+/// The first answer comes before the loss if it `is_early`. The redone work has got as far as `at next`.
+fn answered_once(ranks: usize, script: &str, is_early: bool) -> Job {
+    let mut job = start(&plan_for(ranks, &format!("{TAKE}; {script}")));
+    job.wait_until("the request", |job| job.sandbox.path("work/request").exists());
+    is_early.then(|| deliver(&job, "1"));
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    (!is_early).then(|| deliver(&job, "1"));
+    job.cue("lost");
+    job.prints("at next");
+    job
+}
+
+/// B138.
+#[test]
+fn so_it_does_if_the_lost_work_had_not_begun_to_wait_or_another_rank_has_asked() {
+    let other = "if [ ${PMI_RANK:-$PMIX_RANK} = 1 ]; then await $TEST_CUES/saved; echo 1 >request; await $TEST_CUES/next
+        else at saved; await request; take request; at lost; at next; take; fi";
+    for (ranks, script, is_early) in [(1, LATE, true), (1, LATE, false), (2, other, true)] {
+        let mut job = answered_once(ranks, script, is_early);
+        deliver(&job, "1 again");
+        job.cue("next");
+        job.wait().exits_with(65).says("work/answer").says("--if-taken redo");
+    }
+}
+
+#[test]
+fn or_if_the_script_removes_its_first_answer() {
+    let script = "at saved; echo 1 >request; at lost; await answer; at next
+        while [ -e answer ]; do sleep 0.02; done; echo empty; take";
+    let mut job = answered_once(1, script, true);
+    shell(&job, "rm answer");
+    job.cue("next");
+    job.prints("empty");
+    deliver(&job, "1 again");
+    job.wait().exits_with(65).says("work/answer");
+}
+
+#[test]
+fn a_snapshot_does_not_commit_over_a_second_answer_that_is_waiting() {
+    let mut job = answered_once(1, LATE, true);
+    deliver(&job, "1 again");
+    job.cutline("snapshot");
+    job.cue("next");
+    job.wait().exits_with(65).says("work/answer");
+}
+
+#[test]
+fn a_delivery_that_follows_a_commit_is_no_second_answer() {
+    let mut job = answered_once(1, LATE, true);
+    job.snapshot_now();
+    deliver(&job, "2");
+    job.cue("next");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
+}
+
+#[test]
+fn nor_is_a_file_that_the_job_has_made_while_its_directory_had_another_name() {
+    let script = "mkdir box; at saved; echo 1 >request; [ -e box/answer ] || echo waits; await box/answer; at lost
+        mv box away; echo own >away/next; mv away/next away/answer; at made; mv away box; cat box/answer >result";
+    let mut job = start(&plan(&format!("{TAKE}; {script}")));
+    job.prints("waits");
+    shell(&job, "echo 1 >box/answer");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    job.prints("at made");
+    (0..2).for_each(|_| _ = job.snapshot_now());
+    job.cue("made");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "own\n");
 }
 
 /// The job has made half of `hist` again.

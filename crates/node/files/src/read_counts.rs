@@ -20,6 +20,7 @@ pub(crate) const LISTINGS: &str = "\0listings";
 pub(crate) const READ_FROM: &str = "\0read from";
 pub(crate) const CLASHES: &str = "\0clashes";
 pub(crate) const SOURCES: &str = "\0sources";
+pub(crate) const ENDS: &str = "\0ends";
 pub(crate) const CREATIONS: &str = "\0creations";
 pub(crate) const LOADS: &str = "\0loads";
 /// How many more versions may be a second answer to a repeated request, and what has been seen of each.
@@ -41,11 +42,11 @@ pub(crate) fn name_in_key(key: &Path) -> &Path {
 
 #[repr(C)]
 pub(crate) struct Reads {
-    /// The first quarter is for paths that have a counter to themselves. The others share those of the second, which
-    /// only leaves gaps in their numbers. Looks are far more, and have the other half.
-    counters: [Counter; 4 * SLOTS],
+    /// The first sixth is for paths that have a counter to themselves. The others share those of the second, which
+    /// only leaves gaps in their numbers. Looks are far more, and have two such parts of their own. So have the ends of files.
+    counters: [Counter; 6 * SLOTS],
     /// A bit for each that has been used, so that a cut need not touch the others.
-    used: [AtomicU64; 4 * SLOTS / 64],
+    used: [AtomicU64; 6 * SLOTS / 64],
     /// How many paths the lost work has opened more often than this work has: by their hashes, and in all.
     due: [AtomicU32; SLOTS],
     all_due: AtomicU32,
@@ -58,6 +59,8 @@ pub(crate) struct Reads {
     pub names: AtomicU64,
     /// When the rank was restored, by the clock that gives this machine's files their times.
     pub restored_ns: AtomicU64,
+    /// The last snapshot since the restore that has found no second answer waiting, or 0.
+    pub answers_checked: AtomicU64,
     /// Since the last cut.
     pub hashed_bytes: AtomicU64,
     pub copied_bytes: AtomicU64,
@@ -76,28 +79,25 @@ pub(crate) struct Reads {
 pub(crate) struct Doubt {
     /// No gap is older. 0 if there is none.
     pub first_incarnation: AtomicU64,
-    /// How many more paths the lost work may have used for the first time.
+    /// How many paths lost work may have used for the first time, summed over all gaps that there have been.
     pub new_paths: AtomicU64,
     /// The last incarnation that has begun after a gap with a burst.
     pub burst_found_in: AtomicU64,
+    /// The last incarnation that has begun after any gap.
+    pub found_in: AtomicU64,
 }
 
 impl Doubt {
-    fn fields(&self) -> [&AtomicU64; 3] {
-        [&self.first_incarnation, &self.new_paths, &self.burst_found_in]
+    fn fields(&self) -> [&AtomicU64; 4] {
+        [&self.first_incarnation, &self.new_paths, &self.burst_found_in, &self.found_in]
     }
 
     pub(crate) fn first(&self) -> Option<Incarnation> {
         Some(Incarnation(self.first_incarnation.load(SeqCst))).filter(|it| it.0 > 0)
     }
 
-    /// False if none is left.
-    pub(crate) fn take_new_path(&self) -> bool {
-        self.new_paths.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)).is_ok()
-    }
-
-    pub(crate) fn end(&self) {
-        self.fields().iter().for_each(|it| it.store(0, SeqCst));
+    fn end(&self) {
+        [&self.first_incarnation, &self.burst_found_in].iter().for_each(|it| it.store(0, SeqCst));
     }
 }
 
@@ -196,6 +196,12 @@ impl Counter {
         });
     }
 
+    /// For a counter of looks: whether the last one that found a file was made at the same `moment`, and found another.
+    pub(crate) fn follows_another(&self, file: FileId, moment: u32) -> bool {
+        let (last, then) = (self.file.swap(file.0 as u32, SeqCst), self.time.swap(moment, SeqCst));
+        self.is_own() && then == moment && last != file.0 as u32
+    }
+
     /// Whether the path has led to other files than this one, and whether to other versions.
     pub(crate) fn has_changed(&self, file: FileId, modified_ns: u64) -> (bool, bool) {
         let differs = |first: &AtomicU32, now: u64| {
@@ -234,12 +240,12 @@ pub(crate) struct Counts {
     /// By their places.
     counters: BTreeMap<usize, Saved>,
     names: u64,
-    doubt: [u64; 3],
+    doubt: [u64; 4],
 }
 
 impl Counts {
     pub(crate) const fn new() -> Self {
-        Self { counters: BTreeMap::new(), names: 0, doubt: [0; 3] }
+        Self { counters: BTreeMap::new(), names: 0, doubt: [0; 4] }
     }
 
     pub(crate) fn count(&self, path: &Path) -> u64 {
@@ -261,8 +267,9 @@ impl Counts {
 
 /// The hash of `path`, the places where it may have a counter of its own, and the one that it shares otherwise.
 fn probes(path: &Path) -> (u64, impl Iterator<Item = usize> + use<>, usize) {
-    let (hash, base) =
-        (hash_path(path), if path.ends_with(LOOKS) || path.ends_with(SOURCES) { 2 * SLOTS } else { 0 });
+    let part =
+        if path.ends_with(ENDS) { 2 } else { usize::from(path.ends_with(LOOKS) || path.ends_with(SOURCES)) };
+    let (hash, base) = (hash_path(path), 2 * part * SLOTS);
     let start = hash as usize % SLOTS;
     (hash | 1 << 63, (start..start + PROBES_MAX).map(move |it| base + it % SLOTS), base + SLOTS + start)
 }

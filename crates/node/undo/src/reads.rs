@@ -94,6 +94,8 @@ pub enum Kept {
     Source,
     /// The copy is a directory's entries.
     Listing,
+    /// A read or a question has found the end of an open file.
+    End,
 }
 
 impl Read {
@@ -534,7 +536,8 @@ fn name_hash(name: &Name) -> KeyHash {
     KeyHash::of(&Key::of_name(name, "name").name)
 }
 
-fn name_at(path: &Path) -> Option<Name> {
+/// The entry of a directory that `path` leads to now.
+pub fn name_at(path: &Path) -> Option<Name> {
     let directory = Inode::open(&path.parent()?.join(".")).ok()??;
     Some(Name { directory: directory.id, name: path.file_name()?.into() })
 }
@@ -991,6 +994,19 @@ impl Journal {
             all.extend(found.into_iter().map(lost));
         }
         Ok(all)
+    }
+
+    /// Whether lost work that is still being redone has changed any of `names`, or without them, has written any file.
+    pub(crate) fn has_lost_any(&self, names: Option<&BTreeSet<Name>>) -> io::Result<bool> {
+        self.refresh_lost()?;
+        for records in self.all_lost()? {
+            let own = records.read::<Own>(&own_key())?.unwrap_or_default();
+            let has_name = |name| own.names.contains(&name_hash(name));
+            if names.map_or(!own.files.is_empty(), |all| all.iter().any(has_name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether any lost work has taken a name from `file`, which a rollback has then given back.

@@ -62,7 +62,7 @@ pub use made_again::KEPT_FILES_ROOM_TIMEOUT;
 pub(crate) use outputs::written_by;
 pub use outputs::{DELIVERED, settled_files};
 pub(crate) use outputs::{
-    all_in as outputs_in, has_handled, is_any_output, is_as_written, is_name_of_output,
+    all_in as outputs_in, handling_of, has_handled, is_any_output, is_as_written, is_name_of_output,
 };
 pub use queries::ChangedPaths;
 pub use unfinished::Unfinished;

@@ -316,6 +316,11 @@ pub(crate) fn has_handled(journal: &Journal, file: FileId) -> io::Result<bool> {
     Ok(handled(journal)?.iter().any(|(it, _)| *it == file))
 }
 
+/// The most that the job has done to `file` before any cut.
+pub(crate) fn handling_of(journal: &Journal, file: FileId) -> io::Result<Option<Handling>> {
+    Ok(handled(journal)?.into_iter().filter(|(it, _)| *it == file).map(|(_, how)| how).max())
+}
+
 /// The job's output files that this machine can see, and that no restore of `oldest` or of a later snapshot would
 /// change or open. `newest` is the newest commit, and `incarnation` the one that is running, or ran last.
 pub fn settled_files(

@@ -10,7 +10,7 @@ use super::operation::{self, JOB_HAS_ENDED};
 use super::process::{has_job_ended, hooks};
 use super::{
     children, closing, emptying, foreign, former_temporary, input_replay, known, listings, locks, mappings,
-    names, rank_entry, sockets, temporary_links, transfer, unseen, virtual_stat, watched,
+    names, rank_entry, sizes, sockets, temporary_links, transfer, unseen, virtual_stat, watched,
 };
 use cutline_guest::{CriticalSection, private};
 use libc::*;
@@ -195,6 +195,9 @@ fn make(number: c_long, arguments: Arguments) -> isize {
         SYS_ioctl if [FICLONE, FICLONERANGE].contains(&(b as u32).into()) => {
             contents::change(fd, from(0), call)
         }
+        SYS_ioctl if u64::from(b as u32) == FIONREAD => {
+            input_replay::handle_size((fd, look(Target::Fd(fd), call, || Ok(()))), None, |_| None)
+        }
         SYS_fchmod => contents::change(fd, NO_BYTES, call),
         SYS_fchmodat | SYS_futimesat => {
             alter(a, b, 0, NO_BYTES, |path, _| raw(number, [a, path, c, 0, 0, 0]))
@@ -241,19 +244,18 @@ fn make(number: c_long, arguments: Arguments) -> isize {
 
         SYS_fstat | SYS_newfstatat => {
             let (target, stat) = if number == SYS_fstat { (Target::Fd(fd), b) } else { (target(a, b), c) };
-            look(target, call, || {
-                // SAFETY: after a success, the kernel has filled in a `stat` there.
-                virtual_stat::in_stat(target, follows_path(number, arguments), unsafe {
-                    &mut *(stat as *mut _)
-                })
-            })
+            // SAFETY: it is only used after a success, when the kernel has filled in a `stat` there.
+            let stat = || unsafe { &mut *(stat as *mut libc::stat) };
+            let result =
+                look(target, call, || virtual_stat::in_stat(target, follows_path(number, arguments), stat()));
+            sizes::in_stat(target, result, stat)
         }
         SYS_statx => {
             let follows = follows_path(number, arguments);
-            look(target(a, b), call, || {
-                // SAFETY: after a success, the kernel has filled in a `statx` there.
-                virtual_stat::in_statx(target(a, b), follows, unsafe { &mut *(e as *mut _) })
-            })
+            // SAFETY: it is only used after a success, when the kernel has filled in a `statx` there.
+            let stat = || unsafe { &mut *(e as *mut libc::statx) };
+            let result = look(target(a, b), call, || virtual_stat::in_statx(target(a, b), follows, stat()));
+            sizes::in_statx(target(a, b), result, stat)
         }
         SYS_readlinkat => {
             // Both behind one shield. After a restore in between, the kernel would name the restorer.
@@ -278,7 +280,10 @@ fn make(number: c_long, arguments: Arguments) -> isize {
             if (b, c as c_int) != (0, SEEK_CUR) {
                 unseen::note_seek();
             }
-            if c as c_int > SEEK_CUR { look(Target::Fd(fd), call, || Ok(())) } else { call() }
+            match c as c_int {
+                ..=SEEK_CUR => call(),
+                whence => sizes::in_seek((fd, b as i64, whence), look(Target::Fd(fd), call, || Ok(()))),
+            }
         }
 
         // No signal interrupts these, so other threads must not be parked while they go on.

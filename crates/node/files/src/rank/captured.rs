@@ -104,6 +104,7 @@ pub(super) enum Object {
     File {
         whereabouts: Whereabouts,
         offset: u64,
+        size_bytes: u64,
         shown: InodeNumber,
         locks: Vec<Held>,
         /// Set if the process was writing to it, and then whether only by appending.

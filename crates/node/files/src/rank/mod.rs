@@ -44,6 +44,7 @@ mod receipts;
 mod recorders;
 mod regrowing;
 mod reopen;
+mod sizes;
 mod snapshot;
 mod sockets;
 mod survey;

@@ -122,8 +122,9 @@ pub fn reopen(
         {
             // If this fails, the program's next write pins the file.
             let _ = snapshot::record_output(borrow(*number), *output);
-        } else if let Object::File { whereabouts: Whereabouts::Named(path), .. } = object {
-            super::input_replay::watch_restored(borrow(*number), path).map_err(about(path.display()))?;
+        } else if let Object::File { whereabouts: Whereabouts::Named(path), size_bytes, .. } = object {
+            super::input_replay::watch_restored(borrow(*number), path, Some(*size_bytes))
+                .map_err(about(path.display()))?;
         }
     }
     super::input_replay::watch_restored_mappings().map_err(about("a mapped file"))?;

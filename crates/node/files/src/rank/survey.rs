@@ -123,6 +123,7 @@ impl Survey {
             Ok(Object::File {
                 whereabouts: self.whereabouts(&inode)?,
                 offset: offset()?,
+                size_bytes: Status::cached(fd)?.size_bytes(),
                 shown,
                 locks,
                 output,
@@ -131,6 +132,7 @@ impl Survey {
             Ok(Object::File {
                 whereabouts: Whereabouts::Named(name),
                 offset: offset()?,
+                size_bytes: 0,
                 shown,
                 locks: Vec::new(),
                 output: None,

@@ -4,6 +4,7 @@
 //! Nor does it let another call use a descriptor's offset meanwhile, so a long transfer takes its whole range first.
 
 use super::conflicts::Target;
+use super::input_replay::{Reading, read_within};
 use super::kernel::{Arguments, blocking, borrow, raw};
 use super::known::{self, may_be_file};
 use super::recorders::RECORDERS;
@@ -37,7 +38,12 @@ pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
     if !may_be_file(fd as RawFd) {
         return blocking(number, arguments);
     }
-    in_own_range(fd, (number == libc::SYS_pread64).then_some(offset as u64), len, |offset| {
+    let offset = (number == libc::SYS_pread64).then_some(offset as u64);
+    read_within((fd as RawFd, offset, len), Reading::Plain, |len| read_all(fd, buffer, len, offset))
+}
+
+fn read_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>) -> isize {
+    in_own_range(fd, offset, len, |offset| {
         let (number, start) = offset.map_or((libc::SYS_read, 0), |it| (libc::SYS_pread64, it as usize));
         in_pieces(len, |done, piece| {
             let arguments = [fd, buffer.wrapping_add(done), piece, start.wrapping_add(done), 0, 0];
@@ -158,7 +164,10 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
             };
             return in_own_range(fd, None, len, |offset| offset.map_or_else(|| rest(0, None), at));
         }
-        (true, false) => return read_file(fd as RawFd, offset.is_none(), || raw(number, arguments)),
+        (true, false) => {
+            let read = |_| read_file(fd as RawFd, offset.is_none(), || raw(number, arguments));
+            return read_within((fd as RawFd, offset, len), Reading::Fixed, read);
+        }
         (true, true) => write.repeatable(
             flags,
             || raw(number, arguments),
@@ -212,13 +221,37 @@ fn write_vectors(fd: usize, vectors: &[libc::iovec], offset: u64, count: usize) 
 /// `copy_file_range`, `sendfile` or `splice`, given where in the arguments each part is.
 pub(super) fn copy(
     number: c_long,
-    mut arguments: Arguments,
+    arguments: Arguments,
     from: usize,
     to: usize,
     to_offset: usize,
     len: usize,
 ) -> isize {
-    let (from, to, wanted) = (from as RawFd, to as RawFd, arguments[len]);
+    let (from, to) = (from as RawFd, to as RawFd);
+    let copy = |wanted| copy_some(number, arguments, (from, to, to_offset), len, wanted);
+    if !may_be_file(from) {
+        return copy(arguments[len]);
+    }
+    // SAFETY: the caller passes null or an offset, for the kernel to read and advance.
+    let offset = unsafe { (source_offset(number, arguments) as *const u64).as_ref() }.copied();
+    read_within(
+        (from, offset, arguments[len]),
+        if may_be_file(to) { Reading::Plain } else { Reading::IntoPipe },
+        copy,
+    )
+}
+
+fn source_offset(number: c_long, arguments: Arguments) -> usize {
+    arguments[if number == libc::SYS_sendfile { 2 } else { 1 }]
+}
+
+fn copy_some(
+    number: c_long,
+    mut arguments: Arguments,
+    (from, to, to_offset): (RawFd, RawFd, usize),
+    len: usize,
+    wanted: usize,
+) -> isize {
     let (reads_file, writes_file) = (may_be_file(from), may_be_file(to));
     if !reads_file && !writes_file {
         return blocking(number, arguments);
@@ -226,7 +259,7 @@ pub(super) fn copy(
     super::input_replay::handle_kernel_copy();
     let may_wait = number == libc::SYS_sendfile
         || (number == libc::SYS_splice && arguments[5] as u32 & libc::SPLICE_F_NONBLOCK == 0);
-    let from_offset = arguments[if number == libc::SYS_sendfile { 2 } else { 1 }];
+    let from_offset = source_offset(number, arguments);
     let mut transfer = |piece| {
         arguments[len] = piece;
         // SAFETY: the caller passes null or an offset, for the kernel to read and advance.

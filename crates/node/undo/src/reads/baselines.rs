@@ -63,6 +63,12 @@ impl Baseline {
         self.names.contains_key(name)
     }
 
+    /// Whether `path` ends in this very directory, which has had that name.
+    pub fn has_had(&self, path: &Path) -> bool {
+        path.file_name().is_some_and(|it| self.has(it.as_ref()))
+            && super::directory_of(path) == Some(self.directory)
+    }
+
     /// Whether `path`, which ends in this directory, is as it was. It does not follow a last symbolic link.
     pub fn agrees_with(&self, path: &Path, journal: &Journal) -> io::Result<bool> {
         let name = Path::new(path.file_name().unwrap_or_default());

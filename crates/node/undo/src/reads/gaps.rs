@@ -121,6 +121,11 @@ impl Gap {
         since_ns >= self.cut_ns
     }
 
+    /// A time ahead of the time of change has been set, and not left by a write.
+    pub fn is_written_since_cut(&self, status: Status) -> bool {
+        (self.cut_ns..=status.changed_ns()).contains(&status.modified_ns())
+    }
+
     pub fn handled(&self) -> io::Result<Handled> {
         Handled::read(&self.lost)
     }

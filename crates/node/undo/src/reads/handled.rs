@@ -9,11 +9,11 @@ use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
 use crate::identity::{FileId, Status};
 use crate::journal::Journal;
 use crate::past::Past;
-use crate::record::{Key, KeyHash, Name};
+use crate::record::{Entry, Key, KeyHash, Name};
 use crate::records::{Records, random};
 use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -22,6 +22,8 @@ pub struct Handled {
     names: BTreeSet<KeyHash>,
     /// Not those that it has made.
     files: BTreeSet<FileId>,
+    /// What the last rollback has left under each name that no later work has changed before a cut.
+    left: BTreeMap<KeyHash, Entry>,
 }
 
 impl Handled {
@@ -33,12 +35,23 @@ impl Handled {
         self.files.contains(&file)
     }
 
+    /// Whether what is `found` at `path` is of another kind than what a rollback has left there.
+    pub fn differs_from_rollback(&self, path: &Path, found: Option<Status>) -> bool {
+        hash_at(path).and_then(|it| self.left.get(&it)).is_some_and(|left| match left {
+            Entry::Absent => found.is_some(),
+            Entry::File(_) => found.is_none_or(|it| it.is_directory()),
+            Entry::Directory(_) => found.is_none_or(|it| !it.is_directory()),
+        })
+    }
+
+    /// For `epochs` that are about to be rolled back.
     pub(super) fn of(journal: &Journal, epochs: Vec<Records>) -> io::Result<Self> {
         let past = Past::read(journal, epochs, &Own::KINDS)?;
         let files = past.originals.iter().filter(|(_, it)| it.is_some()).map(|(file, _)| *file);
         Ok(Self {
             names: past.all_names().map(|(name, _)| name_hash(&name)).collect(),
             files: files.collect(),
+            left: past.all_names().map(|(name, entry)| (name_hash(&name), entry)).collect(),
         })
     }
 
@@ -51,11 +64,14 @@ impl Handled {
     /// Durably.
     pub(super) fn add_to(&self, lost: &Records) -> io::Result<()> {
         let mut all = Self::read(lost)?;
-        if self.names.is_subset(&all.names) && self.files.is_subset(&all.files) {
+        let is_known = |name| all.names.contains(name) && all.left.get(name) == self.left.get(name);
+        if self.names.iter().all(is_known) && self.files.is_subset(&all.files) {
             return Ok(());
         }
         all.names.extend(&self.names);
         all.files.extend(&self.files);
+        all.left.retain(|name, _| !self.names.contains(name));
+        all.left.extend(&self.left);
         let draft = lost.directory.join(format!("handled.{:x}", random()?));
         let file = open_or_create(&draft)?;
         write_all_at(&file, &encode(&lost.key, &lost.place("handled"), &all), 0)?;
@@ -69,7 +85,8 @@ impl Handled {
         if !is_first(rustix::fs::symlink("held", lost.directory.join(format!("held.{epoch}.handled"))))? {
             return Ok(());
         }
-        Self::of(journal, journal.epochs_from(lost.epoch)?)?.add_to(lost)?;
+        Self { left: BTreeMap::new(), ..Self::of(journal, journal.epochs_from(lost.epoch)?)? }
+            .add_to(lost)?;
         disk::sync(&lost.directory)
     }
 }

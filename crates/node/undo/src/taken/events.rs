@@ -31,7 +31,7 @@ pub(crate) enum Event {
 pub(crate) const PLACED: &str = "placed";
 pub(crate) const EMPTIED: &str = "emptied";
 pub(crate) const MISSED: &str = "missed";
-const ARRIVING: &str = "arriving";
+pub(super) const ARRIVING: &str = "arriving";
 pub(super) const EMPTIED_AGAIN: &str = "emptied-again";
 pub(super) const REFILLED: &str = "refilled";
 /// The kinds that may explain why a placed file is not there.

@@ -6,10 +6,12 @@
 //!
 //! - `events` is what is recorded about a name, by `recorder::name_events`.
 //! - `survey` compares that with the directories.
+//! - `requests` tells whether work may have set a script off for the second time.
 //! - `redone` lists the paths of lost work for as long as the job runs.
 
 pub(crate) mod events;
 mod redone;
+mod requests;
 mod survey;
 
 pub use redone::{Redone, RedoneList};

@@ -12,7 +12,7 @@ pub(super) const IOCTL: Commands = Commands {
     argument: 1,
     groups: groups! {
         Passes, Kernel, "They ask about a terminal, a pipe or a file.": [
-            TCGETS, TCGETA, TIOCGWINSZ, TIOCGPGRP, TIOCGSID, TIOCGETD, TIOCMGET, TIOCOUTQ, FIONREAD, FIOQSIZE = 0x5460,
+            TCGETS, TCGETA, TIOCGWINSZ, TIOCGPGRP, TIOCGSID, TIOCGETD, TIOCMGET, TIOCOUTQ, FIOQSIZE = 0x5460,
             FIBMAP = 1, FIGETBSZ = 2, FS_IOC_FIEMAP = 0xc020_660b, BLKGETSIZE = 0x1260, BLKSSZGET, BLKIOMIN, BLKIOOPT,
             BLKPBSZGET, PROCMAP_QUERY = 0xc068_6611,
         ];
@@ -26,6 +26,7 @@ pub(super) const IOCTL: Commands = Commands {
             LL_IOC_MDC_GETINFO = 0x6917 & 0xffff, LL_IOC_LOV_GETSTRIPE = 0x669b & 0xffff,
             LL_IOC_LMV_GETSTRIPE = 0x66f1 & 0xffff, IOC_OBD_STATFS = 0x66a4 & 0xffff,
         ];
+        Passes, Files, "It asks how much is left to read.": [FIONREAD];
         Restored, Files, "A descriptor's flags.": [FIONBIO, FIOCLEX, FIONCLEX];
         Journalled, Files, "They replace a file's bytes by another's.": [FICLONE, FICLONERANGE];
         Hint, Kernel, "How Lustre lays a file out, and advice to it. A file that a rollback makes again has its directory's layout.": [

@@ -50,7 +50,7 @@ pub(super) fn handle_look(name: &Path, is_absent: bool) {
     }
 }
 
-fn is_steering(name: &Path) -> bool {
+pub(super) fn is_steering(name: &Path) -> bool {
     let (reads, key) = (&page().reads, name.join(GONE_ON));
     reads.has_counter(&key) && reads.count(&key) > GONE_ON_MAX
 }

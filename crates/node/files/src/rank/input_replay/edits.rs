@@ -39,11 +39,22 @@ pub(in super::super) struct Watch {
     files: BTreeMap<FileId, (Read, Stamp)>,
     /// Those that are known not to have them any more.
     edited: BTreeSet<FileId>,
+    /// Those for which the notes of [`super::ends`] may be lost, each with the size that it must keep.
+    fixed_bytes: BTreeMap<FileId, u64>,
 }
 
 impl Watch {
     pub(super) const fn new() -> Self {
-        Self { hashed_bytes: 0, files: BTreeMap::new(), edited: BTreeSet::new() }
+        Self {
+            hashed_bytes: 0,
+            files: BTreeMap::new(),
+            edited: BTreeSet::new(),
+            fixed_bytes: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn handle_restore(&mut self) {
+        *self = Self { fixed_bytes: std::mem::take(&mut self.fixed_bytes), ..Self::new() };
     }
 }
 
@@ -80,13 +91,25 @@ pub(super) fn handle_open(fd: BorrowedFd, status: Status, read: Option<&Read>) -
 }
 
 fn forget(file: FileId) {
-    let files = &mut WATCH.lock().files;
+    let Watch { files, fixed_bytes, .. } = &mut *WATCH.lock();
     files.remove(&file);
+    fixed_bytes.remove(&file);
     IS_WATCHING.store(!files.is_empty(), SeqCst);
 }
 
-/// For a descriptor that a restored rank has got back, and that it was not writing through.
-pub(in super::super) fn watch_restored(fd: BorrowedFd, path: &Path) -> io::Result<()> {
+/// Comes after [`handle_open`]. From now on the file counts as edited if it is longer than this.
+pub(super) fn forbid_growth(file: FileId, size_bytes: u64) {
+    if owns_memory() {
+        WATCH.lock().fixed_bytes.insert(file, size_bytes);
+    }
+}
+
+/// For a descriptor that a restored rank has got back, and that it was not writing through. Its file had `cut_bytes`.
+pub(in super::super) fn watch_restored(
+    fd: BorrowedFd,
+    path: &Path,
+    cut_bytes: Option<u64>,
+) -> io::Result<()> {
     let (status, flags) = (Status::cached(fd)?, rustix::fs::fcntl_getfl(fd)?);
     if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
         return Ok(());
@@ -101,13 +124,16 @@ pub(in super::super) fn watch_restored(fd: BorrowedFd, path: &Path) -> io::Resul
     if fits && !flags.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
     }
+    if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
+        WATCH.lock().fixed_bytes.entry(read.file).or_insert(cut_bytes);
+    }
     handle_open(fd, status, Some(&read))
 }
 
 /// Likewise for all that it has mapped.
 pub(in super::super) fn watch_restored_mappings() -> io::Result<()> {
     let files = Vec::from_iter(MAPPED.lock().keys().copied());
-    files.into_iter().filter_map(readers::kept).try_for_each(|fd| watch_restored(fd, &kernel_name(fd)?))
+    files.into_iter().filter_map(readers::kept).try_for_each(|fd| watch_restored(fd, &kernel_name(fd)?, None))
 }
 
 /// Comes after a read, and before the program learns its result.
@@ -174,7 +200,7 @@ fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>> {
 }
 
 /// A rename makes a record too, so the notes decide. Those of another client of a file server may not have arrived.
-fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
+pub(super) fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
     Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
         && (journal.is_remote()? || Own::so_far(journal, settings().incarnation)?.has_written(file)))
 }
@@ -184,7 +210,15 @@ fn check<'a>(
     fd: BorrowedFd<'a>,
     look: fn(BorrowedFd<'a>) -> io::Result<Status>,
 ) -> io::Result<()> {
-    find_edit(file, fd, look)?.inspect(|name| _ = stop(name, "that file has just been edited in place"));
+    if let Some(name) = find_edit(file, fd, look)? {
+        let why = match WATCH.lock().fixed_bytes.contains_key(&file) {
+            true => {
+                "that file has just been edited in place, or has grown where a failure may have taken the notes of its size"
+            }
+            false => "that file has just been edited in place",
+        };
+        stop(&name, why);
+    }
     Ok(())
 }
 
@@ -200,7 +234,9 @@ fn find_edit<'a>(
         Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => return Ok(None),
         now => now?,
     };
-    let changed = (stamp(now) != then).then(|| WATCH.lock().files.get(&file).cloned()).flatten();
+    let is_too_long = WATCH.lock().fixed_bytes.get(&file).is_some_and(|it| now.size_bytes() > *it);
+    let changed =
+        (stamp(now) != then || is_too_long).then(|| WATCH.lock().files.get(&file).cloned()).flatten();
     let Some((read, _)) = changed else { return Ok(None) };
     let journal = match journal_of(&Inode::new(fd)?)? {
         Some(journal) if !is_being_written(&journal, file)? => journal,
@@ -220,7 +256,9 @@ fn find_edit<'a>(
         }
         result => result?,
     };
-    if has_old_bytes {
+    // A rank that had not cut yet may have gone on writing to it.
+    if has_old_bytes && (!is_too_long || is_any_output(&journal, now)?) {
+        WATCH.lock().fixed_bytes.entry(file).and_modify(|it| *it = now.size_bytes());
         WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));
     // A file that the job has made has no record, and a child hears of no commit.
     } else if Own::so_far(&journal, settings().incarnation)?.has_written(file)

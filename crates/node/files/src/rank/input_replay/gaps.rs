@@ -3,22 +3,24 @@
 //! [`super::syncing`] bounds what a log can have lost. A use within those bounds that no note covers is *unsure*. It goes
 //! on if the path has its last noted answer, agrees with the baselines, or has been changed by the job itself.
 //!
-//! The doubt ends for a path when its count passes its limit. It ends for all when the rank has used more new paths than
-//! the lost work can have.
+//! The doubt ends for a path when its count passes its limit. It ends for a thread when that has itself used more new
+//! paths than the lost work can have. That says nothing about any other thread or child, which may be far behind.
 
 use super::super::kernel::nap_ns;
 use super::super::process::{hooks, page, settings};
 use super::names::{links_from, resolve};
-use super::{InputReplay, is_input, listed, noting};
-use crate::agent::{is_any_output, outputs_in};
+use super::{InputReplay, edits, is_input, listed, noting};
+use crate::agent::{handling_of, is_any_output, outputs_in};
 use crate::places::{Domain, HIDDEN_PREFIX};
 use crate::read_counts::{Counts, LOADS, Outcome, name_in_key};
 use crate::read_syncs::next_slack_max;
 use cutline_protocol::{Epoch, Incarnation};
+use cutline_undo::changes::Handling;
 use cutline_undo::identity::{FileId, RawPath, Status};
-use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read};
+use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read, name_at};
 use cutline_undo::{Journal, disk};
 use rustix::fs::FileType;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,6 +33,40 @@ pub(super) struct OpenGap {
     /// As of the restore, at least.
     handled: Handled,
     baselines: BTreeMap<PathBuf, Vec<Baseline>>,
+}
+
+/// How far a thread has come. A forked child goes on from there, and a new thread or program begins anew.
+struct Progress {
+    /// Of the paths that [`crate::read_counts::Doubt::new_paths`] allows for.
+    new_paths: Cell<u64>,
+    /// The [`crate::read_counts::Doubt::found_in`] of the gaps that it is beyond.
+    passed: Cell<u64>,
+}
+
+cutline_guest::per_thread!(unsafe fn progress() -> &Progress = "cutline_gap_progress");
+
+impl Progress {
+    /// False if the lost work cannot have used so many.
+    fn take_new_path(&self) -> bool {
+        let is_left = self.new_paths.get() < page().reads.doubt.new_paths.load(SeqCst);
+        self.new_paths.update(|it| it + u64::from(is_left));
+        is_left
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        let doubt = &page().reads.doubt;
+        doubt.first().is_some() && self.passed.get() != doubt.found_in.load(SeqCst)
+    }
+}
+
+/// Whether the work of `incarnation` may have left a gap.
+pub(super) fn has_come_after(incarnation: Incarnation) -> bool {
+    page().reads.doubt.found_in.load(SeqCst) > incarnation.0
+}
+
+/// Whether the work since the cut that the rank has been restored to has left one.
+pub(super) fn is_new() -> bool {
+    page().reads.doubt.found_in.load(SeqCst) == settings().incarnation.0
 }
 
 /// Equal for two uses that have had the same answer.
@@ -80,6 +116,7 @@ pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
         }
         let _ = doubt.first_incarnation.compare_exchange(0, saved_in.0.max(1), SeqCst, SeqCst);
         doubt.new_paths.fetch_add(gap.paths, SeqCst);
+        doubt.found_in.store(settings().incarnation.0, SeqCst);
         if gap.paths > 0 {
             doubt.burst_found_in.store(settings().incarnation.0, SeqCst);
         }
@@ -102,13 +139,13 @@ pub(super) fn handle_redone(read: &Read, number: u64) {
     if page().reads.doubt.first().is_some() && is_counted(read) {
         page().reads.counter(&read.path).set_outcome(outcome(read));
         (read.kept != Kept::Absence).then(|| page().reads.note_foreign(name_in_key(&read.path)));
-        (number == 0).then(|| page().reads.doubt.take_new_path());
+        (number == 0).then(|| progress().take_new_path());
     }
 }
 
 /// Whether use `number` of `key` is known to be unsure.
 pub(super) fn is_unsure(key: &Path, number: u64) -> bool {
-    page().reads.doubt.first().is_some() && number < page().reads.counter(key).unsure_end.load(SeqCst)
+    progress().is_in_doubt() && number < page().reads.counter(key).unsure_end.load(SeqCst)
 }
 
 impl InputReplay {
@@ -119,6 +156,9 @@ impl InputReplay {
             self.gaps = None;
             return Ok(());
         };
+        if !progress().is_in_doubt() {
+            return Ok(());
+        }
         // A look is noted again when it is redone.
         let covers = |it: &std::sync::Arc<Lost>| it.entry.numbers.contains(&read.first);
         if self.lost.as_ref().and_then(|it| it.get(&*read.path)).is_some_and(|all| all.iter().any(covers)) {
@@ -135,8 +175,8 @@ impl InputReplay {
         let was_own = |it: &&mut OpenGap| {
             read.kept != Kept::Absence && (it.handled.has_name(&read.real) || it.handled.has_file(read.file))
         };
-        if read.first == 0 && !gaps.is_empty() && !gaps.iter().any(was_own) && !doubt.take_new_path() {
-            doubt.end();
+        if read.first == 0 && !gaps.is_empty() && !gaps.iter().any(was_own) && !progress().take_new_path() {
+            progress().passed.set(doubt.found_in.load(SeqCst));
             return Ok(());
         }
         let (found_in, end) = (doubt.burst_found_in.load(SeqCst) as u32, counter.unsure_end.load(SeqCst));
@@ -161,7 +201,8 @@ impl InputReplay {
                 Kept::Listing => oldest.is_own_name(path, 0)?,
                 _ => oldest.is_own_change(read, last)?,
             };
-            (!is_own).then(|| stop(path));
+            let file = if read.kept == Kept::Listing { path } else { &*read.real };
+            (!is_own || oldest.is_changed_by_another(file)?).then(|| stop(path));
         }
         Ok(())
     }
@@ -230,6 +271,45 @@ impl OpenGap {
                     || (kind.is_file() && self.is_own_file(read.file, name)?)
             }
         })
+    }
+
+    /// The job may have used a name, and somebody else may have changed it all the same. Each look comes before the
+    /// records that would explain it.
+    fn is_changed_by_another(&self, path: &Path) -> io::Result<bool> {
+        let (journal, found) = (&self.gap.journal, super::what_is_named(path, false)?);
+        if is_ours(path) || !is_input(path) || resolve(path)?.is_none() {
+            return Ok(false);
+        }
+        if let Some((file, status)) = found.as_ref().filter(|it| it.1.is_regular()) {
+            return Ok(self.gap.has_come_since_cut(file, *status) && !self.explains(path, file.id, *status)?);
+        }
+        if journal.has_record_of_name(path)? {
+            return Ok(false);
+        }
+        let handled = self.gap.handled()?;
+        if handled.has_name(path) {
+            return Ok(handled.differs_from_rollback(path, found.as_ref().map(|it| it.1)));
+        }
+        // The job may have moved or made a directory above it.
+        let has_had_it = |it: &Baseline| it.has_had(path);
+        let has_gone = found.is_none() && self.gap.baselines(disk::parent(path))?.iter().any(has_had_it);
+        Ok(has_gone && !is_output(journal, path, false)?)
+    }
+
+    /// Whether the job has put `file` at `path`, and made any change to its bytes since the cut.
+    fn explains(&self, path: &Path, file: FileId, status: Status) -> io::Result<bool> {
+        let (journal, incarnation) = (&self.gap.journal, settings().incarnation);
+        if name_at(path).map_or(Ok(false), |it| journal.may_have_filled(incarnation, &it))?
+            || edits::is_being_written(journal, file)?
+            || Own::so_far(journal, incarnation)?.has_written(file)
+            || journal.is_successor(file)?
+            || is_any_output(journal, status)?
+        {
+            return Ok(true);
+        }
+        let handling = handling_of(journal, file)?;
+        let is_named = || io::Result::Ok(handling.is_some() || self.is_own_file(file, path)?);
+        Ok(handling == Some(Handling::Written) || (!self.gap.is_written_since_cut(status) && is_named()?))
     }
 
     /// Whether the stamps say that anything on the way through `paths` has come to its name since the cut.

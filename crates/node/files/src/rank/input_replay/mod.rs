@@ -7,13 +7,14 @@
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
 //! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
-//! [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//! [`ends`] hides what has been appended to an open file. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
 mod clashes;
 mod edits;
+mod ends;
 mod gaps;
 mod listed;
 mod names;
@@ -28,6 +29,7 @@ pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, watch_restored,
     watch_restored_mappings,
 };
+pub(super) use ends::{End, Reading, handle_size, read_within};
 pub(super) use listed::listing;
 pub(super) use names::{enter, look};
 pub(super) use noting::handle_emptying;
@@ -49,7 +51,7 @@ use cutline_guest::stack::with_room;
 use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::disk::unless_absent;
-use cutline_undo::identity::{Inode, Medium, Status, kernel_name};
+use cutline_undo::identity::{FileId, Inode, Medium, Status, identify, kernel_name};
 use cutline_undo::reads::{self, Baseline, Kept, Limit, Lost, Own, Read};
 use names::Call;
 use rustix::fd::{AsFd, RawFd};
@@ -84,7 +86,7 @@ pub(super) struct InputReplay {
     cut_in: Incarnation,
     /// Whether the work may still have been redoing anything then.
     was_due_at_cut: bool,
-    /// What the next five belong to.
+    /// What the next six belong to.
     epoch: Epoch,
     logs: BTreeMap<Domain, Fd>,
     /// The last entry for each path. It has no place if the file is excluded.
@@ -95,6 +97,10 @@ pub(super) struct InputReplay {
     baselines: BTreeMap<(Domain, PathBuf), Option<Baseline>>,
     /// The hashes of the names in the last listing of each directory that has been listed more than once.
     listed: BTreeMap<PathBuf, BTreeSet<u64>>,
+    /// Where each file was when its end was first seen. None if it is no input.
+    end_keys: BTreeMap<FileId, Option<(Domain, PathBuf)>>,
+    /// The keys under which lost work has seen the end of each file.
+    lost_ends: Option<BTreeMap<FileId, BTreeSet<PathBuf>>>,
     /// The hashes of names that this process has lately made, in whichever epoch.
     made: BTreeSet<u64>,
     gaps: Option<Vec<gaps::OpenGap>>,
@@ -318,7 +324,7 @@ pub(super) fn handle_restore() -> io::Result<()> {
     page().reads.has_begun.store(true, SeqCst);
     page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
     gaps::load(&state.counts, state.cut_in)?;
-    *WATCH.lock() = edits::Watch::new();
+    WATCH.lock().handle_restore();
     *state = InputReplay {
         taken_in_turns: std::mem::take(&mut state.taken_in_turns),
         made: std::mem::take(&mut state.made),
@@ -331,6 +337,7 @@ pub(super) fn handle_restore() -> io::Result<()> {
 /// calls need the lock, so it is not held while other ranks' notes are read.
 pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     edits::check_all()?;
+    second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
     if was_due || page().reads.may_have_any_astray() {
@@ -492,6 +499,8 @@ impl InputReplay {
             open: BTreeMap::new(),
             baselines: BTreeMap::new(),
             listed: BTreeMap::new(),
+            end_keys: BTreeMap::new(),
+            lost_ends: None,
             made: BTreeSet::new(),
             gaps: None,
             lost: None,
@@ -509,6 +518,7 @@ impl InputReplay {
             self.open.clear();
             self.baselines.clear();
             self.listed.clear();
+            self.end_keys.clear();
         }
     }
 
@@ -619,12 +629,23 @@ impl InputReplay {
                     }
                     let is_input = matches!(answer, Answer::Same(_) | Answer::Instead(_) | Answer::Grown);
                     edits::handle_open(borrow(fd as RawFd), now, is_input.then_some(&lost.entry.read))?;
+                    let then = &lost.entry.read;
+                    if !matches!(answer, Answer::Same(_) | Answer::Grown) {
+                        let version = |it: &Read| (it.file, it.modified_ns);
+                        self.skip_ends(&then.real, |it| version(it) == version(then))?;
+                    } else if gaps::has_come_after(lost.incarnation) {
+                        edits::forbid_growth(identify(borrow(fd as RawFd))?, then.size_bytes);
+                    }
                 }
                 self.count_redone(name);
             }
             (None, Some(now)) => {
                 if !gaps::is_unsure(name, page().reads.count(name)) {
                     edits::handle_open(borrow(fd as RawFd), now, None)?;
+                }
+                if may_have_lost() {
+                    // This open is beyond the lost work.
+                    self.skip_ends(&kernel_name(borrow(fd as RawFd))?, |_| true)?;
                 }
                 self.note(name, borrow(fd as RawFd), now, true)?;
             }

@@ -257,7 +257,7 @@ impl InputReplay {
                 || (now.size_bytes(), now.modified_ns()) == (read.size_bytes, read.modified_ns)
                 || lost.own.has_written(read.file)
                 // The look has shown what the next open is going to find.
-                || self.covering(name)?.is_some())
+                || (self.covering(name)?.is_some() && self.answer(name)? != Some(Answer::Grown)))
         {
             return Ok(None);
         }

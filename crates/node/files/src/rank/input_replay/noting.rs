@@ -88,6 +88,7 @@ impl InputReplay {
         })?;
         if is_open && read.is_foreign && gaps::is_unsure(name, read.first) {
             edits::handle_open(fd, status, Some(&read))?;
+            edits::forbid_growth(read.file, read.size_bytes);
         }
         page().reads.copied_bytes.fetch_add(copy.len() as u64, SeqCst);
         read.is_foreign.then(|| page().reads.note_foreign(name));
@@ -146,6 +147,10 @@ impl InputReplay {
     fn is_own_name(&mut self, domain: Domain, read: &Read) -> io::Result<bool> {
         if matches!(read.kept, Kept::Absence | Kept::Listing) {
             return Ok(false);
+        }
+        // Such a note need not outlast a power cut either.
+        if read.kept == Kept::End {
+            return Ok(true);
         }
         let is_foreign = self.may_be_foreign(read, &settings().layout.nearest(domain).1)?;
         is_foreign.then(|| page().reads.note_foreign(name_in_key(&read.path)));

@@ -3,18 +3,26 @@
 //! A script that leaves the request where it is gives itself away only by its answers. If another program's file has come
 //! to a name for which the lost work was waiting, with no snapshot since the rank last put a file in place, that may have
 //! been a request. The script then meets it twice, and no file call tells which request a further file there answers.
+//!
+//! The rank need not have waited, or have made the request. So between two snapshots in which any rank has put a file of lost
+//! work in place again, another program's file must not come to a name that has just been emptied. That is checked when
+//! a rank finds the file, and at the second snapshot.
 
 use super::super::process::{hooks, page, settings};
 use super::{domain_of_input, is_due};
 use crate::agent::{has_handled, is_name_of_output};
-use crate::read_counts::LOOKS;
+use crate::places::Domain;
+use crate::read_counts::{LOOKS, name_in_key};
 use cutline_guest::stack::with_room;
+use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, kernel_name};
-use cutline_undo::reads::Lost;
-use cutline_undo::{Name, TakenFiles, disk};
+use cutline_undo::reads::{Entry, Kept, Lost, Read, name_at};
+use cutline_undo::{Journal, Name, TakenFiles, disk};
 use rustix::fd::AsFd;
+use rustix::fs::FileType;
 use std::io;
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 // The keys of counters, which are part of the rank's image.
@@ -113,9 +121,9 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     let open = || {
         let directory = Inode::open(&disk::parent(name).join(".")).ok()??;
         let file = Inode::open_in(&directory.fd, name.file_name()?.as_ref()).ok()??;
-        Some((directory, name.file_name()?, file)).filter(|it| it.2.glance.is_regular())
+        Some((directory, file)).filter(|it| it.1.glance.is_regular())
     };
-    let Some((directory, last_part, file)) = open() else { return Ok(()) };
+    let Some((directory, file)) = open() else { return Ok(()) };
     let (key, asked_at) = (name.join(STAGE), value(&name.join(ASKED_AT)));
     // A script that waits for `cutline confirm` answers only after a snapshot, and so never a request that is lost.
     let is_awaited = is_due(&name.join(LOOKS)) || value(&name.join(VAIN_LOOKS)) > 1;
@@ -129,15 +137,95 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     if last.is_none_or(|it| [0, file.id.0].contains(&it.swap(file.id.0, SeqCst))) || !may_stop {
         return Ok(());
     }
-    let path = kernel_name(directory.fd.as_fd())?.join(last_part);
-    let Some(domain) = domain_of_input(&path, file.file_system.medium()) else { return Ok(()) };
+    stop_if_foreign(name, &file)
+}
+
+/// Comes before the note of a look or a source, which has found `read`.
+pub(super) fn check_arrival(domain: Domain, read: &Read) -> io::Result<()> {
+    let is_file = FileType::from_raw_mode(read.mode).is_file();
+    if !is_active() || !is_file || !matches!(read.kept, Kept::Presence | Kept::Source) {
+        return Ok(());
+    }
+    let (name, first) = (name_in_key(&read.path), page().reads.answers_checked.load(SeqCst));
+    let looks = page().reads.counter(&read.path);
+    let is_another = looks.follows_another(read.file, (settings().incarnation.0 << 20 ^ first) as u32);
+    if is_due(&read.path) || is_due(name) || is_spared(name) {
+        return Ok(());
+    }
     let journal = settings().layout.nearest(domain).1;
-    // In this order, since a name is listed before the commit that removes its records.
-    let name = Name { directory: directory.id, name: last_part.into() };
-    if !journal.may_have_filled(settings().incarnation, &name)?
-        && !is_name_of_output(&journal, &path)?
-        && !has_handled(&journal, file.id)?
-    {
+    let work = journal.work(settings().incarnation, Epoch(first)..Epoch(u64::MAX))?;
+    let has_been_empty = (is_another && looks.outcome().is_absence())
+        || name_at(&read.real).map_or(Ok(false), |it| work.has_emptied(&it, read.file))?;
+    if has_been_empty { check_delivery(&read.real, Epoch(first)..Epoch(u64::MAX)) } else { Ok(()) }
+}
+
+/// Before the commit of `epoch`. A second answer may have come that the rank has not asked for yet.
+pub(super) fn check_waiting(epoch: Epoch) -> io::Result<()> {
+    if !is_active() {
+        return Ok(());
+    }
+    let range = Epoch(page().reads.answers_checked.load(SeqCst))..epoch;
+    for (_, journal) in settings().layout.journals() {
+        for path in journal.work(settings().incarnation, range.clone())?.emptied_by(settings().block)? {
+            if page().reads.has_counter(&path.join(LOOKS)) && !is_due(&path) && !is_spared(&path) {
+                check_delivery(&path, range.clone())?;
+            }
+        }
+    }
+    page().reads.answers_checked.store(epoch.0, SeqCst);
+    Ok(())
+}
+
+/// Whether `name` is a steering file, or the rank has looked for it just once and nothing had come by then.
+fn is_spared(name: &Path) -> bool {
+    super::answers::is_steering(name)
+        || (is_watched(name) && value(&name.join(STAGE)) == 0 && value(&name.join(VAIN_LOOKS)) == 1)
+}
+
+/// For a name that has been emptied in the epochs of `range`.
+fn check_delivery(name: &Path, range: Range<Epoch>) -> io::Result<()> {
+    let Some(file) = Inode::open(name).ok().flatten().filter(|it| it.glance.is_regular()) else {
+        return Ok(());
+    };
+    let Some((journal, path)) = foreign_place(name, &file)? else { return Ok(()) };
+    // A rollback or a replay has brought it back.
+    let status = file.status()?;
+    let is_old = |it: &Entry| {
+        (&*it.read.real, it.read.size_bytes, it.read.modified_ns)
+            == (&*path, status.size_bytes(), status.modified_ns())
+    };
+    if !journal.lost_reads(settings().rank, is_old)?.is_empty() {
+        return Ok(());
+    }
+    for (_, any) in settings().layout.journals() {
+        if any.work(settings().incarnation, range.clone())?.may_have_repeated_a_request()? {
+            return stop_unless_output(&journal, path, &file);
+        }
+    }
+    Ok(())
+}
+
+fn stop_if_foreign(name: &Path, file: &Inode) -> io::Result<()> {
+    foreign_place(name, file)?.map_or(Ok(()), |(journal, path)| stop_unless_output(&journal, path, file))
+}
+
+/// The journal and the real path of `name`, unless the job may have put `file` there since its last commit.
+fn foreign_place(name: &Path, file: &Inode) -> io::Result<Option<(Journal, PathBuf)>> {
+    let directory = Inode::open(&disk::parent(name).join(".")).ok().flatten();
+    let Some((directory, last_part)) = directory.zip(name.file_name()) else { return Ok(None) };
+    let path = kernel_name(directory.fd.as_fd())?.join(last_part);
+    let Some(domain) = domain_of_input(&path, file.file_system.medium()) else { return Ok(None) };
+    let (journal, name) =
+        (settings().layout.nearest(domain).1, Name { directory: directory.id, name: last_part.into() });
+    // The job may have put another directory there since the file was opened.
+    let is_there =
+        Inode::open_in(&directory.fd, last_part.as_ref()).ok().flatten().is_some_and(|it| it.id == file.id);
+    Ok((is_there && !journal.may_have_filled(settings().incarnation, &name)?).then_some((journal, path)))
+}
+
+/// Comes after [`foreign_place`], since a name is listed before the commit that removes its records.
+fn stop_unless_output(journal: &Journal, path: PathBuf, file: &Inode) -> io::Result<()> {
+    if !is_name_of_output(journal, &path)? && !has_handled(journal, file.id)? {
         journal.note_taken(&path)?;
         (hooks().doubt)(&format!("finds what may be a second answer, so {}", TakenFiles([path].into())));
     }

@@ -28,7 +28,7 @@ pub(super) enum Proof {
     Sync,
 }
 
-fn logs(domain: Domain) -> RankLogs {
+pub(super) fn logs(domain: Domain) -> RankLogs {
     RankLogs {
         journal: settings().layout.nearest(domain).1,
         incarnation: settings().incarnation,
@@ -59,6 +59,7 @@ impl InputReplay {
     ) -> io::Result<Place> {
         let place =
             |offset| Place { domain, offset, first: read.first, end: read.first + 1, is_own: read.is_own };
+        super::second_answers::check_arrival(domain, read)?;
         // Code is loaded before anything else, so work that begins again with other code is a plain run of that.
         if read.is_own || read.path.ends_with(LOADS) {
             return self.append(domain, read, (1, is_closed, Limit::default()), copy).map(place);

@@ -1,0 +1,215 @@
+//! Shows redone work the end of an open input where the lost work has seen it, although somebody has appended since.
+//!
+//! A rank *sees the end* of a file when a read comes out short, and when it asks for the size. Those sightings are
+//! numbered and noted like opens. Until it has repeated one, redone work finds the file as long as it was then. Every read
+//! that came before that sighting was within this length, so it gets the same bytes too.
+//!
+//! The notes are never waited for. Where they may be lost, [`super::edits`] stops at any growth.
+
+use super::super::kernel::borrow;
+use super::super::known::{self, Subject};
+use super::super::operation;
+use super::super::process::{page, settings};
+use super::{
+    Answer, InputReplay, domain_of_input, edits, is_input, may_have_lost, stamp, stop, syncing, with,
+};
+use crate::agent::is_any_output;
+use crate::read_counts::ENDS;
+use cutline_undo::identity::{FileId, Medium, Status, kernel_name};
+use cutline_undo::reads::{Kept, Lost, Own, Read};
+use rustix::fd::RawFd;
+use rustix::fs::OFlags;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// A file as a sighting has found it.
+#[derive(Clone, Copy)]
+pub(in super::super) struct End {
+    pub size_bytes: u64,
+    pub modified_ns: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(in super::super) enum Reading {
+    /// It comes out short only at the end, and can be given a smaller length.
+    Plain,
+    /// Its length cannot be changed.
+    Fixed,
+    /// It can also come out short because a pipe is full.
+    IntoPipe,
+}
+
+/// Makes a `call` that reads so many bytes, of the `len` that the program wants, at `offset` or where `fd` stands.
+pub(in super::super) fn read_within(
+    (fd, offset, len): (RawFd, Option<u64>, usize),
+    kind: Reading,
+    call: impl FnOnce(usize) -> isize,
+) -> isize {
+    let position = |count: u64| offset.map_or_else(|| rustix::fs::tell(borrow(fd)), |it| Ok(it + count));
+    let mut allowed = len;
+    if may_have_lost() && kind != Reading::Fixed {
+        let shorten = |it: &mut InputReplay, file| {
+            allowed = match it.former_end(fd, file)? {
+                // A direct read takes only whole blocks.
+                Some(end) if !rustix::fs::fcntl_getfl(borrow(fd))?.contains(OFlags::DIRECT) => {
+                    end.size_bytes.saturating_sub(position(0)?).min(len as u64) as usize
+                }
+                _ => len,
+            };
+            Ok(())
+        };
+        if let error @ ..0 = with_input(fd, shorten) {
+            return error;
+        }
+    }
+    let result = call(allowed);
+    let Ok(count) = u64::try_from(result) else { return result };
+    let is_at_end = count < len as u64 && (count == 0 || kind != Reading::IntoPipe);
+    let settle = |it: &mut InputReplay, file| {
+        let reached = position(count)?;
+        if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {
+            return Err(has_grown(fd));
+        }
+        if is_at_end { it.note_end(fd, file, reached) } else { Ok(()) }
+    };
+    match if is_at_end || may_have_lost() { with_input(fd, settle) } else { 0 } {
+        error @ ..0 => error,
+        _ => result,
+    }
+}
+
+/// Comes after a call that has told the program of the end of `fd`, with this `result`. `told_bytes` is the size that
+/// follows from it, if any does. `mend` gives the result for an earlier end, or None if it cannot.
+pub(in super::super) fn handle_size(
+    (fd, result): (RawFd, isize),
+    told_bytes: Option<u64>,
+    mut mend: impl FnMut(End) -> Option<isize>,
+) -> isize {
+    let mut mended = result;
+    let settle = |it: &mut InputReplay, file: Subject| {
+        edits::check_read(fd, file)?;
+        let told_bytes =
+            told_bytes.map_or_else(|| Status::cached(borrow(fd)).map(|it| it.size_bytes()), Ok)?;
+        if let Some(end) = it.former_end(fd, file)?.filter(|it| it.size_bytes < told_bytes) {
+            mended = mend(end).ok_or_else(|| has_grown(fd))?;
+        }
+        it.note_end(fd, file, told_bytes)
+    };
+    match if result >= 0 && known::may_be_file(fd) { with_input(fd, settle) } else { 0 } {
+        error @ ..0 => error,
+        _ => mended,
+    }
+}
+
+fn has_grown(fd: RawFd) -> io::Error {
+    match kernel_name(borrow(fd)) {
+        Ok(name) => io::Error::from_raw_os_error(-stop(&name, "that file has grown since") as i32),
+        Err(error) => error,
+    }
+}
+
+/// Runs `work` if `fd` is open for reading a regular file that is not excluded. An error comes back negated.
+fn with_input(fd: RawFd, mut work: impl FnMut(&mut InputReplay, Subject) -> io::Result<()>) -> isize {
+    let mut attempt = || {
+        if let Some(file) = known::subject(fd)?
+            && Status::glance(borrow(fd))?.is_regular()
+            && !rustix::fs::fcntl_getfl(borrow(fd))?.intersects(OFlags::WRONLY | OFlags::PATH)
+        {
+            with(|it| work(it, file))?;
+        }
+        io::Result::Ok(0)
+    };
+    match operation::change(&[], || Ok(attempt()?)) {
+        operation::JOB_HAS_ENDED => 0,
+        result => result,
+    }
+}
+
+impl InputReplay {
+    /// The lost work's next sighting of `file`. Its identity counts first, since a script may have renamed it.
+    fn next_sighting(&mut self, fd: RawFd, file: FileId) -> io::Result<Option<Arc<Lost>>> {
+        if !may_have_lost() {
+            return Ok(None);
+        }
+        if self.lost_ends.is_none() {
+            let mut keys = BTreeMap::<_, BTreeSet<_>>::new();
+            for (key, all) in self.lost()?.iter().filter(|(key, _)| key.ends_with(ENDS)) {
+                all.iter().for_each(|it| _ = keys.entry(it.entry.read.file).or_default().insert(key.clone()));
+            }
+            self.lost_ends = Some(keys);
+        }
+        let keys = self.lost_ends.iter().filter_map(|it| it.get(&file)).flatten();
+        let is_to_come = |it: &&Arc<Lost>| it.entry.read.file == file && super::is_to_come(&it.entry);
+        let first_of = |key| {
+            self.lost.as_ref()?.get(key)?.iter().filter(is_to_come).min_by_key(|it| it.entry.numbers.start)
+        };
+        let Some(next) = keys.filter_map(first_of).min_by_key(|it| it.entry.read.size_bytes).cloned() else {
+            // A spare's own disk has a copy, and a rollback may have had to make one.
+            return match self.lost_ends.as_ref().is_some_and(BTreeMap::is_empty) {
+                true => Ok(None),
+                false => self.covering(&kernel_name(borrow(fd))?.join(ENDS)),
+            };
+        };
+        page().reads.counter(&next.entry.read.path).count.fetch_max(next.entry.numbers.start, SeqCst);
+        Ok(Some(next))
+    }
+
+    /// None if the program is to find the file as it is.
+    fn former_end(&mut self, fd: RawFd, subject: Subject) -> io::Result<Option<End>> {
+        let Some(lost) = self.next_sighting(fd, subject.file)? else { return Ok(None) };
+        let (read, now) = (&lost.entry.read, Status::of(borrow(fd))?);
+        let end = Some(End { size_bytes: read.size_bytes, modified_ns: read.modified_ns });
+        if now.size_bytes() <= read.size_bytes {
+            return Ok(end);
+        }
+        let version = (lost.entry.numbers.start, Some(stamp(now)));
+        if let Some((.., answer)) = self.answers.get(&*read.path).filter(|it| (it.0, it.1) == version) {
+            return Ok(end.filter(|_| *answer == Answer::Grown));
+        }
+        // The ranks need not be in the same order as they were. A commit lists a file before it drops its records.
+        let is_own = edits::is_being_written(&lost.journal, subject.file)?
+            || Own::so_far(&lost.journal, settings().incarnation)?.has_written(subject.file)
+            || is_any_output(&lost.journal, now)?;
+        let answer = if is_own { Answer::AsItIs } else { Answer::Grown };
+        self.answers.insert(read.path.to_path_buf(), (version.0, version.1, answer));
+        Ok(end.filter(|_| !is_own))
+    }
+
+    fn note_end(&mut self, fd: RawFd, Subject { file, .. }: Subject, size_bytes: u64) -> io::Result<()> {
+        if let Some(lost) = self.next_sighting(fd, file)? {
+            self.count_redone(&lost.entry.read.path);
+            return Ok(());
+        }
+        self.follow_cut();
+        if let Entry::Vacant(new) = self.end_keys.entry(file) {
+            let real = kernel_name(borrow(fd))?;
+            let domain = domain_of_input(&real, Medium::of(borrow(fd))?).filter(|_| is_input(&real));
+            new.insert(domain.map(|it| (it, real)));
+        }
+        let Some((domain, real)) = self.end_keys[&file].clone() else { return Ok(()) };
+        let (key, status) = (real.join(ENDS), Status::cached(borrow(fd))?);
+        // A read may have begun beyond the end.
+        let size_bytes = size_bytes.min(status.size_bytes());
+        page().reads.syncs(domain).mark(|| syncing::logs(domain))?;
+        self.note_name(&key, (status.inode(), size_bytes, status.modified_ns(), 0), &[], || {
+            Ok(Some((
+                domain,
+                Read { kept: Kept::End, size_bytes, ..Read::of_file(&key, &real, file, status) },
+            )))
+        })
+    }
+
+    /// Passes over the next sightings at `real` for as long as they are obsolete.
+    pub(super) fn skip_ends(&mut self, real: &Path, is_obsolete: impl Fn(&Read) -> bool) -> io::Result<()> {
+        let key = real.join(ENDS);
+        while let Some(lost) = self.covering(&key)?.filter(|it| is_obsolete(&it.entry.read)) {
+            page().reads.counter(&key).count.fetch_max(lost.entry.numbers.end, SeqCst);
+            self.pass(&key, lost.entry.numbers.end - 1);
+        }
+        Ok(())
+    }
+}

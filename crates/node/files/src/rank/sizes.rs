@@ -1,0 +1,46 @@
+//! The calls that tell the size of an open file. Redone work gets the answers that the lost work got.
+
+use super::conflicts::Target;
+use super::input_replay::{End, handle_size};
+use super::kernel::raw;
+use rustix::fd::RawFd;
+use std::ffi::c_int;
+
+const SECOND_NS: u64 = 1_000_000_000;
+
+/// Takes the call's `result`, and returns the one for the program. `stat` is only asked after a success.
+pub(super) fn in_stat<'a>(target: Target, result: isize, stat: impl FnOnce() -> &'a mut libc::stat) -> isize {
+    let (Target::Fd(fd @ 0..), 0) = (target, result) else { return result };
+    let stat = stat();
+    handle_size((fd, result), Some(stat.st_size as u64), |End { size_bytes, modified_ns }| {
+        stat.st_size = size_bytes as i64;
+        (stat.st_mtime, stat.st_mtime_nsec) =
+            ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as i64);
+        Some(result)
+    })
+}
+
+pub(super) fn in_statx<'a>(
+    target: Target,
+    result: isize,
+    stat: impl FnOnce() -> &'a mut libc::statx,
+) -> isize {
+    let (Target::Fd(fd @ 0..), 0) = (target, result) else { return result };
+    let stat = stat();
+    let told_bytes = (stat.stx_mask & libc::STATX_SIZE != 0).then_some(stat.stx_size);
+    handle_size((fd, result), told_bytes, |End { size_bytes, modified_ns }| {
+        stat.stx_size = size_bytes;
+        (stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec) =
+            ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as u32);
+        Some(result)
+    })
+}
+
+/// For an `lseek` from the end, or to data or a hole.
+pub(super) fn in_seek((fd, offset, whence): (RawFd, i64, c_int), result: isize) -> isize {
+    let told_bytes = (whence == libc::SEEK_END).then(|| (result as i64).wrapping_sub(offset) as u64);
+    handle_size((fd, result), told_bytes, |end| {
+        let position = told_bytes.and(end.size_bytes.checked_add_signed(offset))?;
+        Some(raw(libc::SYS_lseek, [fd as usize, position as usize, libc::SEEK_SET as usize, 0, 0, 0]))
+    })
+}
