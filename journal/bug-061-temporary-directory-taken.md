@@ -35,3 +35,7 @@ what the substitute is there to prevent. For the link's own name, see [B70](bug-
 **Found by** the review of security, at 493d1ef.
 
 **Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).
+
+**A link that an excluded program has made.** Nothing sees it being made, and the kernel follows it for any process. So a rank remembers, through every snapshot, that it or a descendant has started such a program. When it is restored, each former
+`$TMPDIR` becomes our link to the present one before the program goes on, or the job stops with 65. Other jobs still cannot be held up by taking that name. The test is
+`a_link_that_an_excluded_static_program_has_made_never_leads_to_a_planted_file`.

@@ -534,6 +534,36 @@ fn an_excluded_static_program_starts_only_once_the_former_tmpdir_leads_to_the_jo
 }
 
 #[test]
+fn a_link_that_an_excluded_static_program_has_made_never_leads_to_a_planted_file() {
+    let script =
+        "echo ours >$TMPDIR/data; realpath $TMPDIR/data >path; ../cues/link $(cat path) ../cues/data; : >made
+        until [ -e ../cues/go ]; do :; done; cat ../cues/data >result";
+    let cluster = Cluster::new(&Workload::new(1, "sh").arg("-c").arg(script), 1, 1);
+    let mut cluster = cluster
+        .after_shell("export TMPDIR=$(mktemp -d)")
+        .options("--interval off --shared . --exclude ../cues");
+    cluster.sandbox.write(
+        "cues/link.c",
+        "#include <unistd.h>\nint main(int n, char **v) { return symlink(v[1], v[2]); }",
+    );
+    let compile = ["-static", "../cues/link.c", "-o", "../cues/link"];
+    cluster.sandbox.run(cluster.sandbox.command("cc").args(compile)).exits_with(0);
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the link", |cluster| cluster.sandbox.path("work/made").exists());
+    cluster.cutline(0, "suspend");
+    cluster.all_exit_with(75);
+    let former = std::path::PathBuf::from(cluster.sandbox.read("work/path").trim());
+    fs::create_dir_all(former.parent().unwrap()).and_then(|()| fs::write(&former, "planted\n")).unwrap();
+    cluster.sandbox.write("cues/go", "");
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(65);
+    fs::remove_dir_all(former.ancestors().nth(2).unwrap()).unwrap();
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/result"), "ours\n");
+}
+
+#[test]
 fn a_restored_rank_does_not_go_on_in_a_colleagues_directory() {
     if as_root() {
         let sandbox = Sandbox::default();

@@ -49,6 +49,8 @@ pub(crate) struct Page {
     pub lists_uses: AtomicBool,
     /// Set by each descendant of the rank, and cleared at each cut.
     pub has_had_child: AtomicBool,
+    /// The rank or a descendant has started an excluded program without our library, in any incarnation.
+    pub has_started_unguarded: AtomicBool,
     /// How often the rank has asked after its children without waiting for them.
     pub child_polls: AtomicU64,
     /// How often a thread other than its first has done so.

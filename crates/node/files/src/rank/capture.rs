@@ -85,6 +85,7 @@ impl Hold {
         known::forget_all();
         mapped_reads::handle_cut();
         unseen::handle_cut();
+        super::former_temporary::handle_cut();
         super::input_replay::handle_cut();
         page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);
         Ok(leave_out)

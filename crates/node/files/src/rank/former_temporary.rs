@@ -7,7 +7,7 @@
 #![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
 
 use super::kernel::as_path;
-use super::process::{hooks, settings};
+use super::process::{hooks, page, settings};
 use crate::places::{Directory, Role};
 use cutline_private::{Missing, check_owner};
 use cutline_undo::identity::{hash_path, moved};
@@ -17,6 +17,10 @@ use std::ffi::{CStr, CString};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Carries the page's flag through an image.
+static HAS_STARTED_UNGUARDED: AtomicBool = AtomicBool::new(false);
 
 /// Which arguments of a call are paths, once it has been modernised. None need be looked at unless the files have moved.
 pub(super) fn paths_of(number: c_long) -> &'static [usize] {
@@ -45,13 +49,29 @@ pub(super) fn follow(path: &CStr) -> Option<CString> {
 
 /// Before a `program` starts whose paths cannot be followed. The job stops unless every old name leads to its files.
 pub(super) fn reserve_for(program: &Path) {
+    page().has_started_unguarded.store(true, SeqCst);
+    reserve_all(&format!("starts {}, which is excluded and may be given a path in", program.display()));
+}
+
+pub(super) fn handle_cut() {
+    HAS_STARTED_UNGUARDED.store(page().has_started_unguarded.load(SeqCst), SeqCst);
+}
+
+/// Such a program may have left a link to an old name anywhere, and the kernel follows that for any process.
+pub(super) fn handle_restore() {
+    if HAS_STARTED_UNGUARDED.load(SeqCst) {
+        page().has_started_unguarded.store(true, SeqCst);
+        reserve_all("has started an excluded program, which may have made a symbolic link into");
+    }
+}
+
+fn reserve_all(why: &str) {
     let Some(now) = settings().layout.directory(&Role::Temporary) else { return };
     for former in &settings().former_temporaries {
         if let Err(error) = reserve(former, now) {
             (hooks().doubt)(&format!(
-                "starts {}, which is excluded and may be given a path in {}. $TMPDIR led there before a restore, and \
+                "{why} {}. $TMPDIR led there before a restore, and \
                  the job cannot have that name back ({error}); resume once the name is free, or on other machines",
-                program.display(),
                 former.display()
             ));
         }

@@ -76,6 +76,7 @@ pub fn reopen(
         (CAPTURED.lock().take().expect("an image is taken at a cut"), &settings().layout);
     process::attach().and_then(|()| survey::note_standard(standard)).map_err(about("the file journal"))?;
     forget_last_incarnation();
+    super::former_temporary::handle_restore();
     super::input_replay::handle_restore().map_err(about("the logs of its reads"))?;
     for whereabouts in captured.whereabouts() {
         if let Whereabouts::Named(path) = whereabouts {
