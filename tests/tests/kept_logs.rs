@@ -1,6 +1,6 @@
 //! cutline keeps the whole log, and standard output is a view of it (B32, B33, B34, B450, B452).
 
-use cutline_tests::{Sandbox, Workload, program};
+use cutline_tests::{Sandbox, Workload, patiently, program};
 use std::path::Path;
 use std::process::Stdio;
 
@@ -48,5 +48,28 @@ fn a_resume_names_a_log_that_has_each_line_once() {
         job.run_again();
         job.finish().exits_with(0);
         assert_eq!(log_named_after("is kept in ", &job.stderr()), "working\ndone\n");
+    }
+}
+
+#[test]
+fn a_job_whose_lines_are_nowhere_does_not_end_with_0() {
+    for has_reader in [false, true] {
+        let sandbox = Workload::new(1, "sh").sandbox();
+        let mut command = sandbox.cutline();
+        command.args("run --dir ../state --interval off -n 1 sh -c".split(' '));
+        command.arg(": >begun; until [ -e go ]; do sleep 0.05; done; echo result");
+        command.stdout(if has_reader { Stdio::piped() } else { std::io::pipe().unwrap().1.into() });
+        let child = sandbox.spawn(command.stderr(Stdio::piped()));
+        patiently("the start", || sandbox.path("work/begun").exists().then_some(()));
+        // Keeping the logs fails at this name.
+        sandbox.make_folder("state/logs/only-copy-0");
+        sandbox.write("work/go", "");
+        let output = child.wait_with_output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(if has_reader { 0 } else { 65 }), "{stderr}");
+        assert!(
+            stderr.contains("may be incomplete") && stderr.contains("make room") != has_reader,
+            "{stderr}"
+        );
     }
 }

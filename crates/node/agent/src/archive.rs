@@ -95,6 +95,11 @@ impl Archive {
         self.0.join("printed")
     }
 
+    /// A directory that stays after the job's end.
+    pub fn logs_of(&self, job: JobId) -> PathBuf {
+        self.0.join("logs").join(job.to_string())
+    }
+
     /// The store that has this piece, or else the block's first.
     pub fn store_of(&self, job: JobId, piece: PieceName) -> PathBuf {
         let has_piece = |store: &PathBuf| {

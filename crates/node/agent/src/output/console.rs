@@ -42,6 +42,8 @@ pub(super) struct Console {
     /// There from a restore until there are new lines on standard output.
     redo: Option<RedoNotice>,
     has_complained: bool,
+    /// Another printer has had lines of the job, and its reader may have refused them.
+    has_missed_lines: bool,
     /// Takes what cannot be written to standard output, if that is a file.
     unprinted: PathBuf,
     logs: LogPlaces,
@@ -79,6 +81,7 @@ impl Console {
             has_given_notice: false,
             redo: None,
             has_complained: false,
+            has_missed_lines: false,
             unprinted: logs.layout.unprinted(),
             logs,
             has_lost_lines: Arc::default(),
@@ -103,6 +106,7 @@ impl Console {
         self.has_forgotten = [false; 2];
         self.job.into_iter().for_each(|job| self.recall_lost_lines(job));
         (self.follows_another, self.has_given_notice) = (true, false);
+        self.has_missed_lines |= self.job.is_some();
     }
 
     pub(super) fn handle_loss(&mut self) {
@@ -116,13 +120,14 @@ impl Console {
         }
         if batch.incarnation < self.incarnation {
             // The restored ranks send whatever of this has survived.
-            return (Receipt(batch.texts.iter().map(Text::end).collect()), false);
+            return (self.receipt(batch.texts.iter().map(Text::end).collect()), false);
         }
         let is_restored = batch.incarnation > FIRST_INCARNATION;
         if batch.incarnation > self.incarnation {
             // Nothing shows for sure what has become of the lines that an earlier command or coordinator printed.
             if is_restored && self.incarnation == Incarnation(0) {
                 say(&self.logs.describe(batch.job));
+                self.has_missed_lines = true;
             }
             (self.incarnation, self.has_given_notice) = (batch.incarnation, false);
             self.offsets.clear();
@@ -158,7 +163,11 @@ impl Console {
             transcript.trim(text.settled_bytes);
         }
         self.limit_memory();
-        (Receipt(offsets), !written.is_empty())
+        (self.receipt(offsets), !written.is_empty())
+    }
+
+    fn receipt(&self, offsets: Vec<u64>) -> Receipt {
+        Receipt { offsets, may_lack_lines: self.has_complained || self.has_missed_lines }
     }
 
     /// Reviews what a stream is printed to, and notes beside the transcripts what a later command needs for the same.
@@ -302,6 +311,7 @@ impl Console {
             output.extend_from_slice(line);
         }
         let is_unsure = self.follows_another && may_be_old && !news.is_empty();
+        self.has_missed_lines |= self.follows_another && may_be_old;
         if let Some(difference) = difference.or(is_unsure.then_some(Difference::Unknown)) {
             self.give_notice(text, difference);
         }

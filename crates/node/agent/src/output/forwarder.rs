@@ -6,7 +6,7 @@ use crate::clock;
 use cutline_net::{Connection, Network, Purpose};
 use cutline_protocol::{Epoch, Incarnation, JobId, Time};
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
@@ -27,6 +27,8 @@ struct Shared {
     news: Notify,
     /// How often the printer has said that it is still at work on a batch.
     heartbeats: AtomicU64,
+    /// A [`Receipt`] has said so.
+    may_lack_lines: AtomicBool,
 }
 
 impl Forwarder {
@@ -131,6 +133,11 @@ impl Forwarder {
         Some((self.0.lease.lock().unwrap().0, reason))
     }
 
+    /// Whether lines that count as printed may have reached no reader.
+    pub(crate) fn may_lack_lines(&self) -> bool {
+        self.0.may_lack_lines.load(SeqCst)
+    }
+
     fn logs(&self) -> Vec<Arc<Log>> {
         self.0.logs.lock().unwrap().clone()
     }
@@ -158,13 +165,14 @@ impl Forwarder {
             let is_resent = std::mem::replace(is_unconfirmed, true);
             let batch = Batch { job: self.0.job, incarnation, texts, is_resent };
             cutline_net::send(connection, &batch).await?;
-            let Receipt(offsets) = loop {
+            let Receipt { offsets, may_lack_lines } = loop {
                 match cutline_net::receive(connection).await? {
                     Some(receipt) => break receipt,
                     None => _ = self.0.heartbeats.fetch_add(1, Relaxed),
                 }
             };
             *is_unconfirmed = false;
+            self.0.may_lack_lines.fetch_or(may_lack_lines, SeqCst);
             for ((log, text), printed_bytes) in logs.iter().zip(&batch.texts).zip(offsets) {
                 log.handle_printed(text, printed_bytes);
             }
@@ -210,7 +218,9 @@ mod tests {
         drop(dying);
         let (_, mut next) = listener.accept().await;
         assert!(cutline_net::receive::<Batch>(&mut next).await.unwrap().is_resent);
-        cutline_net::send(&mut next, &Some(Receipt(vec![6]))).await.unwrap();
+        cutline_net::send(&mut next, &Some(Receipt { offsets: vec![6], may_lack_lines: false }))
+            .await
+            .unwrap();
         log.append(b"day 2\n");
         forwarder.wake();
         assert!(!cutline_net::receive::<Batch>(&mut next).await.unwrap().is_resent);

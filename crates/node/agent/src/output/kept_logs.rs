@@ -12,7 +12,7 @@ use cutline_private::with_retries;
 use cutline_protocol::{Incarnation, JobId, Launch};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -52,15 +52,11 @@ impl LogPlaces {
         match &self.archive {
             Some(archive) => format!(
                 "each rank's whole output is kept in {} from the job's end on, and until then in {own}",
-                directory_in(archive, job).display()
+                archive.logs_of(job).display()
             ),
             None => format!("each rank's whole output is kept in {own} until another job uses that --dir"),
         }
     }
-}
-
-fn directory_in(archive: &Archive, job: JobId) -> PathBuf {
-    archive.0.join("logs").join(job.to_string())
 }
 
 /// An error counts as a yes.
@@ -73,17 +69,24 @@ pub fn has_only_copy_of_logs(layout: &Layout) -> bool {
 }
 
 /// Call it before a block reports its end. It blocks, and returns a warning if the logs are not where they belong.
-pub(crate) fn keep_logs(config: &Config, job: JobId, launch: Launch, logs: Vec<Arc<Log>>) -> Option<String> {
+/// The error says why they are nowhere.
+pub(crate) fn keep_logs(
+    config: &Config,
+    job: JobId,
+    launch: Launch,
+    logs: Vec<Arc<Log>>,
+) -> Result<Option<String>, String> {
     let not_archived = match &config.archive {
         Some(archive) => {
-            let directory = directory_in(archive, job);
+            let directory = archive.logs_of(job);
             let copying = copy_patiently(&directory, launch.incarnation, &logs, config.settings.rank_timeout);
-            Some(format!("the ranks' logs cannot be copied to {} ({})", directory.display(), copying.err()?))
+            let Err(error) = copying else { return Ok(None) };
+            Some(format!("the ranks' logs cannot be copied to {} ({error})", directory.display()))
         }
         None => None,
     };
     if logs.iter().all(|log| log.len_bytes() == 0) {
-        return None;
+        return Ok(None);
     }
     let own = config.layout.logs();
     let kept =
@@ -92,10 +95,10 @@ pub(crate) fn keep_logs(config: &Config, job: JobId, launch: Launch, logs: Vec<A
             .and_then(|()| File::open(&own)?.sync_all());
     let own = own.display();
     match (not_archived, kept) {
-        (None, Ok(())) => None,
-        (None, Err(error)) => Some(format!("the ranks' logs in {own} may be incomplete ({error})")),
-        (Some(trouble), Ok(())) => Some(format!("{trouble}, so they stay in {own}")),
-        (Some(trouble), Err(error)) => Some(format!("{trouble}, nor kept in {own} ({error})")),
+        (None, Ok(())) => Ok(None),
+        (None, Err(error)) => Err(format!("the ranks' logs in {own} may be incomplete ({error})")),
+        (Some(trouble), Ok(())) => Ok(Some(format!("{trouble}, so they stay in {own}"))),
+        (Some(trouble), Err(error)) => Err(format!("{trouble}, nor kept in {own} ({error})")),
     }
 }
 

@@ -226,7 +226,7 @@ mod tests {
         drop(printer);
 
         cutline_net::send(&mut node, &batch()).await.unwrap();
-        printed.recv().await.unwrap().1.send(Receipt(vec![7])).unwrap();
+        printed.recv().await.unwrap().1.send(Receipt { offsets: vec![7], may_lack_lines: false }).unwrap();
         while cutline_net::receive::<Option<Receipt>>(&mut node).await.unwrap().is_none() {}
         replace.send(()).unwrap();
         let _ = cutline_net::send(&mut node, &batch()).await;

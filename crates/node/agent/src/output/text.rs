@@ -32,7 +32,11 @@ pub struct Batch {
 /// The printer's answer to a batch: for each text, the offset up to which its stream is printed. That is the text's end,
 /// unless the printer lacks something before the text, and wants the stream sent again from there.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Receipt(pub(super) Vec<u64>);
+pub struct Receipt {
+    pub(super) offsets: Vec<u64>,
+    /// A reader has refused some of the job's lines, or an earlier printer has had lines whose fate is unknown.
+    pub(super) may_lack_lines: bool,
+}
 
 /// A stretch of one stream. It is made of whole lines, unless a line is overlong or the stream ends without a
 /// newline. An empty one only tells the printer where the stream stands.

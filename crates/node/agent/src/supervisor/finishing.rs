@@ -8,7 +8,7 @@ use crate::input_check::InputRecord;
 use crate::inputs::Input;
 use crate::output::{Log, OutputMode, keep_logs};
 use crate::worker::JobContext;
-use cutline_protocol::{BlockNews, BlockState, Launch, Report};
+use cutline_protocol::{BlockNews, BlockState, Launch, Report, RunFailure};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
@@ -60,22 +60,36 @@ impl Finishing {
                 return self.job_context.report(Report::RunFailure(self.launch.incarnation, run_failure));
             }
         }
-        self.keep_logs(logs.clone()).await;
+        let kept = self.keep_logs(logs.clone()).await;
         if self.job_context.site.config.output == OutputMode::Committed {
             self.wait_for_all_blocks().await;
             logs.iter().for_each(|log| log.release());
             self.job_context.forwarder.flush(&logs).await;
         }
+        if let Err(trouble) = kept
+            && self.job_context.forwarder.may_lack_lines()
+        {
+            let reason = format!(
+                "{trouble}, and not all of their lines are known to have reached a reader; make room for the logs, and \
+                 run the same command again"
+            );
+            return self
+                .job_context
+                .report(Report::RunFailure(self.launch.incarnation, RunFailure::InDoubt(reason)));
+        }
         self.report(BlockNews::State(BlockState::Finished));
     }
 
-    async fn keep_logs(&self, logs: Vec<Arc<Log>>) {
+    /// The error says why they are nowhere.
+    async fn keep_logs(&self, logs: Vec<Arc<Log>>) -> Result<(), String> {
         let (job_context, launch) = (self.job_context.clone(), self.launch);
         let keeping =
             spawn_blocking(move || keep_logs(&job_context.site.config, job_context.job, launch, logs));
-        if let Some(warning) = keeping.await.expect("a panic ends the process") {
-            self.job_context.site.inputs.send(Input::Warning(warning));
+        let kept = keeping.await.expect("a panic ends the process");
+        if let Ok(Some(warning)) | Err(warning) = &kept {
+            self.job_context.site.inputs.send(Input::Warning(warning.clone()));
         }
+        kept.map(drop)
     }
 
     async fn wait_for_all_blocks(&mut self) {
