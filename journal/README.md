@@ -174,13 +174,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B31](bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | fixed |
 | [B32](bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | [a limit](../docs/limits.md) is left |
 | [B33](bug-033-unsynced-output.md) | A power cut dropped printed lines | [a limit](../docs/limits.md) is left |
-| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | partly fixed |
+| [B34](bug-034-first-slurm-node.md) | The death of the first Slurm node lost all later output | fixed |
 | [B35](bug-035-unsynced-hooks.md) | job.sbatch marked unsynced work as done | fixed |
 | [B36](bug-036-chain-submitted-again.md) | The time limit in a hook ended a chain, and submitting it again repeated segments | fixed |
 | [B37](bug-037-job-runs-twice-by-ssh.md) | By ssh, a break near the end ran the whole job twice | fixed |
 | [B38](bug-038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | [a limit](../docs/limits.md) is left |
 | [B39](bug-039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | [a limit](../docs/limits.md) is left |
-| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | partly fixed |
+| [B40](bug-040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | fixed |
 | [B41](bug-041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | fixed |
 | [B42](bug-042-slow-reader.md) | A slow reader lost the last lines | fixed |
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
@@ -201,7 +201,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
 | [B59](bug-059-stack-growth.md) | The stack could not grow after a restore | fixed |
 | [B60](bug-060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | [a limit](../docs/limits.md) is left |
-| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | partly fixed |
+| [B61](bug-061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | fixed |
 | [B62](bug-062-planted-chain-notes.md) | job.sbatch trusted notes that another user had planted | fixed |
 | [B63](bug-063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
 | [B64](bug-064-key-of-another-user.md) | Another user's key file was accepted | fixed |
@@ -462,7 +462,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B978](bug-978-disk-replaced-under-a-live-node.md) | A test could not remove a disk on which its first node was still writing | fixed |
 | [B979](bug-979-listing-of-a-deleted-directory.md) | Listing a directory that has just been deleted costs a rollback | fixed |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | open |
-| [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | open |
+| [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | open |
 | [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |

@@ -31,3 +31,10 @@ is `b040_backup_is_put_back_in_place.py`, which takes the attribute off.
 **Found by** the review of commits, at 493d1ef.
 
 **Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).
+
+**A copy on another machine.** With no archive, only file locks kept a copy of a running job's `--dir` from starting, and they need not reach another machine. Now each such command leaves an empty file `running.LOCKS.DIR` while it runs, and then
+looks for others (`run/presence.rs`). A resume leaves it in the journal. The first command has no journal yet and leaves it in `--dir`, so every copy has it. Another's file is passed over only on proof: it names
+this kernel and mount, so the locks would have shown its command, or it names this very `--dir`, by the inode and birth time of the seal, so there is one ledger. Otherwise the command stops with 65, and names the file to
+remove if the other was killed. The test is `a_copy_of_dir_is_not_resumed_beside_an_original_that_no_lock_shows`.
+
+**The limit.** A block-for-block image of the disk has the same inodes and birth times. A command on such a clone reads exactly what it would read after a reboot of the original, which must resume unattended, and a paused original sends no sign of life.

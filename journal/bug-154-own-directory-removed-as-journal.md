@@ -22,3 +22,13 @@ journal that has been deleted is made anew by whoever writes next, without the m
 The case that shows what is left is `b154_directory_is_given_the_name_of_dir.py`.
 
 **Since then.** What was left open has been taken up; see [stated-identity-and-seals.md](stated-identity-and-seals.md).
+
+**Another job's directory.** That has a seal too, so it was emptied if it was given the name of this job's `--dir`. A job has no number yet when it takes `--dir`, and the first release made no seal. So the command pins the directory itself: it keeps it open,
+and hands its device and inode to its nodes. Each walk through that name in `crates/node/private` checks the descriptor from which it goes on (`pin.rs`), which covers writing as well as removing. Another directory passes only if it has no
+`lock`, which every job's has, since a wiped `--dir` is made anew. The seal in `$TMPDIR` and the journal's mark now hold the job's number, and the removal at the end reads them through its own descriptor.
+
+The tests are `another_jobs_dir_that_is_given_the_name_of_this_ones_loses_nothing`, and the two unit tests whose names end in `given_this_ones_name_stay` and `_stays`.
+
+**The limit.** If the exchange comes before the command starts, the name is all that says which directory is meant, and `--fresh` empties it as `rm -r` would. The command and the disk are exactly as if the user had renamed it.
+
+**Left open.** While a job runs, it trims its journal by name. If a colleague gives another job's journal that name, the other job can lose undo records, and then cannot be resumed.

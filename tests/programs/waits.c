@@ -1,5 +1,5 @@
 /* Rank 1 waits for rank 0, which works until the cue "wait", and then waits in the way that the argument names.
- * After the cue "cured" it no longer does.
+ * After the cue "cured" it no longer does. A second argument names a file that it writes before the wait.
  * build with: -pthread */
 #include "cues.h"
 
@@ -42,6 +42,10 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 0) {
         puts("working"), fflush(stdout), await_cue("wait");
+        if (argc > 2) {
+            FILE *result = fopen(argv[2], "w");
+            fputs("result\n", result), fclose(result);
+        }
         if (!cued("cured")) fputs("stuck\n", stderr), deadlock(way);
         while (!strcmp(way, "file") && !cued("cured")) {
             MPI_Iprobe(1, 9, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);

@@ -662,6 +662,77 @@ fn a_copy_of_dir_is_not_resumed_beside_the_original() {
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
 }
 
+/// The original is killed, so that no lock tells of it, and the file that it has left is made to name another machine.
+#[test]
+fn a_copy_of_dir_is_not_resumed_beside_an_original_that_no_lock_shows() {
+    let plan = model().protected().interval("off");
+    for is_resumed in [false, true] {
+        let mut job = plan.start();
+        both_begin(&mut job, 1);
+        if is_resumed {
+            suspend(&mut job);
+            shell(&job, "cp -a ../state ../copy");
+            job.run_again();
+            job.next("restore_finished");
+        }
+        job.kill_everything();
+        for path in find(&job.sandbox, ".. -name running.*") {
+            let dir = path.extension().unwrap().to_str().unwrap();
+            fs::rename(&path, path.with_file_name(format!("running.0123456789abcdef.{dir}"))).unwrap();
+        }
+        shell(&job, "[ -e ../copy ] || cp -a ../state ../copy");
+        job.run_instead(&plan.clone().options("--dir ../copy"));
+        job.finish().exits_with(65).says("may be running from another copy");
+        // As after a reboot.
+        job.run_instead(&plan);
+        job.finish().exits_with(0);
+        assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+    }
+}
+
+#[test]
+fn another_jobs_dir_that_is_given_the_name_of_this_ones_loses_nothing() {
+    let plan = model().protected().interval("off");
+    let (mut job, mut other) = (plan.start(), plan.clone().options("--wait 5s").start());
+    both_begin(&mut job, 1);
+    suspend(&mut job);
+    both_begin(&mut other, 1);
+    other.snapshot_now();
+    let list = |job: &Job| {
+        job.sandbox
+            .run(job.sandbox.command("sh").args(["-c", "find ../state -type f | sort | xargs cksum"]))
+            .stdout
+    };
+    let (before, [ours, theirs]) = (list(&job), [&job, &other].map(|it| it.sandbox.path("state")));
+    let exchange = || {
+        rustix::fs::renameat_with(
+            rustix::fs::CWD,
+            &ours,
+            rustix::fs::CWD,
+            &theirs,
+            rustix::fs::RenameFlags::EXCHANGE,
+        )
+        .unwrap()
+    };
+    // The command is held until its nodes have ended the job, so that only its clearing up is left.
+    other.signal_command(Signal::STOP);
+    other.cue("hurry");
+    other.wait_until("the ranks' end", |it| {
+        ["work/log.0", "work/log.1"].iter().all(|log| it.sandbox.read(log) == ONE_RUN)
+    });
+    other.wait_until("the journal's removal", |it| {
+        !it.sandbox.run(it.sandbox.command("ls").arg("-a")).stdout.contains(".cutline-")
+    });
+    exchange();
+    other.signal_command(Signal::CONT);
+    let outcome = other.wait();
+    exchange();
+    assert_eq!(list(&job), before);
+    outcome.says("another job's directory");
+    job.run_again();
+    job.finish().exits_with(0);
+}
+
 #[test]
 fn a_dir_with_an_etcd_may_be_moved_while_the_job_is_suspended_but_not_go_back() {
     let mut job = model().protected().interval("off").options("--ledger etcd").start();

@@ -1,6 +1,7 @@
 //! What real ranks report of their waits. The policy that follows from it is tested in the simulator.
 
 use cutline_tests::{Job, Mpi, Workload};
+use std::process::Stdio;
 
 fn start_waiting(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
     let plan = Workload::new(2, mpi.program("waits")).on(mpi).arg(way).protected();
@@ -56,5 +57,57 @@ fn a_rank_that_a_thread_or_a_file_will_bring_on_gets_a_warning_and_no_more() {
         job.cue("cured");
         job.wait().exits_with(0);
         assert_eq!([job.all("job_stalled"), job.all("restore_started")], [[], []]);
+    }
+}
+
+/// The commit from before a wait is on offer until a script has been told that later work is final (B981).
+#[test]
+fn going_back_to_before_a_wait_never_undoes_what_was_vouched_for() {
+    let model = Workload::new(2, Mpi::OpenMpi.program("waits")).arg("file").arg("result");
+    for (asker, options) in [
+        ("", ""),
+        ("confirm --dir ../state --now cat result", ""),
+        ("files --dir ../state --settled", ""),
+        ("files --dir ../state --settled", "--archive ../archive"),
+    ] {
+        let plan = model.clone().protected().interval("off").options("--stall-timeout 1s").options(options);
+        let mut job = plan.start();
+        job.prints("working");
+        let before = job.snapshot_now().number("snapshot");
+        let await_archive = |job: &mut Job, snapshot| {
+            if !options.is_empty() {
+                job.next_where("snapshot_archived", |it| it.number("snapshot") == snapshot);
+            }
+        };
+        await_archive(&mut job, before);
+        job.cue("wait");
+        job.wait_until("a warning of the wait", |job| job.stderr().contains("proves no deadlock"));
+        let after = job.snapshot_now().number("snapshot");
+        await_archive(&mut job, after);
+        // As a note that the coordinator did not live to renew.
+        let notes = "cd ..; mkdir old; until cp -p archive/note-* old && [ -z \"$(ls old | grep new)\" ]; do rm -f old/*; done";
+        let shell = |job: &Job, script| {
+            job.sandbox.run(job.sandbox.command("sh").args(["-c", script])).exits_with(0).stdout.clone()
+        };
+        if !options.is_empty() {
+            shell(&job, notes);
+        }
+        if !asker.is_empty() {
+            job.wait_until("the answer", |job| {
+                let mut command = job.sandbox.cutline();
+                job.sandbox.run(command.args(asker.split(' ')).stdin(Stdio::null())).stdout.contains("result")
+            });
+        }
+        job.kill_everything();
+        if !options.is_empty() {
+            shell(&job, "cd ..; rm -r state archive/note-*; mv old/* archive");
+        }
+        job.cue("cured");
+        job.run_instead(&plan.clone().options(&format!("--from {before}")));
+        if !asker.is_empty() {
+            job.wait().exits_with(65).says("has vouched for later work");
+            job.run_instead(&plan);
+        }
+        job.wait().exits_with(0);
     }
 }

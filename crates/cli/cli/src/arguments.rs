@@ -126,7 +126,7 @@ pub(crate) enum Command {
     Bench(cutline_bench::Options),
     /// One local node. Only `cutline run` starts these
     #[command(hide = true)]
-    Agent { dir: PathBuf, node: String },
+    Agent { dir: PathBuf, node: String, dir_device: u64, dir_inode: u64 },
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether { runtime: String },

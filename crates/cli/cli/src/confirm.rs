@@ -8,6 +8,7 @@ use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::{self, Job};
 use crate::progress::Progress;
+use crate::vouching;
 use anyhow::{Context, ensure};
 use cutline_agent::control_socket::Request;
 use cutline_agent::say;
@@ -27,6 +28,7 @@ struct State {
     /// Each restore, and each new job, changes this before it touches a file.
     run: (JobId, Incarnation),
     phase: Phase,
+    settled_point: Epoch,
     oldest_restore_point: Epoch,
     newest_commit: Epoch,
     /// `None` if the job has no archive.
@@ -52,7 +54,7 @@ enum Verdict {
 
 /// `last_snapshot` is the last that had begun when the look was over. It is `None` if the job had stopped by then.
 fn judge(before: State, last_snapshot: Option<Epoch>, now: State) -> Option<Verdict> {
-    let is_saved = last_snapshot.is_some_and(|last| now.oldest_restore_point > last);
+    let is_saved = last_snapshot.is_some_and(|last| now.settled_point > last);
     match now.phase {
         _ if now.run != before.run => Some(Verdict::LookAgain),
         Phase::Finished => Some(Verdict::Confirmed),
@@ -77,18 +79,24 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
         let last_snapshot = (before.phase == Phase::Running)
             .then(|| crate::user_requests::last_snapshot(&layout).ok())
             .flatten();
-        let verdict = wait_for(about, |now| {
+        let (verdict, phase) = wait_for(about, |now| {
             let verdict = judge(before, last_snapshot, now);
             // A request dies with the node that holds it, so it is made again each time.
-            if let Some(last) = last_snapshot.filter(|_| is_urgent && verdict.is_none()) {
+            let awaited = last_snapshot.filter(|_| verdict.is_none());
+            if let Some(last) = awaited.filter(|&last| now.oldest_restore_point > last) {
+                job::visit(&layout, &vouching::request(last));
+            } else if let Some(last) = awaited.filter(|_| is_urgent) {
                 // Further snapshots push out those of `--keep`, but do not hurry the archive.
                 let awaits_archive = now.archived.is_some_and(|archived| archived <= last);
                 let after = if awaits_archive { last } else { last.max(now.newest_commit) };
                 job::visit(&layout, &Request::UserRequest(UserRequest { after, then: Then::Continue }));
             }
-            verdict
+            Some((verdict?, now.phase))
         })?;
         if verdict == Verdict::Confirmed {
+            if let Some(last) = last_snapshot.filter(|_| phase != Phase::Finished) {
+                vouching::vouch_in_archive(&layout, before.run.0, Epoch(last.0 + 1))?;
+            }
             drop(progress);
             return give(about, &seen);
         }
@@ -129,7 +137,14 @@ fn read_state(about: &About) -> anyhow::Result<Option<State>> {
     };
     let (run, oldest_restore_point) = ((record.job, record.incarnation), record.oldest_restore_point());
     let (newest_commit, archived) = (record.restore_point(), record.archive.as_ref().map(|it| it.noted));
-    Ok(Some(State { run, phase, oldest_restore_point, newest_commit, archived }))
+    Ok(Some(State {
+        run,
+        phase,
+        settled_point: record.settled_point(),
+        oldest_restore_point,
+        newest_commit,
+        archived,
+    }))
 }
 
 fn give(about: &About, seen: &Output) -> anyhow::Result<i32> {
@@ -155,6 +170,7 @@ mod tests {
         let state = |job, incarnation, phase, oldest| State {
             run: (JobId(job), Incarnation(incarnation)),
             phase,
+            settled_point: Epoch(oldest),
             oldest_restore_point: Epoch(oldest),
             newest_commit: Epoch(oldest),
             archived: None,

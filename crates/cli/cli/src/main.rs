@@ -21,6 +21,7 @@ mod units;
 mod user_requests;
 mod verify;
 mod view;
+mod vouching;
 
 use arguments::{Command, NodeCommand};
 use cutline_protocol::{Epoch, Then};
@@ -39,7 +40,9 @@ fn execute(command: Command) -> anyhow::Result<i32> {
     hand_over(&command)?;
     match command {
         Command::Run(arguments) => run::run(*arguments),
-        Command::Agent { dir, node } => run::local::be_node(dir, node),
+        Command::Agent { dir, node, dir_device, dir_inode } => {
+            run::local::be_node(dir, node, (dir_device, dir_inode))
+        }
         Command::Tether { runtime } => {
             handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
         }

@@ -100,7 +100,7 @@ pub(crate) fn last_snapshot(layout: &Layout) -> anyhow::Result<Epoch> {
 pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
     match then {
         _ if about.json => answer!("{}", serde_json::json!({ "snapshot": snapshot })),
-        Then::Continue => answer!("snapshot {snapshot} committed"),
+        Then::Continue | Then::Vouch => answer!("snapshot {snapshot} committed"),
         Then::Prune => answer!("only snapshot {snapshot} is kept"),
         Then::Suspend | Then::ShutDown => answer!("suspended at snapshot {snapshot}"),
         Then::Drain(node) => answer!("{node} is drained, at snapshot {snapshot}"),
@@ -140,6 +140,7 @@ fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool 
     record.restore_point() > user_request.after
         && match &user_request.then {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
+            Then::Vouch => record.settled_point() > user_request.after,
             Then::Prune => record.older.is_empty(),
             // Granted when the command has returned.
             Then::Suspend | Then::ShutDown => false,

@@ -195,7 +195,7 @@ impl Record {
         self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
     }
 
-    /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's. What came before it is settled.
+    /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's.
     ///
     /// One that is kept for fear of a deadlock does not count. The job may be waiting for a script, which would in turn
     /// wait for its files to be settled.
@@ -203,6 +203,11 @@ impl Record {
         let fallback = self.stalls.fallback.map(|(snapshot, _)| snapshot);
         let older = self.older.iter().map(|it| it.snapshot).filter(|&it| Some(it) != fallback);
         self.archive.iter().map(|it| it.noted).chain(older).fold(self.restore_point(), Epoch::min)
+    }
+
+    /// What came before this snapshot is final. [`crate::Then::Vouch`] brings it up to the oldest restore point.
+    pub fn settled_point(&self) -> Epoch {
+        self.oldest_kept().max(self.stalls.vouched.min(self.oldest_restore_point()))
     }
 
     /// How far back the undo records must reach, for the sake of `--from`.

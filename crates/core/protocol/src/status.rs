@@ -185,6 +185,8 @@ pub enum Then {
     Drain(NodeName),
     /// Drop the older commits.
     Prune,
+    /// Give up going back to a commit that is kept only for fear of a deadlock. Needs no new commit.
+    Vouch,
     /// The machine that wishes this is being shut down. If most are, that is a batch system's notice, and suspends the job.
     ShutDown,
 }

@@ -75,6 +75,19 @@ pub struct Stalls {
     pub has_restored: bool,
     /// While the newest commit may hold a deadlock: the last one from before that wait, and the counts of the wait.
     pub fallback: Option<(Epoch, Tally)>,
+    /// A script may have been told that what came before this snapshot is final, so no earlier one is restored.
+    #[serde(default)]
+    pub vouched: Epoch,
+}
+
+/// See [`Stalls::vouched`].
+pub fn objection_to_retreat(snapshot: Epoch, vouched: Epoch) -> Option<String> {
+    (snapshot < vouched).then(|| {
+        format!(
+            "cannot go back to snapshot {snapshot}: `cutline confirm` or `files --settled` has vouched for later work, and \
+             a script may have acted on it; without --from the job resumes as it is, and --fresh starts anew"
+        )
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -8,7 +8,6 @@ use cutline_protocol::{Directories, JobId, NodeName, Rank, Secret, Settings};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs;
 use std::io::Write;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -212,7 +211,11 @@ impl Config {
 
     /// See [`Self::give_up`].
     pub fn given_up_job(&self) -> Option<JobId> {
-        fs::read_to_string(self.layout.given_up()).ok()?.parse().ok().map(JobId)
+        String::from_utf8(cutline_private::read_file(&self.layout.given_up()).ok()?)
+            .ok()?
+            .parse()
+            .ok()
+            .map(JobId)
     }
 
     /// The user has interrupted the job on this machine, where all its nodes are. If it has no commit, the next command
@@ -237,7 +240,7 @@ impl Config {
         {
             tracing::warn!("cannot remove the journals of the job that was given up: {error}");
         }
-        let _ = fs::remove_file(note);
+        let _ = cutline_private::remove_all(&note);
     }
 
     /// Where listeners are bound: a job on loopback stays there.

@@ -531,7 +531,7 @@ impl Driver<'_> {
             }
             Exit::LeftOut(ended) => {
                 // So the next command of this machine's script is taken for the next run, and is owed no exit code.
-                match std::fs::remove_file(self.config.layout.exit_code_pending()) {
+                match cutline_private::remove_all(&self.config.layout.exit_code_pending()) {
                     Err(absent) if absent.kind() == std::io::ErrorKind::NotFound => {}
                     removed => removed?,
                 }

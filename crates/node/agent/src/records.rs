@@ -22,7 +22,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
 
 /// Raise the version with any change to [`Record`] after a release. A [`Label`] follows the envelope.
-const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 4 };
+const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 5 };
 /// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
 const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
 const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(2);

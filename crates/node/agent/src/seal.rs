@@ -4,13 +4,15 @@
 //! may well have `logs` or `nodes`. So a seal is made while no file has one of those names, and nothing is removed without it.
 
 use crate::{Layout, records};
-use cutline_private::{Anchor, with_retries};
+use cutline_private::{Anchor, Pin, with_retries};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 /// An empty file, which takes no room.
 pub const NAME: &str = "cutline-seal";
+/// See [`Layout::lock`]. A seal would not serve, since a directory that has been wiped gets a new one.
+const PIN_SIGN: &str = "lock";
 
 impl Layout {
     /// Makes the seal, or returns what is in its way.
@@ -38,6 +40,16 @@ impl Layout {
             cutline_private::file_in(&directory, NAME.as_ref(), flags)?;
             directory.sync_all().map(Ok)
         })
+    }
+
+    /// From now on, this process reaches no other job's directory by this one's name.
+    pub fn pin(&self) -> io::Result<Pin> {
+        Pin::new(&self.0, cutline_private::directory(&self.0, cutline_private::Missing::Fail)?, PIN_SIGN)
+    }
+
+    /// Likewise, for a node whose command holds the pin.
+    pub fn inherit_pin(&self, identity: (u64, u64)) -> Pin {
+        Pin::inherit(&self.0, identity, PIN_SIGN)
     }
 
     /// The first release made no seal, and a cleaner of `/tmp` may have taken it.

@@ -2,22 +2,17 @@
 
 use crate::{Config, Layout};
 use cutline_files::FileManager;
-use cutline_protocol::{JobId, Record};
+use cutline_protocol::{Epoch, JobId, Record};
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-/// While the job runs, or can be resumed.
-pub fn so_far(config: &Config, record: &Record) -> io::Result<BTreeSet<PathBuf>> {
+/// While the job runs, or can be resumed, and if no snapshot before `point` is restored.
+pub fn so_far(config: &Config, record: &Record, point: Epoch) -> io::Result<BTreeSet<PathBuf>> {
     let places = config.places_with_key(record.job, &record.secret, "");
-    cutline_files::settled_files(
-        &places,
-        record.oldest_restore_point(),
-        record.restore_point(),
-        record.incarnation,
-    )
+    cutline_files::settled_files(&places, point, record.restore_point(), record.incarnation)
 }
 
 /// After exit 0: all output files that are still there. None if no node here has kept a list.

@@ -189,7 +189,8 @@ impl Embedded {
 
     /// What cannot be removed now is met again after the next swap. Drafts of rivals go too: the baton has passed their number, so they can no longer win.
     fn collect_all_before(&self, newest: Name) {
-        for file in fs::read_dir(&self.entries).into_iter().flatten().flatten() {
+        let Ok(spare) = cutline_private::Anchor::unchecked(&self.spare()) else { return };
+        for file in fs::read_dir(spare.with_file_name("")).into_iter().flatten().flatten() {
             if Name::parse(&file).is_some_and(|name| name.sequence <= newest.sequence && name != newest) {
                 let _ = fs::remove_file(file.path());
             }

@@ -3,7 +3,7 @@
 use crate::walk::{self, Links};
 use crate::{Missing, Untrusted, check};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use rustix::fs::{CWD, Mode, OFlags, fstat, open, readlinkat};
+use rustix::fs::{CWD, Mode, OFlags, fstat, open, openat, readlinkat};
 use rustix::io::Errno;
 use std::io;
 use std::ops::Deref;
@@ -27,8 +27,15 @@ impl Anchor {
     /// In whichever directory `path` leads to now. The caller checks that it holds the right file.
     pub fn unchecked(path: &Path) -> io::Result<Self> {
         let name = path.file_name().ok_or(Errno::ISDIR)?;
-        let directory =
-            open(parent(path), OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let directory = match crate::pin::above(parent(path)) {
+            Some((pin, rest)) => {
+                let top = open(&pin.path, flags, Mode::empty())?;
+                pin.check(&top)?;
+                if rest == Path::new("") { top } else { openat(top, rest, flags, Mode::empty())? }
+            }
+            None => open(parent(path), flags, Mode::empty())?,
+        };
         Ok(Self::new(directory, name.as_ref()))
     }
 

@@ -15,6 +15,8 @@ pub enum Untrusted {
     MovableLink { path: PathBuf },
     #[error("{path} was exchanged for another file while it was being opened")]
     Exchanged { path: PathBuf },
+    #[error("another job's directory has been given the name {path}; give each its own name back")]
+    OtherJob { path: PathBuf },
     #[error(
         "other users can write to {path} (mode {mode:o}); name a new directory inside it, or if it is cutline's own, take that right away with `chmod -R go-w`"
     )]

@@ -17,12 +17,14 @@ mod anchor;
 mod check;
 mod claim;
 mod error;
+mod pin;
 mod retry;
 mod walk;
 
 pub use anchor::{Anchor, check_way, remove_all};
 pub use claim::{claim, is_own_directory, is_taken, substitutes};
 pub use error::Untrusted;
+pub use pin::Pin;
 pub use retry::with_retries;
 pub use rustix::fs::OFlags;
 pub use walk::Links;

@@ -51,6 +51,7 @@ fn walk(path: &Path, missing: Missing, trusted: Links, may_be_file: bool) -> io:
     let (mut here, mut walked, mut links) =
         (openat(CWD, &start, STEP, Mode::empty())?, PathBuf::from(start), 0);
     let mut is_unreachable_by_others = false;
+    let mut pin = crate::pin::above(path).map(|(pin, rest)| (pin, rest.iter().count()));
     while let Some(name) = remaining.pop() {
         let parent = fstat(&here)?;
         is_unreachable_by_others |= parent.st_uid == geteuid().as_raw() && parent.st_mode & 0o011 == 0;
@@ -61,7 +62,12 @@ fn walk(path: &Path, missing: Missing, trusted: Links, may_be_file: bool) -> io:
             opened => opened,
         };
         match next {
-            Ok(next) => (here, walked) = (next, walked.join(name)),
+            Ok(next) => {
+                // The names of a link come before the rest, so this is the first step that ends at the pinned name.
+                pin.take_if(|(_, rest)| remaining.len() == *rest)
+                    .map_or(Ok(()), |(pin, _)| pin.check(&next))?;
+                (here, walked) = (next, walked.join(name))
+            }
             Err(Errno::NOTDIR) if links == LINKS_MAX => return Err(Errno::LOOP.into()),
             Err(Errno::NOTDIR) => {
                 let target = read_trusted_link(&here, &name, &walked)?;

@@ -119,7 +119,10 @@ impl Journal {
 
     /// Creates the journal if need be, and checks that no other user can write to it. Any number of nodes may.
     pub fn begin(&self, incarnation: Incarnation) -> io::Result<()> {
-        crate::removal::note_creation(cutline_private::directory(&self.directory, Missing::Create)?.as_fd())?;
+        crate::removal::note_creation(
+            cutline_private::directory(&self.directory, Missing::Create)?.as_fd(),
+            &self.directory,
+        )?;
         let own = self.incarnation_directory(incarnation);
         make_directory(&own)?;
         if mounts::is_unordered(&own)? && !self.unsynced_mark()?.try_exists()? {

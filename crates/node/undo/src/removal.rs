@@ -15,8 +15,14 @@ use std::{fs, io};
 /// The target of the link `created`, in a journal that held nothing else at that time.
 const EMPTY_THEN: &str = "created empty";
 
+/// That target in full. It has the journal's name, without what is added for the removal, and so the job's number.
+fn empty_then(journal: &Path) -> String {
+    let name = journal.file_name().unwrap_or_default().to_string_lossy();
+    format!("{EMPTY_THEN} as {}", name.trim_start_matches('.').split('.').next().unwrap_or_default())
+}
+
 /// Makes that link, through the descriptor by which it has looked.
-pub(crate) fn note_creation(journal: BorrowedFd) -> io::Result<()> {
+pub(crate) fn note_creation(journal: BorrowedFd, path: &Path) -> io::Result<()> {
     let top = magic_link(journal);
     if unless_absent(Status::at(&top.join("created")))?.is_some() {
         return Ok(());
@@ -27,8 +33,11 @@ pub(crate) fn note_creation(journal: BorrowedFd) -> io::Result<()> {
         "disk" => it.is_directory() && has_only_notes,
         name => is_ours("", name),
     });
-    is_first(rustix::fs::symlink(if is_empty { EMPTY_THEN } else { "created" }, top.join("created")))
-        .map(drop)
+    is_first(rustix::fs::symlink(
+        if is_empty { empty_then(path) } else { "created".into() },
+        top.join("created"),
+    ))
+    .map(drop)
 }
 
 fn is_hash(word: &str) -> bool {
@@ -41,6 +50,7 @@ fn is_ours(part: &str, name: &str) -> bool {
     let is_number = |word: &str| word.parse::<u64>().is_ok();
     match (part, &Vec::from_iter(name.split('.'))[..]) {
         ("", ["job-is-alive" | "coordinator-is-alive"]) => true,
+        ("", ["running", locks, dir]) => is_hash(locks) && is_hash(dir),
         ("", ["floor" | "incarnation", number]) => is_number(number),
         ("", ["epoch" | "marker" | "noted" | "receipts" | "undone", one, other]) | ("lost", [one, other]) => {
             is_number(one) && is_number(other)
@@ -83,7 +93,11 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     }
     // Through the descriptor, so that the names are removed from the directory in which they were seen.
     let mark = opened.magic_link().join("created");
-    let is_whole = part.is_empty() && fs::read_link(&mark).is_ok_and(|it| it == *EMPTY_THEN);
+    let said = fs::read_link(&mark).unwrap_or_default().to_string_lossy().into_owned();
+    let is_whole = part.is_empty() && said.starts_with(EMPTY_THEN);
+    if is_whole && said != empty_then(directory) {
+        return Ok(false);
+    }
     let mut all = entries(&opened.magic_link())?;
     // Last, for the sake of a removal that is interrupted.
     all.sort_by_key(|it| it.path == mark);
@@ -108,5 +122,27 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     match unless_absent(fs::remove_dir(directory)) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
         removed => removed.map(|_| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::fd::AsFd;
+
+    #[test]
+    fn another_jobs_journal_that_is_given_this_ones_name_stays() {
+        let top = cutline_fuzz::scratch_folder();
+        let [theirs, ours, doomed] =
+            [".cutline-1", ".cutline-2.n0", ".cutline-1.n0"].map(|it| top.path().join(it));
+        note_creation(
+            cutline_private::directory(&theirs, cutline_private::Missing::Create).unwrap().as_fd(),
+            &theirs,
+        )
+        .unwrap();
+        fs::create_dir(theirs.join("epoch.1.1")).and_then(|()| fs::rename(&theirs, &ours)).unwrap();
+        assert!(!remove_journals_files(&ours, "").unwrap() && ours.join("epoch.1.1").exists());
+        fs::rename(&ours, &doomed).unwrap();
+        assert!(remove_journals_files(&doomed, "").unwrap());
     }
 }

@@ -1,17 +1,28 @@
 //! Takes `--dir` for this run, without harming whatever it already holds.
 
+use super::presence::Presence;
 use anyhow::{Context, bail, ensure};
 use cutline_agent::{Config, Layout, records, say};
-use cutline_protocol::{JobId, Record};
+use cutline_protocol::Record;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
+
+/// Of this command's `--dir`. It outlasts the lock, since the directory is cleared up after that.
+static PIN: OnceLock<cutline_private::Pin> = OnceLock::new();
+
+/// For [`Layout::inherit_pin`].
+pub(super) fn pinned_identity() -> (u64, u64) {
+    PIN.get().expect("nodes start in an occupied folder").identity()
+}
 
 /// The folder is ours for as long as this lives.
 pub(super) struct Claim {
     _lock: File,
+    presence: Option<Presence>,
     journal_lock: Option<File>,
     /// What an earlier run left.
     pub(super) record: Option<Record>,
@@ -20,7 +31,12 @@ pub(super) struct Claim {
 impl Claim {
     /// For a job on one machine with no archive, whose claim would serve. A copy of its `--dir` has a lock and a ledger of
     /// its own, and must not roll the files back under the original.
-    pub(super) fn exclude_copies(&mut self, config: &Config, job: JobId) -> anyhow::Result<()> {
+    pub(super) fn exclude_copies(&mut self, config: &Config) -> anyhow::Result<()> {
+        // A new job has no journal to lock yet.
+        let Some(job) = self.record.as_ref().map(|it| it.job) else {
+            self.presence = Some(Presence::announce(config, None)?);
+            return Ok(());
+        };
         let identity = |it: &Layout| it.lock().metadata().map(|it| (it.dev(), it.ino())).ok();
         // The job's first command has had no journal to lock.
         let original = config.layout.find_config()?.map(|it| it.layout);
@@ -40,6 +56,7 @@ impl Claim {
             "the job in {} is running from another copy of that directory; wait for it to end",
             config.layout.0.display()
         );
+        self.presence = Some(Presence::announce(config, self.record.as_ref())?);
         Ok(())
     }
 }
@@ -66,7 +83,7 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
             earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
         bail!("the job in {dir} was started with {before}; resume it the same way");
     }
-    Ok(Claim { _lock: lock, journal_lock: None, record })
+    Ok(Claim { _lock: lock, presence: None, journal_lock: None, record })
 }
 
 /// Returns the lock. With `fresh`, the folder is emptied of any earlier job.
@@ -75,6 +92,10 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
     if let Err(path) = layout.seal().with_context(unwritable)? {
         bail!("{} is in the way, and is not cutline's; choose an empty --dir", path.display());
+    }
+    if PIN.get().is_none() {
+        let pin = layout.pin().with_context(unwritable)?;
+        PIN.get_or_init(|| pin);
     }
     let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
     ensure!(

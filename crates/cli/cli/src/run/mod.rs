@@ -11,6 +11,7 @@ mod limits;
 pub(crate) mod local;
 mod meeting;
 mod multi_prog;
+mod presence;
 mod programs;
 mod reporter;
 mod rerun;

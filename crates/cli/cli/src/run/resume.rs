@@ -130,6 +130,9 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         }
         if run.cluster.nodes.is_none() {
             check_new_local_job(config)?;
+            if config.archive.is_none() {
+                claim.exclude_copies(config)?;
+            }
         }
         // This machine knows nothing of the job, but may come to coordinate it.
         if let Some(Origin::Snapshot(snapshot)) = run.from {
@@ -163,6 +166,12 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             "snapshot {snapshot} was not kept; --from can be one of: {}",
             kept.join(", ")
         );
+        let marked =
+            config.archive.as_ref().map(|it| crate::vouching::vouched_in(it, known.job)).transpose()?;
+        let vouched = known.stalls.vouched.max(marked.unwrap_or_default());
+        if let Some(reason) = cutline_protocol::wait::objection_to_retreat(snapshot, vouched) {
+            return Err(NotIntact(reason).into());
+        }
         if snapshot != known.restore_point() {
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
             let places = config.places_with_key(known.job, &known.secret, "");
@@ -185,7 +194,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
     config.settings.rerun.journaled =
         journaled.context("cannot read the undo journal")?.map(|it| (known.job, it));
     if run.cluster.nodes.is_none() && config.archive.is_none() {
-        claim.exclude_copies(config, known.job)?;
+        claim.exclude_copies(config)?;
     }
     config.awaited_job = note.as_ref().filter(|note| note.ended().is_none()).map(|note| note.job);
     let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();

@@ -29,6 +29,8 @@ impl Directories {
             };
             if (!self.keeps_logs || slurm_job == self.slurm_job)
                 && entry.metadata().is_ok_and(is_ours)
+                // So that the directory that is judged is the one that is removed.
+                && let Ok(_pin) = Layout(entry.path()).pin()
                 && is_obsolete(&entry.path())
             {
                 remove_directory(&entry.path());

@@ -2,11 +2,14 @@
 
 use crate::arguments::About;
 use crate::job::Job;
+use crate::vouching;
 use anyhow::{Context, bail};
-use cutline_agent::settled;
+use cutline_agent::{Config, settled};
 use serde_json::Value;
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 const ENDING_PATIENCE: Duration = Duration::from_secs(120);
@@ -37,7 +40,7 @@ pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
                 .layout
                 .read_config()
                 .with_context(|| format!("cannot read the job's options in {dir}"))?;
-            settled::so_far(&config, &job.record).context("cannot read the job's journal")?
+            so_far(&job, &config)?
         }
     };
     let mut out = io::BufWriter::new(io::stdout().lock());
@@ -50,4 +53,21 @@ pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
         names.into_iter().try_for_each(|name| out.write_all(name).and_then(|()| writeln!(out)))?;
     }
     Ok(out.flush()?)
+}
+
+fn so_far(job: &Job, config: &Config) -> anyhow::Result<BTreeSet<PathBuf>> {
+    let list = |point| settled::so_far(config, &job.record, point).context("cannot read the job's journal");
+    let (mut point, further) = (job.record.settled_point(), job.record.oldest_restore_point());
+    let mut files = list(point)?;
+    if further > point {
+        // The commit from before a wait is given up only for the sake of a file.
+        let more = list(further)?;
+        if more != files && vouching::vouch_in_ledger(job) {
+            (point, files) = (further, more);
+        }
+    }
+    if !files.is_empty() {
+        vouching::vouch_in_archive(&job.layout, job.record.job, point)?;
+    }
+    Ok(files)
 }

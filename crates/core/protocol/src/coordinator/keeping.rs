@@ -34,6 +34,9 @@ impl Coordinator {
 
     /// The newer commits are deleted once this is recorded, so it waits until the older one could be restored.
     pub(super) fn try_to_go_back(&mut self, now: Time, since: Time, snapshot: Epoch) {
+        if let Some(reason) = crate::wait::objection_to_retreat(snapshot, self.record.stalls.vouched) {
+            return self.stop(now, Ending::InDoubt(reason));
+        }
         let mut trial = self.record.clone();
         if !go_back(&mut trial, snapshot) {
             let reason =

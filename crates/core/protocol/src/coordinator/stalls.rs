@@ -134,6 +134,7 @@ impl Coordinator {
 
     fn describe_fallback(&self) -> String {
         let kept = self.record.stalls.fallback.filter(|(snapshot, _)| self.record.kept(*snapshot).is_some());
+        let kept = kept.filter(|(snapshot, _)| *snapshot >= self.record.stalls.vouched);
         kept.map_or(String::new(), |(snapshot, _)| {
             format!("; snapshot {snapshot}, from before the wait, is kept for --from {snapshot}")
         })

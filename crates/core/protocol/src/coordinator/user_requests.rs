@@ -68,6 +68,10 @@ impl Coordinator {
         for then in Vec::from_iter(ripe.map(|user_request| user_request.then.clone())) {
             match then {
                 Then::Continue => {}
+                Then::Vouch => {
+                    self.record.stalls.vouched =
+                        self.record.stalls.vouched.max(self.record.oldest_restore_point())
+                }
                 Then::Prune => {
                     self.record.stalls.fallback = None;
                     self.drop_old_commits(1)

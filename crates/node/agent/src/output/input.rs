@@ -91,7 +91,7 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
 }
 
 fn remove_end_marker(path: &Path) -> io::Result<()> {
-    match with_retries(|| std::fs::remove_file(path)) {
+    match with_retries(|| std::fs::remove_file(&*cutline_private::Anchor::unchecked(path)?)) {
         Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed,
     }

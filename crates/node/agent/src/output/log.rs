@@ -257,7 +257,8 @@ impl Log {
 }
 
 fn create_anew(path: &Path) -> io::Result<File> {
-    std::fs::remove_file(path)
+    cutline_private::Anchor::unchecked(path)
+        .and_then(|it| std::fs::remove_file(&*it))
         .or_else(|it| if it.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
     cutline_private::file(path, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)
 }

@@ -7,7 +7,7 @@
 
 use super::error::DiskError;
 use super::undo_log::unless_absent;
-use crate::places::{HIDDEN_PREFIX, Layout, Role};
+use crate::places::{Layout, Role};
 use cutline_private::{Anchor, Missing, OFlags, is_taken};
 use cutline_protocol::{Block, JobId};
 use cutline_undo::disk::Entry;
@@ -20,8 +20,17 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const LINKS: &str = "/tmp";
-/// Named like a journal, so that nothing takes it for a file of the job's.
-const SEAL: &str = ".cutline-0000000000000000.seal";
+
+/// For `cutline-JOB`, whatever has been added to that name. The seal bears the job's number, so that another job's does not
+/// pass, and is named like a journal, so that nothing takes it for a file of the job's.
+fn seal_name(top: &Path) -> String {
+    format!("{}.seal", hidden_prefix(top))
+}
+
+fn hidden_prefix(top: &Path) -> String {
+    let name = top.file_name().unwrap_or_default().to_string_lossy();
+    format!(".{}", name.split(['+', '.']).next().unwrap_or_default())
+}
 
 pub(super) fn random() -> u64 {
     std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
@@ -34,7 +43,7 @@ pub(super) fn check(layout: &Layout) -> io::Result<()> {
     let taken = |cause| Err(DiskError::Taken { path: directory.path.to_path_buf(), cause }.into());
     match cutline_private::directory(&directory.path, Missing::Create) {
         Err(cause) if is_taken(&cause) => taken(cause),
-        top => match seal(&top?)? {
+        top => match seal(&top?, &seal_name(&directory.path))? {
             true => Ok(()),
             false => taken(io::Error::other("it holds files that are not the job's")),
         },
@@ -42,15 +51,15 @@ pub(super) fn check(layout: &Layout) -> io::Result<()> {
 }
 
 /// Notes that what is named by a number in `top` is the job's, unless something had such a name before.
-fn seal(top: &OwnedFd) -> io::Result<bool> {
+fn seal(top: &OwnedFd, seal: &str) -> io::Result<bool> {
     let path = magic_link(top.as_fd());
     // In this order, since another node here makes its seal before its block's directory.
     let has_blocks = cutline_undo::disk::entries(&path)?.iter().any(is_block);
-    if path.join(SEAL).try_exists()? {
+    if path.join(seal).try_exists()? {
         return Ok(true);
     }
     if !has_blocks {
-        cutline_private::file_in(top, SEAL.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
+        cutline_private::file_in(top, seal.as_ref(), OFlags::WRONLY | OFlags::CREATE)?;
         rustix::fs::fsync(top)?;
     }
     Ok(!has_blocks)
@@ -60,7 +69,7 @@ fn seal(top: &OwnedFd) -> io::Result<bool> {
 pub(super) fn renew_seal(layout: &Layout) {
     let Some(directory) = layout.directory(&Role::Temporary) else { return };
     let now = FileTimes::new().set_accessed(SystemTime::now()).set_modified(SystemTime::now());
-    let _ = cutline_private::file(&directory.path.join(SEAL), OFlags::WRONLY)
+    let _ = cutline_private::file(&directory.path.join(seal_name(&directory.path)), OFlags::WRONLY)
         .and_then(|seal| seal.set_times(now));
 }
 
@@ -109,17 +118,18 @@ pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
     let Some(anchor) = unless_absent(Anchor::direct(top))? else { return Ok(true) };
     let Some(opened) = Inode::open(&anchor)? else { return Ok(true) };
     let all = cutline_undo::disk::entries(&opened.magic_link())?;
-    let is_sealed = all.iter().any(|it| name(it) == SEAL);
+    let (seal, hidden) = (seal_name(top), hidden_prefix(top));
+    let is_sealed = all.iter().any(|it| name(it) == seal);
     // See `rank::former_temporary`.
-    let notes = all.iter().filter(|it| name(it).starts_with(HIDDEN_PREFIX) && name(it).ends_with(".former"));
+    let notes = all.iter().filter(|it| name(it).starts_with(&hidden) && name(it).ends_with(".former"));
     for link in notes.filter_map(|it| fs::read_link(&it.path).ok()).filter(|it| is_ours(it)) {
         unless_absent(fs::remove_file(link))?;
     }
     let blocks = all.iter().filter(|it| is_sealed && is_block(it));
     blocks
-        .chain(all.iter().filter(|it| name(it).starts_with(HIDDEN_PREFIX)))
+        .chain(all.iter().filter(|it| name(it).starts_with(&hidden)))
         .try_for_each(|it| remove_anchored(&it.path))?;
-    unless_absent(fs::remove_file(opened.magic_link().join(SEAL)))?;
+    unless_absent(fs::remove_file(opened.magic_link().join(seal)))?;
     match unless_absent(fs::remove_dir(&*anchor)) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
         removed => removed.map(|_| true),
@@ -153,4 +163,24 @@ fn prefix(job: JobId) -> String {
 
 fn is_ours(link: &Path) -> bool {
     link.symlink_metadata().is_ok_and(|it| it.is_symlink() && it.uid() == rustix::process::geteuid().as_raw())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_jobs_temporary_files_that_are_given_this_ones_name_stay() {
+        let top = cutline_fuzz::scratch_folder();
+        let [ours, theirs] = [1, 2].map(|job| top.path().join(format!("cutline-{}", JobId(job))));
+        assert!(
+            seal(&cutline_private::directory(&theirs, Missing::Create).unwrap(), &seal_name(&theirs))
+                .unwrap()
+        );
+        cutline_private::create_file(&theirs.join("0/data")).unwrap();
+        fs::rename(&theirs, &ours).unwrap();
+        assert!(!remove_blocks(&ours).unwrap() && ours.join("0/data").exists());
+        fs::rename(&ours, &theirs).unwrap();
+        assert!(remove_blocks(&theirs).unwrap());
+    }
 }

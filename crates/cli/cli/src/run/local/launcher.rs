@@ -167,6 +167,8 @@ impl Launcher<'_> {
         let domain = number.checked_rem(self.domains.len()).map_or(&name, |turn| &self.domains[turn]);
         let mut command = cutline_agent::runtime::own()?.command();
         command.arg("agent").arg(&self.config.layout.0).arg(&name).env(DOMAIN_VARIABLE, domain);
+        let (device, inode) = crate::run::folder::pinned_identity();
+        command.arg(device.to_string()).arg(inode.to_string());
         command.stdin(OwnedFd::from(listener)).stdout(Stdio::piped()).process_group(0);
         // SAFETY: between `fork` and `exec` this makes one system call.
         unsafe {

@@ -30,8 +30,10 @@ enum Word {
 }
 
 /// The body of a local node. Its listening socket comes as standard input.
-pub(crate) fn be_node(dir: PathBuf, name: String) -> anyhow::Result<i32> {
-    let config = Layout(dir).read_config()?;
+pub(crate) fn be_node(dir: PathBuf, name: String, dir_identity: (u64, u64)) -> anyhow::Result<i32> {
+    let layout = Layout(dir);
+    let _pin = layout.inherit_pin(dir_identity);
+    let config = layout.read_config()?;
     keep_log(&config.layout, &name);
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let domain = std::env::var(DOMAIN_VARIABLE).unwrap_or_else(|_| name.clone());
