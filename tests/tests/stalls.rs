@@ -1,8 +1,8 @@
 //! What real ranks report of their waits. The policy that follows from it is tested in the simulator.
 
 use cutline_tests::{Job, Mpi, Workload};
-use std::process::Stdio;
 use rustix::process::Signal;
+use std::process::Stdio;
 
 fn start_waiting(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
     let plan = Workload::new(2, mpi.program("waits")).on(mpi).arg(way).protected();
