@@ -31,4 +31,5 @@ The tests are `another_jobs_dir_that_is_given_the_name_of_this_ones_loses_nothin
 
 **The limit.** If the exchange comes before the command starts, the name is all that says which directory is meant, and `--fresh` empties it as `rm -r` would. The command and the disk are exactly as if the user had renamed it.
 
-**Left open.** While a job runs, it trims its journal by name. If a colleague gives another job's journal that name, the other job can lose undo records, and then cannot be resumed.
+**Another job's journal.** A running job trimmed its journal by name, so another job's that was given the name lost undo records. A trim and a rollback now work through one descriptor, and
+read the mark through that first. The test is `a_commit_trims_nothing_from_another_jobs_journal_that_is_given_the_name`.

@@ -78,6 +78,7 @@ impl Journal {
         let directory = cutline_private::directory(&self.directory, Missing::Fail)?;
         // A network client is to forget which names it has missed there.
         Status::fresh(&self.directory)?;
+        crate::removal::check_job(directory.as_fd(), &self.directory)?;
         Ok(Self { held: Some(directory.into()), ..self.clone() })
     }
 

@@ -1098,11 +1098,12 @@ impl Journal {
 
     /// The program has failed by itself. The user may mend an input, and a new command has to see that.
     pub fn forget_reads(&self) -> io::Result<()> {
-        for records in self.all_epochs()? {
+        let Some(held) = unless_absent(self.hold())? else { return Ok(()) };
+        for records in held.all_epochs()? {
             records.logs()?.iter().try_for_each(|log| remove_tree(log))?;
         }
-        self.numbered("incarnation")?.iter().try_for_each(|(_, path)| remove_tree(&path.join("unsynced")))?;
-        crate::remove_journals_files(&self.lost_directory(), "lost").map(drop)
+        held.numbered("incarnation")?.iter().try_for_each(|(_, path)| remove_tree(&path.join("unsynced")))?;
+        crate::remove_journals_files(&held.lost_directory(), "lost").map(drop)
     }
 
     /// Keeps the pin of `file` for as long as snapshot `epoch` may be restored.

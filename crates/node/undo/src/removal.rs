@@ -21,6 +21,24 @@ fn empty_then(journal: &Path) -> String {
     format!("{EMPTY_THEN} as {}", name.trim_start_matches('.').split('.').next().unwrap_or_default())
 }
 
+/// What that link says in the directory `top`.
+fn read_mark(top: &Path) -> String {
+    fs::read_link(top.join("created")).unwrap_or_default().to_string_lossy().into_owned()
+}
+
+fn is_another_jobs(mark: &str, journal: &Path) -> bool {
+    mark.starts_with(EMPTY_THEN) && mark != empty_then(journal)
+}
+
+/// Fails if the directory that has been opened at `path` is another job's journal.
+pub(crate) fn check_job(journal: BorrowedFd, path: &Path) -> io::Result<()> {
+    if is_another_jobs(&read_mark(&magic_link(journal)), path) {
+        let advice = "give both journals their own names back";
+        return Err(io::Error::other(format!("{} is another job's undo journal; {advice}", path.display())));
+    }
+    Ok(())
+}
+
 /// Makes that link, through the descriptor by which it has looked.
 pub(crate) fn note_creation(journal: BorrowedFd, path: &Path) -> io::Result<()> {
     let top = magic_link(journal);
@@ -93,9 +111,9 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     }
     // Through the descriptor, so that the names are removed from the directory in which they were seen.
     let mark = opened.magic_link().join("created");
-    let said = fs::read_link(&mark).unwrap_or_default().to_string_lossy().into_owned();
+    let said = read_mark(&opened.magic_link());
     let is_whole = part.is_empty() && said.starts_with(EMPTY_THEN);
-    if is_whole && said != empty_then(directory) {
+    if is_whole && is_another_jobs(&said, directory) {
         return Ok(false);
     }
     let mut all = entries(&opened.magic_link())?;

@@ -59,7 +59,8 @@ impl FileManager {
         super::temporary::renew_seal(&self.layout);
         for (domain, journal) in self.layout.journals().filter(|(_, it)| it.directory.exists()) {
             // What follows waits for the disk, and another one that has taken its place meanwhile needs its records.
-            let journal = if domain.travels() { journal.hold()? } else { journal };
+            // So does another job's journal that has been given the name.
+            let journal = journal.hold()?;
             let disk = Disk::of(&journal);
             // A disk that had no part in the snapshot keeps its records. It is cleaned with them if it is used again.
             if domain.travels() && disk.held(epoch)?.is_empty() {

@@ -302,6 +302,20 @@ fn a_directory_of_the_users_that_is_given_a_journals_name_loses_nothing() {
 }
 
 #[test]
+fn a_commit_trims_nothing_from_another_jobs_journal_that_is_given_the_name() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    drop(node.start(1, Epoch(0)));
+    let (ours, theirs) = (journal_of(&stage), journal_of(&stage).with_file_name("1"));
+    Journal::at(&theirs, Secret::default()).begin(Incarnation(1)).unwrap();
+    cutline_private::create_file(&theirs.join("epoch.0.1/reads.0")).unwrap();
+    fs::rename(&ours, ours.with_file_name("moved")).and_then(|()| fs::rename(&theirs, &ours)).unwrap();
+    let trimmed = node.file_manager.committed(Epoch(1)).or(node.file_manager.forget_reads());
+    assert!(ours.join("epoch.0.1/reads.0").exists() && !ours.join("floor.1").is_symlink());
+    assert!(trimmed.unwrap_err().to_string().contains("another job's undo journal"));
+}
+
+#[test]
 fn a_directory_of_the_users_that_is_given_the_temporary_directorys_name_keeps_its_numbered_files() {
     let machine = Machine::new();
     let file_manager = machine.start();
