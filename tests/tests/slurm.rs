@@ -107,6 +107,23 @@ fn a_job_requeues_itself_through_three_allocations() {
     assert!(slurm.ask(&format!("scontrol show job {job}")).contains("Restarts=2"));
 }
 
+#[test]
+fn a_run_is_found_by_its_jobs_number_with_or_without_an_archive() {
+    let sandbox = ring().sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let program = sandbox.install(&program("ring"));
+    for (count, archive) in (1..).zip(["--archive ../archive", "--fresh"]) {
+        let run = format!("cutline run {archive} --events ../events --interval off -n 6");
+        sandbox.write("job.sh", format!("#!/bin/sh\nexec srun {run} {} 20000\n", program.display()));
+        let job = slurm.ask("sbatch --parsable --nodes=3 --output=../stdout --error=../stderr ../job.sh");
+        await_nth(&sandbox, 6 * count, "rank_started");
+        assert_eq!(slurm.run(&format!("cutline status --json --job {job}")).json()["state"], "running");
+        slurm.run(&format!("cutline suspend --job {job}")).exits_with(0);
+        patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    }
+    slurm.run("cutline status --job 99").exits_with(2).says("has started in Slurm job 99");
+}
+
 /// Rank 0 reads the namelist, and notes it in a file that nothing resets.
 const MODEL: &str = r#"read year <input.nml
 [ $PMI_RANK != 0 ] || echo "year $year begins" >>runs

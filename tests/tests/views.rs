@@ -1,6 +1,6 @@
 //! What an operator sees of a job is true: in the report, the metrics, `top` and `doctor`.
 
-use cutline_tests::{Job, Sandbox, Workload, patiently, program, repository};
+use cutline_tests::{Cluster, Job, Sandbox, Signal, Workload, patiently, program, repository};
 use std::fs::{self, File};
 use std::process::Stdio;
 
@@ -138,4 +138,63 @@ fn doctor_names_the_cure_for_what_it_finds() {
     for cure in ["choose another --dir", "use more machines", "etcd-server", "cannot run ./absent", "mpicc"] {
         assert!(outcome.stdout.contains(cure), "no {cure} in:\n{}", outcome.stdout);
     }
+}
+
+#[test]
+fn a_login_node_watches_and_steers_a_cluster_through_its_archive() {
+    let workload = Workload::new(4, program("cluster/chatter"));
+    let mut cluster = Cluster::new(&workload, 3, 2).options("--archive ../archive").running();
+    let ask =
+        |cluster: &Cluster, words: &str| cluster.on_login_node(&format!("{words} --json --dir ../archive"));
+    cluster.next("snapshot_archived");
+    assert_eq!(ask(&cluster, "status").json()["state"], "running");
+
+    // The archive's note names a coordinator that does not even refuse.
+    cluster.etcd_members(3);
+    let frozen = cluster.coordinator();
+    cluster.freeze(frozen);
+    ask(&cluster, "snapshot").exits_with(0);
+    cluster.destroy(frozen);
+    cluster.fresh_commit();
+
+    let drained = cluster.name_of(cluster.worker());
+    ask(&cluster, &format!("drain {}", drained.rsplit_once(':').unwrap().0)).exits_with(0);
+    let status = ask(&cluster, "status").json();
+    let nodes = status["nodes"].as_array().unwrap();
+    assert!(nodes.iter().any(|node| node["node"] == drained && node["drained"] == true), "{status}");
+
+    let suspended = ask(&cluster, "suspend").exits_with(0).json()["snapshot"].clone();
+    cluster.exit_with(&cluster.others(frozen), 75);
+    let status = ask(&cluster, "status").json();
+    assert_eq!(
+        (&status["archived"], &status["last_stop"]["reason"]),
+        (&suspended, &"it was suspended".into())
+    );
+    ask(&cluster, "snapshot").exits_with(2).says("is not running");
+}
+
+#[test]
+fn status_says_why_the_run_last_stopped() {
+    let mut job = Workload::new(2, program("ring")).protected().interval("off").start();
+    let last_stop = |job: &Job| job.cutline("status --json").json()["last_stop"]["reason"].to_string();
+    job.ranks_start(2);
+    job.cutline("snapshot").exits_with(0);
+    assert_eq!(last_stop(&job), "null");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_again();
+    job.next("restore_finished");
+    assert!(last_stop(&job).contains("suspended"));
+
+    job.kill_everything();
+    assert!(last_stop(&job).contains("killed"));
+    job.run_again();
+    for _ in 0..3 {
+        job.next("restore_finished");
+        assert!(last_stop(&job).contains("killed"));
+        job.signal_rank(1, Signal::SEGV);
+    }
+    job.wait().exits_with(139);
+    let reason = last_stop(&job);
+    assert!(reason.contains(&format!("rank 1 on {} died of signal 11", job.node_of(1))), "{reason}");
 }

@@ -160,6 +160,13 @@ impl Cluster {
         }
     }
 
+    /// Runs a command on a machine that is not the job's, and has only its shared files.
+    pub fn on_login_node(&self, words: &str) -> Outcome {
+        let mut command = self.sandbox.cutline();
+        command.args(words.split_whitespace());
+        self.lan.on(crate::lan::MACHINES_MAX - 1, || self.sandbox.run(&mut command))
+    }
+
     /// Its address, by which events know it.
     pub fn name_of(&self, machine: usize) -> String {
         format!("{}:{PORT}", self.lan.host(machine))

@@ -165,6 +165,7 @@ impl Group {
         note!(self, "{machine:6}  starts");
         let pid = Pid(self.processes.len());
         let me = Member {
+            host_name: String::new(),
             is_store_in_memory: false,
             directories: Default::default(),
             paths: Default::default(),

@@ -143,6 +143,7 @@ impl Setup {
             unix_origin,
             slack: self.slack,
             new_secret: Default::default(),
+            operator_key: Default::default(),
         }
     }
 }

@@ -161,8 +161,14 @@ pub(crate) enum NodeCommand {
 #[derive(Args, Clone)]
 pub(crate) struct About {
     /// The job's state on this machine, or its archive
-    #[arg(long, default_value = DEFAULT_DIR)]
+    #[arg(long, alias = "archive", default_value = DEFAULT_DIR)]
     pub(crate) dir: PathBuf,
+    /// The number of the Slurm job that it runs in, or ran in
+    #[arg(long, short, value_name = "NUMBER", conflicts_with = "dir", value_parser = crate::slurm_jobs::parse_number)]
+    pub(crate) job: Option<String>,
+    /// For a Slurm job that has no archive.
+    #[arg(skip)]
+    pub(crate) contact: Option<crate::nodes::Contact>,
     /// Answer in JSON
     #[arg(long)]
     pub(crate) json: bool,

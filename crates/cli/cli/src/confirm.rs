@@ -7,6 +7,7 @@
 use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::{self, Job};
+use crate::nodes::Nodes;
 use crate::progress::Progress;
 use anyhow::{Context, ensure};
 use cutline_agent::control_socket::Request;
@@ -84,7 +85,9 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
                 // Further snapshots push out those of `--keep`, but do not hurry the archive.
                 let awaits_archive = now.archived.is_some_and(|archived| archived <= last);
                 let after = if awaits_archive { last } else { last.max(now.newest_commit) };
-                job::visit(&layout, &Request::UserRequest(UserRequest { after, then: Then::Continue }));
+                if let Ok(mut visit) = Nodes::Here(layout.clone()).visit() {
+                    visit.ask(&Request::UserRequest(UserRequest { after, then: Then::Continue }));
+                }
             }
             verdict
         })?;
@@ -110,7 +113,7 @@ fn wait_for<T>(about: &About, mut probe: impl FnMut(State) -> Option<T>) -> anyh
 fn read_state(about: &About) -> anyhow::Result<Option<State>> {
     let layout = job::trusted_layout(about)?;
     let was_in_use = layout.is_in_use();
-    let found = Job::find(about);
+    let found = Job::find_here(about);
     let is_in_use = was_in_use || layout.is_in_use();
     if is_in_use && !found.as_ref().is_ok_and(|job| job.live.is_some()) {
         return Ok(None);

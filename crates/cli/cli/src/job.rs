@@ -1,8 +1,8 @@
 //! Finds out how a job stands: from one of its nodes if it is running, and otherwise from the disk.
 
 use crate::arguments::About;
+use crate::nodes::{Contact, NoAnswer, Nodes};
 use anyhow::{Context, bail};
-use cutline_agent::control_socket::{ControlClient, Request, View};
 use cutline_agent::{Archive, ArchiveError, Layout, records};
 use cutline_protocol::{Archived, DesiredState, Epoch, Record};
 use std::sync::Arc;
@@ -10,18 +10,55 @@ use std::sync::Arc;
 pub(crate) struct Job {
     pub(crate) layout: Layout,
     pub(crate) record: Arc<Record>,
-    /// `None` unless a node here is following a coordinator.
+    pub(crate) nodes: Nodes,
+    /// `None` unless a node has answered that is following a coordinator.
     pub(crate) live: Option<DesiredState>,
-    /// The folder is the job's archive, which cannot tell whether it is running somewhere.
+    /// Why none has, if they were dialled.
+    pub(crate) no_answer: Option<NoAnswer>,
+    /// The folder is not one that a node runs in.
     pub(crate) is_from_archive: bool,
     /// Why the latest run here could not go on.
     pub(crate) doubt: Option<String>,
 }
 
 impl Job {
+    /// Over the network, if the job is on other machines.
     pub(crate) fn find(about: &About) -> anyhow::Result<Self> {
+        let stored = Self::find_here(about);
+        let contact = match &stored {
+            Ok(job) if job.live.is_some() => None,
+            Ok(job) if job.is_from_archive => job.record.may_be_running().then(|| Contact::of(&job.record)),
+            _ => about.contact.clone(),
+        };
+        let Some(nodes) = contact.map(Nodes::Elsewhere) else { return stored };
+        match (nodes.visit(), stored) {
+            // One key may serve the next job on the same machines too.
+            (Ok(visit), Ok(job))
+                if job.is_from_archive && visit.desired_state.record.job != job.record.job =>
+            {
+                Ok(job)
+            }
+            (Ok(visit), _) => Ok(Self {
+                layout: trusted_layout(about)?,
+                record: visit.desired_state.record.clone(),
+                nodes,
+                live: Some(visit.desired_state),
+                no_answer: None,
+                is_from_archive: true,
+                doubt: None,
+            }),
+            (Err(no_answer), Ok(job)) => Ok(Self { nodes, no_answer: Some(no_answer), ..job }),
+            (Err(_), Err(_)) => bail!(
+                "none of the job's nodes answers, and it has no --archive to tell how it stands; its standard error does"
+            ),
+        }
+    }
+
+    /// Asks nothing but this machine.
+    pub(crate) fn find_here(about: &About) -> anyhow::Result<Self> {
         let layout = trusted_layout(about)?;
-        let live = visit(&layout, &Request::Look).map(|(_, desired_state)| desired_state);
+        let nodes = Nodes::Here(layout.clone());
+        let live = nodes.visit().ok().map(|visit| visit.desired_state);
         let here = match &live {
             Some(desired_state) => Some(desired_state.record.clone()),
             None => records::newest_on_disk(&layout)?.map(Arc::new),
@@ -30,7 +67,24 @@ impl Job {
         let record = here.map_or_else(|| noted(&layout, about).map(Arc::new), Ok)?;
         let doubt =
             cutline_private::read_file(&layout.doubt()).ok().and_then(|it| String::from_utf8(it).ok());
-        Ok(Self { layout, record, live, is_from_archive, doubt })
+        Ok(Self { layout, record, nodes, live, no_answer: None, is_from_archive, doubt })
+    }
+
+    /// Whether a `cutline run` is known to be at work on it.
+    pub(crate) fn has_command(&self) -> bool {
+        self.live.is_some() || matches!(self.no_answer, Some(NoAnswer::Unled)) || self.layout.is_in_use()
+    }
+
+    /// Why no node could be asked, if the archive shows that the job runs all the same.
+    pub(crate) fn find_obstacle(&self) -> Option<String> {
+        let Some(NoAnswer::Absent(cause)) = &self.no_answer else { return None };
+        Archive(self.layout.0.clone()).is_being_renewed().then(|| {
+            format!(
+                "the job keeps its archive up to date, but none of its nodes answers this machine ({}); ask on one of \
+                 them, as with `srun --overlap --jobid NUMBER -N1 cutline ...`",
+                cause.as_deref().unwrap_or("no address is known")
+            )
+        })
     }
 
     /// The job as it would be after going back to a kept snapshot. An archive offers only its own.
@@ -77,17 +131,4 @@ fn noted(layout: &Layout, about: &About) -> anyhow::Result<Record> {
         }
         _ => bail!("no job has started in {dir}; give the --dir of its `cutline run`"),
     }
-}
-
-/// Puts a request to one node after another, until one that is up to date has answered.
-pub(crate) fn visit(layout: &Layout, request: &Request) -> Option<(ControlClient, DesiredState)> {
-    layout.control_socket_sockets().into_iter().find_map(|socket| {
-        let mut visitor = ControlClient::enter(&socket).ok()?;
-        ask(&mut visitor, request).map(|desired_state| (visitor, desired_state))
-    })
-}
-
-pub(crate) fn ask(visitor: &mut ControlClient, request: &Request) -> Option<DesiredState> {
-    let view: View = visitor.ask(request).ok()?;
-    view.desired_state.filter(|_| view.is_current)
 }

@@ -11,12 +11,14 @@ mod manual;
 mod mpirun;
 mod nfs;
 mod node_off;
+mod nodes;
 mod progress;
 mod prune;
 #[cfg(test)]
 mod reference;
 mod run;
 mod runtime;
+mod slurm_jobs;
 mod units;
 mod user_requests;
 mod verify;
@@ -35,8 +37,8 @@ fn main() -> ExitCode {
 }
 
 /// Returns the exit code.
-fn execute(command: Command) -> anyhow::Result<i32> {
-    hand_over(&command)?;
+fn execute(mut command: Command) -> anyhow::Result<i32> {
+    hand_over(&mut command)?;
     match command {
         Command::Run(arguments) => run::run(*arguments),
         Command::Agent { dir, node } => run::local::be_node(dir, node),
@@ -69,11 +71,12 @@ fn execute(command: Command) -> anyhow::Result<i32> {
     }
 }
 
-/// Returns unless another build has to answer. `run` works out its own directories first.
-fn hand_over(command: &Command) -> anyhow::Result<()> {
+/// Finds the job, and returns unless another build has to answer. `run` works out its own directories first.
+fn hand_over(command: &mut Command) -> anyhow::Result<()> {
     use Command::*;
     match command {
         Snapshots(about) | Status { about, .. } | Files { about, .. } | Report { about, .. } => {
+            slurm_jobs::resolve(about)?;
             handover::before_showing(&about.dir)
         }
         Snapshot(about)
@@ -85,6 +88,7 @@ fn hand_over(command: &Command) -> anyhow::Result<()> {
         | Metrics { about, .. }
         | Verify { about, .. }
         | Node(NodeCommand::Start { about, .. } | NodeCommand::Off { about, .. }) => {
+            slurm_jobs::resolve(about)?;
             handover::before_using(&about.dir)
         }
         Doctor(options) => handover::before_using(&options.dir),

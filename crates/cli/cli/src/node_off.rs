@@ -10,7 +10,7 @@ pub(crate) fn declare(about: &About, machine: &str) -> anyhow::Result<()> {
     let changes = match declare_off_in(&trusted_layout(about)?.0, machine) {
         Some(changes) => changes,
         None => {
-            let job = Job::find(about)?;
+            let job = Job::find_here(about)?;
             ensure!(
                 !job.is_from_archive,
                 "{} is the job's archive; give the --dir that the restore's message names",

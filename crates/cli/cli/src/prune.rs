@@ -10,10 +10,11 @@ use cutline_protocol::{Record, Then};
 use cutline_store::Store;
 
 pub(crate) fn prune(about: &About) -> anyhow::Result<i32> {
-    let Job { layout, .. } = Job::find(about)?;
-    if layout.is_in_use() {
+    let job = Job::find(about)?;
+    if job.has_command() {
         return user_requests::make(about, Then::Prune);
     }
+    let layout = job.layout;
     ensure!(
         layout.embedded_ledger().exists(),
         "a cluster's ledger answers only while its job runs; prune it then, or resume it with --keep 1"

@@ -34,3 +34,13 @@ pub(crate) fn since_unix_epoch() -> Duration {
 pub(crate) fn age(unix_ms: u64) -> Duration {
     since_unix_epoch().saturating_sub(Duration::from_millis(unix_ms))
 }
+
+/// In this machine's time zone.
+pub(crate) fn date(unix_ms: u64) -> String {
+    format_time(unix_ms, "%Y-%m-%d %H:%M:%S %Z")
+}
+
+pub(crate) fn format_time(unix_ms: u64, format: &str) -> String {
+    let time = i64::try_from(unix_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.map_or("?".into(), |time| time.to_zoned(jiff::tz::TimeZone::system()).strftime(format).to_string())
+}

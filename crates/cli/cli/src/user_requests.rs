@@ -2,85 +2,155 @@
 
 use crate::answer::answer;
 use crate::arguments::About;
-use crate::job::{self, Job};
+use crate::job::Job;
+use crate::nodes::{NoAnswer, Nodes, Visit};
 use crate::progress::Progress;
 use anyhow::{bail, ensure};
 use cutline_agent::control_socket::{ControlClient, Request, View};
 use cutline_agent::say;
 use cutline_agent::{Layout, LockHolder};
-use cutline_protocol::{DesiredState, Epoch, Stage, Then, UserRequest};
+use cutline_protocol::{DesiredState, Epoch, Record, Stage, Then, UserRequest};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::Duration;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// A look at a large job is a long answer, which a node's event loop has to write.
+const LOOK_GAP_PER_NODE: Duration = Duration::from_micros(500);
+
+/// The `cutline run` that a request is meant for. It must never reach a later one.
+enum Addressee {
+    /// Known once a connection stands: only then is it sure whose node is at its other end.
+    Here(Option<LockHolder>),
+    Elsewhere(Arc<Record>),
+}
+
+impl Addressee {
+    fn is_behind(&mut self, job: &Job, visit: &Visit) -> bool {
+        match self {
+            Self::Here(holder) => {
+                *holder = holder.take().or_else(|| job.layout.lock_holder().ok());
+                holder.as_ref().is_some_and(|it| !it.has_ended())
+            }
+            Self::Elsewhere(first) => is_same_run(first, &visit.desired_state.record),
+        }
+    }
+
+    /// The record that it has left, once it has ended. `last` is the last that a node has shown.
+    fn find_end(
+        &self,
+        about: &About,
+        job: &mut Job,
+        last: &Arc<Record>,
+    ) -> anyhow::Result<Option<Arc<Record>>> {
+        let first = match self {
+            Self::Here(holder) => {
+                let has_ended =
+                    holder.as_ref().map_or_else(|| !job.layout.is_in_use(), LockHolder::has_ended);
+                return has_ended.then(|| Ok(Job::find_here(about)?.record)).transpose();
+            }
+            Self::Elsewhere(first) => first,
+        };
+        if !last.may_be_running() {
+            return Ok(matches!(job.nodes.visit(), Err(NoAnswer::Absent(_))).then(|| last.clone()).or_else(
+                || Job::find(about).ok().filter(|now| !is_same_run(first, &now.record)).map(|_| last.clone()),
+            ));
+        }
+        // The archive may name a new coordinator by now.
+        *job = Job::find(about)?;
+        let is_over = !job.has_command() && job.find_obstacle().is_none();
+        Ok((is_over || !is_same_run(first, &job.record)).then(|| job.record.clone()))
+    }
+}
+
+fn is_same_run(first: &Record, now: &Record) -> bool {
+    let run = |it: &Record| (it.job, it.operator_key, it.allocation, it.resumed_after);
+    run(first) == run(now)
+}
 
 pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
-    let Job { layout, record, live, .. } = Job::find(about)?;
-    ensure!(
-        layout.is_in_use(),
-        "the job in {} is not running; its `cutline run` starts it",
-        about.dir.display()
-    );
-    if let Then::Drain(node) = &then {
-        ensure!(
-            record.hosts.iter().any(|host| host.name == *node),
-            "{node} runs no ranks; `cutline status --json` lists the nodes"
-        );
+    let mut job = Job::find(about)?;
+    if !job.has_command() {
+        let idle =
+            || format!("the job in {} is not running; its `cutline run` starts it", about.dir.display());
+        bail!(job.find_obstacle().unwrap_or_else(idle));
     }
-    live.iter().try_for_each(|desired_state| check_spare(&then, desired_state))?;
+    let then = if let Then::Drain(name) = &then { Then::Drain(find_host(&job, name)?) } else { then };
+    job.live.iter().try_for_each(|desired_state| check_spare(&then, desired_state))?;
     let progress = Progress::start("waiting for the job".into());
-    let user_request =
-        UserRequest { after: if then == Then::Prune { Epoch(0) } else { last_snapshot(&layout)? }, then };
-    // A wish dies with the node that holds it, so it is made again at the next, but never at a later command's.
-    let (mut command, mut is_deadlocked) = (None, false);
+    let mut addressee = match job.nodes {
+        Nodes::Here(_) => Addressee::Here(None),
+        Nodes::Elsewhere(_) => Addressee::Elsewhere(job.record.clone()),
+    };
+    let mut user_request =
+        (then == Then::Prune).then_some(UserRequest { after: Epoch(0), then: Then::Prune });
+    let (mut last, mut is_deadlocked) = (job.record.clone(), false);
+    // A request dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
-        for mut visitor in
-            layout.control_socket_sockets().iter().filter_map(|socket| ControlClient::enter(socket).ok())
-        {
-            // Only now that the connection stands is it sure whose node is at its other end.
-            command = command.or_else(|| layout.lock_holder().ok());
-            if command.as_ref().is_none_or(LockHolder::has_ended) {
-                break;
-            }
+        if let Some(mut visit) = job.nodes.visit().ok().filter(|visit| addressee.is_behind(&job, visit)) {
+            // By the ledger's word, since this node may have missed any number of snapshots.
+            user_request = user_request.or_else(|| {
+                Some(UserRequest {
+                    after: visit.ask(&Request::LookAtLedger)?.last_snapshot?,
+                    then: then.clone(),
+                })
+            });
             // With every look, since a node drops a request that is void or granted, if only between two looks.
-            while let Some(desired_state) =
-                job::ask(&mut visitor, &Request::UserRequest(user_request.clone()))
+            while let Some(user_request) = &user_request
+                && visit.ask(&Request::UserRequest(user_request.clone())).is_some()
             {
-                if is_granted(&user_request, &desired_state) {
-                    break 'granted desired_state.record;
+                let desired_state = &visit.desired_state;
+                last = desired_state.record.clone();
+                if is_granted(user_request, desired_state) {
+                    break 'granted last;
                 }
-                check_spare(&user_request.then, &desired_state)?;
+                check_spare(&then, desired_state)?;
                 is_deadlocked = desired_state.orders.is_beyond_saving;
                 ensure!(
-                    !is_deadlocked || user_request.then != Then::Continue,
+                    !is_deadlocked || then != Then::Continue,
                     "the job has stalled in a deadlock, which is not saved; snapshot {} stays the newest",
-                    desired_state.record.restore_point()
+                    last.restore_point()
                 );
-                progress.set(activity(&user_request, &desired_state));
-                sleep(LOOK_EVERY);
+                progress.set(activity(user_request, desired_state));
+                sleep(LOOK_EVERY.max(LOOK_GAP_PER_NODE * desired_state.roster.len() as u32));
             }
         }
-        if command.as_ref().map_or_else(|| !layout.is_in_use(), LockHolder::has_ended) {
-            match Job::find(about)?.record {
-                record if record.restore_point() > user_request.after => break record,
-                record if user_request.then == Then::Suspend && record.is_suspended && is_deadlocked => {
-                    break record;
-                }
-                _ => bail!("the job stopped before a snapshot could commit"),
+        match addressee.find_end(about, &mut job, &last)? {
+            None => sleep(LOOK_EVERY),
+            Some(record) if user_request.as_ref().is_some_and(|it| record.restore_point() > it.after) => {
+                break record;
             }
+            Some(record) if then == Then::Suspend && record.is_suspended && is_deadlocked => break record,
+            Some(_) => bail!("the job stopped before a snapshot could commit"),
         }
-        sleep(LOOK_EVERY);
     };
     drop(progress);
     let snapshot = record.restore_point();
-    if user_request.then == Then::Suspend && record.archive.is_some() && !record.is_archived() {
+    if then == Then::Suspend && record.archive.is_some() && !record.is_archived() {
         say!(
             "cutline: suspended at snapshot {snapshot}, but it could not be archived; resume on the same machines"
         );
         return Ok(1);
     }
-    announce(about, &user_request.then, snapshot);
+    announce(about, &then, snapshot);
     Ok(0)
+}
+
+/// A working node, by its own name or by its machine's.
+fn find_host(job: &Job, name: &str) -> anyhow::Result<String> {
+    let hosts = job.record.hosts.iter().map(|host| &host.name);
+    let is_on_machine = |node: &&String| {
+        let mut roster = job.live.iter().flat_map(|it| it.roster.iter());
+        node.rsplit_once(':').is_some_and(|(host, _)| host == name)
+            || roster.any(|member| member.name == **node && member.host_name == name)
+    };
+    match Vec::from_iter(BTreeSet::from_iter(hosts.clone().filter(is_on_machine)))[..] {
+        _ if hosts.clone().any(|node| node == name) => Ok(name.into()),
+        [node] => Ok(node.clone()),
+        [] => bail!("{name} runs no ranks; `cutline status --json` lists the nodes"),
+        [first, second, ..] => bail!("several nodes run on {name}; name one, such as {first} or {second}"),
+    }
 }
 
 /// By the ledger's word, since this machine may have missed any number of snapshots.

@@ -32,7 +32,7 @@ struct Damage {
 }
 
 pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i32> {
-    let mut job = Job::find(about)?.gone_back_to(snapshot)?;
+    let mut job = Job::find_here(about)?.gone_back_to(snapshot)?;
     ensure!(job.record.exit_code != Some(0), "the job has ended with 0, so its snapshots have been removed");
     let here = job.layout.node_names()?;
     let verdicts = loop {
@@ -42,7 +42,7 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
             .filter_map(|block| check_piece(&job, &here, block))
             .collect();
         // A running job may have replaced the commit, and collected it, under our hands.
-        let since = Job::find(about)?.gone_back_to(snapshot)?;
+        let since = Job::find_here(about)?.gone_back_to(snapshot)?;
         if verdicts.iter().all(|verdict| verdict.damaged.is_empty())
             || since.record.restore_point() == job.record.restore_point()
         {

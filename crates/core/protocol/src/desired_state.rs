@@ -28,6 +28,8 @@ pub struct Stamp {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: NodeName,
+    /// What people call its machine: Slurm's name for it, or its own.
+    pub host_name: String,
     pub life: AgentInstance,
     pub address: String,
     /// Where its ranks are reached.

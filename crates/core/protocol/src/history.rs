@@ -18,6 +18,8 @@ pub struct History {
     pub redone_ms: u64,
     pub down_ms: u64,
     pub paused_us: u64,
+    /// That part of `down_ms` in which no `cutline run` was there, as when the job waits in a queue.
+    pub between_runs_ms: u64,
     /// How many commits had their longest pause in each class.
     pub pauses: [u64; PAUSE_CLASSES_MS.len() + 1],
     /// When the work that is not saved yet began.
@@ -27,6 +29,7 @@ pub struct History {
     /// The newest ones, oldest first.
     pub attempts: VecDeque<Attempt>,
     pub outages: VecDeque<Outage>,
+    pub last_stop: Option<Stop>,
     /// The last few jobs that ended on these machines, or in this archive, before this one was founded.
     pub earlier_jobs: Vec<EndedJob>,
 }
@@ -56,6 +59,22 @@ pub struct Outage {
     pub ended_unix_ms: Option<u64>,
     pub redone_ms: u64,
     pub reason: String,
+    /// See [`History::between_runs_ms`].
+    pub between_runs_ms: u64,
+}
+
+/// Why a `cutline run` ended, other than with the job's success.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stop {
+    pub unix_ms: u64,
+    pub reason: String,
+    /// Ranks have run since.
+    pub is_resumed: bool,
+}
+
+impl Stop {
+    /// The reason of a run that could not give one. Its time is then when it was last seen.
+    pub const UNHEARD: &str = "some time after this it was killed or interrupted, or lost its machines";
 }
 
 /// What saving cost, for one rank, one block or the whole group.
@@ -165,9 +184,27 @@ impl History {
                 ended_unix_ms: None,
                 redone_ms,
                 reason: reason.into(),
+                between_runs_ms: 0,
             };
             push_bounded(&mut self.outages, outage);
         }
+    }
+
+    pub(crate) fn handle_stop(&mut self, unix_ms: u64, reason: String) {
+        self.last_stop = Some(Stop { unix_ms, reason, is_resumed: false });
+    }
+
+    /// Call it before [`Self::handle_running`], if the ranks are the first of a command that began at that time.
+    pub(crate) fn handle_new_command(&mut self, unix_ms: u64) {
+        let Some(outage) = self.outages.back_mut().filter(|outage| outage.ended_unix_ms.is_none()) else {
+            return;
+        };
+        outage.between_runs_ms = unix_ms.saturating_sub(outage.began_unix_ms);
+        self.between_runs_ms = self.between_runs_ms.saturating_add(outage.between_runs_ms);
+        let unheard =
+            || Stop { unix_ms: outage.began_unix_ms, reason: Stop::UNHEARD.into(), is_resumed: true };
+        let stop = self.last_stop.take().filter(|stop| !stop.is_resumed).unwrap_or_else(unheard);
+        self.last_stop = Some(Stop { is_resumed: true, ..stop });
     }
 
     pub(crate) fn handle_running(&mut self, unix_ms: u64) {

@@ -30,6 +30,8 @@ pub struct Record {
     pub term: Term,
     pub coordinator: Host,
     pub coordinator_address: String,
+    /// Derived from this run's key. With it, whoever can read the archive can reach the nodes from a login node.
+    pub operator_key: Secret,
     pub incarnation: Incarnation,
     /// Where each block runs or, while `halted`, where it ran last. Empty before the first start.
     pub hosts: Vec<Host>,

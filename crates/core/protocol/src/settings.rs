@@ -45,6 +45,8 @@ pub struct Settings {
     pub last_claim: crate::Claim,
     /// The secret of the job that this node would found.
     pub new_secret: Secret,
+    /// See [`Record::operator_key`].
+    pub operator_key: Secret,
     /// The Unix time at which this node's clock read zero. Only ever shown to people.
     pub unix_origin: Duration,
     /// Added to every silence that would cost a rollback, on a machine so overloaded that nodes starve.

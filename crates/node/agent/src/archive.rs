@@ -199,6 +199,21 @@ impl Archive {
         Ok(false)
     }
 
+    /// For people only: it trusts the clocks enough not to wait beside an archive that has long been still.
+    pub fn is_being_renewed(&self) -> bool {
+        let Ok(first) = self.signs_of_life() else { return false };
+        let is_recent = |time: SystemTime| !time.elapsed().is_ok_and(|age| age > RENEWAL_PATIENCE);
+        let (has_recent, started) =
+            (first.iter().any(|(_, time)| time.is_none_or(is_recent)), Instant::now());
+        while has_recent && started.elapsed() < records::RENEW_EVERY * 3 / 2 {
+            std::thread::sleep(RENEWAL_PATIENCE / 100);
+            if self.signs_of_life().is_ok_and(|now| now != first) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// Refuses if a run is at work here. `own` is the claim of one that is known to have stopped.
     pub fn require_unused(&self, own: Option<Claim>, fence: &Fence) -> Result<(), ArchiveError> {
         let claim = self.newest_claim()?;

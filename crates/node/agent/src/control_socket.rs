@@ -1,20 +1,24 @@
-//! Where the other commands reach a running node: a socket that only the job's owner can get at.
+//! Where the other commands reach a running node: on its machine, a socket that only the job's owner can get at, and
+//! from elsewhere its port, with the operator's key.
 //!
 //! Each request is a line of JSON, and so is its answer.
 
 use crate::inputs::{Input, Inputs};
+use cutline_net::{Connection, Network, Purpose};
 use cutline_protocol::{DesiredState, UserRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::io::{self, BufRead, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A login node that has died closes nothing. A command that is alive asks far more often.
+const OPERATOR_SILENCE_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -60,28 +64,45 @@ impl ControlSocket {
         &self,
         answer: impl Fn(Question) -> Answering + Clone + Send + 'static,
     ) where
-        Question: DeserializeOwned + Send,
-        Answer: Serialize + Send,
-        Answering: Future<Output = Option<Answer>> + Send,
+        Question: DeserializeOwned + Send + 'static,
+        Answer: Serialize + Send + 'static,
+        Answering: Future<Output = Option<Answer>> + Send + 'static,
     {
         loop {
             let Ok((visitor, _)) = self.listener.accept().await else {
                 tokio::time::sleep(PATIENCE / 10).await;
                 continue;
             };
-            let answer = answer.clone();
-            tokio::spawn(async move {
-                let (reader, mut writer) = visitor.into_split();
-                let mut lines = BufReader::new(reader).lines();
-                while let Some(line) = lines.next_line().await.ok()? {
-                    let answer = answer(serde_json::from_str(&line).ok()?);
-                    let line = serde_json::to_string(&answer.await?).ok()? + "\n";
-                    writer.write_all(line.as_bytes()).await.ok()?;
-                }
-                Some(())
-            });
+            tokio::spawn(converse(visitor, Duration::MAX, answer.clone()));
         }
     }
+}
+
+pub(crate) fn serve_operator(connection: Connection, inputs: Inputs) {
+    tokio::spawn(converse(connection, OPERATOR_SILENCE_MAX, move |request| {
+        ask_driver(inputs.clone(), request)
+    }));
+}
+
+/// Any trouble ends the conversation, which is how the visitor learns of it.
+async fn converse<
+    Question: DeserializeOwned,
+    Answer: Serialize,
+    Answering: Future<Output = Option<Answer>>,
+>(
+    visitor: impl AsyncRead + AsyncWrite,
+    silence_max: Duration,
+    answer: impl Fn(Question) -> Answering,
+) -> Option<()> {
+    let (reader, mut writer) = tokio::io::split(visitor);
+    let mut lines = BufReader::new(reader).lines();
+    while let Some(line) = tokio::time::timeout(silence_max, lines.next_line()).await.ok()?.ok()? {
+        let answer = answer(serde_json::from_str(&line).ok()?);
+        let line = serde_json::to_string(&answer.await?).ok()? + "\n";
+        writer.write_all(line.as_bytes()).await.ok()?;
+        writer.flush().await.ok()?;
+    }
+    Some(())
 }
 
 impl Drop for ControlSocket {
@@ -96,17 +117,31 @@ pub(crate) async fn ask_driver(inputs: Inputs, request: Request) -> Option<View>
     view.await.ok()
 }
 
-pub struct ControlClient(io::BufReader<UnixStream>);
+trait Stream: Read + Write + Send {}
+impl<T: Read + Write + Send> Stream for T {}
+
+pub struct ControlClient(io::BufReader<Box<dyn Stream>>);
 
 impl ControlClient {
     pub fn enter(path: &Path) -> io::Result<Self> {
         let stream = by_short_name(path, |path| UnixStream::connect(path))?;
         stream.set_read_timeout(Some(PATIENCE))?;
-        Ok(Self(io::BufReader::new(stream)))
+        Ok(Self(io::BufReader::new(Box::new(stream))))
+    }
+
+    /// `network` is an [operator's](Network::of_operator). Call it outside any runtime.
+    pub fn dial(network: &Network, address: &str) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let connection = runtime.block_on(network.dial(address, Purpose::Operator));
+        let connection = connection.and_then(|it| it.into_blocking(PATIENCE));
+        // A name server that does not answer would be waited for.
+        runtime.shutdown_background();
+        Ok(Self(io::BufReader::new(Box::new(connection?))))
     }
 
     pub fn ask<Answer: DeserializeOwned>(&mut self, question: &impl Serialize) -> io::Result<Answer> {
         self.0.get_mut().write_all((serde_json::to_string(question)? + "\n").as_bytes())?;
+        self.0.get_mut().flush()?;
         let mut line = String::new();
         self.0.read_line(&mut line)?;
         Ok(serde_json::from_str(&line)?)

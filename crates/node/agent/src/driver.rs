@@ -149,7 +149,9 @@ async fn serve(
     };
     let (now, unix_origin) = (clock::now(), clock::unix_origin());
     let new_secret = Secret(key.derive(&format!("secret of job {}", JobId(me.life.nonce))));
-    let settings = Settings { new_secret, unix_origin, slack: crowd::slack(), ..config.settings.clone() };
+    let operator_key = Secret(key.for_operators());
+    let settings =
+        Settings { new_secret, operator_key, unix_origin, slack: crowd::slack(), ..config.settings.clone() };
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),
@@ -319,6 +321,7 @@ impl Driver<'_> {
         match (purpose, &self.etcd_supervisor, &self.console.printer) {
             (Purpose::Control, ..) => self.links.accept(connection),
             (Purpose::Copy, ..) => self.worker.serve_copy(connection),
+            (Purpose::Operator, ..) => control_socket::serve_operator(connection, self.inputs.clone()),
             (Purpose::Ledger, Some(etcd_supervisor), _) => etcd_supervisor.answer(connection),
             (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => {
                 self.route_output();

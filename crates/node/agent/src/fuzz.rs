@@ -44,10 +44,12 @@ impl Obedient {
             unix_origin: Duration::ZERO,
             slack: Duration::ZERO,
             new_secret: Default::default(),
+            operator_key: Default::default(),
         };
         let [name, address, channel_address, domain, store] = ["n"; 5].map(String::from);
         let (life, memory_bytes, features) = (AgentInstance { pid: 1, nonce }, 1 << 30, Features::default());
         let me = Member {
+            host_name: String::new(),
             name,
             life,
             address,

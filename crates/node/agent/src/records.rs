@@ -25,7 +25,8 @@ pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
 const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 4 };
 /// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
 const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
-const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(2);
+/// Also how soon a write that has failed is tried again.
+pub(crate) const RENEW_EVERY: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// About the most that a job's record takes in the ledger.
 pub fn bytes_max(blocks: u32, commits: u32, replicas: u32) -> u64 {
@@ -204,7 +205,7 @@ impl Memory {
         let writer = tokio::spawn(async move {
             let mut is_written = true;
             loop {
-                match tokio::time::timeout(RETRY_AFTER, news.changed()).await {
+                match tokio::time::timeout(RENEW_EVERY, news.changed()).await {
                     Ok(Err(_closed)) => return,
                     Err(_elapsed) if is_written && !renews => continue,
                     _ => {}

@@ -73,6 +73,10 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
     let nodes_here = if config.is_local() { config.working_nodes } else { 1 };
     Member {
         name: identity.name.clone(),
+        host_name: std::env::var("SLURMD_NODENAME")
+            .ok()
+            .filter(|_| std::env::var_os("SLURM_STEP_ID").is_some())
+            .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into()),
         life: AgentInstance { pid: std::process::id(), nonce: u64::from_le_bytes(nonce) },
         address: identity.address.clone(),
         channel_address: channel_address.to_string(),

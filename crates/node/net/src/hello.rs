@@ -17,6 +17,8 @@ pub enum Purpose {
     Copy = 1,
     Output = 2,
     Ledger = 3,
+    /// A command such as `cutline status`, which has only the [operator's key](crate::Key::for_operators).
+    Operator = 4,
 }
 
 /// Why something that answered cannot be talked to. Trying again will not help.
@@ -71,7 +73,7 @@ pub(crate) async fn answer(
     }
     require_our_version(version)?;
     require_our_build(connection).await?;
-    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger];
+    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger, Purpose::Operator];
     purposes
         .into_iter()
         .find(|purpose| *purpose as u8 == code)
@@ -106,7 +108,7 @@ mod tests {
         let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(door.local_addr().unwrap()).await.unwrap();
         let (accepted, _) = door.accept().await.unwrap();
-        let (mut caller, mut called) =
+        let (mut caller, (mut called, _)) =
             tokio::try_join!(network.secure_outgoing(socket), network.secure_incoming(accepted)).unwrap();
 
         caller.write_all(&[0, 9, 0]).await.unwrap();

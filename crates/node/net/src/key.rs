@@ -84,6 +84,11 @@ impl Key {
         Key(self.derive(&format!("job {job}")))
     }
 
+    /// Lets its holder look at the job and ask for snapshots, but not take part in it.
+    pub fn for_operators(&self) -> [u8; 32] {
+        self.derive("operators")
+    }
+
     fn write(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;

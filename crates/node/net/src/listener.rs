@@ -4,6 +4,7 @@
 //! an honest handshake. So idle strangers cost a bounded number of descriptors and cannot keep a peer out.
 //! While callers keep turning out to be peers, the crowd is the job's own, and each is given longer.
 
+use crate::network::Caller;
 use crate::{Connection, Network, Purpose, hello};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -83,8 +84,13 @@ async fn vet(
     admitted_at: LastAdmission,
 ) {
     let handshake = async {
-        let mut connection = network.secure_incoming(caller).await?;
-        io::Result::Ok((hello::answer(&mut connection).await?, connection))
+        let (mut connection, caller) = network.secure_incoming(caller).await?;
+        match hello::answer(&mut connection).await? {
+            purpose if caller == Caller::Node || purpose == Some(Purpose::Operator) => {
+                Ok((purpose, connection))
+            }
+            _ => Err(io::Error::other("an operator's key does not make a node")),
+        }
     };
     match timeout(HANDSHAKE_PATIENCE, handshake).await.unwrap_or_else(|late| Err(late.into())) {
         Ok((Some(purpose), connection)) => {

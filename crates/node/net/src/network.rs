@@ -8,26 +8,50 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version::TLS13};
 use std::{error::Error, io, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 /// Every node goes by this name in TLS: one is as good as another, wherever it is found.
 const NODE_NAME: &str = "node.cutline.invalid";
+/// A caller that asks for this name is held to the operator's key, and is shown a certificate under that.
+const OPERATOR_NAME: &str = "operator.cutline.invalid";
 const DIAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A node's means of reaching the others, and of being reached.
 #[derive(Clone)]
 pub struct Network {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    /// The name that it calls.
+    name: &'static str,
+    for_nodes: Arc<ServerConfig>,
+    for_operators: Arc<ServerConfig>,
+}
+
+/// Which key a caller has proved.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Caller {
+    Node,
+    Operator,
 }
 
 impl Network {
     pub fn new(key: &Key) -> Network {
-        Network::configure(key).expect("any 32 bytes make a valid authority")
+        let (_, for_operators) = Self::sides(&key.for_operators().into(), OPERATOR_NAME);
+        let (connector, for_nodes) = Self::sides(key, NODE_NAME);
+        Network { connector, name: NODE_NAME, for_nodes, for_operators }
     }
 
-    fn configure(key: &Key) -> Result<Network, Box<dyn Error>> {
-        let identity = Identity::mint(key, vec![NODE_NAME.to_owned()])?;
+    /// For dialling with [`Purpose::Operator`], by a holder of [`Key::for_operators`].
+    pub fn of_operator(key: [u8; 32]) -> Network {
+        let (connector, server) = Self::sides(&key.into(), OPERATOR_NAME);
+        Network { connector, name: OPERATOR_NAME, for_nodes: server.clone(), for_operators: server }
+    }
+
+    fn sides(key: &Key, name: &str) -> (TlsConnector, Arc<ServerConfig>) {
+        Network::configure(key, name).expect("any 32 bytes make a valid authority")
+    }
+
+    fn configure(key: &Key, name: &str) -> Result<(TlsConnector, Arc<ServerConfig>), Box<dyn Error>> {
+        let identity = Identity::mint(key, vec![name.to_owned()])?;
         let chain = vec![identity.certificate.der().clone()];
         let secret = PrivateKeyDer::Pkcs8(identity.key.serialize_der().into());
         let mut roots = RootCertStore::empty();
@@ -54,7 +78,7 @@ impl Network {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, secret)?;
         server.send_tls13_tickets = 0;
-        Ok(Network { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        Ok((Arc::new(client).into(), Arc::new(server)))
     }
 
     /// Connects to `host:port`, or gives up after five seconds. See [`Refusal::behind`] for the errors.
@@ -81,14 +105,19 @@ impl Network {
 
     pub(crate) async fn secure_outgoing(&self, socket: TcpStream) -> io::Result<Connection> {
         socket.set_nodelay(true)?;
-        let name = ServerName::try_from(NODE_NAME).expect("a well-formed name");
+        let name = ServerName::try_from(self.name).expect("a well-formed name");
         let stream = self.connector.connect(name, socket).await.map_err(explain)?;
         Ok(Connection::new(stream.into()))
     }
 
-    pub(crate) async fn secure_incoming(&self, socket: TcpStream) -> io::Result<Connection> {
+    pub(crate) async fn secure_incoming(&self, socket: TcpStream) -> io::Result<(Connection, Caller)> {
         socket.set_nodelay(true)?;
-        Ok(Connection::new(self.acceptor.accept(socket).await?.into()))
+        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), socket).await?;
+        let (server, caller) = match start.client_hello().server_name() {
+            Some(OPERATOR_NAME) => (&self.for_operators, Caller::Operator),
+            _ => (&self.for_nodes, Caller::Node),
+        };
+        Ok((Connection::new(start.into_stream(server.clone()).await?.into()), caller))
     }
 }
 

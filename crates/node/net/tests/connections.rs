@@ -34,6 +34,21 @@ async fn another_key_is_refused_by_name() {
 }
 
 #[tokio::test]
+async fn an_operator_is_admitted_only_as_that_and_only_with_the_jobs_key() {
+    let key = Key::generate();
+    let (mut listener, address) = node(&key);
+    let stranger = Network::of_operator(Key::generate().for_operators());
+    assert!(stranger.dial(&address, Purpose::Operator).await.is_err());
+    assert!(Network::new(&key.for_operators().into()).dial(&address, Purpose::Control).await.is_err());
+
+    let operator = Network::of_operator(key.for_operators());
+    let mut as_node = operator.dial(&address, Purpose::Control).await.unwrap();
+    assert!(as_node.read_u8().await.is_err());
+    let _connection = operator.dial(&address, Purpose::Operator).await.unwrap();
+    assert_eq!(listener.accept().await.0, Purpose::Operator);
+}
+
+#[tokio::test]
 async fn a_server_of_another_kind_is_called_a_stranger() {
     let web = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = web.local_addr().unwrap().to_string();

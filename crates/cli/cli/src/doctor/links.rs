@@ -3,7 +3,6 @@
 use super::Finding;
 use crate::run::ssh;
 use cutline_agent::Layout;
-use cutline_agent::control_socket::Request;
 use cutline_net::{Key, Network, Purpose};
 use cutline_protocol::Member;
 use std::path::Path;
@@ -15,7 +14,7 @@ const AT_ONCE: usize = 32;
 /// `None` unless a job is running in `dir`.
 pub(super) fn check(dir: &Path) -> Option<Finding> {
     let layout = Layout(dir.to_owned());
-    let (_, desired_state) = crate::job::visit(&layout, &Request::Look)?;
+    let desired_state = crate::nodes::Nodes::Here(layout.clone()).visit().ok()?.desired_state;
     let config = layout.read_config().ok()?;
     let is_by_ssh = !config.is_local() && config.key_file == layout.local_key();
     let key = Key::load(config.key_file).ok()?;

@@ -80,6 +80,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             heritage: None,
             last_claim: Default::default(),
             new_secret: Default::default(),
+            operator_key: Default::default(),
             unix_origin: Default::default(),
             slack: Default::default(),
         },

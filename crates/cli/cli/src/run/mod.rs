@@ -32,6 +32,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let dir = run.dir.clone().unwrap_or(crate::arguments::DEFAULT_DIR.into());
     if let Some(hosts) = ssh::Hosts::find(&run)? {
         handover::before_running(&[dir], run.archive.as_deref(), run.fresh)?;
+        crate::slurm_jobs::register(&run);
         return ssh::run(run, hosts, sizes);
     }
     let mut step = slurm::Step::find(&run)?;
@@ -43,6 +44,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         None if run.cluster.nodes.or(run.local_nodes).is_some() => {}
         None => allocation::refuse_unused(|name| std::env::var(name).ok().filter(|it| !it.is_empty()))?,
     }
+    crate::slurm_jobs::register(&run);
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
     let outcome = run_here(&run, step.as_ref(), sizes).map_err(|error| name_full_disk(error, &run));

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 const ENDING_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
-    let (job, dir) = (Job::find(about)?, about.dir.display());
+    let (job, dir) = (Job::find_here(about)?, about.dir.display());
     if job.is_from_archive {
         bail!("{dir} is the job's archive; give the --dir of its `cutline run` on one of its machines");
     }

@@ -18,6 +18,9 @@ const CALLERS_MAX: usize = 64;
 const REQUEST_BYTES_MAX: u64 = 16 << 10;
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// One caller's look at the job at a time, also if that caller has been thrown out.
+static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
 pub(crate) fn run(about: &About, listen: Option<&str>) -> anyhow::Result<()> {
     let Some(address) = listen else {
         crate::answer::write(render(&Job::find(about)?));
@@ -26,7 +29,7 @@ pub(crate) fn run(about: &About, listen: Option<&str>) -> anyhow::Result<()> {
     crate::runtime::block_on(serve(about, address))?
 }
 
-/// Anybody can call, and what a caller costs is charged to the job's user. So there is one thread, and the oldest
+/// Anybody can call, and what a caller costs is charged to the job's user. So none gets a thread, and the oldest
 /// caller makes room for a new one.
 async fn serve(about: &About, address: &str) -> anyhow::Result<()> {
     let listener =
@@ -54,8 +57,13 @@ async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()>
         async || lines.next_line().await?.ok_or(std::io::Error::other("the request has no end"));
     let is_head = next_line().await?.starts_with("HEAD ");
     while !next_line().await?.is_empty() {}
-    let (status, body) = match Job::find(&about) {
-        Ok(job) => ("200 OK", render(&job)),
+    let turn = TURN.lock().await;
+    let rendering = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        Job::find(&about).map(|job| render(&job))
+    });
+    let (status, body) = match rendering.await? {
+        Ok(text) => ("200 OK", text),
         Err(error) => ("503 Service Unavailable", error.to_string()),
     };
     let answer = format!(

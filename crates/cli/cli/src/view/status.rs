@@ -14,7 +14,7 @@ use std::time::Duration;
 pub(super) struct Status<'a> {
     pub(super) state: &'static str,
     /// What a waiting job is waiting for, or why a stopped one could not go on.
-    reason: Option<&'a str>,
+    reason: Option<String>,
     pub(super) exit_code: Option<i32>,
     pub(super) command: &'a str,
     ranks: u32,
@@ -39,7 +39,15 @@ pub(super) struct Status<'a> {
     pub(super) stalled: bool,
     stalls: u32,
     last_stall: Option<LastStall<'a>>,
+    /// Why the last `cutline run` that has ended did so, unless the job has succeeded.
+    last_stop: Option<LastStop<'a>>,
     pub(super) nodes: Vec<NodeStatus<'a>>,
+}
+
+#[derive(Serialize)]
+struct LastStop<'a> {
+    time: f64,
+    reason: &'a str,
 }
 
 #[derive(Serialize)]
@@ -61,6 +69,7 @@ struct SnapshotWaiting<'a> {
 #[derive(Serialize)]
 pub(super) struct NodeStatus<'a> {
     pub(super) node: &'a str,
+    pub(super) host: &'a str,
     pid: u32,
     domain: &'a str,
     pub(super) ranks: Vec<u32>,
@@ -91,12 +100,29 @@ impl<'a> Status<'a> {
             let blocks = record.placement().filter(|(_, host)| host.life == member.life);
             let ranks: Vec<_> = blocks.flat_map(|(block, _)| record.shape.rank_range(block)).collect();
             let drained = ranks.is_empty() && live.is_some_and(|it| it.orders.drained.contains(&member.life));
-            NodeStatus { node: &member.name, pid: member.life.pid, domain: &member.domain, ranks, drained }
+            NodeStatus {
+                node: &member.name,
+                host: &member.host_name,
+                pid: member.life.pid,
+                domain: &member.domain,
+                ranks,
+                drained,
+            }
+        };
+        let (obstacle, history) = (job.find_obstacle(), &record.history);
+        let has_command = job.has_command() || obstacle.is_some();
+        let last_stop = match &history.last_stop {
+            _ if record.exit_code == Some(0) => None,
+            Some(stop) if has_command || !stop.is_resumed => Some((stop.unix_ms, &*stop.reason)),
+            _ if has_command || record.exit_code.is_some() => None,
+            _ => Some((history.seen_unix_ms, cutline_protocol::Stop::UNHEARD)),
         };
         Self {
+            last_stop: last_stop.map(|(unix_ms, reason)| LastStop { time: unix_ms as f64 / 1e3, reason }),
             state: match live.map(|desired_state| desired_state.orders.stage) {
                 _ if record.exit_code.is_some() => "finished",
-                None if job.layout.is_in_use() => "electing",
+                None if obstacle.is_some() => "unreachable",
+                None if has_command => "electing",
                 None if job.is_from_archive => "unfinished",
                 None => "stopped",
                 Some(_) if reason.is_some() => "waiting",
@@ -104,7 +130,7 @@ impl<'a> Status<'a> {
                 Some(_) if record.incarnation.0 == 1 => "starting",
                 Some(_) => "restoring",
             },
-            reason: reason.or(job.doubt.as_deref()),
+            reason: reason.map(String::from).or(obstacle).or(job.doubt.clone()),
             exit_code: record.exit_code,
             command: &record.shape.command,
             ranks: record.shape.ranks,
@@ -149,10 +175,12 @@ impl<'a> Status<'a> {
 
 impl fmt::Display for Status<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let state = match (self.exit_code, self.reason) {
+        let state = match (self.exit_code, &self.reason) {
             (Some(code), _) => format!("finished, with exit code {code}"),
             (_, Some(reason)) => format!("{}: {reason}", self.state),
-            _ if self.state == "stopped" => "stopped; the same `cutline run` resumes it".into(),
+            _ if matches!(self.state, "stopped" | "unfinished") => {
+                format!("{}; the same `cutline run` resumes it", self.state)
+            }
             _ if self.stalled => {
                 format!("{}, BUT STALLED: every rank waits, and no message is in flight", self.state)
             }
@@ -183,6 +211,9 @@ impl fmt::Display for Status<'_> {
             let ago = units::span(Duration::from_secs_f64(*seconds_ago));
             let what = if *proved { "a deadlock" } else { "perhaps a deadlock" };
             writeln!(f, "stalls    {}; the last was {ago} ago, {what}: {waits}", self.stalls)?;
+        }
+        if let Some(LastStop { time, reason }) = &self.last_stop {
+            writeln!(f, "last stop {}: {reason}", units::date((time * 1e3) as u64))?;
         }
         match self.archived {
             Some(Epoch(0)) => writeln!(f, "archive   nothing yet")?,

@@ -35,6 +35,7 @@ impl Coordinator {
             std::mem::replace(&mut record.coordinator, Host { name: me.name.clone(), life: me.life });
         record.term = found.as_ref().map_or(record.term, |found| found.term.max(record.term)).next();
         record.coordinator_address.clone_from(&me.address);
+        record.operator_key = settings.operator_key;
         if record.is_suspended && roster.is_none() {
             record.resumed_after = record.sequence;
         }
@@ -178,6 +179,7 @@ fn first_record(
         term: settings.rerun.archived.map_or(Term(0), |(_, term)| Term(term.0 + CLEARANCE)),
         coordinator: Host { name: me.name.clone(), life: me.life },
         coordinator_address: me.address.clone(),
+        operator_key: settings.operator_key,
         incarnation: Incarnation(1),
         hosts: Vec::new(),
         halted: true,

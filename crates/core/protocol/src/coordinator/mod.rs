@@ -295,10 +295,24 @@ impl Coordinator {
         self.ending = Some(Ending::Finished(exit_code));
     }
 
+    /// Ends the job with a failure of its own.
+    fn fail(&mut self, now: Time, exit_code: i32, reason: String) {
+        self.record.history.handle_stop(self.settings.unix_ms(now), reason);
+        self.finish(now, exit_code);
+    }
+
     /// Ends this run without ending the job: the same command resumes it.
     fn stop(&mut self, now: Time, ending: Ending) {
         self.note_outage(now, if ending == Ending::Suspended { "suspended" } else { "stopped" });
         self.abort_snapshot(now, "the job is stopping".into());
+        let reason = match &ending {
+            Ending::Suspended if self.are_most_shutting_down() => {
+                "it was suspended, because its machines had SIGTERM".into()
+            }
+            Ending::Suspended => "it was suspended".into(),
+            other => format!("with exit code {}, {other}", other.exit_code()),
+        };
+        self.record.history.handle_stop(self.settings.unix_ms(now), reason);
         self.record.is_refused = matches!(ending, Ending::Unsupported(_)) && self.record.commit.is_none();
         self.ending = Some(ending);
     }

@@ -293,6 +293,9 @@ impl Coordinator {
             self.events.push(Event::RestoreFinished { snapshot: self.committed() });
         }
         self.record.suspects.clear();
+        if self.record.is_new_command {
+            self.record.history.handle_new_command(self.settings.unix_ms(self.stood_at));
+        }
         self.record.history.handle_running(self.settings.unix_ms(now));
         self.schedule.handle_start(now);
         self.phase = Phase::Running;

@@ -85,7 +85,7 @@ impl Coordinator {
             RunFailure::Exited(..) if !self.have_hosts_outlived_exit() => {}
             RunFailure::Exited(rank, code) => {
                 self.warn(format!("rank {rank} ended the job with exit code {code}"));
-                self.finish(now, code);
+                self.fail(now, code, format!("rank {rank} on {} exited with code {code}", host.name));
             }
             RunFailure::Signalled(rank, signal) => self.handle_signal(now, host, rank, signal),
             RunFailure::Interrupted(reason) | RunFailure::NodeFailed(reason)
@@ -184,7 +184,12 @@ impl Coordinator {
                 "{reason}; that makes {limit} times with no commit in between, \
                  so the job ends (--retry resumes it)"
             ));
-            self.finish(now, 128 + signal);
+            let reason = format!(
+                "rank {rank} on {} died of {}, {limit} times in a row",
+                host.name,
+                name_signal(signal)
+            );
+            self.fail(now, 128 + signal, reason);
         } else {
             let times = *count;
             self.try_again(now, host, reason, times);
@@ -201,6 +206,19 @@ impl Coordinator {
         }
         self.fence(now, reason);
     }
+}
+
+fn name_signal(signal: i32) -> String {
+    let meaning = match signal {
+        4 => " (SIGILL, an illegal instruction)",
+        6 => " (SIGABRT, an abort)",
+        7 => " (SIGBUS, a bus error)",
+        8 => " (SIGFPE, an arithmetic error)",
+        SIGKILL => " (SIGKILL, as for want of memory)",
+        11 => " (SIGSEGV, a segmentation fault)",
+        _ => "",
+    };
+    format!("signal {signal}{meaning}")
 }
 
 /// Lowest first. Doubt outranks all, and a rank's own exit outranks the crashes that it may have caused.

@@ -256,6 +256,7 @@ impl World {
         }
         computer.lives += 1;
         let me = Member {
+            host_name: String::new(),
             is_store_in_memory: false,
             directories: Default::default(),
             paths: Default::default(),

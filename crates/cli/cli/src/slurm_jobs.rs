@@ -1,0 +1,155 @@
+//! Finds a run by its Slurm job's number.
+//!
+//! Each `cutline run` in a Slurm job leaves a file `JOB.HASH` in `~/.config/cutline/jobs`, which says where its archive is.
+//! Other builds read these, so fields are only ever added.
+
+use crate::arguments::{About, DEFAULT_DIR, Run};
+use crate::nodes::Contact;
+use anyhow::{Context, bail};
+use cutline_agent::{Archive, Layout, say};
+use cutline_net::Key;
+use cutline_protocol::Secret;
+use serde::{Deserialize, Serialize};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// Beyond this many, the oldest go.
+const ENTRIES_MAX: usize = 1000;
+/// So many of a step's nodes write the entry: the first may be dead, and a file server is not to be asked by thousands.
+const WRITERS: u32 = 3;
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    archive: Option<PathBuf>,
+    dir: PathBuf,
+    /// Only with no archive, which would otherwise tell.
+    contact: Option<Contact>,
+}
+
+/// Call it once the options are complete. The job runs whether or not this works.
+pub(crate) fn register(run: &Run) {
+    let variable = |name| std::env::var(name).ok();
+    let task = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
+    let numbers =
+        variable("SLURM_JOB_ID").into_iter().chain(task.map(|(array, task)| format!("{array}_{task}")));
+    let node = variable("SLURM_NODEID").and_then(|it| it.parse().ok()).unwrap_or(0u32);
+    for number in numbers.filter(|number| parse_number(number).is_ok() && node < WRITERS) {
+        if let Err(error) = write(&number, run)
+            && node == 0
+        {
+            say!("cutline: warning: `cutline status --job {number}` will not find this run: {error:#}");
+        }
+    }
+}
+
+fn write(number: &str, run: &Run) -> anyhow::Result<()> {
+    let archive = run.archive.as_ref().map(std::path::absolute).transpose()?;
+    // A key that comes through a pipe can be read only once.
+    let key = run
+        .cluster
+        .key
+        .as_ref()
+        .filter(|key| archive.is_none() && key.is_file())
+        .map(Key::load)
+        .transpose()?;
+    let contact = key.map(|key| Contact {
+        operator_key: Secret(key.for_operators()),
+        addresses: run.cluster.join.clone(),
+    });
+    let dir = std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))?;
+    let identity = match &contact {
+        Some(contact) => &contact.operator_key.0,
+        None => archive.as_ref().unwrap_or(&dir).as_os_str().as_encoded_bytes(),
+    };
+    let (folder, hash) = (folder()?, xxhash_rust::xxh3::xxh3_64(identity));
+    Layout::create_private(&folder).with_context(|| format!("cannot write in {}", folder.display()))?;
+    let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
+    draft.write_all(&serde_json::to_vec(&Entry { archive, dir, contact })?)?;
+    draft.persist(folder.join(format!("{number}.{hash:016x}")))?;
+    if std::fs::read_dir(&folder)?.count() > ENTRIES_MAX {
+        // Other nodes remove the same, and the next run tries again.
+        newest_first(&folder, "")?.iter().skip(ENTRIES_MAX / 2).for_each(|old| _ = std::fs::remove_file(old));
+    }
+    Ok(())
+}
+
+pub(crate) fn parse_number(text: &str) -> Result<String, &'static str> {
+    let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    let is_valid = text.splitn(2, '_').all(is_number);
+    is_valid.then(|| text.into()).ok_or("write the job's number as squeue shows it, such as 1234 or 1234_7")
+}
+
+/// Makes `about` name the run's archive or its `--dir`.
+pub(crate) fn resolve(about: &mut About) -> anyhow::Result<()> {
+    // Inside an allocation, a command with nothing else to go by is about that.
+    let own = || {
+        std::env::var("SLURM_JOB_ID")
+            .ok()
+            .filter(|_| about.dir == Path::new(DEFAULT_DIR) && !about.dir.exists())
+    };
+    let Some(number) = about.job.clone().or_else(own) else {
+        about.dir = newest_segment(&about.dir).unwrap_or(about.dir.clone());
+        return Ok(());
+    };
+    let entries = match read(&number) {
+        Ok(entries) if !entries.is_empty() => entries,
+        _ if about.job.is_none() => return Ok(()),
+        Err(error) => return Err(error),
+        Ok(_) => bail!(
+            "no `cutline run` of yours has started in Slurm job {number}, as far as {} tells; if the job is past the \
+             queue, give its archive with --dir",
+            folder()?.display()
+        ),
+    };
+    let entry = choose(&number, entries)?;
+    (about.dir, about.contact) = (entry.archive.unwrap_or(entry.dir), entry.contact);
+    Ok(())
+}
+
+/// The one that may be running, or else the newest. Another run's suspension is no small mistake, so it does not guess.
+fn choose(number: &str, mut entries: Vec<Entry>) -> anyhow::Result<Entry> {
+    let may_be_running = |entry: &Entry| match (&entry.archive, &entry.contact) {
+        (Some(archive), _) => Archive(archive.clone()).label().is_some_and(|it| it.job.exit_code.is_none()),
+        (None, Some(contact)) => crate::nodes::Nodes::Elsewhere(contact.clone()).visit().is_ok(),
+        (None, None) => Layout(entry.dir.clone()).is_in_use(),
+    };
+    let running =
+        Vec::from_iter((0..entries.len()).filter(|&it| entries.len() > 1 && may_be_running(&entries[it])));
+    if running.len() > 1 {
+        let name =
+            |&it: &usize| entries[it].archive.as_ref().unwrap_or(&entries[it].dir).display().to_string();
+        let names = Vec::from_iter(running.iter().map(name)).join(", ");
+        bail!("Slurm job {number} has several unfinished runs; give one of these with --dir: {names}");
+    }
+    Ok(entries.swap_remove(running.first().copied().unwrap_or(0)))
+}
+
+fn read(number: &str) -> anyhow::Result<Vec<Entry>> {
+    let folder = folder()?;
+    let read_one = |path: &PathBuf| {
+        let entry = cutline_private::read_file(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        entry.with_context(|| format!("cannot read {}; give the job's archive with --dir", path.display()))
+    };
+    let paths = newest_first(&folder, &format!("{number}."));
+    paths.with_context(|| format!("cannot read {}", folder.display()))?.iter().map(read_one).collect()
+}
+
+fn newest_first(folder: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
+    let mut entries = match std::fs::read_dir(folder) {
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        listing => listing?.collect::<io::Result<Vec<_>>>()?,
+    };
+    entries.retain(|entry| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
+    entries.sort_by_cached_key(|entry| std::cmp::Reverse(entry.metadata().and_then(|it| it.modified()).ok()));
+    Ok(entries.iter().map(std::fs::DirEntry::path).collect())
+}
+
+/// For the directory in which job.sbatch keeps a chain's archives.
+fn newest_segment(dir: &Path) -> Option<PathBuf> {
+    let segments = (1..).map(|number| dir.join(format!("segment-{number}")));
+    segments.take_while(|it| it.is_dir()).last().filter(|_| dir.join("submission").exists())
+}
+
+fn folder() -> anyhow::Result<PathBuf> {
+    Ok(std::env::home_dir().context("HOME is not set")?.join(".config/cutline/jobs"))
+}
