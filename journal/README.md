@@ -91,6 +91,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
 | [full-disks](full-disks.md) | What a full or vanished disk did to a running job |
 | [archive](archive.md) | Outliving an allocation, and going back |
+| [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
 | [login-node](login-node.md) | Reaching a job from another machine, with a derived key |
 
 ## Starting and stopping

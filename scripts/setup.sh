@@ -7,7 +7,7 @@ packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabr
           protobuf-compiler libprotobuf-dev etcd-server"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
                nftables iproute2 e2fsprogs mount etcd-client curl strace procps python3-venv libmpich-dev
-               slurmctld slurmd slurm-client munge chromium prometheus openssh-server
+               slurmctld slurmd slurm-client munge chromium gdb prometheus openssh-server
                moosefs-master moosefs-chunkserver moosefs-client bindfs shellcheck"
 [ "${1:-}" = build ] || packages="$packages $test_packages"
 

@@ -157,6 +157,8 @@ fn a_login_node_watches_and_steers_a_cluster_through_its_archive() {
     cluster.destroy(frozen);
     cluster.fresh_commit();
 
+    ask(&cluster, "stack").exits_with(0);
+
     let drained = cluster.name_of(cluster.worker());
     ask(&cluster, &format!("drain {}", drained.rsplit_once(':').unwrap().0)).exits_with(0);
     let status = ask(&cluster, "status").json();
@@ -197,4 +199,24 @@ fn status_says_why_the_run_last_stopped() {
     job.wait().exits_with(139);
     let reason = last_stop(&job);
     assert!(reason.contains(&format!("rank 1 on {} died of signal 11", job.node_of(1))), "{reason}");
+}
+
+#[test]
+fn stack_and_gdb_find_the_program_in_restored_ranks_and_leave_its_result_alone() {
+    let (mut job, _) = job_with_a_past();
+    for _ in 0..20 {
+        let groups = job.cutline("stack --json").exits_with(0).json();
+        let groups = groups.as_array().unwrap();
+        assert_eq!(groups.iter().map(|it| it["ranks"].as_array().unwrap().len()).sum::<usize>(), 4);
+        for group in groups {
+            let outermost = group["frames"].as_array().unwrap().last().unwrap();
+            assert!(outermost["function"] == "main" && outermost["is_in_program"] == true, "{group}");
+        }
+    }
+    let advice = job.cutline("stack --rank 3").exits_with(0).stdout;
+    let mut gdb = job.sandbox.command("gdb");
+    gdb.args(["-nx", "-batch", "-ex", "bt"]).env("DEBUGINFOD_URLS", "");
+    let frames = job.sandbox.run(gdb.args(advice.rsplit_once(": gdb ").unwrap().1.split_whitespace())).stdout;
+    assert!(frames.contains(" main ("), "{frames}");
+    job.ends_as_a_plain_run();
 }

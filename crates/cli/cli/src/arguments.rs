@@ -74,6 +74,17 @@ pub(crate) enum Command {
     },
     /// Watch the job live
     Top(About),
+    /// Show where each rank is, grouping those that are alike
+    Stack {
+        /// Only this rank, with the command for a debugger
+        #[arg(long, value_name = "N")]
+        rank: Option<u32>,
+        /// Also the frames inside MPI, the C library and cutline
+        #[arg(long)]
+        full: bool,
+        #[command(flatten)]
+        about: About,
+    },
     /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines
     Report {
         #[arg(long, default_value = "cutline-report.html", value_name = "FILE.html")]
@@ -130,6 +141,9 @@ pub(crate) enum Command {
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether { runtime: String },
+    /// Reads ranks' stacks for their node, which alone starts this
+    #[command(hide = true)]
+    ReadStacks { pids: Vec<u32> },
     /// Works on the archive for a `cutline run`, which alone starts this
     #[command(hide = true)]
     #[command(name = "aide")]

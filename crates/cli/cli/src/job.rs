@@ -75,6 +75,13 @@ impl Job {
         self.live.is_some() || matches!(self.no_answer, Some(NoAnswer::Unled)) || self.layout.is_in_use()
     }
 
+    pub(crate) fn require_command(&self, about: &About) -> anyhow::Result<()> {
+        let idle =
+            || format!("the job in {} is not running; its `cutline run` starts it", about.dir.display());
+        anyhow::ensure!(self.has_command(), self.find_obstacle().unwrap_or_else(idle));
+        Ok(())
+    }
+
     /// Why no node could be asked, if the archive shows that the job runs all the same.
     pub(crate) fn find_obstacle(&self) -> Option<String> {
         let Some(NoAnswer::Absent(cause)) = &self.no_answer else { return None };

@@ -27,7 +27,7 @@ mod view;
 use arguments::{Command, NodeCommand};
 use cutline_protocol::{Epoch, Then};
 use std::process::ExitCode;
-use view::{files, metrics, report, snapshots, status, top};
+use view::{files, metrics, report, snapshots, stack, status, top};
 
 fn main() -> ExitCode {
     let command = arguments::parse(std::env::args_os().collect());
@@ -46,6 +46,10 @@ fn execute(mut command: Command) -> anyhow::Result<i32> {
             handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
         }
         Command::ArchiveIo => done(cutline_agent::archive_io::serve()),
+        Command::ReadStacks { pids } => {
+            answer::write(cutline_agent::stacks::read_as_json(&pids));
+            Ok(0)
+        }
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
         Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
 
@@ -59,6 +63,7 @@ fn execute(mut command: Command) -> anyhow::Result<i32> {
         Command::Snapshots(about) => done(snapshots::list(&about)),
         Command::Files { settled: _, about } => done(files::list_settled(&about)),
         Command::Confirm { now, about, words } => confirm::confirm(&about, now, &words),
+        Command::Stack { rank, full, about } => stack::show(&about, rank, full),
         Command::Top(about) => done(top::run(&about)),
         Command::Report { output, about } => done(report::write(&about, &output)),
         Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),
@@ -84,6 +89,7 @@ fn hand_over(command: &mut Command) -> anyhow::Result<()> {
         | Prune(about)
         | Top(about)
         | Confirm { about, .. }
+        | Stack { about, .. }
         | Drain { about, .. }
         | Metrics { about, .. }
         | Verify { about, .. }
@@ -92,7 +98,14 @@ fn hand_over(command: &mut Command) -> anyhow::Result<()> {
             handover::before_using(&about.dir)
         }
         Doctor(options) => handover::before_using(&options.dir),
-        Run(_) | Agent { .. } | Tether { .. } | ArchiveIo | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
+        Run(_)
+        | Agent { .. }
+        | Tether { .. }
+        | ArchiveIo
+        | ReadStacks { .. }
+        | Bench(_)
+        | Key { .. }
+        | Manual { .. } => Ok(()),
     }
 }
 

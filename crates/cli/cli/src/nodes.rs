@@ -3,7 +3,7 @@
 use cutline_agent::Layout;
 use cutline_agent::control_socket::{ControlClient, Request, View};
 use cutline_net::{Network, Refusal};
-use cutline_protocol::{DesiredState, Record, Secret};
+use cutline_protocol::{DesiredState, Member, Record, Secret};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::mpsc;
@@ -50,6 +50,27 @@ impl Nodes {
             }
             Self::Elsewhere(contact) => contact.visit(),
         }
+    }
+}
+
+/// Reaches one particular node of a running job.
+pub(crate) struct Dialer {
+    layout: Layout,
+    network: Network,
+}
+
+impl Dialer {
+    pub(crate) fn new(layout: &Layout, record: &Record) -> Self {
+        Self { layout: layout.clone(), network: Network::of_operator(record.operator_key.0) }
+    }
+
+    pub(crate) fn call(&self, member: &Member) -> io::Result<ControlClient> {
+        // A host that ssh has started has its socket under the host's name.
+        let names = [&*member.name].into_iter().chain(member.name.rsplit_once(':').map(|(host, _)| host));
+        let here = names
+            .into_iter()
+            .find_map(|name| ControlClient::enter(&self.layout.control_socket_socket(name)).ok());
+        here.map_or_else(|| ControlClient::dial(&self.network, &member.address), Ok)
     }
 }
 

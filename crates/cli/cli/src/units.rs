@@ -44,3 +44,22 @@ pub(crate) fn format_time(unix_ms: u64, format: &str) -> String {
     let time = i64::try_from(unix_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
     time.map_or("?".into(), |time| time.to_zoned(jiff::tz::TimeZone::system()).strftime(format).to_string())
 }
+
+/// Such as `0-3` and `7`. `numbers` ascend.
+pub(crate) fn ranges(numbers: &[u32]) -> Vec<String> {
+    let run = |run: &[u32]| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    };
+    numbers.chunk_by(|a, b| a + 1 == *b).map(run).collect()
+}
+
+/// The first few, and how many there are besides.
+pub(crate) fn some_of(items: &[impl AsRef<str>], shown_max: usize) -> String {
+    let shown = Vec::from_iter(items.iter().take(shown_max).map(AsRef::as_ref)).join(", ");
+    if items.len() > shown_max { format!("{shown} and {} more", items.len() - shown_max) } else { shown }
+}
+
+pub(crate) fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}

@@ -71,11 +71,7 @@ fn is_same_run(first: &Record, now: &Record) -> bool {
 
 pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let mut job = Job::find(about)?;
-    if !job.has_command() {
-        let idle =
-            || format!("the job in {} is not running; its `cutline run` starts it", about.dir.display());
-        bail!(job.find_obstacle().unwrap_or_else(idle));
-    }
+    job.require_command(about)?;
     let then = if let Then::Drain(name) = &then { Then::Drain(find_host(&job, name)?) } else { then };
     job.live.iter().try_for_each(|desired_state| check_spare(&then, desired_state))?;
     let progress = Progress::start("waiting for the job".into());

@@ -25,11 +25,13 @@ pub enum Request {
     Look,
     /// A look that fills in [`View::last_snapshot`].
     LookAtLedger,
+    /// Fills in [`View::stacks`], and nothing else.
+    Stacks,
     #[serde(rename = "Wish")]
     UserRequest(UserRequest),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct View {
     #[serde(rename = "bulletin")]
     pub desired_state: Option<DesiredState>,
@@ -38,6 +40,7 @@ pub struct View {
     /// Any snapshot with a higher number begins after the request. A desired state cannot tell that: a node that has just
     /// thawed works through old ones.
     pub last_snapshot: Option<cutline_protocol::Epoch>,
+    pub stacks: Vec<crate::stacks::RankStack>,
 }
 
 /// A listening socket that takes its name away with it.
@@ -112,6 +115,10 @@ impl Drop for ControlSocket {
 }
 
 pub(crate) async fn ask_driver(inputs: Inputs, request: Request) -> Option<View> {
+    if let Request::Stacks = request {
+        let stacks = tokio::task::spawn_blocking(crate::stacks::read_all).await.ok()?;
+        return Some(View { stacks, ..View::default() });
+    }
     let (reply, view) = oneshot::channel();
     inputs.send(Input::Visit(request, reply));
     view.await.ok()
@@ -119,6 +126,9 @@ pub(crate) async fn ask_driver(inputs: Inputs, request: Request) -> Option<View>
 
 trait Stream: Read + Write + Send {}
 impl<T: Read + Write + Send> Stream for T {}
+
+/// How long a node may take to read its ranks' stacks, and the names from the programs' files.
+pub const STACKS_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct ControlClient(io::BufReader<Box<dyn Stream>>);
 
@@ -140,11 +150,26 @@ impl ControlClient {
     }
 
     pub fn ask<Answer: DeserializeOwned>(&mut self, question: &impl Serialize) -> io::Result<Answer> {
+        self.ask_within(question, Duration::ZERO)
+    }
+
+    /// For an answer that takes longer than a node's usual ones.
+    pub fn ask_within<Answer: DeserializeOwned>(
+        &mut self,
+        question: &impl Serialize,
+        patience: Duration,
+    ) -> io::Result<Answer> {
+        let started = std::time::Instant::now();
         self.0.get_mut().write_all((serde_json::to_string(question)? + "\n").as_bytes())?;
         self.0.get_mut().flush()?;
-        let mut line = String::new();
-        self.0.read_line(&mut line)?;
-        Ok(serde_json::from_str(&line)?)
+        let mut line = Vec::new();
+        while let Err(error) = self.0.read_until(b'\n', &mut line) {
+            let is_silence = matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut);
+            if !is_silence || started.elapsed() >= patience {
+                return Err(error);
+            }
+        }
+        Ok(serde_json::from_slice(&line)?)
     }
 }
 

@@ -39,6 +39,7 @@ pub mod runtime;
 mod say;
 pub mod seal;
 pub mod settled;
+pub mod stacks;
 mod startup;
 mod storage;
 mod supervisor;

@@ -3,7 +3,7 @@
 //! A rank does not know which MPI it will load, so it gets the settings of all. The environment outranks
 //! an MPI's configuration files, and ours outranks the user's. Nothing here chooses a collective algorithm.
 
-use crate::{World, phantom, symbols};
+use crate::{World, phantom};
 use std::env;
 use std::ffi::OsStr;
 
@@ -79,7 +79,8 @@ const PLAIN_TOPOLOGY: &[(&str, &str)] =
 pub(crate) fn apply(world: &World) {
     OTHER_LAUNCHERS.iter().for_each(|name| remove(name));
     OPEN_MPI.iter().chain(MPICH).for_each(|(name, value)| set(name, value));
-    set("FLUX_PMI_LIBRARY_PATH", symbols::own_path());
+    // The loader's first name for us holds in every process, and after a restore. Its present one is for debuggers.
+    set("FLUX_PMI_LIBRARY_PATH", cutline_guest::LIBRARY_PATH);
     // Open MPI takes the upper half for the job's family, and family 0 for its own daemons.
     set("FLUX_JOB_ID", ((world.job.0 % 0xfff0 + 1) << 16 | 1).to_string());
     set("PMI_FD", phantom::PMI_FD.to_string());

@@ -66,7 +66,7 @@ pub(crate) fn variable(name: &CStr) -> *mut c_void {
     (!global.is_null()).then_some(global).or_else(|| find(name)).expect("the MPI is the one that it seemed")
 }
 
-pub(crate) fn own_path() -> &'static OsStr {
+fn own_path() -> &'static OsStr {
     path_of(own_path as *const c_void).expect("our own code is in a loaded file")
 }
 

@@ -4,5 +4,6 @@ pub(crate) mod files;
 pub(crate) mod metrics;
 pub(crate) mod report;
 pub(crate) mod snapshots;
+pub(crate) mod stack;
 pub(crate) mod status;
 pub(crate) mod top;

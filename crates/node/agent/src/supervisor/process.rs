@@ -196,6 +196,8 @@ fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32);
     unsafe {
         command.pre_exec(move || {
             descriptors.iter().try_for_each(|(fd, number)| succeeded(libc::dup2(fd.as_raw_fd(), *number)))?;
+            // Where only ancestors may trace, this admits the agent's reader of stacks. Other kernels refuse it.
+            libc::prctl(libc::PR_SET_PTRACER, agent.as_raw_pid() as libc::c_ulong);
             // How the runtime tells a rank from the processes that a rank starts.
             succeeded(libc::fcntl(AGENT_FD, libc::F_SETOWN, getpid().as_raw_pid()))?;
             libc::signal(libc::SIGTTIN, libc::SIG_DFL);

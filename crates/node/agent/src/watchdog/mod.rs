@@ -30,6 +30,11 @@ pub const UNWATCHED_THREAD: &str = "aside";
 
 static RANKS: Mutex<BTreeMap<u32, Rank>> = Mutex::new(BTreeMap::new());
 
+/// This node's, by their process ids.
+pub(crate) fn ranks() -> BTreeMap<u32, Rank> {
+    RANKS.lock().expect("a panic ends the process").clone()
+}
+
 /// Has a process watched as a rank, for as long as it lasts.
 pub(crate) struct Watched(u32);
 
@@ -102,7 +107,7 @@ impl Watch {
         let site = &job_context.site;
         let timeout = site.config.settings.rank_timeout.saturating_add(crowd::slack());
         let notice = hang_notice(site.config.settings.rank_timeout) + crowd::slack();
-        let ranks = RANKS.lock().expect("a panic ends the process").clone();
+        let ranks = ranks();
         let is_anybody_waiting = self.follow_threads(&ranks);
 
         // Only on suspicion: a probe makes the file system commit its journal.

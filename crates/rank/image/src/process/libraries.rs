@@ -5,10 +5,12 @@
 
 use crate::kernel::{self, File};
 use cutline_guest::private::Mapping;
+use cutline_guest::{LIBRARY_FD, LIBRARY_PATH};
 use cutline_restorer::PAGE_BYTES;
 use rustix::fs::{OFlags, fstat, stat};
 use rustix::io::pread;
 use std::ffi::{CStr, c_char};
+use std::io::Write;
 use std::iter::successors;
 use std::sync::{Mutex, OnceLock};
 
@@ -43,6 +45,7 @@ struct Namespace {
 }
 
 pub(crate) fn install() {
+    name_own_library();
     let offset = libraries().find_map(|library| {
         // SAFETY: the loader's records are readable, aligned, and hold a terminated name.
         unsafe {
@@ -58,6 +61,7 @@ pub(crate) fn install() {
 
 /// Once the files and the working folder are back, and before any thread of the program runs.
 pub(crate) fn identify_anew() -> rustix::io::Result<()> {
+    name_own_library();
     let Some(&offset) = ID_OFFSET.get() else { return Ok(()) };
     let (memory, mut pins) = (kernel::open(c"/proc/thread-self/mem")?, PINS.lock().unwrap());
     pins.clear();
@@ -71,6 +75,26 @@ pub(crate) fn identify_anew() -> rustix::io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Ours is loaded through `/proc/self`, which a debugger would take for its own. It then could not get past our frames,
+/// and every rank that waits is in one.
+fn name_own_library() {
+    static NAME: Mutex<[u8; 32]> = Mutex::new([0; 32]);
+    let mut name = NAME.lock().unwrap();
+    // SAFETY: asking has no effect.
+    let Ok(pid) = (unsafe { kernel::call(libc::SYS_getpid, []) }) else { return };
+    name.fill(0);
+    write!(&mut name[..31], "/proc/{pid}/fd/{LIBRARY_FD}").expect("two numbers fit");
+    for library in libraries() {
+        // SAFETY: the loader keeps a terminated name, and frees none of a library that was preloaded. No thread of the
+        // program is running.
+        unsafe {
+            if CStr::from_ptr((*library).name).to_bytes() == LIBRARY_PATH.as_bytes() {
+                (*library).name = name.as_ptr().cast();
+            }
+        }
+    }
 }
 
 impl Library {

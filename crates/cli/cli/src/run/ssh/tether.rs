@@ -6,7 +6,7 @@ use crate::arguments::{self, Command, Run};
 use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume, volatile};
 use crate::runtime::block_on;
 use anyhow::{Context, bail};
-use cutline_agent::control_socket::{ControlClient, Request, View};
+use cutline_agent::control_socket::{ControlClient, Request, STACKS_PATIENCE, View};
 use cutline_agent::output::{Batch, Printer, Receipt, SpoolWriter};
 use cutline_agent::{Config, Console, Departure, Layout, records};
 use cutline_net::{Key, receive, send};
@@ -233,5 +233,9 @@ fn hear(mut down: Stdin) -> mpsc::Receiver<ToHost> {
 
 async fn visit(layout: &Layout, request: Request) -> Option<View> {
     let socket = layout.control_socket_sockets().pop()?;
-    tokio::task::spawn_blocking(move || ControlClient::enter(&socket)?.ask(&request)).await.ok()?.ok()
+    let patience = if let Request::Stacks = request { STACKS_PATIENCE } else { Duration::ZERO };
+    tokio::task::spawn_blocking(move || ControlClient::enter(&socket)?.ask_within(&request, patience))
+        .await
+        .ok()?
+        .ok()
 }
