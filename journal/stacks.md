@@ -17,4 +17,7 @@ that library. The rank now writes its process id there, at its start and after e
 
 None of the others was built. Unwind tables come from the rank's memory, and names from files that begin with the loaded bytes.
 
+The stubs that lead system calls to our table have no unwind tables, and a busy rank is often caught in one. So a walk that does not reach the
+outermost frame is repeated a few times. Single-stepping out would leak the trap flag through a `pushfq`.
+
 A stop interrupts calls as a cut does, and the same code repeats them. A thread that sleeps in a write is not stopped, since it would return a short count.

@@ -15,6 +15,9 @@ use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 
+/// A thread may be passing through a stub that has no table. It gets this long to be given a processor and move on.
+const RETRY_DELAYS_MS: [u64; 5] = [1, 4, 10, 30, 100];
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Frame {
     pub function: Option<String>,
@@ -39,7 +42,15 @@ impl StackReader {
     pub fn read(&mut self, pid: u32) -> io::Result<Vec<Frame>> {
         let memory = Memory::of(pid)?;
         let modules = modules::list(&memory)?;
-        let addresses = thread::while_still(pid, |registers| unwind::walk(&memory, &modules, registers))?;
+        let look = || thread::while_still(pid, |registers| unwind::walk(&memory, &modules, registers));
+        let mut walk = look()?;
+        for delay_ms in RETRY_DELAYS_MS {
+            if walk.is_err() {
+                std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+                walk = look()?;
+            }
+        }
+        let (Ok(addresses) | Err(addresses)) = walk;
         let describe = |address| match modules.iter().find(|it| it.holds(address)) {
             Some(module) => self.describe(&memory, module, address - module.bias),
             None => vec![Frame { address, ..Frame::default() }],

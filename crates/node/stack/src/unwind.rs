@@ -13,18 +13,37 @@ pub(crate) const RETURN_ADDRESS: usize = 16;
 /// Of an endless recursion, the innermost are enough.
 const FRAMES_MAX: usize = 256;
 
-/// An address in each frame's present instruction, as far as the tables lead.
-pub(crate) fn walk(memory: &Memory, modules: &[Module], mut registers: Registers) -> Vec<u64> {
+/// An address in each frame's present instruction. It is an error if the tables do not lead to the outermost frame.
+pub(crate) fn walk(
+    memory: &Memory,
+    modules: &[Module],
+    mut registers: Registers,
+) -> Result<Vec<u64>, Vec<u64>> {
     let (mut addresses, mut was_interrupted) = (Vec::new(), true);
     while let Some(next @ 1..) = registers[RETURN_ADDRESS].filter(|_| addresses.len() < FRAMES_MAX) {
         // A return address may already belong to the next line, or the next function.
         let address = if was_interrupted { next } else { next - 1 };
         addresses.push(address);
         let module = modules.iter().find(|it| it.holds(address));
-        let Some(caller) = module.and_then(|module| step(memory, module, address, &registers)) else { break };
+        let by_table = || step(memory, module?, address, &registers);
+        let Some(caller) = leave_handler(memory, next, &registers).or_else(by_table) else {
+            return Err(addresses);
+        };
         (registers, was_interrupted) = caller;
     }
-    addresses
+    Ok(addresses)
+}
+
+/// The code by which cutline's signal handlers return has no table. The kernel has left all registers on the stack.
+fn leave_handler(memory: &Memory, code: u64, registers: &Registers) -> Option<(Registers, bool)> {
+    /// `mov rax, SYS_rt_sigreturn; syscall`
+    const RETURN: [u8; 9] = [0x48, 0xc7, 0xc0, 15, 0, 0, 0, 0x0f, 0x05];
+    /// Where `mcontext_t` has each register.
+    const SLOTS: [usize; 17] = [13, 12, 14, 11, 9, 8, 10, 15, 0, 1, 2, 3, 4, 5, 6, 7, 16];
+    memory.get::<[u8; 9]>(code).ok().filter(|it| *it == RETURN)?;
+    let context = registers[STACK_POINTER]? + std::mem::offset_of!(libc::ucontext_t, uc_mcontext) as u64;
+    let saved: [u64; 17] = memory.get(context).ok()?;
+    Some((SLOTS.map(|slot| Some(saved[slot])), true))
 }
 
 /// The caller's registers, and whether a signal has interrupted it.
