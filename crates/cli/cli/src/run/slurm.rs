@@ -313,6 +313,8 @@ fn parse_time_left(text: &str) -> Option<Duration> {
     fields
         .map(|(field, seconds)| Some(field.parse::<u64>().ok()? * seconds))
         .sum::<Option<u64>>()
+        // Slurm's backfill gives a year to a job that has no limit.
+        .filter(|&seconds| seconds < 364 * 86_400)
         .map(Duration::from_secs)
 }
 
@@ -324,8 +326,8 @@ mod tests {
     fn time_left_is_read_in_each_of_its_forms() {
         let seconds = |text| parse_time_left(text).map(|left| left.as_secs());
         assert_eq!(
-            ["0:59", "11:59:58", "1-00:00:01", "UNLIMITED", ""].map(seconds),
-            [Some(59), Some(43_198), Some(86_401), None, None]
+            ["0:59", "11:59:58", "1-00:00:01", "UNLIMITED", "364-23:59:58", ""].map(seconds),
+            [Some(59), Some(43_198), Some(86_401), None, None, None]
         );
     }
 }
