@@ -76,6 +76,7 @@ pub fn reopen(
         (CAPTURED.lock().take().expect("an image is taken at a cut"), &settings().layout);
     process::attach().and_then(|()| survey::note_standard(standard)).map_err(about("the file journal"))?;
     forget_last_incarnation();
+    super::former_temporary::handle_restore();
     super::input_replay::handle_restore().map_err(about("the logs of its reads"))?;
     for whereabouts in captured.whereabouts() {
         if let Whereabouts::Named(path) = whereabouts {
@@ -122,8 +123,9 @@ pub fn reopen(
         {
             // If this fails, the program's next write pins the file.
             let _ = snapshot::record_output(borrow(*number), *output);
-        } else if let Object::File { whereabouts: Whereabouts::Named(path), .. } = object {
-            super::input_replay::watch_restored(borrow(*number), path).map_err(about(path.display()))?;
+        } else if let Object::File { whereabouts: Whereabouts::Named(path), size_bytes, .. } = object {
+            super::input_replay::watch_restored(borrow(*number), path, Some(*size_bytes))
+                .map_err(about(path.display()))?;
         }
     }
     super::input_replay::watch_restored_mappings().map_err(about("a mapped file"))?;
