@@ -85,14 +85,13 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
             // A request dies with the node that holds it, so it is made again each time.
             let awaited = last_snapshot.filter(|_| verdict.is_none());
             if let Some(last) = awaited.filter(|&last| now.oldest_restore_point > last) {
-                job::visit(&layout, &vouching::request(last));
+                Nodes::Here(layout.clone()).ask(&vouching::request(last));
             } else if let Some(last) = awaited.filter(|_| is_urgent) {
                 // Further snapshots push out those of `--keep`, but do not hurry the archive.
                 let awaits_archive = now.archived.is_some_and(|archived| archived <= last);
                 let after = if awaits_archive { last } else { last.max(now.newest_commit) };
-                if let Ok(mut visit) = Nodes::Here(layout.clone()).visit() {
-                    visit.ask(&Request::UserRequest(UserRequest { after, then: Then::Continue }));
-                }
+                Nodes::Here(layout.clone())
+                    .ask(&Request::UserRequest(UserRequest { after, then: Then::Continue }));
             }
             Some((verdict?, now.phase))
         })?;

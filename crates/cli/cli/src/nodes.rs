@@ -41,6 +41,11 @@ pub(crate) enum NoAnswer {
 }
 
 impl Nodes {
+    /// For a request that is made again and again, until the answer shows that it has been granted.
+    pub(crate) fn ask(&self, request: &Request) -> Option<DesiredState> {
+        self.visit().ok()?.ask(request)?.desired_state
+    }
+
     /// Tries one node after another, until one that is up to date has answered.
     pub(crate) fn visit(&self) -> Result<Visit, NoAnswer> {
         match self {

@@ -3,7 +3,7 @@
 //! The one that is kept for fear of a deadlock cannot simply be waited out, since the job may be waiting for that script.
 //! So the ledger gives it up. A later allocation knows only the archive, whose note may lag, so that gets a mark.
 
-use crate::job::{self, Job};
+use crate::job::Job;
 use anyhow::Context;
 use cutline_agent::control_socket::Request;
 use cutline_agent::{Archive, Layout};
@@ -25,7 +25,7 @@ pub(crate) fn request(snapshot: Epoch) -> Request {
 /// ranks run can grant that.
 pub(crate) fn vouch_in_ledger(job: &Job) -> bool {
     let point = job.record.oldest_restore_point();
-    while let Some((_, now)) = job::visit(&job.layout, &request(Epoch(point.0.saturating_sub(1)))) {
+    while let Some(now) = job.nodes.ask(&request(Epoch(point.0.saturating_sub(1)))) {
         if (now.record.job, now.record.incarnation) != (job.record.job, job.record.incarnation) {
             break;
         }
