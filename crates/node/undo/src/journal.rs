@@ -462,10 +462,32 @@ impl Journal {
         incarnation: Incarnation,
         directory: FileId,
     ) -> io::Result<Option<DirectoryLock>> {
-        let file = open_or_create(&self.incarnation_directory(incarnation).join("directory-locks"))?;
-        match DirectoryLock::set(&file, libc::F_WRLCK, (directory.0 >> 34) as i64) {
-            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::ENOLCK)) => Ok(None),
-            result => result.map(|()| Some(DirectoryLock(file))),
+        self.lock_byte((incarnation, "directory-locks"), libc::F_OFD_SETLKW, (directory.0 >> 34) as i64)
+    }
+
+    /// Likewise for a name with this `hash`. It fails with `Interrupted` if somebody has the lock.
+    pub(crate) fn try_lock_name(
+        &self,
+        incarnation: Incarnation,
+        hash: u64,
+    ) -> io::Result<Option<DirectoryLock>> {
+        self.lock_byte((incarnation, "name-locks"), libc::F_OFD_SETLK, (hash >> 2) as i64)
+    }
+
+    fn lock_byte(
+        &self,
+        (incarnation, name): (Incarnation, &str),
+        command: i32,
+        offset: i64,
+    ) -> io::Result<Option<DirectoryLock>> {
+        let file = open_or_create(&self.incarnation_directory(incarnation).join(name))?;
+        let Err(error) = DirectoryLock::set(&file, (command, libc::F_WRLCK), offset) else {
+            return Ok(Some(DirectoryLock(file)));
+        };
+        match error.raw_os_error() {
+            Some(libc::ENOSYS | libc::ENOLCK) => Ok(None),
+            Some(libc::EAGAIN) => Err(io::ErrorKind::Interrupted.into()),
+            _ => Err(error),
         }
     }
 
@@ -521,12 +543,11 @@ impl Journal {
 pub struct DirectoryLock(OwnedFd);
 
 impl DirectoryLock {
-    fn set(file: &OwnedFd, kind: i32, l_start: i64) -> io::Result<()> {
+    fn set(file: &OwnedFd, (command, kind): (i32, i32), l_start: i64) -> io::Result<()> {
         let l_len = i64::from(kind != libc::F_UNLCK);
         let lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
         // SAFETY: this command reads one `flock`.
-        let result =
-            unsafe { libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), libc::F_OFD_SETLKW, &raw const lock) };
+        let result = unsafe { libc::syscall(libc::SYS_fcntl, file.as_raw_fd(), command, &raw const lock) };
         if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 }
@@ -534,7 +555,7 @@ impl DirectoryLock {
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
         // Closing ends the lock too, unless a child that another thread has just started shares the descriptor.
-        let _ = Self::set(&self.0, libc::F_UNLCK, 0);
+        let _ = Self::set(&self.0, (libc::F_OFD_SETLKW, libc::F_UNLCK), 0);
     }
 }
 

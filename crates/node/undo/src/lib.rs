@@ -58,6 +58,8 @@ pub use recorder::{
 pub use records::Records;
 pub use removal::remove_journals_files;
 pub use rollback::{Missing, Notice, Outputs, check_records, forget_cached, remove_new_files, roll_back};
-pub use taken::{Output, Redone, RedoneList, Survey, TakenFiles, events::RefillLock};
+pub use taken::{
+    Output, Redone, RedoneList, Survey, TakenFiles, events::RefillLock, turns::Intent, turns::Turn,
+};
 pub use view::{Contents, View};
 pub use watch::{Lease, Taken, Watch, Watched};

@@ -157,6 +157,12 @@ impl Records {
         self.create_with(key, |path| rustix::fs::symlink(OsStr::from_bytes(&target), path))
     }
 
+    /// False if nothing was stored under `key`.
+    pub(crate) fn remove(&self, key: &Key) -> io::Result<bool> {
+        let record = Anchor::private(&self.path(key));
+        Ok(unless_absent(record.and_then(|it| std::fs::remove_file(&*it)))?.is_some())
+    }
+
     /// Makes a network client forget that it once found nothing under `key`.
     pub(crate) fn refresh(&self, key: &Key) -> io::Result<()> {
         let directories = [disk::parent(&self.directory), &self.directory, &self.shard(key)];
@@ -169,6 +175,8 @@ impl Records {
 
     fn read_at<T: DeserializeOwned>(&self, path: &Path, name: &str) -> io::Result<Option<T>> {
         let target = match unless_absent(read_link(CWD, path)) {
+            // Another client of the file server has just removed it.
+            Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle && is_passing(name) => None,
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Err(damaged(path.display())),
             target => target?,
         };
@@ -216,6 +224,11 @@ impl Records {
             .flatten()
             .collect())
     }
+}
+
+/// Whether the job removes such records while it runs.
+fn is_passing(name: &str) -> bool {
+    [".left", ".changing", ".arriving", ".emptied"].iter().any(|kind| name.ends_with(kind))
 }
 
 pub(crate) fn random() -> io::Result<u64> {

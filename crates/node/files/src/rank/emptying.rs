@@ -12,7 +12,7 @@ use super::process::{has_descendants, is_rank, settings};
 use super::{contents, known, readers, recorders, virtual_stat};
 use cutline_undo::disk::{read_or_zeros, unless_absent};
 use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
-use cutline_undo::{COPY_BYTES_MAX, Recorder};
+use cutline_undo::{COPY_BYTES_MAX, Intent, Recorder};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
 use rustix::io::FdFlags;
@@ -118,13 +118,16 @@ fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
         let rename =
             || rustix::fs::renameat(CWD, &blank, &place.directory.fd, &place.name).map_or(-1, |()| 0);
         let is_append = rustix::fs::fcntl_getfl(fd)?.contains(OFlags::APPEND) && kept_bytes == 0;
+        let mut turn = recorder.begin_turn((&place.directory, &place.name), Intent::Fill, None)?;
         let noted = Inode::new(successor.as_fd()).and_then(|it| {
-            recorder.before_arrival(&place.directory, &place.name, it.id)?;
+            recorder.before_arrival(&place.directory, &mut turn, it.id)?;
             recorder.expect_created(it.id, it.fd, is_append)
         });
         if noted.is_err() || !is_alone()? || leased(rename)? != 0 {
             return Ok(unless_absent(fs::remove_file(&blank)).map(|_| 0)?);
         }
+        // If this fails, the call counts as under way for the rest of the epoch.
+        let _ = recorder.end_turn(&place.directory, turn, true);
         drop(lease);
         // The swap has been made. If these notes fail, both files only count as open for longer.
         let _ = recorder.end_change(old.id, fd);

@@ -5,7 +5,10 @@ use super::place::Place;
 use super::process::settings;
 use super::recorders;
 use crate::places::{Domain, Role};
+use cutline_protocol::Incarnation;
 use cutline_undo::identity::FileId;
+use cutline_undo::{Intent, Turn};
+use std::io;
 
 /// None where no script takes files.
 fn tracked_domain(place: &Place) -> Option<Domain> {
@@ -18,27 +21,85 @@ fn tracked_domain(place: &Place) -> Option<Domain> {
     })
 }
 
-/// Comes before a call that takes a file or a directory away from `place`.
-pub(super) fn before_emptying(place: &Place) -> Result<(), Stall> {
-    let Some(domain) = tracked_domain(place) else { return Ok(()) };
-    Ok(recorders::with(domain, |it| it.before_emptying(&place.directory, &place.name))?)
-}
-
-/// Makes a call that creates `place`, or renames the file `moved` to it.
-pub(super) fn filling(
-    place: &Place,
-    moved: Option<FileId>,
+/// Makes a call that takes a file or a directory away `from` a place, or puts one `to` a place, or both. `moved` is
+/// the file that it renames.
+pub(super) fn changing(
+    from: Option<&Place>,
+    to: Option<(&Place, Option<FileId>)>,
     call: impl FnOnce() -> Result<isize, Stall>,
 ) -> Result<isize, Stall> {
-    let Some(domain) = tracked_domain(place) else { return call() };
-    let lock = recorders::with(domain, |it| {
-        moved.map_or(Ok(()), |file| it.before_arrival(&place.directory, &place.name, file))?;
-        it.before_filling(&place.directory, &place.name)
-    })?;
-    let result = call()?;
-    if result >= 0 {
-        // The call cannot be made again. Without the record, the file counts as one that the job may have removed.
-        let _ = recorders::with(domain, |it| it.after_filling(&place.directory, &place.name, lock));
+    let mut turns = Vec::<(&Place, Domain, Turn)>::new();
+    let attempt = || {
+        for (place, intent) in [(from, Intent::Empty), (to.map(|it| it.0), Intent::Fill)] {
+            let Some((place, domain)) = place.and_then(|it| Some((it, tracked_domain(it)?))) else {
+                continue;
+            };
+            // A directory that is renamed to itself.
+            if turns.iter().any(|(it, ..)| (it.directory.id, &it.name) == (place.directory.id, &place.name)) {
+                continue;
+            }
+            let first = turns.first().map(|it| &it.2);
+            let turn =
+                recorders::with(domain, |it| it.begin_turn((&place.directory, &place.name), intent, first))?;
+            turns.push((place, domain, turn));
+        }
+        let mut lock = None;
+        for (place, domain, turn) in &mut turns {
+            let Some((_, moved)) = to.filter(|it| std::ptr::eq(it.0, *place)) else {
+                recorders::with(*domain, |it| it.before_emptying(&place.directory, turn))?;
+                continue;
+            };
+            end_awaiting(place, *domain)?;
+            let refill = recorders::with(*domain, |it| {
+                moved.map_or(Ok(()), |file| it.before_arrival(&place.directory, turn, file))?;
+                it.before_filling(&place.directory, &place.name)
+            })?;
+            lock = Some((*place, *domain, refill));
+        }
+        let result = call()?;
+        if let Some((place, domain, lock)) = lock.filter(|_| result >= 0) {
+            // The call cannot be made again. Without the record, the file counts as one that the job may have removed.
+            let _ = recorders::with(domain, |it| it.after_filling(&place.directory, &place.name, lock));
+        }
+        Ok(result)
+    };
+    let result = { attempt }();
+    // The new name first, so that a renamed file is claimed at every instant.
+    for (place, domain, turn) in turns.into_iter().rev() {
+        let has_succeeded = matches!(result, Ok(0..));
+        let mut turn = Some(turn);
+        // If this fails, the call counts as under way for the rest of the epoch.
+        let _ = recorders::with(domain, |it| {
+            turn.take().map_or(Ok(()), |turn| it.end_turn(&place.directory, turn, has_succeeded))
+        });
+        if let Some(turn) = turn.filter(|_| has_succeeded) {
+            // Likewise.
+            let _ = turn.end_unseen(&place.directory);
+        }
     }
-    Ok(result)
+    result
+}
+
+fn restored_domain(place: &Place) -> Option<Domain> {
+    let has_journal = |it: &Domain| settings().layout.journal(*it).is_some();
+    tracked_domain(place).filter(|it| settings().incarnation > Incarnation(1) && has_journal(it))
+}
+
+fn end_awaiting(place: &Place, domain: Domain) -> io::Result<()> {
+    let end = |_| recorders::journal(domain)?.end_awaiting(settings().incarnation, &place.path);
+    restored_domain(place).map_or(Ok(()), end)
+}
+
+/// Comes before a directory is renamed to `place`.
+pub(super) fn before_moving_directory(place: &Place) -> io::Result<()> {
+    let note = |domain| recorders::journal(domain)?.note_directory_moved(settings().incarnation);
+    restored_domain(place).map_or(Ok(()), note)
+}
+
+/// For a call that would have created `place` if that were free.
+pub(super) fn meet_at_creation(place: &Place) -> Result<(), Stall> {
+    let Some(domain) = restored_domain(place) else { return Ok(()) };
+    let Some(found) = place.occupant(false)? else { return Ok(()) };
+    let at = (place.directory.id, &*place.path);
+    Ok(recorders::journal(domain)?.meet_at_creation(settings().incarnation, at, found.id)?)
 }

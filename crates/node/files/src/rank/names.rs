@@ -117,14 +117,14 @@ pub(super) fn create_at(
             || !(settings().watched.is_empty()
                 || recorders::with(domain, |it| it.is_free_of_watched(&place.path))?)
         {
-            return Ok(-libc::EEXIST as isize);
+            return name_events::meet_at_creation(place).map(|()| -libc::EEXIST as isize);
         }
         own_disk::allow_creation(domain, &place.path, is_like_scratch)?;
         recorders::with(domain, |recorder| {
             linked.map_or(Ok(()), |file| recorder.record_inode(file, None))?;
             recorder.record_name(&place.directory, &place.name)
         })?;
-        name_events::filling(place, None, || {
+        name_events::changing(None, Some((place, None)), || {
             noted(&[(place, linked.and_then(arrival), None)], Change::Creation(&place.path), call)
         })
     })
@@ -206,6 +206,7 @@ pub(super) fn link(
             || place.occupant(false)?.is_some()
             || place.changeable_domain()?.is_none()
         {
+            name_events::meet_at_creation(&place)?;
             return Ok(if place.occupant(false)?.is_some() { -libc::EEXIST as isize } else { call() });
         }
         if let Some(subject) = subject {
@@ -268,11 +269,11 @@ fn replace(
     if is_pinless && place.occupant(victim.is_some())?.map(|it| it.id) != victim {
         return Err(Stall::Again);
     }
-    let result = match touches {
-        [(from, _, moved), _] => name_events::before_emptying(from)
-            .and_then(|()| name_events::filling(place, *moved, || noted(touches, Change::Destructive, call))),
-        _ => name_events::before_emptying(place).and_then(|()| noted(touches, Change::Destructive, call)),
-    }?;
+    let (from, to) = match touches {
+        [(from, _, moved), _] => (*from, Some((place, *moved))),
+        _ => (place, None),
+    };
+    let result = name_events::changing(Some(from), to, || noted(touches, Change::Destructive, call))?;
     if let Some(victim) = victim.filter(|_| is_deletion && result == 0) {
         // The name is gone whatever happens. Without this note, the commit only syncs more.
         let _ = recorders::with(domain, |recorder| recorder.note_deleted(victim, &place.directory));
@@ -354,6 +355,12 @@ pub(super) fn rename(
                 let is_deleted = to.directory.status()?.links() == 0;
                 return Ok(if is_deleted { call() } else { -libc::EXDEV as isize });
             }
+            if flags == RenameFlags::NOREPLACE {
+                name_events::meet_at_creation(&to)?;
+            }
+            if moved.glance.is_directory() {
+                name_events::before_moving_directory(&to)?;
+            }
             if let Some(domain) = source {
                 own_disk::allow_change(domain, &from.path)?;
                 recorders::with(domain, |recorder| {
@@ -375,8 +382,9 @@ pub(super) fn rename(
             let touches =
                 [(&from, None, Some(moved.id)), (&to, arrival(&moved), victim.as_ref().and_then(arrival))];
             let Some(domain) = target else {
-                return name_events::before_emptying(&from)
-                    .and_then(|()| noted(&touches, Change::Destructive, call));
+                return name_events::changing(Some(&from), None, || {
+                    noted(&touches, Change::Destructive, call)
+                });
             };
             own_disk::allow_naming((source, &from.path), (domain, &to.path))?;
             victim.as_ref().map_or(Ok(()), |_| own_disk::allow_change(domain, &to.path))?;

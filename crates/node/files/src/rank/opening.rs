@@ -5,9 +5,10 @@ use super::contents::{self, ALL_BYTES};
 use super::kernel::{Arguments, as_path, blocking, borrow, nap_ns, path_to, raw};
 use super::known::{self, Subject};
 use super::operation::{self, Stall};
-use super::place::{Place, is_reserved, place};
+use super::place::{Found, Place, is_reserved, place};
 use super::process::{settings, warn};
-use super::{emptying, names, recorders};
+use super::{emptying, name_events, names, recorders};
+use cutline_protocol::Incarnation;
 use cutline_undo::identity::Inode;
 use rustix::fd::{IntoRawFd, RawFd};
 use rustix::fs::{Access, AtFlags, FileType, Mode, OFlags};
@@ -70,6 +71,13 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
             if fd >= 0 && emptying::was_replaced(fd as RawFd, from, path) {
                 close(fd);
                 return Err(Stall::Again);
+            }
+            if fd >= 0 && flags.contains(OFlags::CREATE) && settings().incarnation > Incarnation(1) {
+                let meet = || match Place::find(from, as_path(path))? {
+                    Found::Place(place) => name_events::meet_at_creation(&place),
+                    _ => Ok(()),
+                };
+                meet().inspect_err(|_| _ = close(fd))?;
             }
             if fd != -libc::ENOENT as isize || !flags.contains(OFlags::CREATE) {
                 known::forget(fd as RawFd);

@@ -4,7 +4,7 @@ use super::checksum::{CELL_BYTES, Checksum, shares};
 use super::{Change, How};
 use cutline_protocol::Epoch;
 use rangemap::{RangeMap, RangeSet};
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::ops::Range;
 
@@ -215,6 +215,30 @@ impl Account {
                     && self.closes.get(&it.by.writer).is_none_or(|close| *close < it.by.number)
             }),
         }
+    }
+
+    /// Whether somebody else has cut off bytes that the job had written. The receipts must be all since some cut.
+    /// If the file `is_closed`, no write was under way.
+    pub(crate) fn was_cut_short(&self, bytes: &mut Bytes, is_closed: bool) -> io::Result<bool> {
+        let lasts = BTreeMap::from_iter(BTreeSet::from_iter(
+            self.pieces.iter().map(|it| (it.by.writer, it.by.number)),
+        ));
+        // A receipt comes before its write, which a process may have died without making.
+        let was_made = |it: &Piece| {
+            self.closes.get(&it.by.writer).is_some_and(|close| *close > it.by.number)
+                || (it.how.is_only_thread && lasts[&it.by.writer] > it.by.number)
+                || is_closed
+        };
+        let size_bytes = bytes.size_bytes;
+        for pieces in self.cells().filter(|_| self.origins <= 1) {
+            let cell = bytes.cell(pieces[0].range.start)?;
+            // Where the job has written further on since, the file has a hole.
+            let is_gone = |it: &Piece| it.range.end > size_bytes || cell.sum(&it.range) == Checksum::OF_ZEROS;
+            if self.lacks_write_in(pieces, cell, |it| !it.how.is_append && was_made(it) && is_gone(it)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn lacks_writes(&self, bytes: &mut Bytes, counts: impl Fn(&Piece) -> bool) -> io::Result<bool> {

@@ -55,6 +55,8 @@ pub(crate) struct How {
     pub is_alone: bool,
     /// Another thread may have changed the old bytes before this write came.
     pub may_race: bool,
+    /// No other thread of the process was in a file call, so the write is over before its next receipt.
+    pub is_only_thread: bool,
     /// It is no write of the job's, but a part of a baseline.
     pub is_baseline: bool,
 }

@@ -555,7 +555,7 @@ impl Recorder {
     }
 
     fn open_session(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
-        self.claim_home(file)?;
+        self.claim_home(file, fd)?;
         if !self.open_outputs.contains_key(&file) && !self.watch.is_empty() {
             self.watch.begin_writing(&Inode::new(fd)?, &|| self.output.check_lease())?;
         }

@@ -6,30 +6,76 @@
 use super::Recorder;
 use super::output::Due;
 use crate::disk::{self, unless_absent};
-use crate::identity::{FileId, Inode, Status};
+use crate::identity::{FileId, Inode, Status, kernel_name};
 use crate::record::{Key, Name};
 use crate::taken::events::{EMPTIED, Event, PLACED, RefillLock};
+use crate::taken::turns::{Intent, State, Turn};
 use cutline_protocol::Epoch;
+use rustix::fd::BorrowedFd;
 use std::io;
 use std::path::Path;
 
 impl Recorder {
-    /// Comes before a call that removes `name`, or renames it to another.
-    pub fn before_emptying(&mut self, directory: &Inode, name: &Path) -> io::Result<()> {
+    /// Comes first of all for a call that changes `name`. A rename passes its `first` turn when it takes the second.
+    pub fn begin_turn(
+        &mut self,
+        (directory, name): (&Inode, &Path),
+        intent: Intent,
+        first: Option<&Turn>,
+    ) -> io::Result<Turn> {
         let name = Name { directory: directory.id, name: name.into() };
-        if !self.add_excuse(directory, &name, Event::Emptied)? {
-            self.add_excuse(directory, &name, Event::EmptiedAgain)?;
+        self.output.mark()?;
+        let lock = Turn::lock(&self.output.journal, &self.output.records, &name)?;
+        let records = self.output.later()?.pop().unwrap_or_else(|| self.output.records.clone());
+        if self.output.file_system.is_remote() {
+            records.refresh(&Key::of_name(&name, PLACED))?;
+        }
+        let found = occupant(directory, &name)?.map(|it| it.id);
+        self.output.check_lease()?;
+        let call = first.map_or_else(crate::records::random, |it| Ok(it.call()))?;
+        let is_ordered = self.is_ordered_with(directory);
+        Turn::begin((lock, records), (name, found), (call, self.output.records.epoch, intent), is_ordered)
+    }
+
+    /// Comes after that call, whose excuses are taken back if it has not succeeded.
+    pub fn end_turn(&mut self, directory: &Inode, turn: Turn, has_succeeded: bool) -> io::Result<()> {
+        let name = turn.name().clone();
+        let look = || Ok(occupant(directory, &name)?.map(|it| it.id));
+        if has_succeeded && turn.intent() == Some(Intent::Fill) {
+            // Without a lease, the look may have met a rollback's work.
+            let is_leased = || self.output.writer.is_leased();
+            return turn.end(directory, || look().map(|file| State::Filled(file.filter(|_| is_leased()))));
+        }
+        // A file server that gets a request twice reports a failure for what it has done.
+        let may_have_changed =
+            || directory.file_system.is_remote() && !look().is_ok_and(|it: Option<_>| it == turn.found());
+        if has_succeeded || may_have_changed() {
+            return turn.end(directory, || Ok(State::Unclaimed));
+        }
+        // Another call that relies on it has left a record of its own.
+        if let Some((records, key)) = &turn.excuse {
+            records.remove(key)?;
+            self.name_events.remove(&key.name);
         }
         Ok(())
     }
 
-    /// Comes before `file` is renamed to `name`.
-    pub fn before_arrival(&mut self, directory: &Inode, name: &Path, file: FileId) -> io::Result<()> {
-        let name = Name { directory: directory.id, name: name.into() };
-        if !self.add_excuse(directory, &name, Event::Arriving(file))? {
-            self.add_excuse(directory, &name, Event::ArrivingAgain)?;
+    /// Comes before a call that removes the name, or renames it to another.
+    pub fn before_emptying(&mut self, directory: &Inode, turn: &mut Turn) -> io::Result<()> {
+        self.excuse(directory, turn, [Event::Emptied, Event::EmptiedAgain])
+    }
+
+    /// Comes before `file` is renamed to the name.
+    pub fn before_arrival(&mut self, directory: &Inode, turn: &mut Turn, file: FileId) -> io::Result<()> {
+        self.excuse(directory, turn, [Event::Arriving(file), Event::ArrivingAgain])
+    }
+
+    fn excuse(&mut self, directory: &Inode, turn: &mut Turn, [first, again]: [Event; 2]) -> io::Result<()> {
+        if self.add_excuse(directory, turn.name(), first)? {
+            turn.excuse = Some((self.output.records.clone(), first.key(turn.name())));
+            return Ok(());
         }
-        Ok(())
+        self.add_excuse(directory, turn.name(), again).map(drop)
     }
 
     /// Comes before any call that makes `name` or renames something to it.
@@ -85,13 +131,32 @@ impl Recorder {
     }
 
     /// For a recorded file that the process is writing. An input that is merely open for writing is not the job's.
-    pub(super) fn claim_home(&mut self, file: FileId) -> io::Result<()> {
+    pub(super) fn claim_home(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         let state = self.files.get(&file).filter(|_| !self.unwritten.contains(&file));
         if let Some(home) = state.and_then(|it| it.unclaimed_home.clone()) {
             self.note_placed(&home, Some(file))?;
+            self.claim_delivery(&home, file, fd)?;
             self.files.entry(file).and_modify(|it| it.unclaimed_home = None);
         }
         Ok(())
+    }
+
+    /// The job may have emptied the name before another program brought this file there, and that excuse is spent.
+    fn claim_delivery(&mut self, home: &Name, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        let own = &self.output.records;
+        let previous =
+            self.output.journal.records(own.incarnation, self.output.writer.state().previous_epoch);
+        if !own.has_event(home, EMPTIED)? && !previous.has_event(home, EMPTIED)? {
+            return Ok(());
+        }
+        let directory = Inode::open(disk::parent(&kernel_name(fd)?))?;
+        let Some(directory) = directory.filter(|it| it.id == home.directory) else { return Ok(()) };
+        match self.begin_turn((&directory, &home.name), Intent::Fill, None) {
+            Ok(turn) if turn.found() == Some(file) => turn.end(&directory, || Ok(State::Filled(Some(file)))),
+            // The call that has the turn records what it leaves.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => self.output.check_lease(),
+            turn => turn.map(drop),
+        }
     }
 
     fn note_placed(&mut self, name: &Name, file: Option<FileId>) -> io::Result<()> {

@@ -156,6 +156,7 @@ impl Recorder {
             // Another client may have written before, and this one still have older bytes in its cache.
             is_alone: is_alone && !to.is_remote,
             may_race: !is_checked && !to.is_only_thread,
+            is_only_thread: to.is_only_thread,
             is_baseline: false,
         };
         self.receipts.relied_on.extend(how.is_relied_on.then_some(to.file));

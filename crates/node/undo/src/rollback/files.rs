@@ -297,6 +297,7 @@ impl Plan {
     ) -> Result<PathBuf, RollbackError> {
         (names.permit)()?;
         let path = self.path(names);
+        names.claims.withdraw_file(self.id).map_err(RollbackError::at(&path))?;
         let (source, id) = match self.wanted.first().filter(|_| self.is_rebuilt) {
             Some(name) => {
                 let temporary = names.temporary(name.directory, "new", self.id)?;
@@ -325,8 +326,11 @@ impl Plan {
             if names.occupant(name)?.is_none_or(|it| it.id != id) {
                 names.clear(name, &is_own)?;
                 names.open_up(name.directory)?;
+                names.claims.withdraw(name).map_err(RollbackError::at(&path))?;
                 link((&source, id), names, name).map_err(RollbackError::at(&path))?;
             }
+            let renewed = names.claims.renew(&names.past, (name, &names.tree.path_of(name)), id);
+            renewed.map_err(RollbackError::at(&path))?;
         }
         if names.notices.len() == notices_before {
             names.notices.extend(self.notice.take());
@@ -394,6 +398,7 @@ pub(super) fn keep_theirs(
     verdict: &Verdict,
 ) -> Result<(), RollbackError> {
     let Verdict::Shared { theirs, doubtful, judged } = verdict else { return Ok(()) };
+    names.claims.withdraw_file(id).map_err(RollbackError::at(path))?;
     let saved = theirs_path(&names.past, id);
     let log = Inode::expect(path, id).map_err(RollbackError::at(path))?;
     let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
@@ -431,7 +436,7 @@ fn link((from, file): (&Path, FileId), names: &Names, to: &Name) -> io::Result<(
     Inode::expect(from, file)?;
     match fs::hard_link(from, to) {
         Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => {
-            fs::rename(from, to)
+            names.claims.withdraw_file(file).and_then(|()| fs::rename(from, to))
         }
         result => result,
     }

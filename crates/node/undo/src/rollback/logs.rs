@@ -91,6 +91,20 @@ pub(super) fn judge_by_contents(
     }))
 }
 
+/// Whether one of `runs` is nowhere in the log. Other jobs' rollbacks move them only towards its start.
+pub(super) fn lacks_a_run(log: &File, runs: &[&Run], size_bytes: u64) -> io::Result<bool> {
+    let mut free = crate::bytes::ranges(0..size_bytes);
+    let mut latest_first = runs.to_vec();
+    latest_first.sort_by_key(|it| std::cmp::Reverse(it.range.start));
+    for run in latest_first {
+        let end = (run.range.start + 1).min((size_bytes + 1).saturating_sub(run.len_bytes()));
+        let is_free = |start| free.gaps(&(start..start + run.len_bytes())).next().is_none();
+        let Some(start) = last_match(log, run, 0..end, is_free)? else { return Ok(true) };
+        free.remove(start..start + run.len_bytes());
+    }
+    Ok(false)
+}
+
 /// A rollback keeps this of each log that it has restored. Until the job's next line no note says that the file is a log,
 /// and whoever appends to it would seem to have edited it.
 pub(super) fn ends_key(file: FileId) -> Key {
@@ -146,7 +160,7 @@ fn last_match(
         if let Some((start, _)) = candidates.find(|(start, it)| *it == run.digest && is_free(*start)) {
             return Ok(Some(start));
         }
-        (end, step) = (first, step * 2);
+        (end, step) = (first, (step * 2).min(SHIFT_BYTES_MAX));
     }
     Ok(None)
 }

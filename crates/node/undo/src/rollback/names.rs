@@ -9,6 +9,7 @@ use crate::identity::FileId;
 use crate::past::{Past, Successors};
 use crate::record::{Entry, Location, Name, Original, Record};
 use crate::records::Records;
+use crate::taken::claims::Claims;
 use crate::tree::{Occupant, Tree};
 use crate::watch::Watch;
 use rustix::fd::AsFd;
@@ -35,6 +36,8 @@ pub(super) struct Names<'a> {
     /// The names that had files of the lost work when the rollback began, and the paths of those that have gone since.
     pub expected: BTreeSet<Name>,
     pub missed: BTreeSet<PathBuf>,
+    /// The lost work's claims to names, each of which is withdrawn before the name or its file is changed.
+    pub claims: Claims,
     /// Nothing is to be changed or recorded.
     pub is_rehearsal: bool,
     /// Once the files have been judged.
@@ -74,6 +77,7 @@ impl<'a> Names<'a> {
             changed: BTreeSet::new(),
             expected: BTreeSet::new(),
             missed: BTreeSet::new(),
+            claims: Claims::default(),
             is_rehearsal,
             tails: None,
         };
@@ -213,6 +217,7 @@ impl<'a> Names<'a> {
     fn rename(&mut self, from: &Name, to: &Name) -> Result<(), RollbackError> {
         self.open_up(from.directory).and_then(|()| self.open_up(to.directory))?;
         let target = self.tree.path_of(to);
+        self.claims.withdraw(from).map_err(RollbackError::at(&target))?;
         let rename = || fs::rename(&*self.tree.anchor(from)?, &*self.tree.anchor(to)?);
         rename().map_err(RollbackError::at(&target))?;
         if let Some(place) =
@@ -247,6 +252,7 @@ impl<'a> Names<'a> {
         let path = self.tree.path_of(name);
         let failed = RollbackError::at::<io::Error>(&path);
         let directory = self.tree.open(name.directory).map_err(&failed)?;
+        self.claims.withdraw(name).map_err(&failed)?;
         let unlink = || rustix::fs::unlinkat(&directory.fd, &*name.name, rustix::fs::AtFlags::empty());
         Tails::keep_rest((&self.past, self.tails.as_ref()), (file, &path), || Ok(unlink()?)).map_err(&failed)
     }
@@ -329,6 +335,7 @@ impl<'a> Names<'a> {
             self.open_up(name.directory)?;
             let path = self.tree.path_of(&name);
             let id = self.occupant(&name)?.map(|it| it.id);
+            self.claims.withdraw(&name).map_err(RollbackError::at(&path))?;
             let removed = self.tree.anchor(&name).and_then(|it| disk::remove_unless_used(&it));
             if removed.map_err(RollbackError::at(&path))? {
                 id.inspect(|id| drop(self.tree.places.remove(id)));

@@ -9,6 +9,7 @@ use crate::journal::Journal;
 use crate::mounts::Mounts;
 use crate::notes::{Note, Run, Session, Stamp};
 use crate::past::Past;
+use crate::receipts::{Account as Receipts, Bytes};
 use crate::record::Original;
 use crate::tree::Occupant;
 use crate::watch::LostWork;
@@ -276,7 +277,11 @@ impl Ownership {
         }
         let was_found_empty = if self.accounts(file).count() == 1 {
             let mut pairs = self.accounts(file).flat_map(|it| it.sessions.windows(2));
-            pairs.any(|pair| filled(&pair[0]).is_some() && pair[1].found.size_bytes == 0)
+            // Another job's rollback takes its own lines out of a log.
+            let is_cut = |left: Stamp, found: Stamp| {
+                found.size_bytes == 0 || (found.size_bytes < left.size_bytes && !self.is_log(file))
+            };
+            pairs.any(|pair| filled(&pair[0]).is_some_and(|left| is_cut(left, pair[1].found)))
         } else {
             let empty = self.sessions(file).map(|it| it.found).filter(|it| it.size_bytes == 0);
             self.is_log(file) && empty.map(|it| it.changed_ns).max() > fillings.map(|it| it.changed_ns).min()
@@ -294,6 +299,36 @@ impl Ownership {
         Ok(last.is_some_and(|it| it.size_bytes > 0 && it.changed_ns <= now.changed_ns())
             && !left.clone().any(|it| it.matches(now.into()))
             && self.power_cut_ns_of(path, now)?.is_none())
+    }
+
+    /// Whether somebody else has cut off any of the bytes that the job has written to the file at `path`, open or not.
+    /// Bytes that a power cut or a lost client of a file server may have taken prove nothing.
+    pub(super) fn was_cut_short(&self, file: FileId, path: &Path, receipts: &Receipts) -> io::Result<bool> {
+        let opened = Inode::open(path)?.filter(|it| it.id == file && it.glance.is_regular());
+        let Some(inode) = opened.filter(|_| self.was_changed(file)) else { return Ok(false) };
+        let (now, is_open) = (inode.status()?, self.was_left_open(file));
+        let is_remote = inode.file_system.is_remote();
+        if self.has_lost_notes || (is_remote && is_open) || self.power_cut_ns_of(path, now)?.is_some() {
+            return Ok(false);
+        }
+        let reader = crate::disk::open_unseen(&inode.magic_link())?;
+        if !self.is_log(file) {
+            return receipts.was_cut_short(&mut Bytes::of(&reader, now.size_bytes()), !is_open);
+        }
+        // Appends from several clients of a file server overwrite one another.
+        if is_remote && self.accounts(file).count() > 1 {
+            return Ok(false);
+        }
+        let runs =
+            Vec::from_iter(self.accounts(file).flat_map(|it| &it.runs).filter(|it| !it.range.is_empty()));
+        // Processes that share a descriptor may be told wrongly where their bytes went, but not how many they were.
+        let (written_bytes, size_bytes) =
+            (runs.iter().map(|it| it.len_bytes()).sum::<u64>(), now.size_bytes());
+        let start = self.sessions(file).map(|it| it.found.size_bytes).min().unwrap_or(0);
+        let has_shrunk = size_bytes < start + written_bytes
+            || runs.iter().any(|it| it.range.end > size_bytes)
+            || self.accounts(file).any(|it| it.runs.windows(2).any(|it| it[1].range.start < it[0].range.end));
+        Ok(has_shrunk && logs::lacks_a_run(&reader, &runs, size_bytes)?)
     }
 
     /// `original` is None for a file that was not there at the cut.

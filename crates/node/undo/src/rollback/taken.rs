@@ -7,11 +7,16 @@ use crate::RollbackError;
 use crate::disk::parent;
 use crate::journal::Journal;
 use crate::past::Past;
+use crate::receipts::{Account, log};
 use crate::records::Records;
-use crate::taken::{Redone, Survey, TakenFiles};
+use crate::taken::claims::Claims;
+use crate::taken::{Redone, Survey, TakenFiles, awaited};
 use crate::tree::Tree;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{NotFound, PermissionDenied, StaleNetworkFileHandle},
+};
 use std::path::PathBuf;
 
 /// Comes before the rollback writes down any finding, since those would be out of date when the user resumes.
@@ -22,7 +27,7 @@ pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), R
         }
         let past = Past::read(journal, epochs.to_vec(), &["name", "location", "inode"])?;
         let survey = Survey::of_lost_work(journal, &past, &Tree::find(&past, true)?)?;
-        Ok(&survey.taken() | &drained(&survey, &Ownership::read(journal, &past)?)?)
+        Ok(&survey.taken() | &drained(&past, &survey, &Ownership::read(journal, &past)?)?)
     };
     // A missing record could be an excuse, and has a message of its own.
     check(journal, &survey().map_err(RollbackError::at::<io::Error>(&journal.directory))?)
@@ -30,12 +35,21 @@ pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), R
 }
 
 /// The names from which another program has taken the bytes, and left the file.
-fn drained(survey: &Survey, ownership: &Ownership) -> io::Result<BTreeSet<PathBuf>> {
+fn drained(past: &Past, survey: &Survey, ownership: &Ownership) -> io::Result<BTreeSet<PathBuf>> {
+    let files = survey.0.values().filter_map(|it| it.occupant);
+    let mut receipts = BTreeMap::from_iter(files.map(|it| (it, Account::default())));
+    log::read_into(&mut receipts, &past.epochs, &past.successors)?;
     let mut paths = BTreeSet::new();
-    for output in survey.0.values() {
+    for output in survey.0.values().filter(|it| !it.is_restored) {
         for file in output.files.iter().chain(output.occupant.iter().filter(|it| !output.files.contains(it)))
         {
             paths.extend(ownership.was_drained(*file, &output.path)?.then(|| output.path.clone()));
+        }
+        let Some(file) = output.occupant else { continue };
+        match ownership.was_cut_short(file, &output.path, &receipts[&file]) {
+            // The job has made it unreadable, or it has just gone, which the rollback will find.
+            Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {}
+            is_short => paths.extend(is_short?.then(|| output.path.clone())),
         }
     }
     Ok(paths)
@@ -85,7 +99,12 @@ pub(super) fn list_lost_work(
     if list != before {
         journal.write_redone(&list).map_err(&failed)?;
     }
-    note_missed(journal, &(&survey.taken() | &drained(&survey, ownership).map_err(&failed)?))?;
+    if journal.stops_if_taken {
+        note_missed(
+            journal,
+            &(&survey.taken() | &drained(&names.past, &survey, ownership).map_err(&failed)?),
+        )?;
+    }
     let mut counts = BTreeMap::<PathBuf, usize>::new();
     survey.taken().iter().for_each(|path| *counts.entry(parent(path).into()).or_default() += 1);
     names
@@ -101,7 +120,10 @@ pub(super) fn list_lost_work(
     };
     let expected = survey.0.iter().filter(|(name, it)| !it.is_emptied && is_new_file(*name));
     names.expected = expected.map(|(name, _)| name.clone()).collect();
-    Survey::close(&names.past).map_err(failed)
+    let is_old = |directory| names.is_wanted(directory);
+    awaited::list(&names.own, &survey, |name| names.past.entry(name), is_old).map_err(&failed)?;
+    names.claims = Claims::begin(&names.past, &names.tree).map_err(failed)?;
+    Ok(())
 }
 
 /// For files that have gone since [`check_first`]. The rollback has begun, so it ends before the job stops.

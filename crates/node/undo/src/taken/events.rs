@@ -13,6 +13,8 @@ use std::io;
 pub(crate) enum Event {
     /// The job has made or changed this file there. It alone is recorded after the fact. None if the file was gone at once.
     Placed(Option<FileId>),
+    /// A rollback that has not ended has put the snapshot's file there, in the place of what was `Placed`.
+    Restored(FileId),
     /// The job may have put this file in the place of another.
     Arriving(FileId),
     /// It may have done so more than once.
@@ -40,7 +42,7 @@ pub(super) const EXCUSES: [&str; 5] = [ARRIVING, "arriving-again", EMPTIED, EMPT
 impl Event {
     pub(crate) fn key(self, name: &Name) -> Key {
         let kind = match self {
-            Self::Placed(_) => PLACED,
+            Self::Placed(_) | Self::Restored(_) => PLACED,
             Self::Arriving(_) => ARRIVING,
             Self::ArrivingAgain => "arriving-again",
             Self::Emptied => EMPTIED,
@@ -77,8 +79,7 @@ impl RefillLock {
     }
 
     fn remove(&self, kind: &str) -> io::Result<()> {
-        let record = cutline_private::Anchor::private(&self.records.path(&Key::of_name(&self.name, kind)));
-        unless_absent(record.and_then(|it| std::fs::remove_file(&*it))).map(drop)
+        self.records.remove(&Key::of_name(&self.name, kind)).map(drop)
     }
 }
 

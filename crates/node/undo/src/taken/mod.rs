@@ -5,18 +5,30 @@
 //! makes the job's own doing look like another's. `journal/taken-output.md` has the design.
 //!
 //! - `events` is what is recorded about a name, by `recorder::name_events`.
-//! - `survey` compares that with the directories.
+//! - `turns` has what the last call on a name has left there.
+//! - `survey` compares both with the directories.
+//! - `claims` keeps them true during a rollback.
+//! - `awaited` lists the paths that the job has to create again.
 //! - `redone` lists the paths of lost work for as long as the job runs.
 
+pub(crate) mod awaited;
+pub(crate) mod claims;
 pub(crate) mod events;
 mod redone;
 mod survey;
+pub(crate) mod turns;
 
 pub use redone::{Redone, RedoneList};
 use std::collections::BTreeSet;
-use std::fmt;
 use std::path::PathBuf;
+use std::{fmt, io};
 pub use survey::{Output, Survey};
+
+/// For what a rollback adds to the records. It may be all that can make room on their disk.
+fn unless_full(result: io::Result<()>) -> io::Result<()> {
+    use io::ErrorKind::{QuotaExceeded, StorageFull};
+    result.or_else(|it| if matches!(it.kind(), StorageFull | QuotaExceeded) { Ok(()) } else { Err(it) })
+}
 
 /// Why the job stops under `--if-taken stop`.
 #[derive(Debug)]

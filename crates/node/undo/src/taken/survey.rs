@@ -1,11 +1,11 @@
 //! Compares the names at which the job has placed files with what is there now.
 
 use super::events::{EMPTIED, EMPTIED_AGAIN, EXCUSES, Event, MISSED, PLACED, REFILLED, RefillLock};
-use crate::disk;
+use super::turns::Story;
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::past::Past;
-use crate::record::{Key, Location, Name};
+use crate::record::{Location, Name};
 use crate::records::Records;
 use crate::tree::Tree;
 use cutline_protocol::{Epoch, Incarnation};
@@ -29,6 +29,8 @@ pub struct Output {
     pub is_emptied: bool,
     /// That is the last that it is known to have done there.
     pub is_removed_by_job: bool,
+    /// An interrupted rollback has put the snapshot's file there.
+    pub is_restored: bool,
 }
 
 #[derive(Default)]
@@ -37,7 +39,7 @@ pub struct Survey(pub BTreeMap<Name, Output>);
 /// For each name, with the records that each event is from.
 type Events<'a> = BTreeMap<Name, Vec<(&'a Records, Event)>>;
 
-enum Look {
+pub(super) enum Look {
     /// The directory's status, and what the name leads to.
     In(Box<Status>, Option<FileId>),
     NoDirectory,
@@ -72,23 +74,10 @@ impl Survey {
         }
     }
 
-    /// For a rollback. It leaves out the epochs that an earlier attempt has [begun to undo](Self::close).
+    /// For a rollback. An earlier attempt has [withdrawn](super::claims) the claims to what it has changed.
     pub(crate) fn of_lost_work(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<Self> {
-        let mut epochs = Vec::new();
-        for records in &past.epochs {
-            epochs.extend(records.read::<()>(&surveyed_key())?.is_none().then(|| records.clone()));
-        }
-        Self::take(journal, (past, tree), read(&epochs, &[PLACED, MISSED], past)?, None)
-    }
-
-    /// Comes before the rollback changes anything, since its own removals would pass for another program's.
-    pub(crate) fn close(past: &Past) -> io::Result<()> {
-        let mut changed = BTreeSet::new();
-        for records in &past.epochs {
-            records.create(&surveyed_key(), &())?;
-            changed.extend([records.shard(&surveyed_key()), records.directory.clone()]);
-        }
-        disk::sync_all(&changed, &mut Default::default())
+        super::claims::complete(past, tree)?;
+        Self::take(journal, (past, tree), read(&past.epochs, &[PLACED, MISSED], past)?, None)
     }
 
     pub fn taken(&self) -> BTreeSet<PathBuf> {
@@ -111,6 +100,7 @@ impl Survey {
         };
         let excuses = read(&epochs, &EXCUSES, past)?;
         let excuses_of = |name: &Name| excuses.get(name).map_or(&[][..], |it| it);
+        let stories = if claims.is_empty() { BTreeMap::new() } else { Story::all(past)? };
         let mut survey = Self::default();
         for ((name, claims), look) in claims.into_iter().zip(looks) {
             let Some((way, _, first_path)) = way_to(past, &name) else { continue };
@@ -118,7 +108,7 @@ impl Survey {
             for (records, event) in claims.iter().chain(excuses_of(&name)) {
                 may_be_any |= leaves_file_unknown(*event, &claims);
                 match (*event, &look) {
-                    (Event::Placed(Some(file)) | Event::Arriving(file), _) => {
+                    (Event::Placed(Some(file)) | Event::Restored(file) | Event::Arriving(file), _) => {
                         files.insert(past.successors.of(file, records.incarnation));
                     }
                     (Event::Refilled { is_ordered }, look) if live.is_none() => {
@@ -135,6 +125,21 @@ impl Survey {
                 is_emptied = !is_gone_after_refill((past, tree), &name, list)?;
             }
             let may_be_moving = || way.iter().flat_map(|it| excuses_of(it)).any(|it| it.1.shows_removal());
+            let now = |look: &Look| match look {
+                Look::In(_, file) => Some(*file),
+                Look::NoDirectory if live.is_none() || !may_be_moving() => Some(None),
+                Look::NoDirectory | Look::Impossible => None,
+            };
+            let mut missed = stories.get(&name).and_then(|it| it.taken_from(past, now(&look)));
+            if let Some(list) = live.filter(|_| missed.is_some()) {
+                // The steps have to be the same before and after a look.
+                let earlier = list()?;
+                let before = Story::of(&earlier, &name)?;
+                let again = self::look(past, tree, &name)?;
+                let is_same_look = matches!(look, Look::In(..)) == matches!(again, Look::In(..));
+                let is_steady = is_same_look && before.is_same_as(&Story::of(&list()?, &name)?);
+                missed = before.taken_from(past, now(&again)).filter(|_| is_steady);
+            }
             let (occupant, is_gone) = match look {
                 Look::In(_, Some(file)) => (Some(file), !may_be_any && !files.contains(&file)),
                 Look::In(_, None) => (None, !is_emptied),
@@ -160,7 +165,8 @@ impl Survey {
                 epochs,
                 files,
                 occupant,
-                taken_from: taken_from.min(),
+                taken_from: taken_from.chain(missed).min(),
+                is_restored: claims.iter().any(|it| matches!(it.1, Event::Restored(_))),
                 is_emptied,
             };
             survey.0.insert(name, output);
@@ -187,10 +193,6 @@ fn leaves_file_unknown(event: Event, claims: &[(&Records, Event)]) -> bool {
         Event::Placed(None) | Event::ArrivingAgain => true,
         event => event.shows_removal(),
     }
-}
-
-fn surveyed_key() -> Key {
-    Key::of_file(FileId(0), "surveyed")
 }
 
 fn read<'a>(epochs: &'a [Records], kinds: &[&str], past: &Past) -> io::Result<Events<'a>> {
@@ -223,7 +225,7 @@ fn way_to<'a>(past: &'a Past, name: &Name) -> Option<(Vec<&'a Name>, FileId, Pat
     None
 }
 
-fn look(past: &Past, tree: &Tree, name: &Name) -> io::Result<Look> {
+pub(super) fn look(past: &Past, tree: &Tree, name: &Name) -> io::Result<Look> {
     let is_the_same = |root| tree.has(root) && tree.stand_ins.get(&root).is_none_or(|it| *it == root);
     if !way_to(past, name).is_some_and(|(_, root, _)| is_the_same(root)) {
         return Ok(Look::Impossible);

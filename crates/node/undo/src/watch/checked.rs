@@ -36,11 +36,10 @@ impl Checked {
 
 impl Watch {
     /// A program may also announce a file that it has only flushed, or end without closing it. Such a file counts until
-    /// the job has caught up there before the snapshot `open_until`. Without one, others may edit open files as they like.
-    fn describe(&self, Mark { hash, path, state, .. }: Mark, open_until: Option<Epoch>) -> Option<Checked> {
-        let is_redone = open_until.is_some_and(|floor| state.caught_up_at.is_none_or(|it| it >= floor));
-        // Others rotate a log that is held open.
-        let counts = state.minds_edits() || (is_redone && !state.has_other_writers && !state.is_log);
+    /// the job has caught up there before the snapshot `floor`.
+    fn describe(&self, Mark { hash, path, state, .. }: Mark, floor: Epoch) -> Option<Checked> {
+        let is_redone = state.caught_up_at.is_none_or(|it| it >= floor);
+        let counts = state.minds_edits() || (is_redone && !state.has_other_writers);
         let kept = state.kept.filter(|_| counts)?;
         Some(Checked {
             path,
@@ -57,17 +56,14 @@ impl Watch {
 
     pub(crate) fn all_checked(&self) -> io::Result<Vec<Checked>> {
         let floor = if self.is_empty() { Epoch(0) } else { self.journal.floor()? };
-        let describe = |mark: Mark| {
-            let counts_open = self.journal.stops_if_taken || mark.state.may_lack_closes;
-            self.describe(mark, counts_open.then_some(floor))
-        };
+        let describe = |mark: Mark| self.describe(mark, floor);
         self.peek_all().filter_map(|mark| mark.map(describe).transpose()).collect()
     }
 
     /// For a process of the job, which then reads all that it writes over.
     pub(crate) fn checked(&self, file: FileId) -> io::Result<Option<Checked>> {
         let Some(hash) = (if self.is_empty() { None } else { self.hash_of(file)? }) else { return Ok(None) };
-        let checked = self.peek(hash)?.and_then(|it| self.describe(it, Some(Epoch(u64::MAX))));
+        let checked = self.peek(hash)?.and_then(|it| self.describe(it, Epoch(u64::MAX)));
         Ok(checked.filter(|it| it.file == file && it.left_open_at.is_none_or(|lost| lost < OPEN_BYTES_MAX)))
     }
 

@@ -1,0 +1,141 @@
+//! Keeps the job's claims to names true while a rollback is under way, so that another attempt can rely on them.
+
+use super::events::{Event, MISSED, PLACED};
+use super::survey::{Look, look};
+use super::turns::{CHANGING, Intent, LEFT, State, Step, Story};
+use crate::disk;
+use crate::identity::{FileId, Inode};
+use crate::past::Past;
+use crate::record::{Key, Name};
+use crate::records::Records;
+use crate::tree::Tree;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
+
+/// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
+pub(crate) fn complete(past: &Past, tree: &Tree) -> io::Result<()> {
+    if has_begun(past)? {
+        return Ok(());
+    }
+    let (stories, mut calls) = (Story::all(past)?, BTreeMap::<_, Vec<_>>::new());
+    for (name, story) in &stories {
+        if let Some(last @ (_, _, Step { call, state: State::Changing(intent, found), .. })) =
+            story.latest().last()
+            && let Look::In(_, now) = look(past, tree, name)?
+        {
+            calls.entry(call).or_default().push((*intent, *found, now, last));
+        }
+    }
+    for names in calls.values() {
+        let of = |intent| names.iter().find(|it| it.0 == intent);
+        let Some(&(_, found, now, (records, name, step))) = of(Intent::Fill) else { continue };
+        // A file that is being renamed has one of its two names, whenever the process dies.
+        let file = match of(Intent::Empty) {
+            Some(&(_, moved, at_source, _)) => moved.filter(|_| at_source != moved),
+            None => now.filter(|_| now != found),
+        };
+        if let Some(file) = file {
+            claim(
+                records,
+                name,
+                Event::Placed(Some(file)),
+                Step { state: State::Filled(Some(file)), ..*step },
+            )?;
+        }
+    }
+    Ok(())
+}
+
+fn claim(records: &Records, name: &Name, event: Event, step: Step) -> io::Result<()> {
+    let claim = || {
+        records.replace_step(name, step)?;
+        records.create(&event.key(name), &(name, event))?;
+        records.remove(&Key::of_name(name, CHANGING)).map(drop)
+    };
+    super::unless_full(claim())
+}
+
+fn begun_key() -> Key {
+    Key::of_file(FileId(0), "surveyed")
+}
+
+fn has_begun(past: &Past) -> io::Result<bool> {
+    past.epochs.iter().try_fold(false, |found, it| Ok(found || it.read::<()>(&begun_key())?.is_some()))
+}
+
+/// The records by which the lost work claims each name.
+#[derive(Default)]
+pub(crate) struct Claims {
+    records: BTreeMap<Name, Vec<(Records, Name)>>,
+    names: BTreeMap<FileId, Vec<Name>>,
+    /// The names whose changes become durable in order with those of the journal.
+    ordered: BTreeSet<Name>,
+}
+
+impl Claims {
+    /// Comes before the rollback changes anything.
+    pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
+        let (mut this, mut changed) = (Self::default(), BTreeSet::new());
+        for records in &past.epochs {
+            records.create(&begun_key(), &())?;
+            changed.extend([records.shard(&begun_key()), records.directory.clone()]);
+            let claimed = records.all::<(Name, Event)>(&[PLACED, MISSED])?.into_iter().map(|it| it.0);
+            let left = records.all::<(Name, Step)>(&[LEFT])?.into_iter();
+            let filled = left.filter(|it| it.1.state != State::Unclaimed).map(|it| it.0);
+            for name in BTreeSet::from_iter(claimed.chain(filled)) {
+                let directory = past.successors.of(name.directory, records.incarnation);
+                this.records
+                    .entry(Name { directory, ..name.clone() })
+                    .or_default()
+                    .push((records.clone(), name));
+            }
+        }
+        let journal = Inode::open(&past.epochs[0].directory)?.ok_or(io::ErrorKind::NotFound)?;
+        for name in this.records.keys() {
+            let Look::In(directory, file) = look(past, tree, name)? else { continue };
+            file.inspect(|it| this.names.entry(*it).or_default().push(name.clone()));
+            let is_beside = directory.inode().0 == journal.glance.inode().0;
+            if is_beside && (journal.file_system.orders_metadata() || journal.file_system.is_remote()) {
+                this.ordered.insert(name.clone());
+            }
+        }
+        disk::sync_all(&changed, &mut Default::default()).map(|()| this)
+    }
+
+    /// Comes before the rollback takes away what is at `name`, which would pass for another program's doing.
+    pub(crate) fn withdraw(&self, name: &Name) -> io::Result<()> {
+        // The steps count only while there is a claim.
+        for kinds in [&[MISSED, PLACED][..], &[LEFT]] {
+            for (records, recorded) in self.records.get(name).into_iter().flatten() {
+                for key in kinds.iter().map(|kind| Key::of_name(recorded, kind)) {
+                    if records.remove(&key)? && !self.ordered.contains(name) {
+                        disk::sync(&records.shard(&key))?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Likewise before it changes or rebuilds `file`.
+    pub(crate) fn withdraw_file(&self, file: FileId) -> io::Result<()> {
+        self.names.get(&file).into_iter().flatten().try_for_each(|name| self.withdraw(name))
+    }
+
+    /// Comes after the rollback has put the snapshot's `file` at `name`, where the lost work had left one.
+    pub(crate) fn renew(&self, past: &Past, (name, path): (&Name, &Path), file: FileId) -> io::Result<()> {
+        let Some((last, recorded)) = self.records.get(name).and_then(|it| it.last()) else { return Ok(()) };
+        // A later attempt puts the file's successors in its place.
+        if past.successors.of(file, last.incarnation) != file {
+            return Ok(());
+        }
+        self.withdraw(name)?;
+        if !self.ordered.contains(name) {
+            disk::sync(disk::parent(path))?;
+        }
+        let state = State::Filled(Some(file));
+        let step = Step { call: 0, epoch: last.epoch, first_found: None, missed: None, state };
+        claim(last, recorded, Event::Restored(file), step)
+    }
+}

@@ -1,0 +1,246 @@
+//! What the job's last call has left at a name, however often and by whichever processes that was emptied and filled.
+//!
+//! The calls on one name take turns under a lock. Each has a record `changing` while it is under way, and then replaces
+//! the record `left`. So without `changing`, the name leads to what `left` says, unless another program has been there.
+//! A call that meets another's `changing` has no working lock, or follows a death. It records `contested`, and then only
+//! the [events](super::events) speak of that name and epoch.
+
+use crate::disk;
+use crate::identity::{FileId, Inode, hash_path};
+use crate::journal::{DirectoryLock, Journal};
+use crate::past::Past;
+use crate::record::{Key, Name};
+use crate::records::Records;
+use cutline_protocol::Epoch;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io;
+
+pub(super) const LEFT: &str = "left";
+pub(super) const CHANGING: &str = "changing";
+const CONTESTED: &str = "contested";
+/// In the order in which they are read while the job runs.
+const KINDS: [&str; 3] = [CHANGING, LEFT, CONTESTED];
+
+/// What a call is about to do with a name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Intent {
+    Empty,
+    Fill,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum State {
+    /// With what the call has found there.
+    Changing(Intent, Option<FileId>),
+    /// The job has no file there, or that is not known.
+    Unclaimed,
+    /// None if it is not known which file that is.
+    Filled(Option<FileId>),
+    Contested,
+}
+
+/// One name's story in one epoch, up to the latest call.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Step {
+    /// The two names of a rename have the same.
+    pub call: u64,
+    /// The caller's. One that lags records in the newest epoch, so that the epochs have the calls in their order.
+    pub epoch: Epoch,
+    /// What the first of the calls has found.
+    pub first_found: Option<FileId>,
+    /// The first epoch whose file a later call has not found.
+    pub missed: Option<Epoch>,
+    pub state: State,
+}
+
+impl Step {
+    fn lacks_its_file(self, found: Option<FileId>) -> bool {
+        matches!(self.state, State::Filled(file) if found.is_none() || (file.is_some() && file != found))
+    }
+}
+
+/// The right to make one call on a name. If it is dropped, the call has not been made.
+pub struct Turn {
+    records: Records,
+    name: Name,
+    step: Step,
+    /// Whether `changing` is this turn's to remove.
+    has_record: bool,
+    is_ordered: bool,
+    /// An [event](super::events) that was recorded for this call alone.
+    pub(crate) excuse: Option<(Records, Key)>,
+    _lock: Option<DirectoryLock>,
+}
+
+impl Turn {
+    /// It fails with `Interrupted` while another call has its turn.
+    pub(crate) fn lock(
+        journal: &Journal,
+        records: &Records,
+        name: &Name,
+    ) -> io::Result<Option<DirectoryLock>> {
+        journal.try_lock_name(records.incarnation, hash_path(&name.name) ^ name.directory.0)
+    }
+
+    /// `found` is what the name has led to since the `lock` was taken.
+    pub(crate) fn begin(
+        (lock, records): (Option<DirectoryLock>, Records),
+        (name, found): (Name, Option<FileId>),
+        (call, epoch, intent): (u64, Epoch, Intent),
+        is_ordered: bool,
+    ) -> io::Result<Self> {
+        let last = records.step(&name, LEFT)?;
+        let missed = last.and_then(|it| it.missed.or(it.lacks_its_file(found).then_some(it.epoch)));
+        let first_found = last.map_or(found, |it| it.first_found);
+        let step = Step { call, epoch, first_found, missed, state: State::Changing(intent, found) };
+        let has_record = records.put_step(&name, CHANGING, step)?;
+        let turn = Self { records, name, step, has_record, is_ordered, excuse: None, _lock: lock };
+        // Without a lock that works, a whole call may have come between the look and the record.
+        if !has_record || turn.records.step(&turn.name, LEFT)? != last {
+            turn.records.put_step(&turn.name, CONTESTED, Step { state: State::Contested, ..step })?;
+        }
+        found.map_or(Ok(()), |_| turn.sync()).map(|()| turn)
+    }
+
+    pub(crate) fn name(&self) -> &Name {
+        &self.name
+    }
+
+    pub(crate) fn call(&self) -> u64 {
+        self.step.call
+    }
+
+    pub(crate) fn intent(&self) -> Option<Intent> {
+        if let State::Changing(intent, _) = self.step.state { Some(intent) } else { None }
+    }
+
+    pub(crate) fn found(&self) -> Option<FileId> {
+        if let State::Changing(_, found) = self.step.state { found } else { None }
+    }
+
+    /// For a call that has succeeded in a process that may record nothing else at the moment.
+    pub fn end_unseen(self, directory: &Inode) -> io::Result<()> {
+        let state = if self.intent() == Some(Intent::Fill) { State::Filled(None) } else { State::Unclaimed };
+        self.end(directory, || Ok(state))
+    }
+
+    /// If this fails, `changing` stays.
+    pub(crate) fn end(
+        mut self,
+        directory: &Inode,
+        state: impl FnOnce() -> io::Result<State>,
+    ) -> io::Result<()> {
+        let had_record = std::mem::take(&mut self.has_record);
+        let state = state()?;
+        if state != State::Unclaimed && !self.is_ordered && !directory.file_system.is_remote() {
+            disk::sync(&directory.magic_link())?;
+        }
+        self.records.replace_step(&self.name, Step { state, ..self.step })?;
+        self.found().map_or(Ok(()), |_| self.sync())?;
+        if had_record {
+            self.records.remove(&Key::of_name(&self.name, CHANGING))?;
+        }
+        if state == State::Unclaimed { Ok(()) } else { self.sync() }
+    }
+
+    /// The record of the name, which comes first, has had the directories above synced.
+    fn sync(&self) -> io::Result<()> {
+        if self.is_ordered {
+            Ok(())
+        } else {
+            disk::sync(&self.records.shard(&Key::of_name(&self.name, LEFT)))
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if self.has_record {
+            // If it stays, the name is contested.
+            let _ = self.records.remove(&Key::of_name(&self.name, CHANGING));
+        }
+    }
+}
+
+impl Records {
+    fn step(&self, name: &Name, kind: &str) -> io::Result<Option<Step>> {
+        let read = || Ok(self.read::<(Name, Step)>(&Key::of_name(name, kind))?.map(|it| it.1));
+        // Another client of the file server may just have replaced it.
+        read().or_else(|_: io::Error| self.refresh(&Key::of_name(name, kind)).and_then(|()| read()))
+    }
+
+    fn put_step(&self, name: &Name, kind: &str, step: Step) -> io::Result<bool> {
+        self.create(&Key::of_name(name, kind), &(name, step))
+    }
+
+    pub(super) fn replace_step(&self, name: &Name, step: Step) -> io::Result<()> {
+        self.remove(&Key::of_name(name, LEFT))?;
+        self.put_step(name, LEFT, step).map(drop)
+    }
+}
+
+/// One name's steps, oldest epoch first, each with the name as it was recorded.
+#[derive(Default)]
+pub(super) struct Story<'a>(pub Vec<(&'a Records, Name, Step)>);
+
+impl<'a> Story<'a> {
+    pub(super) fn all(past: &'a Past) -> io::Result<BTreeMap<Name, Self>> {
+        let mut all = BTreeMap::<_, Self>::new();
+        for records in &past.epochs {
+            for (name, step) in records.all::<(Name, Step)>(&KINDS)? {
+                let directory = past.successors.of(name.directory, records.incarnation);
+                all.entry(Name { directory, ..name.clone() }).or_default().0.push((records, name, step));
+            }
+        }
+        Ok(all)
+    }
+
+    /// While the job runs.
+    pub(super) fn of(epochs: &'a [Records], name: &Name) -> io::Result<Self> {
+        let mut steps = Vec::new();
+        for records in epochs {
+            records.refresh(&Key::of_name(name, LEFT))?;
+            for kind in KINDS {
+                steps.extend(records.step(name, kind)?.map(|it| (records, name.clone(), it)));
+            }
+        }
+        Ok(Self(steps))
+    }
+
+    pub(super) fn is_same_as(&self, other: &Story) -> bool {
+        self.0.iter().map(|it| it.2).eq(other.0.iter().map(|it| it.2))
+    }
+
+    /// The one that counts in each epoch.
+    pub(super) fn latest(&self) -> impl Iterator<Item = &(&'a Records, Name, Step)> {
+        let precedence = |it: &&(_, _, Step)| match it.2.state {
+            State::Contested => 2,
+            State::Changing(..) => 1,
+            State::Unclaimed | State::Filled(_) => 0,
+        };
+        let epochs = self.0.chunk_by(|one, other| one.0.directory == other.0.directory);
+        epochs.filter_map(move |it| it.iter().max_by_key(precedence))
+    }
+
+    /// The first epoch of `past` whose file another program has taken. `now` is what the name leads to, if that is known.
+    pub(super) fn taken_from(&self, past: &Past, now: Option<Option<FileId>>) -> Option<Epoch> {
+        let (mut taken, mut before) = (Vec::new(), None::<(&Records, Step)>);
+        for &(records, _, step) in self.latest() {
+            if step.state != State::Contested {
+                // An agent may have made the file anew from a snapshot.
+                let is_missed = |(earlier, it): &(&Records, Step)| {
+                    it.lacks_its_file(step.first_found)
+                        && (earlier.incarnation == records.incarnation || step.first_found.is_none())
+                };
+                taken.extend(before.filter(is_missed).map(|it| it.1.epoch).into_iter().chain(step.missed));
+            }
+            before = Some((records, step));
+        }
+        if let (Some((records, step @ Step { state: State::Filled(file), .. })), Some(now)) = (before, now) {
+            let state = State::Filled(file.map(|it| past.successors.of(it, records.incarnation)));
+            taken.extend(Step { state, ..step }.lacks_its_file(now).then_some(step.epoch));
+        }
+        taken.into_iter().filter(|epoch| past.epochs.first().is_some_and(|it| it.epoch <= *epoch)).min()
+    }
+}
