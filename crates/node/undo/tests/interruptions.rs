@@ -367,3 +367,29 @@ fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {
     }
     assert!(stops.is_empty(), "{stops:#?}");
 }
+
+/// The first attempt ends at any step, and the script then takes the lost work's file or the one that has been put back.
+#[test]
+fn a_file_that_is_taken_between_two_attempts_at_a_rollback_stops_the_second() {
+    for is_taken in [false, true] {
+        for step in 0.. {
+            let mut job = Job::new();
+            job.journal = job.journal.stopping_if_taken(true);
+            job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
+            let steps = std::cell::Cell::new(0);
+            if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {
+                break;
+            }
+            let log = job.work.join("log");
+            // While the rollback is at work on this very file, its own doing looks the same.
+            let mut find = std::process::Command::new("find");
+            let claims = find.arg(&job.journal.directory).args(["-name", "*.placed"]).output().unwrap();
+            let is_taken = is_taken && !claims.stdout.is_empty();
+            is_taken.then(|| fs::remove_file(&log).unwrap());
+            match job.roll_back(3, || true) {
+                Err(RollbackError::Taken(taken)) => assert!(is_taken && taken.0.contains(&log), "{step}"),
+                result => assert!(!is_taken && result.is_ok(), "step {step}: {result:?}"),
+            }
+        }
+    }
+}

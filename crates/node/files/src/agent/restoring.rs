@@ -150,6 +150,7 @@ impl FileManager {
                 // The watch would take this for a script's doing.
                 let placed = wanted.keys().map(|path| directory.path.join(&**path)).collect();
                 Watch::read(&directory.journal(), incarnation)?.reset(&BTreeSet::new(), &placed)?;
+                directory.journal().end_all_awaiting(incarnation)?;
                 brought.extend(placed);
             }
             let mut placer = Placer::begin(&directory.path, &wanted, |_, _| false, &permit)?;
@@ -319,6 +320,7 @@ impl FileManager {
         journal.forget_before(epoch)?;
         // And so would the watch.
         Watch::read(&journal, incarnation)?.end_all()?;
+        journal.end_all_awaiting(incarnation)?;
         originals.restore(&directory.path, &leaving, &permit)
     }
 

@@ -86,7 +86,8 @@ fn restored_domain(place: &Place) -> Option<Domain> {
 }
 
 fn end_awaiting(place: &Place, domain: Domain) -> io::Result<()> {
-    let end = |_| recorders::journal(domain)?.end_awaiting(settings().incarnation, &place.path);
+    let end =
+        |_| recorders::journal(domain)?.end_awaiting(settings().incarnation, place.directory.id, &place.path);
     restored_domain(place).map_or(Ok(()), end)
 }
 

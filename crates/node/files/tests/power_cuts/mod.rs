@@ -133,7 +133,12 @@ fn a_colleague_may_append_to_a_restored_log_before_the_job_does_however_often_it
 
 #[test]
 fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs() {
-    let stage = Stage::apart_from_its_journal(0);
+    // Unless the disk has been mounted anew, the same calls are those of a script that takes the bytes.
+    loses_the_bytes_after_a_link(Stage::apart_from_its_journal(0).redoing(), false);
+    loses_the_bytes_after_a_link(Stage::apart_from_its_journal(0), true);
+}
+
+fn loses_the_bytes_after_a_link(stage: Stage, is_mounted_anew: bool) {
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());
     let mut rank = node.start(1, Epoch(0)).remove(0);
     rank.ask("patch a 70000 result");
@@ -146,6 +151,7 @@ fn a_file_whose_disk_has_kept_a_later_link_and_lost_the_bytes_is_still_the_jobs(
     let written = file.metadata().unwrap();
     file.set_len(written.len() - 6).and_then(|()| file.set_modified(written.modified().unwrap())).unwrap();
     drop(file);
+    is_mounted_anew.then(|| stage.remount_files());
     node.rewind(Epoch(0)).unwrap();
     assert_eq!(stage.tree(), inputs);
 }

@@ -146,14 +146,15 @@ fn an_edit_that_keeps_the_size_and_time_of_a_file_that_is_made_again_costs_a_res
 }
 
 #[test]
-fn so_does_one_of_a_file_that_the_lost_work_had_not_closed_unless_scripts_are_safe_to_repeat() {
-    let work = ["edit hist", "put 1 2", "put 2 3"];
-    for (stage, goes_on) in [(Stage::with_inputs(0), false), (Stage::with_inputs(0).redoing(), true)] {
-        let mut scene = Scene::on(stage, &["patch hist 0 1"], &work);
-        scene.obey(&work[..2]);
-        edit(&scene.stage, "hist", 0, "X");
-        scene.obey(&work[2..]);
-        assert_eq!(scene.node.file_manager.finish(Block(0)).is_ok(), goes_on);
+fn so_does_one_of_a_file_or_a_log_that_the_lost_work_had_not_closed() {
+    for work in [["edit hist", "put 1 2", "put 2 3"], ["open hist", "write 2", "write 3"]] {
+        for stage in [Stage::with_inputs(0), Stage::with_inputs(0).redoing()] {
+            let mut scene = Scene::on(stage, &["patch hist 0 1"], &work);
+            scene.obey(&work[..2]);
+            edit(&scene.stage, "hist", 0, "X");
+            scene.obey(&work[2..]);
+            scene.node.file_manager.finish(Block(0)).unwrap_err();
+        }
     }
 }
 

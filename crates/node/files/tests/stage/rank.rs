@@ -229,6 +229,9 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
         ["shorten", len] => open[0].set_len(number(len)).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
+        ["try", "rename", from, to] => drop(std::fs::rename(from, to)),
+        ["try", "link", from, to] => drop(std::fs::hard_link(from, to)),
+        ["try", "create", name] => drop(File::create_new(name)),
         ["link", from, to] => std::fs::hard_link(from, to).unwrap(),
         ["resize", name, mebibytes] => writable(name).set_len(number(mebibytes) << 20).unwrap(),
         ["patch", name, offset, text] => {

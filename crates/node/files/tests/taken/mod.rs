@@ -1,5 +1,7 @@
 //! `--if-taken stop`: a script takes a file of lost work, or only seems to have.
 
+mod proofs;
+
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, RunFailure};

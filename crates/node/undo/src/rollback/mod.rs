@@ -90,7 +90,6 @@ fn roll_back_held(
     permit()?;
     taken::check_first(journal, &epochs)?;
     journal.keep_reads(&epochs, target).map_err(&failed)?;
-    crate::taken::awaited::carry_over(journal, incarnation).map_err(&failed)?;
     let (mut notices, restored) = match epochs.is_empty() {
         true => Default::default(),
         // An error that comes of losing the lease is no error of the disk's.
@@ -128,6 +127,7 @@ fn roll_back_held(
         permit().map_err(io::Error::other)
     })
     .map_err(|error| permit().err().unwrap_or(failed(error)))?;
+    crate::taken::awaited::carry_over(journal, incarnation).map_err(&failed)?;
     let named = BTreeSet::from_iter(
         notices
             .iter()

@@ -8,6 +8,7 @@ use crate::disk::parent;
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::receipts::{Account, log};
+use crate::record::Entry;
 use crate::records::Records;
 use crate::taken::claims::Claims;
 use crate::taken::{Redone, Survey, TakenFiles, awaited};
@@ -121,7 +122,8 @@ pub(super) fn list_lost_work(
     let expected = survey.0.iter().filter(|(name, it)| !it.is_emptied && is_new_file(*name));
     names.expected = expected.map(|(name, _)| name.clone()).collect();
     let is_old = |directory| names.is_wanted(directory);
-    awaited::list(&names.own, &survey, |name| names.past.entry(name), is_old).map_err(&failed)?;
+    awaited::list(&names.own, &survey, |name| names.past.entry(name) == Some(Entry::Absent), is_old)
+        .map_err(&failed)?;
     names.claims = Claims::begin(&names.past, &names.tree).map_err(failed)?;
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The paths that lost work has created, until the job creates them again.
+//! The names that lost work has created, until the job creates them again.
 //!
 //! Another program's file that comes there first may be its answer to the lost work. The redone creation would fail on
 //! that file or go on in it, as no run without failures does.
@@ -7,7 +7,7 @@ use super::{Survey, unless_full};
 use crate::disk;
 use crate::identity::{FileId, RawPath, hash_path};
 use crate::journal::Journal;
-use crate::record::{Entry, Key, Name};
+use crate::record::{Key, Name};
 use crate::records::Records;
 use cutline_protocol::Incarnation;
 use serde::{Deserialize, Serialize};
@@ -18,27 +18,40 @@ use std::path::Path;
 const KIND: &str = "awaited";
 
 #[derive(Serialize, Deserialize)]
-struct Awaited {
-    path: RawPath,
-    /// None if the lost work had made it, so that it will be another.
-    directory: Option<FileId>,
-    /// The lost work's file. It stays if it is a directory with others' files, or a log with their lines.
-    file: Option<FileId>,
+enum Spot {
+    /// In a directory of the snapshot, wherever the job moves that.
+    Name(Name),
+    /// In one that the job has to make first. It counts until the job moves a directory.
+    Path(RawPath),
 }
 
-fn key(path: &Path) -> Key {
-    Key::of_file(FileId(hash_path(path)), KIND)
+impl Spot {
+    fn key(&self) -> Key {
+        match self {
+            Self::Name(name) => Key::of_name(name, KIND),
+            Self::Path(path) => Key::of_file(FileId(hash_path(path)), KIND),
+        }
+    }
+
+    fn both(directory: FileId, path: &Path) -> [Self; 2] {
+        let name = Path::new(path.file_name().unwrap_or_default()).into();
+        [Self::Name(Name { directory, name }), Self::Path(path.into())]
+    }
 }
+
+/// With the lost work's file. That stays if it is a directory with others' files, or a log with their lines.
+type Awaited = (Spot, Option<FileId>);
 
 fn moved_key() -> Key {
     Key::of_file(FileId(0), "moved")
 }
 
-fn add(own: &Records, all: impl Iterator<Item = Awaited>) -> io::Result<()> {
+fn add(own: &Records, mut all: impl Iterator<Item = Awaited>) -> io::Result<()> {
     let mut changed = BTreeSet::new();
-    unless_full(all.into_iter().try_for_each(|it| {
-        own.create(&key(&it.path), &it)?;
-        changed.extend([own.shard(&key(&it.path)), own.directory.clone()]);
+    unless_full(all.try_for_each(|it| {
+        if own.create(&it.0.key(), &it)? {
+            changed.extend([own.shard(&it.0.key()), own.directory.clone()]);
+        }
         Ok(())
     }))?;
     disk::sync_all(&changed, &mut Default::default())
@@ -48,41 +61,52 @@ fn add(own: &Records, all: impl Iterator<Item = Awaited>) -> io::Result<()> {
 pub(crate) fn list(
     own: &Records,
     survey: &Survey,
-    entry: impl Fn(&Name) -> Option<Entry>,
+    is_new: impl Fn(&Name) -> bool,
     is_old: impl Fn(FileId) -> bool,
 ) -> io::Result<()> {
-    let created = survey.0.iter().filter(|(name, _)| entry(name) == Some(Entry::Absent));
-    add(
-        own,
-        created.map(|(name, output)| Awaited {
-            path: (&output.first_path).into(),
-            directory: Some(name.directory).filter(|it| is_old(*it)),
-            file: output.occupant,
-        }),
-    )
+    let spot = |name: &Name, path: &Path| match is_old(name.directory) {
+        true => Spot::Name(name.clone()),
+        false => Spot::Path(path.into()),
+    };
+    let created = survey.0.iter().filter(|(name, _)| is_new(name));
+    add(own, created.map(|(name, it)| (spot(name, &it.first_path), it.occupant)))
 }
 
-/// Takes over those that earlier rollbacks have listed, and that the job had not come to.
+/// At a rollback's end: takes over what the job had not come to since earlier ones, and follows remade directories.
 pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
     let last_restored = journal.numbered("undone")?.last().map_or(0, |([by, _], _)| *by);
+    let (own, successor) = (journal.rollback_records(incarnation), journal.successors()?);
     for ([number, _], _) in journal.numbered("incarnation")? {
-        if (last_restored..incarnation.0).contains(&number) {
+        if (last_restored..=incarnation.0).contains(&number) {
             let earlier = journal.rollback_records(Incarnation(number));
             let has_moved = earlier.read::<()>(&moved_key())?.is_some();
-            let all = earlier.all::<Awaited>(&[KIND])?.into_iter();
-            add(
-                &journal.rollback_records(incarnation),
-                all.filter(|it| it.directory.is_some() || !has_moved),
-            )?;
+            // The snapshot may have a file at such a path, in a directory that the lost work went on to replace.
+            for (spot, _) in earlier.all::<Awaited>(&[KIND])?.iter().filter(|_| number != last_restored) {
+                if matches!(spot, Spot::Path(path) if path.symlink_metadata().is_ok()) {
+                    earlier.remove(&spot.key())?;
+                }
+            }
+            let update = |(spot, file)| match spot {
+                Spot::Name(it) => Some((Spot::Name(Name { directory: successor(it.directory), ..it }), file)),
+                path => (!has_moved).then_some((path, file)),
+            };
+            add(&own, earlier.all::<Awaited>(&[KIND])?.into_iter().filter_map(update))?;
         }
     }
     Ok(())
 }
 
 impl Journal {
-    /// Comes before the job puts anything at `path`.
-    pub fn end_awaiting(&self, incarnation: Incarnation, path: &Path) -> io::Result<()> {
-        self.rollback_records(incarnation).remove(&key(path)).map(drop)
+    /// Comes before the job puts anything at `path`, which is in `directory`.
+    pub fn end_awaiting(&self, incarnation: Incarnation, directory: FileId, path: &Path) -> io::Result<()> {
+        let own = self.rollback_records(incarnation);
+        Spot::both(directory, path).iter().try_for_each(|it| own.remove(&it.key()).map(drop))
+    }
+
+    /// Comes before an agent puts the files of another state of the job there.
+    pub fn end_all_awaiting(&self, incarnation: Incarnation) -> io::Result<()> {
+        let own = self.rollback_records(incarnation);
+        own.all::<Awaited>(&[KIND])?.iter().try_for_each(|it| own.remove(&it.0.key()).map(drop))
     }
 
     /// Comes before the job renames a directory, and so brings its own files to other paths.
@@ -98,17 +122,17 @@ impl Journal {
         found: FileId,
     ) -> io::Result<()> {
         let own = self.rollback_records(incarnation);
-        let read = || own.read::<Awaited>(&key(path));
-        // A network client may have it in its cache after another has removed it.
-        if read().is_ok_and(|it| it.is_none()) {
-            return Ok(());
+        for spot in Spot::both(directory, path) {
+            let is_met =
+                || io::Result::Ok(own.read::<Awaited>(&spot.key())?.is_some_and(|it| it.1 != Some(found)));
+            // A network client may have it in its cache after another has removed it.
+            if is_met()? && own.refresh(&spot.key()).and_then(|()| is_met())? {
+                own.refresh(&moved_key())?;
+                if matches!(spot, Spot::Name(_)) || own.read::<()>(&moved_key())?.is_none() {
+                    return self.note_taken(path);
+                }
+            }
         }
-        own.refresh(&key(path)).and_then(|()| own.refresh(&moved_key()))?;
-        let Some(awaited) = read()?.filter(|it| it.file != Some(found)) else { return Ok(()) };
-        let is_the_place = match awaited.directory {
-            Some(then) => self.successor_of(then)? == directory,
-            None => own.read::<()>(&moved_key())?.is_none(),
-        };
-        if is_the_place { self.note_taken(path) } else { Ok(()) }
+        Ok(())
     }
 }

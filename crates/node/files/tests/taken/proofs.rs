@@ -1,0 +1,167 @@
+//! Takings that the job's own calls, its death or an interrupted rollback could hide.
+
+use super::Scene;
+use crate::stage::{self, Shelf, Stage};
+use cutline_files::RollbackError;
+use cutline_protocol::{Block, Epoch};
+use std::time::Duration;
+
+/// What the job does before the snapshot and after it. A `cut` is for a snapshot that does not commit.
+const REFILLINGS: [(&str, &str); 6] = [
+    ("", "append out 1; remove out; cut 2; append out 2"),
+    ("append out 1", "remove out; cut 2; cut 3; child append out 2"),
+    ("", "append out 1; remove out; prepare 2; append out 2; remove out; append out 3"),
+    ("", "append draft 1; rename draft out; append draft 2; rename draft out"),
+    ("", "append out 1; try rename out x"),
+    ("append out 1", "try rename out x; append out 2"),
+];
+
+fn obey(scene: &mut Scene, orders: &str) {
+    for order in orders.split("; ") {
+        match order.strip_prefix("cut ") {
+            Some(epoch) => stage::cut(&mut scene.ranks, Epoch(epoch.parse().unwrap())),
+            None => scene.obey(order),
+        }
+    }
+}
+
+#[test]
+fn a_name_that_the_job_has_removed_or_tried_to_excuses_no_later_taking() {
+    for (saved, lost) in REFILLINGS {
+        for script in ["", "rm out", "cp out new; mv new out"] {
+            for has_lost_power in [false, true] {
+                let mut scene = Scene::new(Stage::sharing_node, saved, "");
+                obey(&mut scene, lost);
+                scene.ranks.clear();
+                has_lost_power.then(|| scene.stage.lose_power(Duration::from_secs(30), true));
+                scene.script(script);
+                if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_does_it_excuse_an_earlier_one() {
+    for (script, later) in [
+        ("mv out seen; echo answer >out", "remove out"),
+        ("mv out seen; echo answer >out", "cut 2; remove out"),
+        ("rm out", "cut 2; cut 3; append out 2; remove out"),
+    ] {
+        let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
+        scene.script(script);
+        obey(&mut scene, later);
+        scene.stops_at("out");
+    }
+}
+
+#[test]
+fn nor_the_taking_of_a_delivery_that_the_job_has_written_into() {
+    let mut scene = Scene::new(Stage::sharing_node, "append out 1", "remove out");
+    scene.script("echo form >out");
+    obey(&mut scene, "cut 2; append out 2");
+    scene.script("rm out");
+    scene.stops_at("out");
+}
+
+#[test]
+fn nor_do_ranks_that_have_raced_to_remove_it() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
+    let mut other = scene.node.start(2, Epoch(1)).remove(1);
+    for _ in 0..200 {
+        [&mut other, &mut scene.ranks[0]].into_iter().for_each(|it| it.tell("remove out"));
+        [&mut other, &mut scene.ranks[0]].into_iter().for_each(|it| drop(it.answer()));
+        scene.obey("append out 1");
+    }
+    drop(other);
+    scene.script("rm out");
+    scene.stops_at("out");
+}
+
+#[test]
+fn a_file_that_is_taken_while_it_is_made_again_under_such_a_name_lets_no_snapshot_commit() {
+    let (saved, lost) = REFILLINGS[3];
+    let mut scene = Scene::new(Stage::sharing_node, saved, lost);
+    scene.restore();
+    scene.obey(lost);
+    scene.script("cp out new; mv new out");
+    stage::cut(&mut scene.ranks, Epoch(2));
+    scene.node.file_manager.save(Block(0), Epoch(2), &mut Shelf::default()).unwrap_err();
+    scene.stops_at("out");
+}
+
+/// Kills the rank after so many calls for `order`, and returns whether `out` is there. None if it is done sooner.
+fn kill_in(scene: &mut Scene, order: &str, calls: u32) -> Option<bool> {
+    let is_stopped = scene.ranks[0].stop_after_name_changes(order, calls);
+    scene.ranks.clear();
+    is_stopped.then(|| scene.stage.path("out").exists())
+}
+
+#[test]
+fn a_file_that_a_rank_has_renamed_into_place_is_missed_at_whichever_call_the_rank_dies() {
+    for calls in 1.. {
+        let mut scene = Scene::new(Stage::sharing_node, "", "append draft 1");
+        let Some(is_there) = kill_in(&mut scene, "rename draft out", calls) else { break };
+        if is_there {
+            scene.script("rm out");
+            scene.stops_at("out");
+        }
+    }
+}
+
+#[test]
+fn one_that_it_has_created_just_before_its_death_counts_as_made_again() {
+    for calls in 1.. {
+        let mut scene = Scene::new(Stage::sharing_node, "", "");
+        let Some(is_there) = kill_in(&mut scene, "truncate out", calls) else { break };
+        if is_there {
+            scene.restore();
+            scene.obey("truncate out");
+            scene.script("rm out");
+            scene.node.file_manager.finish(Block(0)).unwrap_err();
+        }
+    }
+}
+
+#[test]
+fn a_file_that_a_script_has_cut_short_was_taken_whether_or_not_the_job_has_it_open() {
+    let (head, tail, all) =
+        ("tail -c 2 out >../rest$$; cat ../rest$$ >out; rm ../rest$$", "truncate -s 2 out", ": >out");
+    for (lost, later) in [
+        ("patch out 0 12; patch out 2 34", "patch out 4 56"),
+        ("append out 12; append out 34", "append out 56"),
+        ("child append out 12; child append out 34", "child append out 56"),
+        ("edit out; put 0 12; put 2 34; put 4 5", "put 5 6"),
+        ("open out; write 12; write 34", "write 56"),
+    ] {
+        for script in [head, tail, all] {
+            for later in ["", later] {
+                let mut scene = Scene::new(Stage::sharing_node, "", lost);
+                scene.script(script);
+                scene.obey(later);
+                scene.stops_at("out");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_redone_creation_that_meets_another_programs_file_lets_no_job_end() {
+    for (lost, creation, name) in [
+        ("scratch out; shut; remove out", "try create out", "out"),
+        ("truncate out", "patch out 0 1", "out"),
+        ("link a out", "try link a out", "out"),
+        ("mkdir new; truncate new/out", "try create new/out", "new/out"),
+    ] {
+        for losses in [1, 2] {
+            let mut scene = Scene::new(Stage::sharing_node, "", lost);
+            (0..losses).for_each(|_| scene.restore());
+            name.contains('/').then(|| scene.obey("mkdir new"));
+            scene.script(&format!("echo answer >{name}"));
+            scene.obey(creation);
+            assert!(scene.node.file_manager.finish(Block(0)).is_err(), "{lost}, {losses}");
+            scene.ranks.clear();
+            assert!(matches!(scene.node.rewind(Epoch(1)), Err(RollbackError::Taken(_))), "{lost}");
+        }
+    }
+}
