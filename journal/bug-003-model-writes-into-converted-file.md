@@ -32,6 +32,8 @@ The tests are `an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed
 **What times and sizes missed** was a file open on a file server, an edit that keeps the size on FUSE, one within a tick of the clock (8 of 36 at random times), and files with several writers.
 [Receipts](receipts.md) now find those before a commit and at the end, and have replaced the look at an open file's time. The tests are in `crates/node/files/tests/receipts`.
 
+An open log, and under `--if-taken redo` any file that the lost work had not closed, are compared too. The test is `so_does_one_of_a_file_or_a_log_that_the_lost_work_had_not_closed`.
+
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -29,4 +29,20 @@ To hide the trigger alone is no cure either. The month's last days would then st
 
 **What was left open, since.** The run now stops by default, and the user says which kind of script it is: see [taken-output.md](taken-output.md).
 
+The takings that its first records missed have tests in `crates/node/files/tests/taken/proofs.rs` and `crates/node/undo/tests/interruptions.rs`.
+
+## What no record can show
+In each pair below, both histories leave the same journal and the same directories, and only the second has a script. To stop would end the first, which is an ordinary loss.
+
+| With no script | With one |
+|---|---|
+| A rank records that it will create `done`, and dies before the call. | It dies just after the call, and a script removes `done`. |
+| A rank or a rollback records that it will remove `out`, and dies just after the call. | It dies before the call, and a script removes `out`. |
+| A rank writes `out`, and the power is cut before the disk has the bytes. | The disk has them, a script takes them and empties `out`, and then the power is cut. |
+| A file server's client dies with the bytes of an open `out` in its cache. | It has sent them, and a script has taken them and emptied `out`. |
+
+No call changes a name and writes a record at once, so moving the record only moves the gap. Making each file under a hidden name and renaming it would close the first gap, but that is another call than the
+program's: a watcher sees a move, and NFS has no rename that fails if the name is taken. The directory's time moves with every other name in it. Likewise no call writes bytes and makes them durable before a
+script can read them. A sync at each close would shorten the last two gaps to the length of that sync, and leave them open.
+
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -30,6 +30,22 @@ deliveries and edits stand when it is repeated, and they would be hours old when
 **Cost, counted and not timed.** One symbolic link for each new name, each removal, and each older file that is changed in an epoch; three for a rename; and three lookups for a creation.
 Where the journal is on another disk, or on a local file system other than ext4 and XFS, each of those is also synced once for a name and epoch. One agent reads these records at each snapshot.
 
+## What the last call has left
+Those excuses say too much. One stood for the rest of its epoch after a race or a failed call, for all later epochs, and for any file that a script put in the place of the job's.
+So the job's calls on one name also **take turns**, under a lock on one byte of a file in the journal. A call has a record `changing` while it is under way. It then replaces the record `left`, which says what is
+there now, what the epoch's first call found, and whether any call has missed the file of the one before. The survey walks these through the epochs, and compares the last with the directory.
+A rank that has missed a snapshot records in the newest epoch, so the order holds. A call that fails takes its excuse back.
+
+If a call meets another's `changing`, the lock does not reach that machine or its holder has died. The name is then `contested`, and only the excuses speak of it in that epoch. So a lock that
+does not work makes the survey blind, and not wrong. The cost, counted, is a lock, two links and up to two removals for each name of each call, and up to four syncs where records are not ordered.
+
+- **A rank that dies in its call** leaves `changing`. The rollback claims the name if a new file is there. A file that was being renamed has one of its two names, so if it has neither, it was taken.
+- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one just before it changes that name or file, and claims what it has put back.
+- **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log has shrunk, and lacks one of the job's runs at any offset.
+  Whether the job has the file open no longer matters. Other bytes in the place of the job's are an edit, which is set aside.
+- **A redone creation that meets another program's file** went on with `EEXIST`, or in that file. That is a paused plain run only if the file is no answer to the lost work, which nobody knows.
+  So the rollback lists the names that the lost work had created, the job's next creation ends each entry, and a creation that finds a file there first stops the run.
+
 ## Answers to a request that stays in place
 Nothing is taken then, so only the answers show. The first rule was: a name for which lost work had waited may bring one foreign file, and a second stops the run.
 It stopped two of the first three runs beside a script that waits for `cutline confirm`, which is the cure that the message names. Such a script answers only after a snapshot.
@@ -39,12 +55,11 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 - The rollback noted a name as taken if it was empty when its turn came. But the rollback moves directories back before that. The tests in which ranks change files at random found this at once, after their default had become `stop`.
 - `arriving` held the file that the rank had seen under the old name. Another rank can replace that just before the call. Now the file counts only if a claim confirms it.
 - A name was claimed as soon as its file had a record. Fortran opens inputs for writing too, so replacing one would have stopped the run. Now the first write claims it.
+- A listed name was first known by its path. The tests that change files at random moved its directory, filled it there, and moved that back.
 
 ## Limits
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
 - A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`, if the lost work had not begun to wait, as for any delivery,
   or if the model treats the answer like a steering file.
   A file that is always there, and is answered in place, is a steering file too. And a request that another rank wrote is like any output that other ranks write beside a script that waits for `confirm`.
-- A name stays excused for the rest of its epoch if two of the job's calls have raced to remove it, or one has failed to. It also is if the job has removed it in another epoch that is lost too, and,
-  after a power cut where records are not ordered, if the job has removed it and made it again.
-- A process that dies between a creation and its claim leaves that one name unclaimed. Between an interrupted rollback and its repetition, the first one's removals cannot be told from a script's.
+- What an interrupted call or a power cut hides is argued on [B4's page](bug-004-directory-archived-twice.md#what-no-record-can-show).

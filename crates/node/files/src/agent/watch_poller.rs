@@ -84,6 +84,9 @@ impl FileManager {
                 permit()?;
                 taken::check(&journal, self.places.stops_if_taken, (&survey, &list))?;
                 self.keep_made_again(&journal, (incarnation, THE_END), &survey)?;
+            } else if list.is_empty() {
+                // A rank may have noted something under a name at which the lost work had left no file.
+                taken::check(&journal, self.places.stops_if_taken, (&Survey::default(), &list))?;
             }
             let watch = Watch::read(&journal, incarnation)?;
             let brought = self
