@@ -146,6 +146,17 @@ fn a_file_that_a_script_has_cut_short_was_taken_whether_or_not_the_job_has_it_op
 }
 
 #[test]
+fn the_jobs_own_file_in_a_directory_that_a_rollback_has_made_again_is_nobody_elses() {
+    let mut scene = Scene::new(Stage::sharing_node, "mkdir jan", "truncate jan/out; remove jan");
+    scene.restore();
+    scene.obey("truncate jan/out");
+    scene.commit();
+    scene.restore();
+    scene.obey("truncate jan/out");
+    scene.node.file_manager.finish(Block(0)).unwrap();
+}
+
+#[test]
 fn a_redone_creation_that_meets_another_programs_file_lets_no_job_end() {
     for (lost, creation, name) in [
         ("scratch out; shut; remove out", "try create out", "out"),

@@ -5,7 +5,7 @@
 
 use super::{Survey, unless_full};
 use crate::disk;
-use crate::identity::{FileId, RawPath, hash_path};
+use crate::identity::{FileId, Inode, RawPath, hash_path};
 use crate::journal::Journal;
 use crate::record::{Key, Name};
 use crate::records::Records;
@@ -83,7 +83,7 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
             // The snapshot may have a file at such a path, in a directory that the lost work went on to replace.
             for (spot, _) in earlier.all::<Awaited>(&[KIND])?.iter().filter(|_| number != last_restored) {
                 if matches!(spot, Spot::Path(path) if path.symlink_metadata().is_ok()) {
-                    earlier.remove(&spot.key())?;
+                    end(&earlier, spot)?;
                 }
             }
             let update = |(spot, file)| match spot {
@@ -93,6 +93,21 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
             add(&own, earlier.all::<Awaited>(&[KIND])?.into_iter().filter_map(update))?;
         }
     }
+    // The job would not end these, and the next rollback would take them over.
+    for (spot, _) in own.all::<Awaited>(&[KIND])? {
+        if matches!(&spot, Spot::Name(it) if successor(it.directory) != it.directory) {
+            end(&own, &spot)?;
+        }
+    }
+    Ok(())
+}
+
+/// A power cut must not bring it back once a commit has the job's file there.
+fn end(own: &Records, spot: &Spot) -> io::Result<()> {
+    let is_ordered = |it: Inode| it.file_system.orders_metadata() || it.file_system.is_remote();
+    if own.remove(&spot.key())? && !Inode::open(&own.directory)?.is_some_and(is_ordered) {
+        disk::sync(&own.shard(&spot.key()))?;
+    }
     Ok(())
 }
 
@@ -100,18 +115,22 @@ impl Journal {
     /// Comes before the job puts anything at `path`, which is in `directory`.
     pub fn end_awaiting(&self, incarnation: Incarnation, directory: FileId, path: &Path) -> io::Result<()> {
         let own = self.rollback_records(incarnation);
-        Spot::both(directory, path).iter().try_for_each(|it| own.remove(&it.key()).map(drop))
+        Spot::both(directory, path).iter().try_for_each(|it| end(&own, it))
     }
 
     /// Comes before an agent puts the files of another state of the job there.
     pub fn end_all_awaiting(&self, incarnation: Incarnation) -> io::Result<()> {
         let own = self.rollback_records(incarnation);
-        own.all::<Awaited>(&[KIND])?.iter().try_for_each(|it| own.remove(&it.0.key()).map(drop))
+        own.all::<Awaited>(&[KIND])?.iter().try_for_each(|it| end(&own, &it.0))
     }
 
     /// Comes before the job renames a directory, and so brings its own files to other paths.
     pub fn note_directory_moved(&self, incarnation: Incarnation) -> io::Result<()> {
-        self.rollback_records(incarnation).create(&moved_key(), &()).map(drop)
+        let own = self.rollback_records(incarnation);
+        if own.create(&moved_key(), &())? {
+            disk::sync(&own.shard(&moved_key())).and_then(|()| disk::sync(&own.directory))?;
+        }
+        Ok(())
     }
 
     /// For a call that would have created `path` in `directory`, and has `found` a file there. It may stop the job.

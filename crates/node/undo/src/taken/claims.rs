@@ -76,21 +76,23 @@ pub(crate) struct Claims {
 impl Claims {
     /// Comes before the rollback changes anything.
     pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
-        let (mut this, mut changed) = (Self::default(), BTreeSet::new());
+        let (mut this, mut changed, mut all_claimed) = (Self::default(), BTreeSet::new(), BTreeSet::new());
         for records in &past.epochs {
             records.create(&begun_key(), &())?;
             changed.extend([records.shard(&begun_key()), records.directory.clone()]);
             let claimed = records.all::<(Name, Event)>(&[PLACED, MISSED])?.into_iter().map(|it| it.0);
-            let left = records.all::<(Name, Step)>(&[LEFT])?.into_iter();
-            let filled = left.filter(|it| it.1.state != State::Unclaimed).map(|it| it.0);
-            for name in BTreeSet::from_iter(claimed.chain(filled)) {
+            let claimed = BTreeSet::from_iter(claimed);
+            let steps = records.all::<(Name, Step)>(&[LEFT, CHANGING])?.into_iter().map(|it| it.0);
+            for name in &claimed | &steps.collect() {
                 let directory = past.successors.of(name.directory, records.incarnation);
+                all_claimed.extend(claimed.contains(&name).then(|| Name { directory, ..name.clone() }));
                 this.records
                     .entry(Name { directory, ..name.clone() })
                     .or_default()
                     .push((records.clone(), name));
             }
         }
+        this.records.retain(|name, _| all_claimed.contains(name));
         let journal = Inode::open(&past.epochs[0].directory)?.ok_or(io::ErrorKind::NotFound)?;
         for name in this.records.keys() {
             let Look::In(directory, file) = look(past, tree, name)? else { continue };
@@ -106,7 +108,7 @@ impl Claims {
     /// Comes before the rollback takes away what is at `name`, which would pass for another program's doing.
     pub(crate) fn withdraw(&self, name: &Name) -> io::Result<()> {
         // The steps count only while there is a claim.
-        for kinds in [&[MISSED, PLACED][..], &[LEFT]] {
+        for kinds in [&[MISSED, PLACED][..], &[LEFT, CHANGING]] {
             for (records, recorded) in self.records.get(name).into_iter().flatten() {
                 for key in kinds.iter().map(|kind| Key::of_name(recorded, kind)) {
                     if records.remove(&key)? && !self.ordered.contains(name) {
