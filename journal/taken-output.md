@@ -55,6 +55,8 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 - The rollback noted a name as taken if it was empty when its turn came. But the rollback moves directories back before that. The tests in which ranks change files at random found this at once, after their default had become `stop`.
 - `arriving` held the file that the rank had seen under the old name. Another rank can replace that just before the call. Now the file counts only if a claim confirms it.
 - A name was claimed as soon as its file had a record. Fortran opens inputs for writing too, so replacing one would have stopped the run. Now the first write claims it.
+- The syncs of a turn lengthened the time between a creation and its note, in which a death made the file pass for a delivery. The turn's records now vouch for it.
+- A log's baseline has only the job's lines. After a second loss the file may no longer count as a log, and the rest then looked like an edit. It is now marked as unknown.
 - A listed name was first known by its path. The tests that change files at random moved its directory, filled it there, and moved that back.
 
 ## Limits

@@ -407,11 +407,13 @@ impl Own {
             let found = Inode::open(path).ok().flatten().filter(|it| it.glance.is_regular());
             // The job may have put another directory in that one's place.
             let is_there = || name_at(path).is_some_and(|it| it.directory == *directory);
-            if found
-                .is_some_and(|it| is_foreign(&it.id) && !past.originals.contains_key(&it.id) && is_there())
-            {
-                let name = path.file_name().unwrap_or_default().into();
-                own.waiting.insert(name_hash(&Name { directory: *directory, name }));
+            let found =
+                found.filter(|it| is_foreign(&it.id) && !past.originals.contains_key(&it.id) && is_there());
+            let Some(found) = found else { continue };
+            let name = Name { directory: *directory, name: path.file_name().unwrap_or_default().into() };
+            // A process may die between a creation and its note.
+            if !past.epochs.iter().any(|it| it.shows_filling(&name, found.id).unwrap_or(false)) {
+                own.waiting.insert(name_hash(&name));
             }
         }
         Ok(own)

@@ -139,11 +139,14 @@ fn draft_baseline(
     for it in &checked {
         let (Some(file), account) = (it.open()?, &accounts[&it.file]) else { continue };
         let mut bytes = it.bytes_at(&file, (journal, cut))?;
+        let (size_bytes, mut unknown) = (bytes.size_bytes, account.unknown().clone());
         if it.is_log {
             bytes.size_bytes = account.own_lines_end(Inode::new(&file)?.file_system.is_remote());
+            // After another loss it may no longer count as a log, and the rest must not pass for an edit then.
+            unknown.extend((bytes.size_bytes < size_bytes).then_some(bytes.size_bytes..u64::MAX));
         }
         if it.needs_baseline(bytes.size_bytes) {
-            draft.add((it.file, &file), bytes, account.unknown())?;
+            draft.add((it.file, &file), bytes, &unknown)?;
         }
     }
     Ok(draft)

@@ -170,6 +170,13 @@ impl Records {
         read().or_else(|_: io::Error| self.refresh(&Key::of_name(name, kind)).and_then(|()| read()))
     }
 
+    /// Whether the job has put `file` at `name`, or has died in a call that was to put one there.
+    pub(crate) fn shows_filling(&self, name: &Name, file: FileId) -> io::Result<bool> {
+        let state = |kind| self.step(name, kind).map(|it| it.map(|it| it.state));
+        Ok(matches!(state(CHANGING)?, Some(State::Changing(Intent::Fill, _)))
+            || state(LEFT)? == Some(State::Filled(Some(file))))
+    }
+
     fn put_step(&self, name: &Name, kind: &str, step: Step) -> io::Result<bool> {
         self.create(&Key::of_name(name, kind), &(name, step))
     }
