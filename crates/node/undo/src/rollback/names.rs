@@ -83,6 +83,11 @@ impl<'a> Names<'a> {
         };
         let unrooted = Vec::from_iter(names.wanted.keys().copied().filter(|id| names.depth(*id).is_none()));
         unrooted.iter().for_each(|id| drop(names.wanted.remove(id)));
+        for (id, place) in &names.tree.places {
+            if names.wanted.get(id).is_some_and(|it| it != place) {
+                crate::recorder::reused::check_moved(&names.past, *id, &names.tree.path(*id))?;
+            }
+        }
         names.adopt_replacements()?;
         Ok(names)
     }
@@ -254,7 +259,7 @@ impl<'a> Names<'a> {
         let directory = self.tree.open(name.directory).map_err(&failed)?;
         self.claims.withdraw(name).map_err(&failed)?;
         let unlink = || rustix::fs::unlinkat(&directory.fd, &*name.name, rustix::fs::AtFlags::empty());
-        Tails::keep_rest((&self.past, self.tails.as_ref()), (file, &path), || Ok(unlink()?)).map_err(&failed)
+        Tails::delete(self.tails.as_ref(), (file, &path), || Ok(unlink()?)).map_err(&failed)
     }
 
     pub(super) fn aside_name(&self, name: &Name) -> Name {
