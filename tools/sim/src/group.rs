@@ -171,6 +171,7 @@ impl Group {
         note!(self, "{machine:6}  starts");
         let pid = Pid(self.processes.len());
         let me = Member {
+            host_name: String::new(),
             is_store_in_memory: false,
             is_domain_inferred: self.setup.infers_racks,
             directories: Default::default(),

@@ -146,6 +146,7 @@ impl Setup {
             unix_origin,
             timeouts: cutline_protocol::Timeouts::default().stretched(self.slack),
             new_secret: Default::default(),
+            operator_key: Default::default(),
         }
     }
 }

@@ -11,21 +11,24 @@ mod manual;
 mod mpirun;
 mod nfs;
 mod node_off;
+mod nodes;
 mod progress;
 mod prune;
 #[cfg(test)]
 mod reference;
 mod run;
 mod runtime;
+mod slurm_jobs;
 mod units;
 mod user_requests;
 mod verify;
 mod view;
+mod vouching;
 
 use arguments::{Command, NodeCommand};
 use cutline_protocol::{Epoch, Then};
 use std::process::ExitCode;
-use view::{files, metrics, report, snapshots, status, top};
+use view::{files, metrics, report, snapshots, stack, status, top};
 
 fn main() -> ExitCode {
     let command = arguments::parse(std::env::args_os().collect());
@@ -35,15 +38,21 @@ fn main() -> ExitCode {
 }
 
 /// Returns the exit code.
-fn execute(command: Command) -> anyhow::Result<i32> {
-    hand_over(&command)?;
+fn execute(mut command: Command) -> anyhow::Result<i32> {
+    hand_over(&mut command)?;
     match command {
         Command::Run(arguments) => run::run(*arguments),
-        Command::Agent { dir, node } => run::local::be_node(dir, node),
+        Command::Agent { dir, node, dir_device, dir_inode } => {
+            run::local::be_node(dir, node, (dir_device, dir_inode))
+        }
         Command::Tether { runtime } => {
             handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
         }
         Command::ArchiveIo => done(cutline_agent::archive_io::serve()),
+        Command::ReadStacks { pids } => {
+            answer::write(cutline_agent::stacks::read_as_json(&pids));
+            Ok(0)
+        }
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
         Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
 
@@ -57,6 +66,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Snapshots(about) => done(snapshots::list(&about)),
         Command::Files { settled: _, about } => done(files::list_settled(&about)),
         Command::Confirm { now, about, words } => confirm::confirm(&about, now, &words),
+        Command::Stack { rank, full, about } => stack::show(&about, rank, full),
         Command::Top(about) => done(top::run(&about)),
         Command::Report { output, about } => done(report::write(&about, &output)),
         Command::Metrics { listen, about } => done(metrics::run(&about, listen.as_deref())),
@@ -69,11 +79,12 @@ fn execute(command: Command) -> anyhow::Result<i32> {
     }
 }
 
-/// Returns unless another build has to answer. `run` works out its own directories first.
-fn hand_over(command: &Command) -> anyhow::Result<()> {
+/// Finds the job, and returns unless another build has to answer. `run` works out its own directories first.
+fn hand_over(command: &mut Command) -> anyhow::Result<()> {
     use Command::*;
     match command {
         Snapshots(about) | Status { about, .. } | Files { about, .. } | Report { about, .. } => {
+            slurm_jobs::resolve(about)?;
             handover::before_showing(&about.dir)
         }
         Snapshot(about)
@@ -81,14 +92,23 @@ fn hand_over(command: &Command) -> anyhow::Result<()> {
         | Prune(about)
         | Top(about)
         | Confirm { about, .. }
+        | Stack { about, .. }
         | Drain { about, .. }
         | Metrics { about, .. }
         | Verify { about, .. }
         | Node(NodeCommand::Start { about, .. } | NodeCommand::Off { about, .. }) => {
+            slurm_jobs::resolve(about)?;
             handover::before_using(&about.dir)
         }
         Doctor(options) => handover::before_using(&options.dir),
-        Run(_) | Agent { .. } | Tether { .. } | ArchiveIo | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
+        Run(_)
+        | Agent { .. }
+        | Tether { .. }
+        | ArchiveIo
+        | ReadStacks { .. }
+        | Bench(_)
+        | Key { .. }
+        | Manual { .. } => Ok(()),
     }
 }
 

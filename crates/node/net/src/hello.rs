@@ -17,8 +17,10 @@ pub enum Purpose {
     Copy = 1,
     Output = 2,
     Ledger = 3,
+    /// A command such as `cutline status`, which has only the [operator's key](crate::Key::for_operators).
+    Operator = 4,
     /// Whatever is sent comes back, so that the caller can measure its link.
-    Echo = 4,
+    Echo = 5,
 }
 
 /// Why something that answered cannot be talked to. Trying again will not help.
@@ -73,7 +75,8 @@ pub(crate) async fn answer(
     }
     require_our_version(version)?;
     require_our_build(connection).await?;
-    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger, Purpose::Echo];
+    let purposes =
+        [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger, Purpose::Operator, Purpose::Echo];
     purposes
         .into_iter()
         .find(|purpose| *purpose as u8 == code)
@@ -108,7 +111,7 @@ mod tests {
         let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let socket = TcpStream::connect(door.local_addr().unwrap()).await.unwrap();
         let (accepted, _) = door.accept().await.unwrap();
-        let (mut caller, mut called) =
+        let (mut caller, (mut called, _)) =
             tokio::try_join!(network.secure_outgoing(socket), network.secure_incoming(accepted)).unwrap();
 
         caller.write_all(&[0, 9, 0]).await.unwrap();

@@ -367,3 +367,71 @@ fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {
     }
     assert!(stops.is_empty(), "{stops:#?}");
 }
+
+/// B101. The edit leaves the time of modification as it was.
+#[test]
+fn an_edit_that_comes_at_any_step_of_a_rollback_stays_or_is_kept() {
+    use std::os::unix::fs::FileExt;
+    let ours = vec![b'x'; 3 << 20];
+    for offset in [1, 2 << 20] {
+        for step in 1.. {
+            let job = Job::new();
+            let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("log"));
+            let data = File::options().read(true).write(true).open(&path).unwrap();
+            let file = Inode::new(data.as_fd()).unwrap();
+            recorder.record_inode(&file, None).unwrap();
+            let _ = recorder.save_bytes(file.id, &(0..4), Reach::Exact, || Ok(&data)).unwrap();
+            recorder.begin_change(file.id, file.fd, false).unwrap();
+            data.write_all_at(&ours, 0).unwrap();
+            drop((recorder, data));
+
+            let (count, is_edited) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let edit = || {
+                let file = File::options().write(true).open(&path).unwrap();
+                let modified = file.metadata().unwrap().modified().unwrap();
+                file.write_all_at(b"!", offset).and_then(|()| file.set_modified(modified)).unwrap();
+                is_edited.set(true);
+            };
+            let outcome = job.roll_back(2, || {
+                count.set(count.get() + 1);
+                (count.get() == step).then(edit);
+                true
+            });
+            if !is_edited.get() {
+                outcome.unwrap();
+                job.has_only_the_log("old\n");
+                break;
+            }
+            let places = [job.work.clone(), job.journal.directory.join("doubtful")];
+            let mut files = places.iter().filter_map(|it| fs::read_dir(it).ok()).flatten();
+            let is_kept = files.any(|it| fs::read(it.unwrap().path()).unwrap().contains(&b'!'));
+            assert!(is_kept, "at offset {offset} and step {step}: {outcome:?}");
+        }
+    }
+}
+
+/// The first attempt ends at any step, and the script then takes the lost work's file or the one that has been put back.
+#[test]
+fn a_file_that_is_taken_between_two_attempts_at_a_rollback_stops_the_second() {
+    for is_taken in [false, true] {
+        for step in 0.. {
+            let mut job = Job::new();
+            job.journal = job.journal.stopping_if_taken(true);
+            job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
+            let steps = std::cell::Cell::new(0);
+            if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {
+                break;
+            }
+            let log = job.work.join("log");
+            // While the rollback is at work on this very file, its own doing looks the same.
+            let mut find = std::process::Command::new("find");
+            let claims = find.arg(&job.journal.directory).args(["-name", "*.placed"]).output().unwrap();
+            let is_taken = is_taken && !claims.stdout.is_empty();
+            is_taken.then(|| fs::remove_file(&log).unwrap());
+            match job.roll_back(3, || true) {
+                Err(RollbackError::Taken(taken)) => assert!(is_taken && taken.0.contains(&log), "{step}"),
+                result => assert!(!is_taken && result.is_ok(), "step {step}: {result:?}"),
+            }
+        }
+    }
+}
