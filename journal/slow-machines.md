@@ -52,6 +52,11 @@ there is no spare. A slow link has no such way round, and gets 90 to 210 s.
 
 - A node at 2% of a core was named, then fell silent, and came back as an ordinary spare, since its entry had gone with its membership.
   The coordinator now avoids it for an hour.
+- The disk's probe included its flush, and counted as saturated from 20 ms on. In the chaos tests healthy loop devices took 30 to 60 ms to
+  flush, so idle ones seemed to manage 4 MB/s, and one that was limited to 1 MB/s was never named. Rotating disks would have done the
+  same. The flush now counts only beyond a second, and a probe only beyond 100 ms.
+- The better of the last two probes stood for a saturated disk. One burst of reads then broke the run of evidence. It is now their median.
+- A move took 30 s of evidence without a break. A rationed disk that was slow through most of every snapshot never gave that. Its times now add up.
 
 ## Not seen
 

@@ -99,6 +99,16 @@ fn slowness_that_passes_or_that_no_spare_would_cure_moves_nobody() {
 }
 
 #[test]
+fn a_disk_that_is_slow_again_and_again_is_left_behind_too() {
+    let mut group = lasting(3, 1).running_under(Machine(0));
+    for times in [20, 1].repeat(4) {
+        group.slow_down(Machine(1), Part::Disk, times);
+        group.pass(secs(15));
+    }
+    assert!(!group.hosts().contains(&Machine(1)));
+}
+
+#[test]
 fn an_hour_of_uneven_load_is_named_and_moves_nobody() {
     let mut group = lasting(4, 2).running_under(Machine(0));
     for turn in 0..12 {

@@ -38,6 +38,8 @@ pub(super) struct Slowness {
     since: BTreeMap<(AgentInstance, SlowCause), Time>,
     /// When there last was a sign against each node of the record's list.
     seen_at: BTreeMap<AgentInstance, Time>,
+    /// For how long in all each of them has been slow. A disk may show it only during snapshots.
+    slow_for: BTreeMap<AgentInstance, Duration>,
     announced_at: BTreeMap<(AgentInstance, SlowCause), Time>,
     /// Slow nodes that were then lost, and when. Silence is only the worst form of slowness, so they may be back.
     lost: BTreeMap<AgentInstance, Time>,
@@ -50,13 +52,13 @@ pub(super) struct Slowness {
 impl Coordinator {
     pub(super) fn tend_slow_nodes(&mut self, now: Time) {
         if now - self.slowness.judged_at >= JUDGE_EVERY {
-            self.slowness.judged_at = now;
+            let gap = now - std::mem::replace(&mut self.slowness.judged_at, now);
             let found =
                 outliers::find(&Vec::from_iter(self.members.facts().map(|it| (it.member.life, it.rates))));
             let since = &self.slowness.since;
             self.slowness.since = found.keys().map(|key| (*key, *since.get(key).unwrap_or(&now))).collect();
             self.forget_recovered(now);
-            self.name_outliers(now, found);
+            self.name_outliers(now, gap, found);
         }
         self.members.set_slow(&self.record.slow_nodes);
     }
@@ -169,13 +171,14 @@ impl Coordinator {
             }
         }
         self.record.slow_nodes.retain(|slow| seen_at.contains_key(&slow.life));
+        self.slowness.slow_for.retain(|life, _| seen_at.contains_key(life));
         self.slowness.seen_at = seen_at;
         self.slowness.lost.retain(|_, at| now - *at < PROBATION);
         self.slowness.lost.iter().for_each(|(&life, &at)| self.members.avoid(life, at + PROBATION));
         self.slowness.announced_at.retain(|_, at| now - *at < TEN_MINUTES);
     }
 
-    fn name_outliers(&mut self, now: Time, found: Outliers) {
+    fn name_outliers(&mut self, now: Time, gap: Duration, found: Outliers) {
         for ((life, cause), reason) in found {
             let lasted =
                 (now - self.slowness.since[&(life, cause)]).saturating_sub(self.settings.timeouts.slack());
@@ -184,7 +187,9 @@ impl Coordinator {
             let place = list.iter().position(|it| it.life == life);
             match place.map(|place| (place, &list[place])) {
                 Some((place, known)) if known.cause == cause => {
-                    if known.state == SlowState::Named && lasted >= LASTING && !is_imbalance {
+                    let total = self.slowness.slow_for.entry(life).or_default();
+                    *total += gap.min(lasted);
+                    if known.state == SlowState::Named && *total >= LASTING && !is_imbalance {
                         self.note_lasting(now, place);
                     }
                     continue;
@@ -209,6 +214,7 @@ impl Coordinator {
                 first.insert(now);
                 self.events.push(Event::NodeSlow { node: node.clone(), reason: reason.clone() });
             }
+            self.slowness.slow_for.insert(life, lasted);
             let since_unix_ms = self.settings.unix_ms(self.slowness.since[&(life, cause)]);
             self.record.slow_nodes.retain(|it| it.life != life);
             self.record.slow_nodes.push(SlowNode {

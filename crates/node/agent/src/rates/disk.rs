@@ -16,6 +16,10 @@ use std::time::{Duration, Instant};
 const PROBE_BYTES: usize = 128 << 10;
 const BLOCK_BYTES: usize = 4096;
 const SECTOR_BYTES: u64 = 512;
+/// A probe that takes longer has met the limit of the disk, and not just its latency: a few seeks take far less.
+const SATURATED_AFTER: Duration = Duration::from_millis(100);
+/// Healthy disks differ a thousandfold in how long they take to flush, so that counts only from here on.
+const SLOW_FLUSH: Duration = Duration::from_secs(1);
 /// A disk that completes no write for so long is not slow but hung, which is for the watchdog to say.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
 
@@ -26,6 +30,7 @@ pub(super) struct State {
 }
 
 /// One that is under way.
+#[derive(Clone, Copy)]
 struct Probe {
     device: u64,
     began: Instant,
@@ -51,9 +56,14 @@ impl Traffic {
 }
 
 impl Probe {
-    fn note(&self, now: Traffic, readings: &mut Readings) {
-        let bytes = now.all_bytes.saturating_sub(self.before.all_bytes).max(2 * PROBE_BYTES as u64);
-        readings.add(identify(self.device), bytes, self.began.elapsed());
+    /// How much the disk has moved since it began, and how long ago that was.
+    fn progress(&self) -> (u64, Duration) {
+        let bytes = Traffic::of(self.device).all_bytes.saturating_sub(self.before.all_bytes);
+        (bytes.max(2 * PROBE_BYTES as u64), self.began.elapsed())
+    }
+
+    fn note(&self, (bytes, time): (u64, Duration), readings: &mut Readings) {
+        readings.add(identify(self.device), bytes, time, time > SATURATED_AFTER);
     }
 }
 
@@ -65,7 +75,7 @@ impl State {
             let (written_bytes, at) = *probe.written.get_or_insert((now.written_bytes, Instant::now()));
             if now.written_bytes > written_bytes {
                 probe.written = Some((now.written_bytes, Instant::now()));
-                probe.note(now, &mut self.readings);
+                probe.note(probe.progress(), &mut self.readings);
             } else if at.elapsed() > HUNG_AFTER {
                 return None;
             }
@@ -102,18 +112,22 @@ pub(super) fn probe_for_ever(shared: &Weak<Shared>, folder: &Path) {
 
 /// It has no name, and its blocks are used again and again, so the file system's journal is not troubled.
 fn open(folder: &Path) -> io::Result<File> {
-    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC | OFlags::DSYNC;
+    let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let open = |flags| rustix::fs::open(folder, flags, Mode::RUSR | Mode::WUSR);
     Ok(open(flags | OFlags::DIRECT).or_else(|_| open(flags))?.into())
 }
 
 fn probe(shared: &Shared, file: &File, bytes: &mut [u8]) -> io::Result<()> {
     let device = file.metadata()?.dev();
-    lock(&shared.disk).probe =
-        Some(Probe { device, before: Traffic::of(device), began: Instant::now(), written: None });
+    let probe = Probe { device, before: Traffic::of(device), began: Instant::now(), written: None };
+    lock(&shared.disk).probe = Some(probe);
     file.write_all_at(bytes, 0)?;
     file.read_exact_at(bytes, 0)?;
-    let State { readings, probe } = &mut *lock(&shared.disk);
-    probe.take().inspect(|probe| probe.note(Traffic::of(device), readings));
+    let unflushed = probe.progress();
+    file.sync_data()?;
+    let flushed = probe.progress();
+    let mut state = lock(&shared.disk);
+    probe.note(if flushed.1 - unflushed.1 > SLOW_FLUSH { flushed } else { unflushed }, &mut state.readings);
+    state.probe = None;
     Ok(())
 }

@@ -2,7 +2,7 @@
 //!
 //! A slow echo may be the peer's fault, so two others are then tried. Only a node that is slow with all is slow itself.
 
-use super::{ROUND, SATURATED_AFTER, Shared, identify, lock, numbers, read};
+use super::{ROUND, Shared, identify, lock, numbers, read};
 use cutline_net::{Connection, Network, Purpose};
 use cutline_protocol::Member;
 use std::io;
@@ -12,6 +12,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 /// Enough to saturate a link that has fallen back to 100 Mbit/s.
 const PROBE_BYTES: usize = 256 << 10;
+/// A probe that takes longer has met the limit of the link. A shorter one shows little but latency.
+const SATURATED_AFTER: Duration = Duration::from_millis(20);
 /// Whoever has had no probe for so long has lost its caller.
 const ECHO_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -64,7 +66,7 @@ pub(super) fn probe_for_ever(shared: &Weak<Shared>, network: &Network) {
         let passage = runtime.block_on(probe_best(network, &mut peers));
         let mut readings = lock(&shared.link);
         match passage {
-            Some((bytes, time)) => readings.add(device, bytes, time),
+            Some((bytes, time)) => readings.add(device, bytes, time, time > SATURATED_AFTER),
             // A link that carries nothing is cut, and not slow.
             None => *readings = Default::default(),
         }

@@ -21,8 +21,6 @@ use std::time::{Duration, SystemTime};
 const ROUND: Duration = Duration::from_secs(1);
 /// From one probe to the next, unless the last found its device saturated.
 const PROBE_EVERY: Duration = Duration::from_secs(3);
-/// A probe that takes longer has met the limit of its device. A shorter one shows little but latency.
-const SATURATED_AFTER: Duration = Duration::from_millis(20);
 
 /// By the ranks' process ids.
 static LOADS: Mutex<BTreeMap<u32, Load>> = Mutex::new(BTreeMap::new());
@@ -108,17 +106,18 @@ impl Readings {
     const KEPT: usize = 8;
 
     /// A probe has taken `time`, in which the device has moved so many `bytes` for it and for others.
-    fn add(&mut self, device: u64, bytes: u64, time: Duration) {
+    fn add(&mut self, device: u64, bytes: u64, time: Duration, is_saturated: bool) {
         let per_second = (bytes as f64 / time.as_secs_f64()) as u64;
         self.0.truncate(Self::KEPT - 1);
-        self.0.push_front(Rate { device, per_second, is_saturated: time > SATURATED_AFTER });
+        self.0.push_front(Rate { device, per_second, is_saturated });
     }
 
-    /// One slow probe is noise, and so is every quick one but the quickest.
+    /// One slow probe is noise, and so is one burst among slow ones, and every quick one but the quickest.
     fn rate(&self) -> Option<Rate> {
-        let is_saturated = self.0.len() > 1 && self.0.iter().take(2).all(|it| it.is_saturated);
-        let recent = self.0.iter().take(if is_saturated { 2 } else { Self::KEPT });
-        recent.max_by_key(|it| it.per_second).map(|best| Rate { is_saturated, ..*best })
+        let mut slow = Vec::from_iter(self.0.iter().copied().take_while(|it| it.is_saturated));
+        slow.sort_unstable_by_key(|it| it.per_second);
+        let best = self.0.iter().max_by_key(|it| it.per_second)?;
+        Some(if slow.len() > 1 { slow[slow.len() / 2] } else { Rate { is_saturated: false, ..*best } })
     }
 
     fn rest(&self) -> Duration {
@@ -152,11 +151,11 @@ mod tests {
     #[test]
     fn a_device_is_saturated_from_its_second_slow_probe_in_a_row_until_its_first_quick_one() {
         let mut readings = Readings::default();
-        let seen = [1, 100, 2, 100, 200, 2].map(|ms| {
-            readings.add(0, 1000, Duration::from_millis(ms));
+        let seen = [1, 100, 2, 100, 200, 25, 2].map(|ms| {
+            readings.add(0, 1000, Duration::from_millis(ms), ms > 20);
             readings.rate().map(|it| (it.per_second / 1000, it.is_saturated)).unwrap()
         });
         let well = (1000, false);
-        assert_eq!(seen, [well, well, well, well, (10, true), well]);
+        assert_eq!(seen, [well, well, well, well, (10, true), (10, true), well]);
     }
 }
