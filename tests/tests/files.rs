@@ -350,7 +350,7 @@ fn survives_thawed_ranks(workload: &Workload) {
 
 #[test]
 fn a_resume_sets_an_edit_aside_rather_than_destroy_it() {
-    let mut job = habit("append").protected().interval("off").start();
+    let mut job = habit("append").protected().interval("off").options("--if-taken redo").start();
     job.prints("step 3 ");
     job.snapshot_now();
     let lines = job.stdout().lines().count();
