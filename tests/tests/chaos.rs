@@ -44,6 +44,7 @@ fn a_rank_and_a_disk_that_hang_break_no_promise() {
 }
 
 #[test]
+#[ignore = "takes two minutes or more"]
 fn a_slow_disk_link_and_processor_are_each_named_and_left_behind() {
     Chaos::check(3, 3, Files::Shared, |chaos| {
         chaos.round_until_replaced(
