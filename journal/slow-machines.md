@@ -57,6 +57,8 @@ there is no spare. A slow link has no such way round, and gets 90 to 210 s.
   same. The flush now counts only beyond a second, and a probe only beyond 100 ms.
 - The better of the last two probes stood for a saturated disk. One burst of reads then broke the run of evidence. It is now their median.
 - A move took 30 s of evidence without a break. A rationed disk that was slow through most of every snapshot never gave that. Its times now add up.
+- A slow disk was done without whenever enough other nodes were well. Two of 6,000 seeds then never committed again: it was the only
+  disk in its rack, and a commit needs two racks.
 
 ## Not seen
 

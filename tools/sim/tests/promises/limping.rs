@@ -65,6 +65,15 @@ fn with_no_spare_a_slow_disk_is_done_without_and_commits_go_on() {
 }
 
 #[test]
+fn a_slow_disk_that_is_alone_in_its_rack_is_still_used() {
+    let mut group = Setup { machines_per_rack: 2, ..lasting(3, 0) }.running_under(Machine(0));
+    group.slow_down(Machine(2), Part::Disk, 20);
+    group.next_warning("no spare is known to do better");
+    group.next_commit();
+    group.next_commit();
+}
+
+#[test]
 fn ranks_that_cannot_be_saved_in_time_are_moved_from_the_last_commit() {
     let mut group = Setup { steps: 1500, ..lasting(3, 1) }.running_under(Machine(0));
     let before = group.committed();

@@ -5,6 +5,7 @@
 
 use super::outliers::{self, Outliers};
 use super::phase::Phase;
+use super::targets::Spread;
 use super::{Coordinator, placement};
 use crate::{AgentInstance, Block, BlockState, Epoch, Event, Interval, Saving, Stage, Time};
 use crate::{SlowCause, SlowNode, SlowState};
@@ -125,10 +126,11 @@ impl Coordinator {
     /// See [`crate::Orders::relaying`].
     pub(super) fn relaying_hosts(&self) -> Vec<AgentInstance> {
         let disks = self.record.slow_nodes.iter().filter(|it| it.cause == SlowCause::Disk);
+        // Its disk may be the only one in a rack that every piece must have a copy in.
         let has_room = || {
-            let mut well =
-                self.members.lives().filter(|&it| self.members.contains(it) && !self.members.is_impaired(it));
-            well.nth(self.settings.replicas as usize - 1).is_some()
+            let well =
+                self.members.facts().map(|it| &it.member).filter(|it| !self.members.is_impaired(it.life));
+            Spread::new(&self.settings, &self.members).is_met_by(&Vec::from_iter(well))
         };
         disks.filter(|it| it.state != SlowState::Named && has_room()).map(|it| it.life).collect()
     }
