@@ -52,8 +52,10 @@ impl Run {
 
     fn start_by(mut command: Command, rig: &Rig, options: &[&str], load: &Load) -> Result<Self> {
         let records = TempDir::with_prefix_in("job-", rig.scratch())?;
+        // An older build ignores a variable that it does not know, and would refuse the option.
         command
-            .args(["run", "--allow-memory-store", "--local-nodes", &load.nodes.to_string(), "--spares", "1"])
+            .env("CUTLINE_ALLOW_MEMORY_STORE", "1")
+            .args(["run", "--local-nodes", &load.nodes.to_string(), "--spares", "1"])
             .args(options);
         command
             .arg("--dir")
