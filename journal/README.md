@@ -24,6 +24,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [mpi-standing-in](mpi-standing-in.md) | Getting beneath four MPIs with nothing outside the image |
 | [mpi-open-mpi-errata](mpi-open-mpi-errata.md) | The bugs that Open MPI has only over libfabric |
 | [channel-flow-control](channel-flow-control.md) | Bounded memory, without hanging programs that count on buffering |
+| [channel-late-cut](channel-late-cut.md) | A rank that is late for its cut goes on sending |
 | [channel-waiting](channel-waiting.md) | When a rank spins, yields and sleeps |
 | [channel-lost-bytes](channel-lost-bytes.md) | Bytes that vanish inside a connection |
 | [channel-speed](channel-speed.md), [channel-overhead](channel-overhead.md) | Two rounds of catching up with stock MPI |

@@ -135,6 +135,12 @@ impl Cut {
         Ok(OnMarker::Continue)
     }
 
+    /// True while what comes from this peer may still be recorded.
+    #[inline]
+    pub fn awaits_marker(&self, pair: PairId) -> bool {
+        self.recording.is_some() && self.pairs[pair.0].heard < Some(self.epoch)
+    }
+
     /// False until the first marker, before which no data may come.
     #[inline]
     pub fn expects_data(&self, pair: PairId) -> bool {

@@ -73,8 +73,8 @@ struct Share {
     tally: Option<Tally>,
 }
 
-/// Returns how many bytes were recorded.
-fn cut_and_restore(seed: u64) -> usize {
+/// A rank may be up to `lateness_max` steps late for the cut that a marker asks of it. Returns how many bytes were recorded.
+fn cut_and_restore(seed: u64, lateness_max: usize) -> usize {
     let (cluster, mut random) = (Cluster::new(&BEFORE), fastrand::Rng::with_seed(seed));
     let spares = [Node::start(SECRET), Node::start(SECRET)];
     for node in &spares {
@@ -85,6 +85,7 @@ fn cut_and_restore(seed: u64) -> usize {
     // Some snapshots fall before the links are up. A rank that is asked late cuts on a marker.
     let (first_request, mut step) = (random.usize(..[40, 2000][seed as usize % 2]), 0);
     let requests = [0; 4].map(|_| first_request + random.usize(..200));
+    let mut lateness = [0; 4].map(|_| random.usize(..=lateness_max));
     until(|| {
         let rank = random.usize(..4);
         let (endpoint, share) = (&cluster.ranks[rank], &mut shares[rank]);
@@ -94,7 +95,10 @@ fn cut_and_restore(seed: u64) -> usize {
         share.record.extend(tended.recorded);
         share.tally = tended.tally.or(share.tally);
         step += 1;
-        if share.image.is_none() && (step > requests[rank] || tended.cut_wanted.is_some()) {
+        let is_asked = step > requests[rank] || tended.cut_wanted.is_some();
+        if is_asked && lateness[rank] > 0 {
+            lateness[rank] -= 1;
+        } else if share.image.is_none() && is_asked {
             let transport = spares[AFTER[rank]].link_broker.connect(Rank(rank as u32)).unwrap();
             endpoint.cut(SNAPSHOT);
             share.image = Some(Image::capture(endpoint, &mut traffic[rank], transport));
@@ -115,6 +119,9 @@ fn cut_and_restore(seed: u64) -> usize {
 
 #[test]
 fn wherever_the_cut_falls_the_restored_ranks_and_the_originals_get_every_message_once() {
-    let recorded_bytes: usize = (0..30).map(cut_and_restore).sum();
+    let recorded_bytes: usize = (0..30).map(|seed| cut_and_restore(seed, 0)).sum();
     assert!(recorded_bytes > 100_000, "too little was in flight to prove anything");
+    // These send with credit and acceptances that their restored peers have never given.
+    let recorded_bytes: usize = (0..20).map(|seed| cut_and_restore(seed, 300)).sum();
+    assert!(recorded_bytes > 10_000_000, "only {recorded_bytes} bytes were sent late");
 }

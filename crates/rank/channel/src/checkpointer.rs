@@ -30,6 +30,8 @@ pub struct Tended {
     pub recorded: Vec<u8>,
     /// The record is incomplete, and the snapshot must be abandoned. Repeated until it is closed.
     pub record_overflow: bool,
+    /// The record has no room for more, so a peer that has yet to cut is kept from sending.
+    pub is_throttling: bool,
     /// Bytes were lost, doubled or damaged, or a link cannot be had. Repeated for ever.
     pub fault: Option<Fault>,
 }
@@ -61,7 +63,7 @@ impl Endpoint {
         self.as_checkpointer(|State { exchange, rounds }| {
             let program_has_polled = rounds.program_has_polled;
             rounds.make(exchange);
-            let Peers { common, cut_wanted, fault, .. } = &mut exchange.peers;
+            let Peers { list, common, cut_wanted, fault, .. } = &mut exchange.peers;
             let record_overflow = common.recorder.has_overflowed();
             let has_tally = std::mem::take(&mut common.tally_is_stale) && !record_overflow && fault.is_none();
             Tended {
@@ -69,6 +71,7 @@ impl Endpoint {
                 tally: has_tally.then(|| common.cut.poll_tally()).flatten(),
                 recorded: common.recorder.collect(),
                 record_overflow,
+                is_throttling: list.iter().any(|peer| peer.is_throttled(common)),
                 fault: *fault,
                 program_has_polled,
             }
@@ -76,14 +79,17 @@ impl Endpoint {
     }
 
     /// The cut. Every other thread is parked, and the image is captured before the next call.
-    pub fn cut(&self, epoch: Epoch) {
+    ///
+    /// Returns for how long the program has waited while messages were held back for this cut.
+    pub fn cut(&self, epoch: Epoch) -> Duration {
         self.as_checkpointer(|State { exchange, rounds }| {
             let common = &mut exchange.peers.common;
             common.cut.take(epoch);
             (common.recorder, common.tally_is_stale) = (Recorder::begin(exchange.rank, epoch), true);
             exchange.peers.handle_new_epoch();
             rounds.hasten();
-        });
+            exchange.peers.common.holding.take_waited()
+        })
     }
 
     /// Snapshot `epoch` is sealed or abandoned, perhaps before this rank's cut. Returns the rest of its record.
@@ -97,6 +103,9 @@ impl Endpoint {
             let recorder = std::mem::take(&mut peers.common.recorder);
             peers.common.cut.close(epoch);
             if epoch > before {
+                peers.common.holding.take_waited();
+            }
+            if epoch > before || is_its_record {
                 peers.handle_new_epoch();
                 rounds.hasten();
             }

@@ -40,6 +40,8 @@ pub(crate) enum Frame {
     Accept { offer: u64, len: usize },
     /// More of the oldest long message that was accepted and is not complete.
     Bulk,
+    /// More of a long message whose acceptance lay behind a marker. After a restore it may come before its receive.
+    Ahead { offer: u64 },
     /// The sender may begin messages until their total cost reaches this.
     Credit { limit: u64 },
 }
@@ -57,6 +59,7 @@ impl Frame {
             Self::More => (b'm', 0, [0; 3]),
             Self::Accept { offer, len } => (b'a', 0, [offer, len as u64, 0]),
             Self::Bulk => (b'k', 0, [0; 3]),
+            Self::Ahead { offer } => (b'h', 0, [offer, 0, 0]),
             Self::Credit { limit } => (b'c', 0, [limit, 0, 0]),
         };
         zerocopy::transmute!([u64::from(kind) | rest << 8, words[0], words[1], words[2]])
@@ -81,6 +84,7 @@ impl Frame {
             }),
             (b'm', 0) => Self::More,
             (b'k', 0) => Self::Bulk,
+            (b'h', 0) => Self::Ahead { offer: a },
             (b'a', 0) => Self::Accept { offer: a, len: b as usize },
             (b'c', 0) => Self::Credit { limit: a },
             (b'|', 0) => Self::Marker(Marker { epoch: Epoch(a), sent_bytes: b }),

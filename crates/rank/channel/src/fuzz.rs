@@ -60,6 +60,8 @@ fn conversation() -> Vec<Vec<u8>> {
         (begin(2, 5), 5),
         (begin(1, LONG.len()), 0),
         (Frame::Bulk, CAPACITY),
+        (begin(3, LONG.len()), 0),
+        (Frame::Ahead { offer: 2 }, CAPACITY),
         (Frame::Accept { offer: 1, len: 9 }, 0),
         (Frame::Credit { limit: 1 << 20 }, 0),
     ];

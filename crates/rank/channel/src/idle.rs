@@ -112,7 +112,7 @@ impl Idlers {
         self.has_watcher.store(true, Relaxed);
         self.crowd.handle_wait();
         // A socket that is not being read stays readable. The checkpointer wakes us when it may be read again.
-        let is_held = exchange.peers.cut_wanted.is_some() || exchange.peers.fault.is_some();
+        let is_held = exchange.peers.common.holding.is_full() || exchange.peers.fault.is_some();
         let epoll = if is_held { -1 } else { exchange.transport.epoll.as_raw_fd() };
         Sleep::Watch([exchange.transport.listener.event().as_raw_fd(), epoll])
     }
@@ -120,6 +120,7 @@ impl Idlers {
     fn get_up(&self, exchange: &mut Exchange) {
         exchange.transport.listener.get_up();
         exchange.transport.expect_news();
+        exchange.peers.note_wait();
         self.has_watcher.store(false, Relaxed);
         self.watches.fetch_add(1, Relaxed);
         if self.has_followers.swap(false, Relaxed) {

@@ -193,7 +193,10 @@ enum Partial {
 pub(crate) struct Inbox {
     from: Rank,
     partial: Option<Partial>,
-    accepted: VecDeque<Landing>,
+    /// With the numbers of their offers.
+    accepted: VecDeque<(u64, Landing)>,
+    /// What has come of long messages that no receive has asked for in this life.
+    ahead: BTreeMap<u64, Vec<u8>>,
     offers: u64,
     pub account: Account,
     /// Acceptances and credit, to be sent back.
@@ -202,20 +205,20 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub(crate) fn new(from: Rank) -> Self {
-        let (accepted, replies) = (VecDeque::new(), VecDeque::new());
-        Self { from, partial: None, accepted, offers: 0, account: Account::new(), replies }
+        let (accepted, ahead, replies) = Default::default();
+        Self { from, partial: None, accepted, ahead, offers: 0, account: Account::new(), replies }
     }
 
     pub(crate) fn awaits_bulk(&self) -> bool {
         !self.accepted.is_empty()
     }
 
-    /// What is still empty of the buffer for the long message that is coming in. No more was asked for than fits.
+    /// What is still empty of the buffer for the long message that is coming in.
     pub(crate) fn place_for_bulk(&self) -> Option<*mut [u8]> {
-        let Landing { receive, landed_len, expected_len, .. } = self.accepted.front()?;
+        let (_, Landing { receive, landed_len, expected_len, .. }) = self.accepted.front()?;
         Some(std::ptr::slice_from_raw_parts_mut(
             receive.buffer.wrapping_add(*landed_len),
-            expected_len - landed_len,
+            receive.capacity.min(*expected_len).checked_sub(*landed_len)?,
         ))
     }
 
@@ -225,7 +228,7 @@ impl Inbox {
         bytes: &[u8],
         receive_queues: &mut ReceiveQueues,
     ) -> Result<(), Garbled> {
-        if self.partial.is_some() || self.account.is_starved() {
+        if self.partial.is_some() {
             return Err(Garbled("a message began out of turn"));
         }
         self.account.handle_arrived(label, &mut receive_queues.totals);
@@ -277,8 +280,30 @@ impl Inbox {
         bytes: &[u8],
         receive_queues: &mut ReceiveQueues,
     ) -> Result<(), Garbled> {
-        if self.accepted.front_mut().ok_or(STRAY)?.fill(self.from, bytes, receive_queues)? {
+        if self.accepted.front_mut().ok_or(STRAY)?.1.fill(self.from, bytes, receive_queues)? {
             self.accepted.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Such a message comes whole, whatever its receive has asked for.
+    pub(crate) fn handle_ahead(
+        &mut self,
+        offer: u64,
+        bytes: &[u8],
+        receive_queues: &mut ReceiveQueues,
+    ) -> Result<(), Garbled> {
+        if offer > self.offers {
+            return Err(STRAY);
+        }
+        let Some(at) = self.accepted.iter().position(|(number, _)| *number == offer) else {
+            self.ahead.entry(offer).or_default().extend_from_slice(bytes);
+            return Ok(());
+        };
+        let (_, landing) = &mut self.accepted[at];
+        landing.expected_len = landing.label.len;
+        if landing.fill(self.from, bytes, receive_queues)? {
+            self.accepted.remove(at);
         }
         Ok(())
     }
@@ -292,13 +317,14 @@ impl Inbox {
             Body::Offered(offer) => {
                 let len = label.len.min(receive.capacity);
                 self.replies.push_back(Frame::Accept { offer, len });
-                if len > 0 {
-                    return self.accepted.push_back(Landing {
-                        label,
-                        receive,
-                        landed_len: 0,
-                        expected_len: len,
-                    });
+                let here = self.ahead.remove(&offer).unwrap_or_default();
+                receive.store(0, &here);
+                if len > 0 && here.len() < label.len {
+                    let (landed_len, expected_len) =
+                        (here.len(), if here.is_empty() { len } else { label.len });
+                    return self
+                        .accepted
+                        .push_back((offer, Landing { label, receive, landed_len, expected_len }));
                 }
             }
         }
@@ -309,6 +335,7 @@ impl Inbox {
     pub(crate) fn discard(&mut self, early: Early, receive_queues: &mut ReceiveQueues) {
         self.repay(early.label, receive_queues);
         if let Body::Offered(offer) = early.body {
+            self.ahead.remove(&offer);
             self.replies.push_back(Frame::Accept { offer, len: 0 });
         }
     }

@@ -6,6 +6,7 @@
 //!   checkpointer thread, and `idle` and `crowd` for a thread with nothing to do. `activity` shows a wait in vain.
 //! - `exchange` finds out who has news, and `peers` takes turns among them.
 //! - `peer` and `wire` pass one peer's frames through the cut, and `record` keeps those that were in flight.
+//!   `held` keeps those that have come too early.
 //! - `outbox`, `inbox`, `credit` and `matching` turn messages into frames and back, and `burst` lets short ones
 //!   share a write.
 //! - `link` carries frames. Links, and the `transport` that they come from, are all that a restore throws away.
@@ -25,6 +26,7 @@ mod fault;
 mod frame;
 #[cfg(test)]
 mod fuzz;
+mod held;
 mod idle;
 mod inbox;
 mod link;

@@ -8,7 +8,7 @@ use crate::inbox::ReceiveQueues;
 use crate::link::Link;
 use crate::message::Outcome;
 use crate::wire::Wire;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// With this many messages waiting, `inject` refuses: nothing else would bound its copies.
 const CROWDED_MESSAGES: usize = 128;
@@ -76,18 +76,25 @@ pub(crate) struct Outbox {
     waiting: VecDeque<Parcel>,
     offered: BTreeMap<u64, Parcel>,
     accepted: VecDeque<Parcel>,
+    /// Accepted behind a marker. They go before the others, whose bytes land in the oldest receive that is open.
+    ahead: VecDeque<(u64, Parcel)>,
+    /// The offers whose acceptance has been used before its turn.
+    foreseen: BTreeSet<u64>,
     /// Sent in full, each with the number of its last loan.
     lent: VecDeque<(u64, Parcel)>,
     loans: u64,
     offers: u64,
     spent: u64,
     limit: u64,
+    /// The limit without the credit that was seen behind a marker.
+    granted: u64,
 }
 
 impl Outbox {
     pub(crate) fn new() -> Self {
-        let (waiting, offered, accepted, lent) = Default::default();
-        Self { waiting, offered, accepted, lent, loans: 0, offers: 0, spent: 0, limit: WINDOW_BYTES }
+        let (waiting, offered, accepted, ahead, foreseen, lent, loans, offers, spent) = Default::default();
+        let (limit, granted) = (WINDOW_BYTES, WINDOW_BYTES);
+        Self { waiting, offered, accepted, ahead, foreseen, lent, loans, offers, spent, limit, granted }
     }
 
     pub(crate) fn is_crowded(&self) -> bool {
@@ -95,7 +102,7 @@ impl Outbox {
     }
 
     pub(crate) fn has_frames(&self) -> bool {
-        !self.waiting.is_empty() || !self.accepted.is_empty()
+        !self.waiting.is_empty() || !self.accepted.is_empty() || !self.ahead.is_empty()
     }
 
     pub(crate) fn has_loans(&self) -> bool {
@@ -129,7 +136,28 @@ impl Outbox {
     }
 
     pub(crate) fn handle_credit(&mut self, limit: u64) {
-        self.limit = limit;
+        (self.granted, self.limit) = (limit, self.limit.max(limit));
+    }
+
+    /// Uses a frame that is held behind a marker, if it lets us send. What it lets us send is recorded by the peer, and
+    /// to a restored peer it is only a message that was buffered.
+    pub(crate) fn foresee(&mut self, frame: Frame) {
+        match frame {
+            Frame::Credit { limit } => self.limit = self.limit.max(limit),
+            // A receive that is too short waits: after a restore another may take its place.
+            Frame::Accept { offer, len }
+                if self.offered.get(&offer).is_some_and(|it| it.label.len == len) =>
+            {
+                self.ahead.extend(self.offered.remove_entry(&offer));
+                self.foreseen.insert(offer);
+            }
+            _ => {}
+        }
+    }
+
+    /// In a restored image, whose peer has never given that credit.
+    pub(crate) fn forget_foreseen_credit(&mut self) {
+        self.limit = self.granted;
     }
 
     pub(crate) fn handle_accept(
@@ -138,6 +166,9 @@ impl Outbox {
         len: usize,
         receive_queues: &mut ReceiveQueues,
     ) -> Result<(), Garbled> {
+        if self.foreseen.remove(&offer) {
+            return Ok(());
+        }
         let parcel = self.offered.remove(&offer).filter(|parcel| len <= parcel.label.len);
         let parcel = Parcel { wanted_len: len, ..parcel.ok_or(Garbled("it accepts what was not offered"))? };
         if parcel.is_sent() {
@@ -167,6 +198,12 @@ impl Outbox {
                 self.offered.extend(self.waiting.pop_front().map(|parcel| (self.offers, parcel)));
             }
             if let Some(parcel) = self.waiting.pop_front_if(|parcel| label.is_eager() && parcel.is_sent()) {
+                parcel.complete(receive_queues);
+            }
+        }
+        while let Some((offer, parcel)) = self.ahead.front_mut() {
+            parcel.advance(wire, |wire, piece| wire.put(Frame::Ahead { offer: *offer }, piece))?;
+            if let Some((_, parcel)) = self.ahead.pop_front_if(|(_, parcel)| parcel.is_sent()) {
                 parcel.complete(receive_queues);
             }
         }

@@ -4,6 +4,7 @@ use crate::burst::Visit;
 use crate::common::Common;
 use crate::fault::{Fault, Garbled};
 use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::held::Held;
 use crate::inbox::{Inbox, ReceiveQueues};
 use crate::link::{Link, Taker};
 use crate::outbox::{Outbox, Parcel};
@@ -21,6 +22,7 @@ pub(crate) struct Peer {
     pub is_dialled: bool,
     /// The next frame is a marker for this epoch, which this rank has not reached.
     pub held_for: Option<Epoch>,
+    pub held: Held,
     pub is_on_agenda: bool,
     pub visit: Visit,
 }
@@ -34,12 +36,22 @@ struct Intake<'a> {
 
 impl Taker for Intake<'_> {
     fn take(&mut self, header: &Header, payload: &[u8]) -> bool {
-        self.outcome = self.peer.handle_frame(header, payload, self.common);
+        self.outcome = match self.peer.held.is_empty() {
+            true => self.peer.handle_frame(header, payload, self.common),
+            false => Ok(false),
+        };
+        if self.outcome == Ok(false) {
+            self.outcome = self.peer.hold(header, payload, self.common);
+        }
         self.outcome == Ok(true)
     }
 
     fn place(&self) -> Option<(Header, *mut [u8])> {
-        self.peer.inbox.place_for_bulk().map(|place| (Frame::Bulk.encode(), place))
+        self.peer
+            .inbox
+            .place_for_bulk()
+            .filter(|_| self.peer.held.is_empty())
+            .map(|place| (Frame::Bulk.encode(), place))
     }
 }
 
@@ -54,6 +66,7 @@ impl Peer {
             link: None,
             is_dialled: false,
             held_for: None,
+            held: Held::default(),
             is_on_agenda: false,
             visit: Visit::default(),
         }
@@ -80,6 +93,17 @@ impl Peer {
             || self.link.as_ref().is_some_and(|link| cut.owes_marker(self.pair) || link.has_backlog())
     }
 
+    /// True if the peer, which has yet to cut, is kept from sending for want of room in the record.
+    pub(crate) fn is_throttled(&self, common: &Common) -> bool {
+        common.cut.awaits_marker(self.pair)
+            && self.inbox.replies.front().is_some_and(|reply| !common.recorder.has_room_after(*reply))
+    }
+
+    /// True if the program could be waiting for something that only this rank's cut will bring.
+    pub(crate) fn may_wait_for_cut(&self) -> bool {
+        self.held.has_more_than_a_marker() || self.held_for.is_some() && !self.outbox.is_empty()
+    }
+
     /// Sends for one turn. Returns true if there is more to do, which the link will not announce.
     pub(crate) fn send(&mut self, common: &mut Common) -> bool {
         let wants_more = self.push(common);
@@ -90,11 +114,17 @@ impl Peer {
 
     /// The same without the flush.
     pub(crate) fn push(&mut self, common: &mut Common) -> bool {
-        let has_frames = self.has_frames();
+        let (has_frames, is_recorded) = (self.has_frames(), common.cut.awaits_marker(self.pair));
         let Some(link) = self.link.as_deref_mut() else { return false };
         let mut wire = Wire::new(link, &mut common.cut, self.pair);
         if wire.put_marker_if_owed().is_some() && has_frames {
-            while self.inbox.replies.pop_front_if(|reply| wire.put(*reply, &[]).is_some()).is_some() {}
+            while let Some(reply) = self.inbox.replies.pop_front_if(|reply| {
+                (!is_recorded || common.recorder.has_room_after(*reply)) && wire.put(*reply, &[]).is_some()
+            }) {
+                if is_recorded {
+                    common.recorder.note_reply(reply);
+                }
+            }
             self.outbox.pump(&mut wire, &mut common.receive_queues);
         }
         common.news |= wire.has_sent();
@@ -110,13 +140,40 @@ impl Peer {
         wire.put_marker_if_owed().and_then(|()| self.outbox.bypass(parcel, &mut wire)).is_some()
     }
 
-    /// Takes what the link has, up to a marker that is newer than this rank.
+    /// Takes what the link has. From a marker on that is newer than this rank, frames are held.
     pub(crate) fn receive(&mut self, common: &mut Common) -> Result<(), Fault> {
+        if !self.held.is_empty() {
+            self.release(common)?;
+        }
         let Some(mut link) = self.link.take() else { return Ok(()) };
         let mut intake = Intake { peer: self, common, outcome: Ok(true) };
         let (drained, outcome) = (link.drain(&mut intake), intake.outcome);
         self.link = Some(link);
         outcome.and(drained.map_err(|garbled| garbled.by(self.rank)))
+    }
+
+    /// Returns false if there is no room for the frame.
+    #[cold]
+    fn hold(&mut self, header: &Header, payload: &[u8], common: &mut Common) -> Result<bool, Fault> {
+        if common.holding.is_full() {
+            return Ok(false);
+        }
+        self.outbox.foresee(Frame::decode(header).map_err(|garbled| garbled.by(self.rank))?);
+        self.held.push_back(header, payload, &mut common.holding);
+        common.news = true;
+        Ok(true)
+    }
+
+    #[cold]
+    fn release(&mut self, common: &mut Common) -> Result<(), Fault> {
+        let mut held = std::mem::take(&mut self.held);
+        while let Some((header, payload)) = held.front()
+            && self.handle_frame(header, payload, common)?
+        {
+            held.drop_front(&mut common.holding);
+        }
+        self.held = held;
+        Ok(())
     }
 
     /// Takes a frame of the record.
@@ -141,6 +198,10 @@ impl Peer {
         if !common.cut.expects_data(self.pair) {
             return Err(Garbled("data came before any marker").by(self.rank));
         }
+        // Not asked of the record, whose messages may have used credit that was given after the cut.
+        if matches!(frame, Frame::Begin(_)) && self.inbox.account.is_starved() {
+            return Err(Garbled("a message came without credit").by(self.rank));
+        }
         if common.cut.handle_data(self.pair, (HEADER_BYTES + payload.len()) as u64)
             == OnData::RecordAndDeliver
         {
@@ -163,6 +224,7 @@ impl Peer {
             Frame::Begin(label) => self.inbox.handle_begin(label, payload, receive_queues)?,
             Frame::More => self.inbox.handle_more(payload, receive_queues)?,
             Frame::Bulk => self.inbox.handle_bulk(payload, receive_queues)?,
+            Frame::Ahead { offer } => self.inbox.handle_ahead(offer, payload, receive_queues)?,
             Frame::Accept { offer, len } => self.outbox.handle_accept(offer, len, receive_queues)?,
             Frame::Credit { limit } => self.outbox.handle_credit(limit),
             Frame::Marker(_) => return Err(Garbled("a marker was recorded")),

@@ -6,7 +6,6 @@ use crate::credit::HELD_UNASKED_BYTES_MAX;
 use crate::fault::{Fault, Garbled};
 use crate::inbox::{Early, Receive, ReceiveQueues};
 use crate::peer::Peer;
-use crate::record::Recorder;
 use cutline_protocol::cut::Cut;
 use cutline_protocol::{Epoch, Rank};
 use std::collections::{BTreeSet, VecDeque};
@@ -35,12 +34,12 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(rank: Rank, size: u32, epoch: Epoch) -> Self {
-        let (cut, recorder, receive_queues) =
-            (Cut::new(rank, epoch), Recorder::default(), ReceiveQueues::new());
+        let (cut, receive_queues) = (Cut::new(rank, epoch), ReceiveQueues::new());
+        let (recorder, holding) = Default::default();
         Self {
             list: Vec::new(),
             numbers: vec![None; size as usize],
-            common: Common { cut, recorder, receive_queues, news: false, tally_is_stale: false },
+            common: Common { cut, recorder, holding, receive_queues, news: false, tally_is_stale: false },
             agenda: VecDeque::new(),
             dials: Vec::new(),
             starved: BTreeSet::new(),
@@ -154,7 +153,7 @@ impl Peers {
         self.left_unfinished = true;
     }
 
-    /// The epoch has moved: every link owes a marker, and those that were held may go on.
+    /// The epoch has moved, or its record has ended: links may owe a marker, and what was held back may go on.
     pub(crate) fn handle_new_epoch(&mut self) {
         self.cut_wanted = None;
         for peer in 0..self.list.len() {
@@ -167,10 +166,23 @@ impl Peers {
     /// a starved sender.
     #[inline]
     pub(crate) fn note_miss<T>(&mut self, found: Option<T>) -> Option<T> {
-        if found.is_none() && !self.starved.is_empty() {
-            self.stretch_credit(Instant::now());
+        if found.is_none() {
+            if !self.starved.is_empty() {
+                self.stretch_credit(Instant::now());
+            }
+            self.note_wait();
         }
         found
+    }
+
+    /// Times the program's wait, if a late cut may be the cause.
+    #[inline]
+    pub(crate) fn note_wait(&mut self) {
+        if self.cut_wanted.is_some()
+            && (self.common.holding.is_full() || self.list.iter().any(Peer::may_wait_for_cut))
+        {
+            self.common.holding.note_miss(crate::activity(), Instant::now());
+        }
     }
 
     /// The checkpointer does so for a program that stays away, but only so far: it may well be computing.
@@ -206,8 +218,10 @@ impl Peers {
     pub(crate) fn forget_links(&mut self) {
         self.dials.clear();
         self.burst = Burst::default();
+        self.common.holding = Default::default();
         for peer in &mut self.list {
-            (peer.link, peer.is_dialled, peer.visit) = Default::default();
+            (peer.link, peer.is_dialled, peer.visit, peer.held) = Default::default();
+            peer.outbox.forget_foreseen_credit();
             peer.outbox.end_loans(0, &mut self.common);
         }
     }

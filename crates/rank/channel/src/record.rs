@@ -4,19 +4,24 @@
 //! arrival, then a length of zero. The store vouches for the bytes, and the next markers for their number.
 
 use crate::fault::Fault;
+use crate::frame::Frame;
 use crate::link::FRAME_BYTES_MAX;
 use cutline_protocol::envelope::{Format, HEADER_BYTES, OpenError};
 use cutline_protocol::{Epoch, Rank};
 use std::io::{self, Read};
 use zerocopy::IntoBytes;
 
-const FORMAT: Format = Format { magic: *b"cutlchan", version: 1 };
+const FORMAT: Format = Format { magic: *b"cutlchan", version: 2 };
 
 /// With this much waiting, the checkpointer is woken to collect it.
 const BATCH_BYTES: usize = 1 << 20;
 
 /// A checkpointer that cannot keep up costs one snapshot, not the program's memory.
 const UNCOLLECTED_BYTES_MAX: usize = 128 << 20;
+
+/// A restored rank holds its whole record in memory. So a peer that has yet to cut is given no more credit once the
+/// record is this long, and is asked for no more than this in long messages.
+const INVITED_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ResumeError {
@@ -36,6 +41,8 @@ pub enum ResumeError {
 pub(crate) struct Recorder {
     uncollected: Vec<u8>,
     has_overflowed: bool,
+    recorded_bytes: usize,
+    accepted_bytes: usize,
 }
 
 fn name(rank: Rank, snapshot: Epoch) -> [u8; 16] {
@@ -44,7 +51,7 @@ fn name(rank: Rank, snapshot: Epoch) -> [u8; 16] {
 
 impl Recorder {
     pub(crate) fn begin(rank: Rank, snapshot: Epoch) -> Self {
-        Self { uncollected: FORMAT.seal(&name(rank, snapshot)), has_overflowed: false }
+        Self { uncollected: FORMAT.seal(&name(rank, snapshot)), ..Self::default() }
     }
 
     pub(crate) fn has_batch(&self) -> bool {
@@ -55,12 +62,28 @@ impl Recorder {
         self.has_overflowed
     }
 
+    /// False if the answer to this reply could make the record too long.
+    pub(crate) fn has_room_after(&self, reply: Frame) -> bool {
+        match reply {
+            Frame::Accept { len, .. } => self.accepted_bytes + len <= INVITED_BYTES_MAX,
+            _ => self.recorded_bytes < INVITED_BYTES_MAX,
+        }
+    }
+
+    /// The reply has gone to a peer whose frames are being recorded.
+    pub(crate) fn note_reply(&mut self, reply: Frame) {
+        if let Frame::Accept { len, .. } = reply {
+            self.accepted_bytes += len;
+        }
+    }
+
     pub(crate) fn push(&mut self, from: Rank, header: &[u8], payload: &[u8]) {
         let len = header.len() + payload.len();
         if self.has_overflowed || self.uncollected.len() + len > UNCOLLECTED_BYTES_MAX {
-            *self = Self { uncollected: Vec::new(), has_overflowed: true };
+            *self = Self { has_overflowed: true, ..Self::default() };
             return;
         }
+        self.recorded_bytes += len;
         self.uncollected.extend_from_slice([from.0, len as u32].as_bytes());
         self.uncollected.extend_from_slice(header);
         self.uncollected.extend_from_slice(payload);

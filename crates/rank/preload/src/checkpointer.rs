@@ -33,6 +33,8 @@ const UNSUPPORTED_PATIENCE: Duration = Duration::from_secs(1);
 const CONNECTION_PATIENCE: Duration = Duration::from_secs(30);
 /// Time alone proves nothing, since the whole machine may have stood still.
 const UNSUPPORTED_ATTEMPTS_MIN: u32 = 100;
+/// How long a late peer may be kept from sending, before the snapshot gives way: half the pause that is promised.
+const THROTTLING_PATIENCE: Duration = Duration::from_millis(50);
 
 /// The newest epoch that the program has met in a shared file.
 static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
@@ -63,6 +65,8 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             unsupported_since: None,
             has_been_cut: false,
             program_has_polled: false,
+            attempts: 0,
+            throttling_since: None,
             connection: None,
             pressure: Pressure::None,
             packing: None,
@@ -83,6 +87,9 @@ struct Checkpointer {
     has_been_cut: bool,
     /// In the last round.
     program_has_polled: bool,
+    /// Snapshots begun since one was sealed.
+    attempts: u32,
+    throttling_since: Option<Instant>,
     /// The connection that last cost a snapshot, as it was described, and when it first did.
     connection: Option<(String, Instant)>,
     pressure: Pressure,
@@ -207,6 +214,7 @@ impl Checkpointer {
         delays::begin();
         files::prepare(epoch);
         self.unsupported_since = None;
+        self.attempts = self.attempts.saturating_add(1);
         self.snapshot =
             Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::before_cut() } });
         Ok(())
@@ -236,11 +244,18 @@ impl Checkpointer {
         if let Some(fault) = tended.fault {
             ending::doubt(fault);
         }
+        let now = Instant::now();
+        self.throttling_since = tended.is_throttling.then(|| self.throttling_since.unwrap_or(now));
+        // Only the first attempt gives way, or a job with a rank that is always late would never commit.
+        let gives_way = self.attempts == 1
+            && self.throttling_since.is_some_and(|since| now - since >= THROTTLING_PATIENCE);
         if let Some(Snapshot { epoch, record, step: Step::Recording { .. } }) = &mut self.snapshot {
             let epoch = *epoch;
             record.push(&tended.recorded);
             if tended.record_overflow {
                 self.fail(epoch, "too many messages were in flight to record them".into());
+            } else if gives_way {
+                self.fail(epoch, "a peer that is late for its cut sends more than can be recorded".into());
             } else if let Some(tally) = tended.tally {
                 agent::tell(&FromRank::Counted(epoch, tally));
             }
@@ -256,6 +271,7 @@ impl Checkpointer {
         };
         record.push(&endpoint().close(epoch));
         record.end();
+        self.attempts = 0;
         self.snapshot = Some(Snapshot { epoch, record, step: Step::Unfencing { writer } });
         Ok(())
     }
@@ -284,6 +300,7 @@ impl Checkpointer {
                     }
                     Ok(Outcome::Restored(epoch)) => {
                         (self.has_been_cut, self.waits) = (true, WaitObserver::default());
+                        self.attempts = 0;
                         self.close(epoch);
                         self.tell_if_finished();
                         return Ok(());

@@ -111,13 +111,13 @@ impl Program {
         };
         let stream_bytes = self.streams.positions().map_err(|error| miss(Miss::Busy(error.to_string())))?;
         let leave_out = hold.capture(epoch).map_err(|error| miss(error.into()))?;
-        endpoint().cut(epoch);
+        let held_back = endpoint().cut(epoch);
         match frozen
             .capture(image_pipe.as_fd(), &leave_out, reserve)
             .map_err(|error| Miss::new(error.is_unsupported(), error))?
         {
             Captured::Original(writer) => {
-                let pause_us = (paused_at.elapsed() + missed_before).as_micros() as u64;
+                let pause_us = (paused_at.elapsed() + missed_before + held_back).as_micros() as u64;
                 self.missed = Duration::ZERO;
                 Ok(Outcome::Taken(
                     writer,

@@ -4,6 +4,7 @@ use crate::cluster::*;
 use cutline_channel::Endpoint;
 use cutline_protocol::audit::Tally;
 use cutline_protocol::{Epoch, Rank};
+use std::time::Duration;
 
 /// Two ranks with a link between them, and no keepers but the test.
 fn linked(placement: &[usize], test: impl Fn(&Endpoint, &Endpoint)) {
@@ -27,7 +28,7 @@ fn what_follows_a_marker_is_held_until_the_receiver_has_cut_or_closed() {
             assert_eq!(b.get(0, 1, 10), b"before");
             assert!((0..10_000).all(|_| b.peek(LANE, None, 2, 0).is_none()));
             match release {
-                true => b.cut(Epoch(1)),
+                true => _ = b.cut(Epoch(1)),
                 false => assert_eq!(b.close(Epoch(1)), []),
             }
             assert_eq!((b.get(0, 2, 10), b.tend().cut_wanted), (b"after".into(), None));
@@ -40,7 +41,7 @@ fn keepers_alone_complete_a_snapshot_and_record_what_was_in_flight() {
     for placement in BOTH_MEDIA {
         linked(placement, |a, b| {
             a.inject(LANE, Rank(1), 1, 0, b"in flight").unwrap();
-            [a, b].iter().for_each(|rank| rank.cut(Epoch(1)));
+            [a, b].iter().for_each(|rank| _ = rank.cut(Epoch(1)));
             a.inject(LANE, Rank(1), 1, 0, b"too late").unwrap();
             let (mut tallies, mut record) = ([None; 2], Vec::new());
             eventually(|| {
@@ -79,4 +80,60 @@ fn a_record_that_nobody_collects_overflows_and_the_messages_go_on() {
         assert_eq!(b.close(Epoch(1)), []);
         assert!(!b.tend().record_overflow);
     });
+}
+
+/// `a` sends these messages to `b`, each when the last has arrived. Returns how many did before `b` throttled `a`.
+fn stream(a: &Endpoint, b: &Endpoint, len: usize, count: usize) -> usize {
+    let (sent, mut received) = (noise(len as u64, len), vec![0; len]);
+    let arrives = |_: &usize| {
+        received.fill(0);
+        // SAFETY: both buffers outlive the completions.
+        unsafe {
+            a.send(LANE, Rank(1), 1, 0, sent.as_ptr(), len, Some(0));
+            b.receive(LANE, None, 1, 0, received.as_mut_ptr(), len, 0);
+        }
+        let (mut open_count, mut was_throttled) = (2, false);
+        until(|| {
+            open_count -= [a, b].iter().filter_map(|rank| rank.poll(LANE)).count();
+            if b.tend().is_throttling {
+                was_throttled = true;
+                b.close(Epoch(1));
+            }
+            (open_count == 0).then_some(())
+        });
+        assert!(received == sent);
+        !was_throttled
+    };
+    (0..count).take_while(arrives).count()
+}
+
+#[test]
+fn a_rank_whose_cut_is_late_goes_on_sending_until_the_record_is_full_and_again_when_it_is_given_up() {
+    for (placement, len) in BOTH_MEDIA.into_iter().flat_map(|it| [(it, 60_000), (it, 1_000_000)]) {
+        linked(placement, |a, b| {
+            b.cut(Epoch(1));
+            b.inject(LANE, Rank(0), 2, 0, b"after").unwrap();
+            let passed_mib = (stream(a, b, len, usize::MAX) * len) >> 20;
+            assert!((60..=64).contains(&passed_mib), "{passed_mib} MiB");
+            assert_eq!(stream(a, b, len, 30), 30);
+            assert_eq!((a.peek(LANE, None, 2, 0), a.tend().cut_wanted), (None, Some(Epoch(1))));
+            a.close(Epoch(1));
+            assert_eq!((a.get(1, 2, 10), stream(a, b, len, 30)), (b"after".into(), 30));
+        });
+    }
+}
+
+#[test]
+fn a_wait_for_what_is_held_is_a_pause_and_work_meanwhile_is_not() {
+    let wait = Duration::from_millis(30);
+    for is_waiting in [true, false] {
+        linked(&[0, 0], |a, b| {
+            a.cut(Epoch(1));
+            a.inject(LANE, Rank(1), 2, 0, b"after").unwrap();
+            assert_eq!(b.poll(LANE), None);
+            std::thread::sleep(wait);
+            assert_eq!(is_waiting.then(|| b.poll(LANE)).flatten(), None);
+            assert_eq!(b.cut(Epoch(1)) >= wait, is_waiting);
+        });
+    }
 }
