@@ -37,7 +37,7 @@ fn events_carry_the_documented_fields() {
         ("node_lost", 1, &["node"]),
         ("rank_started", 8, &["rank", "node", "pid"]),
         ("snapshot_started", 1, &["snapshot"]),
-        ("snapshot_committed", 1, &["snapshot", "pause_ms_max", "state_bytes", "channel_bytes"]),
+        ("snapshot_committed", 1, &["snapshot", "pause_ms_max", "cost_ms", "state_bytes", "channel_bytes"]),
         ("restore_started", 1, &["snapshot"]),
         ("restore_finished", 1, &["snapshot"]),
         ("redundancy_restored", 1, &["snapshot"]),

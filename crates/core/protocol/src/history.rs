@@ -70,6 +70,9 @@ pub struct SnapshotStats {
     pub toll: SnapshotCost,
 }
 
+/// The cost assumed, for each byte of a rank, where none could be measured.
+const PRIOR_COST_S_PER_BYTE: f64 = 0.7e-9;
+
 /// What a snapshot took from the ranks and the disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SnapshotCost {
@@ -113,6 +116,13 @@ impl SnapshotStats {
 
     pub fn pause_ms(self) -> f64 {
         self.pause_us_max as f64 / 1e3
+    }
+
+    /// The compute that the average one of so many ranks has lost. Ranks that could not be timed are judged by their
+    /// size. Noise may hide a small cost, but not the pause.
+    pub fn cost_ms(self, ranks: u32) -> f64 {
+        let assumed = self.state_bytes as f64 / f64::from(ranks.max(1)) * PRIOR_COST_S_PER_BYTE;
+        (self.toll.lost_seconds().unwrap_or(assumed) * 1e3).round().max(self.pause_ms())
     }
 
     /// Includes the error of the machines' clocks.

@@ -122,6 +122,8 @@ pub enum BlockNews {
     /// Comes before any other news of that snapshot. See [`crate::BlockReport::relayed`].
     Relaying(Epoch),
     Saving(Epoch, Saving),
+    /// What a snapshot whose piece is saved has cost by now.
+    Cost(Epoch, crate::SnapshotCost),
     Waiting(Waiting),
     /// See [`crate::BlockReport::waits`].
     Waits(Option<Vec<crate::wait::RankWait>>),

@@ -4,7 +4,7 @@ use crate::dialler::Dialler;
 use crate::handshake::Call;
 use crate::lock;
 use crate::rank_socket::RankSocket;
-use cutline_channel::wiring::{Dial, Notice, segment_bytes};
+use cutline_channel::wiring::{COUNT_STRIDE_BYTES, Dial, Notice, segment_bytes};
 use cutline_protocol::{Incarnation, JobId, Rank};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::io::ioctl_fionbio;
@@ -119,6 +119,14 @@ impl Group {
             }
         });
         Ok(theirs)
+    }
+
+    pub(crate) fn messages_sent(&self) -> Option<u64> {
+        let node = self.node.get()?;
+        let mut counts = vec![0; node.rank_sockets.len() * COUNT_STRIDE_BYTES];
+        rustix::io::pread(&node.segment, &mut counts[..], 0).ok()?;
+        let counts = counts.chunks(COUNT_STRIDE_BYTES).filter_map(|count| count.first_chunk().copied());
+        Some(counts.map(u64::from_ne_bytes).fold(0, u64::wrapping_add))
     }
 
     /// The number for an incoming connection, if it is for one of our ranks.

@@ -69,6 +69,11 @@ impl LinkBroker {
         group.ok_or_else(|| io::Error::other("the switchboard has no route yet"))?.connect(rank)
     }
 
+    /// How many messages this node's ranks have sent in this incarnation.
+    pub fn messages_sent(&self) -> u64 {
+        lock(&self.current).as_ref().and_then(|group| group.messages_sent()).unwrap_or(0)
+    }
+
     /// The link brokers that our ranks need and that do not answer, and for how long. An established
     /// connection is given up after some seconds without progress, so a partition shows here too.
     pub fn unreachable(&self) -> Vec<(SocketAddr, Duration)> {

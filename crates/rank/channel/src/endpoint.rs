@@ -249,6 +249,7 @@ unsafe fn post(
 ) {
     assert!(usize::from(lane.0) < LANES, "no such lane");
     activity::note();
+    exchange.transport.count_message();
     let peers = &mut exchange.peers;
     let label = Label { lane, tag, data, len, sent_at: peers.common.receive_queues.clock };
     let peer = peers.number(to);

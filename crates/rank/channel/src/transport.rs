@@ -69,6 +69,11 @@ impl Transport {
         })
     }
 
+    #[inline]
+    pub(crate) fn count_message(&self) {
+        self.segment.count_message(self.slot);
+    }
+
     /// Clearing it also silences it.
     #[inline]
     pub(crate) fn set_alarm(&mut self, is_set: bool) {

@@ -8,7 +8,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use std::mem::MaybeUninit;
 use zerocopy::IntoBytes;
 
-pub use crate::link::segment_bytes;
+pub use crate::link::{COUNT_STRIDE_BYTES, segment_bytes};
 
 /// Of frames and packets. Link brokers connect only ranks that agree on it.
 pub const VERSION: u32 = 1;

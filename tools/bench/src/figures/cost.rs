@@ -34,7 +34,12 @@ pub(super) fn measure(rig: &Rig, report: &mut Report) -> Result<()> {
     report.add("memcpy_seconds", "  one memcpy, by all ranks at once (s)", copies);
     let estimates: Vec<_> = snapshots().filter_map(|snapshot| snapshot.own_cost_seconds).collect();
     if !estimates.is_empty() {
-        report.add("own_cost_seconds", "  as --interval auto measures it (s)", estimates);
+        report.add("own_cost_seconds", "  cost_ms, which --interval auto follows (s)", estimates);
+        report.add(
+            "own_cost_ratio",
+            "  that over the compute lost",
+            trials.iter().flat_map(Trial::own_cost_ratios),
+        );
     }
     let agents = snapshots().map(|snapshot| snapshot.agents_processor_seconds / load.ranks as f64);
     report.add("agents_processor_seconds", "  the agents' processor time, per rank (s)", agents);

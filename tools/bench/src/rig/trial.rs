@@ -118,6 +118,12 @@ impl Trial {
         }
     }
 
+    /// What cutline says that each of those has cost, over what it did.
+    pub(crate) fn own_cost_ratios(&self) -> Vec<f64> {
+        let pairs = self.snapshots.iter().rev().zip(self.costs_seconds().into_iter().rev());
+        pairs.rev().filter_map(|(snapshot, cost)| Some(snapshot.own_cost_seconds? / cost)).collect()
+    }
+
     /// Against the pace that follows it, which huge pages may have raised.
     pub(crate) fn first_cost_seconds(&self) -> f64 {
         self.meter.seconds_lost(self.snapshots[0].disturbed, self.meter.rate(&self.quiet[1..]))

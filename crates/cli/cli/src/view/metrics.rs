@@ -97,8 +97,8 @@ fn render(job: &Job) -> String {
         ),
         (
             "commit_cost_seconds",
-            "The compute that the last commit but one took from the average rank.",
-            figures.toll.lost_seconds().unwrap_or(0.0),
+            "The compute that the newest commit took from the average rank.",
+            figures.cost_ms(job.record.shape.ranks) / 1e3,
         ),
         (
             "commit_written_bytes",

@@ -367,6 +367,14 @@ fn update(block: &mut BlockReport, news: BlockNews) -> ReportPriority {
             block.wait_at_cut = Some((epoch, wait));
             return ReportPriority::WithNextHeartbeat;
         }
+        BlockNews::Cost(epoch, cost) => {
+            if let Some((of, Saving::Saved(_, figures))) = &mut block.saving
+                && *of == epoch
+            {
+                figures.toll = cost;
+            }
+            return ReportPriority::WithNextHeartbeat;
+        }
         BlockNews::Printed(snapshot) => block.printed = block.printed.max(snapshot),
         BlockNews::Saving(epoch, saving) => block.saving = Some((epoch, saving)),
     }

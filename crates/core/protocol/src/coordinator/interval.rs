@@ -10,8 +10,6 @@ const SHORTEST_S: f64 = 5.0;
 const DAY_S: f64 = 86_400.0;
 /// The failure rate assumed until the job's own failures say otherwise.
 const PRIOR_BETWEEN_FAILURES_S: f64 = 6.0 * 3600.0;
-/// The cost assumed, for each byte of a rank, where none could be measured.
-const PRIOR_COST_S_PER_BYTE: f64 = 0.7e-9;
 /// Less than this is lost in the noise of measuring it.
 const COST_S_MIN: f64 = 0.1;
 const COMMITS_WEIGHED: usize = 7;
@@ -49,10 +47,7 @@ impl Auto<'_> {
 
     /// The median, since a program's own changes of pace can pass for a cost.
     fn cost_s(&self) -> f64 {
-        let cost = |figures: SnapshotStats| {
-            let assumed = figures.state_bytes as f64 / f64::from(self.ranks) * PRIOR_COST_S_PER_BYTE;
-            figures.toll.lost_seconds().unwrap_or(assumed).max(figures.pause_ms() / 1e3)
-        };
+        let cost = |figures: SnapshotStats| figures.cost_ms(self.ranks) / 1e3;
         let commits = self.history.attempts.iter().rev().filter_map(|attempt| attempt.outcome.as_ref().ok());
         let mut costs: Vec<f64> = commits.take(COMMITS_WEIGHED).copied().map(cost).collect();
         costs.sort_by(f64::total_cmp);
@@ -125,6 +120,12 @@ mod tests {
         for wild in [-9000, 90_000] {
             assert_eq!(seconds(0, None, &history(&[Some(500), Some(500), Some(wild)])), 146);
         }
+    }
+
+    #[test]
+    fn a_commit_never_reports_less_than_its_pause() {
+        let figures = history(&[Some(-9000)]).newest_commit().unwrap().1;
+        assert_eq!(SnapshotStats { pause_us_max: 7000, ..figures }.cost_ms(RANKS), 7.0);
     }
 
     #[test]

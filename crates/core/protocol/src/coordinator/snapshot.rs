@@ -213,7 +213,7 @@ impl Coordinator {
         self.record.stalls.fallback = self.fallback_for(open.epoch);
         self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
         self.record.setbacks = Default::default();
-        self.events.push(Event::committed(open.epoch, total));
+        self.events.push(Event::committed(open.epoch, total, self.record.shape.ranks));
         if std::mem::take(&mut self.is_degraded) {
             self.events.push(Event::RedundancyRestored { snapshot: open.epoch });
         }
@@ -243,7 +243,7 @@ impl Coordinator {
     /// Says what became of the last coordinator's last snapshot, in case that did not live to.
     pub(super) fn settle_inherited_snapshot(&mut self, now: Time) {
         if let Some(commit) = self.record.commit.as_ref().filter(|commit| !commit.announced) {
-            self.events.push(Event::committed(commit.snapshot, commit.figures));
+            self.events.push(Event::committed(commit.snapshot, commit.figures, self.record.shape.ranks));
         }
         if self.record.is_snapshot_open {
             self.snapshot = Some(OpenSnapshot::new(now, self.record.last_snapshot));

@@ -26,7 +26,7 @@ use cutline_protocol::{
 };
 use cutline_protocol::{Interval, SnapshotStats, Then, UserRequest, Waiting};
 use finishing::Finishing;
-use gauge::Gauge;
+use gauge::{Gauge, Reading};
 use process::Process;
 use saving::Saver;
 use std::io;
@@ -50,6 +50,8 @@ enum News {
     Committed(Epoch),
     /// This snapshot was announced a while ago.
     Overdue(Epoch),
+    /// The gauge may want a reading.
+    Tick,
     /// The ranks have exited, and no snapshot will need their processes any more.
     EndRanks,
     Dismissed,
@@ -104,7 +106,7 @@ impl Supervisor {
             saver: None,
             has_commit: launch.piece.is_some(),
             waits: Default::default(),
-            gauge: Gauge::start(Vec::new()),
+            gauge: Gauge::start(0, Reading::take(std::iter::empty(), 0)),
             tasks: JoinSet::new(),
             have_all_exited: watch::Sender::new(false),
         };
@@ -151,11 +153,12 @@ impl SupervisorTask {
                     self.report_once_printed(snapshot)
                 }
                 News::Overdue(epoch) => self.report_children_in_the_way(epoch),
+                News::Tick => self.read_gauge(),
                 News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
                 News::Said(index, message) => self.handle_message(index, message),
                 News::Exited(index, status) => self.handle_exit(index, status),
                 News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
-                    let figures = SnapshotStats { toll: self.gauge.handle_saved(), ..figures };
+                    let figures = SnapshotStats { toll: self.gauge.handle_saved(self.reading()), ..figures };
                     self.report_saving(epoch, Saving::Saved(digest, figures))
                 }
                 News::Saving(epoch, saving) => self.report_saving(epoch, saving),
@@ -176,14 +179,15 @@ impl SupervisorTask {
             Direction::Run => {
                 self.tell_all(&ToRank::Run);
                 self.announce_offsets();
-                self.gauge = Gauge::start(self.processes.iter().map(|process| process.pid).collect());
+                self.gauge = Gauge::start(self.processes.len() as u32, self.reading());
+                self.read_gauge_later();
                 self.state = BlockState::Running;
                 self.report(BlockNews::State(BlockState::Running));
                 self.tasks.spawn(self.inputs.clone().attend(self.job_context.clone()));
             }
             Direction::Snapshot(epoch, Step::Prepare) => {
                 self.epoch = epoch;
-                self.gauge.handle_prepare();
+                self.gauge.handle_prepare(self.reading());
                 self.check_later(epoch);
                 match Saver::start(
                     &self.job_context,
@@ -213,7 +217,7 @@ impl SupervisorTask {
                 }
             }
             Direction::Close(epoch) => {
-                self.gauge.handle_close();
+                self.gauge.handle_close(self.reading());
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }
@@ -419,6 +423,28 @@ impl SupervisorTask {
                 ));
             });
         }
+    }
+
+    fn reading(&self) -> Reading {
+        let pids = self.processes.iter().map(|process| process.pid);
+        Reading::take(pids, self.job_context.site.link_broker.messages_sent())
+    }
+
+    fn read_gauge(&mut self) {
+        if self.gauge.is_reading_due(std::time::Instant::now())
+            && let Some(cost) = self.gauge.handle_reading(self.reading())
+        {
+            self.report(BlockNews::Cost(self.epoch, cost));
+        }
+        self.read_gauge_later();
+    }
+
+    fn read_gauge_later(&mut self) {
+        let inbox = self.inbox.clone();
+        self.tasks.spawn(async move {
+            tokio::time::sleep(Gauge::TICK).await;
+            inbox.send(News::Tick);
+        });
     }
 
     fn check_later(&mut self, epoch: Epoch) {

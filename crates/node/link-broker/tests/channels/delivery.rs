@@ -148,3 +148,12 @@ fn a_burst_that_ends_sooner_than_expected_does_not_wait_for_the_senders_next_cal
         }
     });
 }
+
+#[test]
+fn each_node_knows_how_many_messages_its_ranks_have_sent() {
+    let cluster = Cluster::new(&[0, 0, 1]);
+    for (from, to) in [(0, 2), (1, 0), (1, 2), (2, 0)] {
+        cluster.ranks[from].inject(LANE, cutline_protocol::Rank(to), 0, 0, &[]).unwrap();
+    }
+    assert_eq!([0, 1].map(|node| cluster.nodes[node].link_broker.messages_sent()), [3, 1]);
+}

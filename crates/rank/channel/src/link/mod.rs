@@ -15,7 +15,7 @@ mod socket;
 pub(crate) use doorbell::{Doorbell, Listener};
 pub(crate) use ring::RingLink;
 pub(crate) use segment::Segment;
-pub use segment::segment_bytes;
+pub use segment::{COUNT_STRIDE_BYTES, segment_bytes};
 pub(crate) use socket::SocketLink;
 
 use crate::fault::Garbled;

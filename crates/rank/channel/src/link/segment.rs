@@ -1,4 +1,4 @@
-//! The memory that the ranks of one node share: a bell for each, and a ring for each ordered pair.
+//! The memory that the ranks of one node share: a count of its messages and a bell for each, and a ring for each ordered pair.
 //!
 //! The file is sparse, so only the rings that are used take memory. All zeros is the starting state.
 
@@ -8,6 +8,7 @@ use cutline_guest::private::Mapping;
 use rustix::fd::AsFd;
 use rustix::mm::{Advice, madvise};
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// What the rings into one rank take together, if every neighbour sends to it.
 const RINGS_BYTES_PER_RANK: usize = 4 << 20;
@@ -16,9 +17,14 @@ fn ring_bytes(slots: usize) -> usize {
     (RINGS_BYTES_PER_RANK / slots.next_power_of_two()).clamp(16 << 10, 256 << 10)
 }
 
+/// The segment begins with each rank's count of the messages that it has sent, so far apart. The agent reads them.
+pub const COUNT_STRIDE_BYTES: usize = 128;
+
+const BYTES_PER_SLOT: usize = COUNT_STRIDE_BYTES + size_of::<DoorbellState>();
+
 /// The size of the segment of a node with so many ranks.
 pub fn segment_bytes(slots: usize) -> usize {
-    slots * size_of::<DoorbellState>() + slots * slots * RingMemory::footprint_bytes(ring_bytes(slots))
+    slots * BYTES_PER_SLOT + slots * slots * RingMemory::footprint_bytes(ring_bytes(slots))
 }
 
 pub(crate) struct Segment {
@@ -34,10 +40,22 @@ impl Segment {
         Ok(Self { mapping, slots })
     }
 
+    /// Only for the rank in that slot, under its lock.
+    #[inline]
+    pub(crate) fn count_message(&self, slot: usize) {
+        assert!(slot < self.slots);
+        // SAFETY: the counts are at the start of the mapping, which is aligned to a page.
+        let count =
+            unsafe { AtomicU64::from_ptr(self.mapping.as_ptr().add(slot * COUNT_STRIDE_BYTES).cast()) };
+        count.store(count.load(Relaxed).wrapping_add(1), Relaxed);
+    }
+
     pub(super) fn doorbell(&self, slot: usize) -> &DoorbellState {
         assert!(slot < self.slots);
-        // SAFETY: the bells are at the start of the mapping, which is aligned to a page, and hold only atomics.
-        unsafe { &*self.mapping.as_ptr().cast::<DoorbellState>().add(slot) }
+        // SAFETY: the bells follow the counts, which keep their alignment, and hold only atomics.
+        unsafe {
+            &*self.mapping.as_ptr().add(self.slots * COUNT_STRIDE_BYTES).cast::<DoorbellState>().add(slot)
+        }
     }
 
     /// # Safety
@@ -45,8 +63,8 @@ impl Segment {
     pub(super) unsafe fn ring(&self, from: usize, to: usize) -> RingMemory {
         assert!(from < self.slots && to < self.slots);
         let bytes = ring_bytes(self.slots);
-        let offset = self.slots * size_of::<DoorbellState>()
-            + (to * self.slots + from) * RingMemory::footprint_bytes(bytes);
+        let offset =
+            self.slots * BYTES_PER_SLOT + (to * self.slots + from) * RingMemory::footprint_bytes(bytes);
         // SAFETY: `segment_bytes` counts a footprint for each pair, and all the sizes are multiples of 128.
         unsafe { RingMemory::at(self.mapping.as_ptr().add(offset), bytes) }
     }
