@@ -7,6 +7,7 @@
 use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::{self, Job};
+use crate::nodes::Nodes;
 use crate::progress::Progress;
 use crate::vouching;
 use anyhow::{Context, ensure};
@@ -84,12 +85,13 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
             // A request dies with the node that holds it, so it is made again each time.
             let awaited = last_snapshot.filter(|_| verdict.is_none());
             if let Some(last) = awaited.filter(|&last| now.oldest_restore_point > last) {
-                job::visit(&layout, &vouching::request(last));
+                Nodes::Here(layout.clone()).ask(&vouching::request(last));
             } else if let Some(last) = awaited.filter(|_| is_urgent) {
                 // Further snapshots push out those of `--keep`, but do not hurry the archive.
                 let awaits_archive = now.archived.is_some_and(|archived| archived <= last);
                 let after = if awaits_archive { last } else { last.max(now.newest_commit) };
-                job::visit(&layout, &Request::UserRequest(UserRequest { after, then: Then::Continue }));
+                Nodes::Here(layout.clone())
+                    .ask(&Request::UserRequest(UserRequest { after, then: Then::Continue }));
             }
             Some((verdict?, now.phase))
         })?;
@@ -118,7 +120,7 @@ fn wait_for<T>(about: &About, mut probe: impl FnMut(State) -> Option<T>) -> anyh
 fn read_state(about: &About) -> anyhow::Result<Option<State>> {
     let layout = job::trusted_layout(about)?;
     let was_in_use = layout.is_in_use();
-    let found = Job::find(about);
+    let found = Job::find_here(about);
     let is_in_use = was_in_use || layout.is_in_use();
     if is_in_use && !found.as_ref().is_ok_and(|job| job.live.is_some()) {
         return Ok(None);
