@@ -7,7 +7,7 @@ changes little of its memory loses less again. An unmodified program does not sa
 | Option | |
 |---|---|
 | The pause, or a price for each byte | The pause is a hundredth of C, and no price fits both cases above. Kept for ranks that cannot be timed. |
-| The rate of its messages | True progress for a steady program, but many send in bursts, or hardly at all. Not built. |
+| The rate of its messages | True progress for a steady program, but many send in bursts, or hardly at all. Added later; see below. |
 | The agents' processor time | Costs nothing where cores are free, and misses page faults. Not built. |
 | **User time of each rank's main thread** | Chosen. Pauses, faults and waiting for a core all take from it, and the agent can read it from outside. |
 
@@ -32,6 +32,22 @@ missed, and slowed the rest against which the next snapshot was held. It now run
 | After, one run | 2.7 and 2.8; 1.8 for the first, which has no earlier one | 3.7 |
 
 A quarter too low costs 1% more loss, as 1.01% is to 1.00%. The two builds differ in more than the gauge, and 2 GB was not run again.
+
+**The second gauge.** At 8 x 2 GB the first went on to read -1 to -9 s. It took its pace from the whole rest before a snapshot, in which the last
+one's memory was still being packed, and its figure came a commit late. Now:
+
+- The pace comes from the second halves of the rests. What is lost in a first half is added to the next commit's cost.
+- Progress is the count of messages sent, where those flow evenly: the noise of the count in quiet spans must be under a quarter of the loss, or
+  under that of user time. Messages show spinning and slower memory too, and owe nothing to how memory is saved. Otherwise it is user time, as before.
+- A host goes on reporting after its piece is saved, with each heartbeat, so the commit has its own cost.
+
+| `cutline bench cost -n 8 --nodes 4 --state 256M --snapshots 4`, a quiet 32-core EPYC | Compute lost (s) | `cost_ms` over that |
+|---|---|---|
+| One run | 1.61 to 1.69 | 0.99, 1.00, 1.02 |
+| Another | 1.72 to 2.26 | 0.90, 1.00, 1.03 |
+
+The outside meter counts that program's messages too, so this is the gauge's best case. I meant to subtract spinning from user time as well. But with
+sockets most of a spin is system time already, and the share that is not cannot be had cheaply. Not built.
 
 **Failures** are the job's restores over the time in which it ran, so a week in a batch queue does not make the machines
 look reliable. A drain or a resume counts as one too, which errs towards more snapshots.

@@ -221,13 +221,14 @@ mod tests {
         now: Reading,
         work_ms: f64,
         burst: f64,
-        reported: Option<SnapshotCost>,
+        /// The last but one has reached the coordinator.
+        reports: [Option<SnapshotCost>; 2],
     }
 
     impl Run {
         fn new(burst: f64) -> Self {
             let now = Reading { at: Instant::now(), messages: 0.0, user_seconds: 0.0 };
-            Self { gauge: Gauge::start(1, now), now, work_ms: 0.0, burst, reported: None }
+            Self { gauge: Gauge::start(1, now), now, work_ms: 0.0, burst, reports: [None; 2] }
         }
 
         /// It works at `pace`, and is in user mode for `share` of the time.
@@ -238,19 +239,19 @@ mod tests {
                 self.now.messages = self.work_ms - self.work_ms % self.burst;
                 self.now.user_seconds += 0.2 * share;
                 if self.gauge.is_reading_due(self.now.at) {
-                    self.reported = self.gauge.handle_reading(self.now);
+                    self.reports = [self.reports[1], self.gauge.handle_reading(self.now)];
                 }
             }
         }
 
-        /// Loses 1 s until the piece is saved and 1 s until the commit. Returns the cost that is reported, to a quarter of a second.
+        /// Loses 1 s until the piece is saved and 1 s until the commit. Returns the cost that is reported, to the nearest half second.
         fn snapshot(&mut self, share: f64) -> Option<f64> {
             self.gauge.handle_prepare(self.now);
             self.pass(2, 0.5, share);
             self.gauge.handle_saved(self.now);
             self.pass(2, 0.5, share);
             self.gauge.handle_close(self.now);
-            self.reported?.lost_seconds().map(|seconds| (seconds * 4.0).round() / 4.0)
+            self.reports[0]?.lost_seconds().map(|seconds| (seconds * 2.0).round() / 2.0)
         }
     }
 
