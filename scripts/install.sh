@@ -17,6 +17,8 @@ fi
 own=build-$("$built/cutline" --version | sed 's/.*(\(.*\))/\1/')
 install -D -t "$lib/$own" "$built/libcutline.so" "$built/cutline-restorer"
 install -D -t "$prefix/bin" "$built/cutline"
+install -D -t "$prefix/libexec/cutline/bin" "$source/scripts/mpirun"
+install "$source/scripts/mpirun" "$prefix/libexec/cutline/bin/mpiexec"
 find "$lib" -mindepth 1 -maxdepth 1 -name 'build-*' ! -name "$own" -exec rm -r {} +
 umask 022
 install -D -m 644 -t "$prefix/include" "$source"/crates/api/group/include/*

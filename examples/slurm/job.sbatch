@@ -9,7 +9,8 @@
 #
 #     SEGMENTS=3 BEFORE='cp year$SEGMENT.nml input.nml' AFTER='cp history.nc history$SEGMENT.nc' sbatch ...
 #
-# One of the two is run again only if it fails, or if the allocation ends in the middle of it.
+# One of the two is run again only if it fails, or if the allocation ends in the middle of it. After each,
+# every file system of the node is synced, or only those of the directories in HOOKS_WRITE_IN and of this one.
 #
 # If the job is cancelled or fails, the same `sbatch` goes on where it stopped. To go on with other options or
 # variables, name the chain's directory: CHAIN_DIR=cutline-archive-1234 sbatch ...
@@ -32,8 +33,8 @@ patience=45
 # segment: give them for a mended submission, or to begin again. See journal/bug-036-chain-submitted-again.md
 # and journal/bug-375-job-script-refuses-fresh.md.
 # The programs do not get these, since cutline would take a change in them for a changed input.
-before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-}
-unset BEFORE AFTER CHAIN_DIR
+before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-} hooks_write_in=${HOOKS_WRITE_IN:-}
+unset BEFORE AFTER CHAIN_DIR HOOKS_WRITE_IN
 
 say() {
     echo "job.sbatch: $*" >&2
@@ -307,7 +308,16 @@ once() {
 
 # What a hook has written, on whichever file system, must be on the disk before the note that it is done.
 run_hook() {
-    [ -z "$1" ] || { sh -ec "$1" && sync && sync -f .; }
+    [ -n "$1" ] || return 0
+    sh -ec "$1" || return
+    if [ -z "$hooks_write_in" ]; then
+        { sleep 10 && say "waiting for all of this node's file systems to sync, of which one may be stuck; to wait" \
+            "only for those that BEFORE and AFTER write to, name a directory on each in HOOKS_WRITE_IN"; } >/dev/null &
+        sync
+        kill $! 2>/dev/null
+    fi
+    # shellcheck disable=SC2086
+    sync -f . $hooks_write_in
 }
 
 # ---- A segment ----

@@ -1,6 +1,6 @@
 //! What users of `mpirun` and `srun` rely on: who runs what, where, and with which environment.
 
-use cutline_tests::{Job, Outcome, Sandbox, Workload, program};
+use cutline_tests::{Job, Outcome, Sandbox, Signal, Workload, program};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use std::collections::HashSet;
 
@@ -114,4 +114,88 @@ fn bound_ranks_keep_apart_across_nodes_and_are_bound_anew_on_a_machine_with_othe
     job.next("restore_finished");
     assert_eq!(cpus_of(&job, 0), cpus(everywhere), "without --bind-to, ranks are free");
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn threads_that_are_pinned_stay_so_in_a_rank_that_has_moved_to_other_cores() {
+    let cores = cores();
+    let [first, second, ..] = &cores[..] else { return };
+    let (third, everywhere) = (cores.last().unwrap(), sched_getaffinity(None).unwrap());
+    let workload =
+        Workload::new(1, program("launch/threads")).env("OMP_NUM_THREADS", "2").env("OMP_PLACES", "cores");
+    let mut job = workload.protected().options("--cpus-per-task 2").start();
+    let are_pinned_to = |job: &Job, cores: [&Vec<usize>; 2]| {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", job.pid_of(0))).unwrap();
+        let ids = threads
+            .flatten()
+            .map(|it| rustix::process::Pid::from_raw(it.file_name().to_str().unwrap().parse().unwrap()));
+        let sets = Vec::from_iter(ids.flat_map(sched_getaffinity).map(cpus));
+        cores.iter().all(|core| sets.contains(core))
+    };
+    job.prints("ready");
+    job.fresh_commit();
+    assert!(are_pinned_to(&job, [first, second]));
+    if third == second {
+        return;
+    }
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    let mut others = CpuSet::new();
+    second.iter().chain(third).for_each(|&cpu| others.set(cpu));
+    rustix::thread::sched_setaffinity(None, &others).unwrap();
+    job.run_again();
+    rustix::thread::sched_setaffinity(None, &everywhere).unwrap();
+    job.next("restore_finished");
+    assert!(are_pinned_to(&job, [second, third]));
+}
+
+#[test]
+fn a_signal_reaches_each_rank_once_and_one_that_a_restore_undoes_is_named() {
+    let mut job = Workload::new(3, program("launch/signalled")).protected().interval("off").start();
+    job.prints("ready");
+    job.snapshot_now();
+    job.signal_command(Signal::USR2);
+    job.prints("signalled");
+    job.kill_rank(1);
+    job.wait_until("the warning", |job| job.stderr().contains("from before signal 12"));
+    job.signal_command(Signal::USR2);
+    job.snapshot_now();
+    job.cue("hurry");
+    assert_eq!(job.wait().exits_with(0).stdout, "ready\nsignalled\n3 signals\n");
+}
+
+#[test]
+fn each_ranks_own_file_has_the_surviving_lines_and_none_of_an_earlier_job() {
+    let workload = Workload::new(3, program("ring"));
+    let sandbox = workload.sandbox();
+    sandbox.write("ranks/1/rank.2/stderr", "an earlier job's\n");
+    let mut job = workload.protected().options("--output-filename ../ranks").start_in(sandbox);
+    job.fresh_commit();
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+    for (rank, stream) in (0..3).flat_map(|rank| [(rank, "out"), (rank, "err")]) {
+        let read = |path: String| job.sandbox.read(path);
+        assert_eq!(
+            read(format!("ranks/1/rank.{rank}/std{stream}")),
+            read(format!("state/logs/rank-{rank}.{stream}"))
+        );
+    }
+    assert!(!job.sandbox.read("ranks/1/rank.0/stdout").is_empty());
+}
+
+#[test]
+fn a_timeout_suspends_and_a_retry_may_differ_only_in_the_variables_that_are_named() {
+    let with = |tries, field| {
+        let plan = Workload::new(2, program("ring")).protected().options("--ignore-env DRIVER_*");
+        plan.env("DRIVER_TRY", tries).env("FIELD", field)
+    };
+    let mut job = with("1", "wind").options("--timeout 8").start();
+    job.wait().exits_with(75);
+    job.run_instead(&with("2", "wind"));
+    job.fresh_commit();
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_instead(&with("3", "salt"));
+    assert!(!job.wait().exits_with(2).says("the variable FIELD").stderr.contains("DRIVER_TRY"));
 }

@@ -526,7 +526,8 @@ fn a_launch_line_that_would_not_run_what_it_says_runs_nothing() {
     let slurm = Slurm::start(&sandbox);
     for (line, cure) in [
         ("srun --overcommit --nodes=1 --ntasks=2 cutline run -n 1 touch ran", "--ntasks-per-node=1"),
-        ("salloc --nodes=2 cutline run -n 2 touch ran", "put `srun"),
+        ("salloc --nodes=2 cutline run --map-by node -n 4 touch ran", "cannot deal them in turn"),
+        ("salloc --nodes=2 cutline run -N 2 touch ran", "add -n"),
         ("srun --nodes=1 cutline run -n 1 touch ran : -n 1 true", "--multi-prog"),
     ] {
         slurm.run(line).exits_with(2).says(cure);
@@ -604,4 +605,98 @@ fn the_job_script_leaves_the_programs_own_fresh_to_it_however_the_ranks_are_give
         sandbox.run(command.args(ranks.split(' ')).args(["touch", "--", "result", "--fresh"])).exits_with(0);
         assert!(sandbox.path("work/--fresh").exists(), "{ranks}");
     }
+}
+
+/// Submits a script in which `cutline run` stands where `mpirun` stood, and which notes its exit code.
+fn submit_in_place(slurm: &Slurm, sandbox: &Sandbox, slurm_options: &str, line: &str) -> String {
+    sandbox.write("code", "");
+    let script =
+        format!("cutline run --events ../events {line} & echo $! >../pid; wait $!; echo $? >../code");
+    sandbox.write("job.sh", format!("#!/bin/sh\n{script}\n"));
+    let files = "--open-mode=append --output=../stdout --error=../stderr";
+    slurm
+        .run(&format!("sbatch --parsable {slurm_options} {files} ../job.sh"))
+        .exits_with(0)
+        .stdout
+        .trim()
+        .into()
+}
+
+fn await_code(sandbox: &Sandbox) -> i32 {
+    patiently("the command to end", || sandbox.read("code").trim().parse().ok())
+}
+
+fn signal_command(sandbox: &Sandbox, signal: Signal) {
+    kill_process(Pid::from_raw(sandbox.read("pid").trim().parse().unwrap()).unwrap(), signal).unwrap();
+}
+
+#[test]
+fn in_the_place_of_mpirun_a_coupled_line_gets_every_node_and_the_programs_own_exit_code() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("say.sh", "echo $1 $SLURM_PROCID/$SLURM_NTASKS $SLURM_CPUS_PER_TASK $SLURMD_NODENAME");
+    submit_in_place(
+        &slurm,
+        &sandbox,
+        "--nodes=3 --cpus-per-task=1",
+        "-np 2 sh ../say.sh sea : -np 1 sh ../say.sh air",
+    );
+    assert_eq!((await_code(&sandbox), &*sandbox.read("stderr")), (0, ""));
+    let stdout = sandbox.read("stdout");
+    let (mut said, nodes): (Vec<_>, std::collections::HashSet<_>) =
+        stdout.lines().flat_map(|it| it.rsplit_once(' ')).unzip();
+    said.sort_unstable();
+    assert_eq!((said, nodes.len()), (vec!["air 2/3 1", "sea 0/3 1", "sea 1/3 1"], 3));
+
+    submit_in_place(&slurm, &sandbox, "--nodes=3 --ntasks=6 --overcommit", "sh -c 'exit $((PMI_SIZE + 1))'");
+    assert_eq!(await_code(&sandbox), 7);
+}
+
+#[test]
+fn in_the_place_of_mpirun_a_job_outlives_a_node_and_its_allocation_with_no_option() {
+    let sandbox = ring().sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let line = format!("--interval 1s -np 6 {} 20000", sandbox.install(&program("ring")).display());
+    submit_in_place(&slurm, &sandbox, "--nodes=3 --time=30", &line);
+    await_nth(&sandbox, 1, "snapshot_committed");
+    signal_command(&sandbox, Signal::TERM);
+    assert_eq!(await_code(&sandbox), 75);
+
+    sandbox.write("events", "");
+    submit_in_place(&slurm, &sandbox, "--nodes=3 --time=30", &line);
+    assert!(await_nth(&sandbox, 1, "restore_finished").snapshot().is_some());
+    await_nth(&sandbox, 1, "snapshot_committed");
+    // Not the one that prints, so that not a line may repeat.
+    let printer = await_nth(&sandbox, 1, "coordinator_elected").node();
+    let events = Event::parse_all(&sandbox.read("events"));
+    let agent = events.iter().find(|event| event.is("node_up") && event.node() != printer).unwrap();
+    kill_process_group(Pid::from_raw(agent.number("pid") as i32).unwrap(), Signal::KILL).unwrap();
+    await_nth(&sandbox, 2, "restore_finished");
+    sandbox.write("cues/hurry", "");
+    assert_eq!(await_code(&sandbox), 0);
+    sandbox.run(sandbox.command("sh").args(["-c", "rm -r .cutline.archive-*"])).exits_with(0);
+    ring().assert_as_plain(&sandbox.read("stdout"), &sandbox);
+}
+
+#[test]
+fn in_the_place_of_mpirun_a_signal_reaches_each_rank_once_and_a_spare_that_hangs_is_not_waited_for() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let line = format!(
+        "--nodes 2 --rank-timeout 5s -np 2 {}",
+        sandbox.install(&program("launch/signalled")).display()
+    );
+    submit_in_place(&slurm, &sandbox, "--nodes=4", &line);
+    patiently("the handlers", || (sandbox.read("stdout") == "ready\n").then_some(()));
+    await_nth(&sandbox, 4, "node_up");
+    let events = Event::parse_all(&sandbox.read("events"));
+    let is_busy = |node| {
+        events.iter().any(|it| (it.is("rank_started") || it.is("coordinator_elected")) && it.node() == node)
+    };
+    let spare = events.iter().find(|event| event.is("node_up") && !is_busy(event.node())).unwrap();
+    signal_command(&sandbox, Signal::USR2);
+    patiently("the signal", || sandbox.read("stdout").contains("signalled").then_some(()));
+    kill_process_group(Pid::from_raw(spare.number("pid") as i32).unwrap(), Signal::STOP).unwrap();
+    sandbox.write("cues/hurry", "");
+    assert_eq!((await_code(&sandbox), &*sandbox.read("stdout")), (0, "ready\nsignalled\n2 signals\n"));
 }

@@ -264,3 +264,58 @@ fn fresh_does_not_count_again_for_hosts_that_come_back_empty() {
     job.finish().exits_with(65);
     assert_eq!(job.sandbox.read("work/log"), "1\n");
 }
+
+/// No PBS or LSF server can be had, so these are their variables, files and answers as their manuals give them.
+fn runs_in_two_allocations_of(variables: [&str; 2], asking: &str, answer: &str, remote_shell: &str) {
+    let workload = Workload::new(6, program("ring")).args("20000");
+    let sandbox = workload.sandbox();
+    let hosts = Sshd::start(&sandbox, 6).hosts;
+    let ssh = format!("exec /usr/bin/ssh -F {} \"$@\"", sandbox.path("sshd/ssh_config").display());
+    for (name, script) in [(asking, "cat ../answer"), (remote_shell, &ssh)] {
+        sandbox.write(format!("batch/{name}"), format!("#!/bin/sh\n{script}\n"));
+        sandbox.run(sandbox.command("chmod").args(["+x", &format!("../batch/{name}")])).exits_with(0);
+    }
+    let run = |hosts: &[String]| {
+        sandbox.write("nodes", String::from_iter(hosts.iter().map(|host| format!("{host}\n{host}\n"))));
+        let mut command = sandbox.cutline();
+        command.env("PATH", format!("{}:/usr/bin:/bin", sandbox.path("batch").display()));
+        command.env(variables[0], sandbox.path("nodes")).env(variables[1], "4711");
+        command.args(["run", "--events", "../events"]).arg(sandbox.install(&program("ring"))).arg("20000");
+        sandbox.run(command.env("TEST_CUES", sandbox.path("cues")))
+    };
+    sandbox.write("answer", answer);
+    let first = run(&hosts[..3]).exits_with(75).says("time is up");
+    sandbox.write("answer", "");
+    sandbox.write("cues/hurry", "");
+    let second = run(&hosts[3..]).exits_with(0);
+    assert!(hosts[3..].iter().all(|host| sandbox.read("events").contains(&format!("\"{host}:"))));
+    sandbox.run(sandbox.command("sh").args(["-c", "rm -r .cutline .cutline.archive-*"])).exits_with(0);
+    // A file that has been emptied gets the earlier lines again.
+    let has_all = second.stdout.starts_with(first.stdout.lines().next().unwrap_or_default());
+    workload.assert_as_plain(&if has_all { second.stdout } else { first.stdout + &second.stdout }, &sandbox);
+}
+
+#[test]
+fn under_pbs_a_job_takes_the_allocation_suspends_before_the_time_limit_and_resumes_on_other_nodes() {
+    runs_in_two_allocations_of(
+        ["PBS_NODEFILE", "PBS_JOBID"],
+        "qstat",
+        "    Resource_List.walltime = 00:00:12\n",
+        "ssh",
+    );
+}
+
+#[test]
+fn under_lsf_a_job_takes_the_allocation_suspends_before_the_time_limit_and_resumes_on_other_nodes() {
+    runs_in_two_allocations_of(["LSB_DJOB_HOSTFILE", "LSB_JOBID"], "bjobs", "1.0 48 second(s)\n", "blaunch");
+}
+
+#[test]
+fn a_signal_crosses_the_line_to_each_rank_once() {
+    let mut job = start(Workload::new(3, program("launch/signalled")), 3, |plan| plan);
+    job.prints("ready");
+    job.signal_command(Signal::USR2);
+    job.prints("signalled");
+    job.cue("hurry");
+    assert_eq!(job.wait().exits_with(0).stdout, "ready\nsignalled\n3 signals\n");
+}

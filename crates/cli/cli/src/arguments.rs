@@ -1,5 +1,6 @@
 //! The command line.
 
+use crate::mpirun::Placing;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use cutline_protocol::{Epoch, Interval};
 use std::ffi::OsString;
@@ -7,6 +8,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 pub(crate) const DEFAULT_DIR: &str = ".cutline";
+/// Comes first in a task of a step that `cutline run` has started. Its value stands for the line's colons. The installed
+/// command reads it before it hands over to the job's build, so it is frozen.
+pub(crate) const TASK_OF: &str = "--task-of";
 
 /// Carries an unmodified MPI run to its correct end while machines die.
 #[derive(Parser)]
@@ -31,7 +35,7 @@ pub(crate) enum Command {
             cutline run -n 8 ./model\n  \
             cutline run --local-nodes 4 --spares 1 --interval 5s -n 6 ./ocean : -n 6 ./atmosphere\n  \
             cutline run --hostfile hosts --spares 1 --bind-to core -n 256 ./model\n  \
-            srun cutline run --spares 4 --archive /shared/run42 -n 4000 --multi-prog programs.conf\n  \
+            cutline run --spares 4 --cpus-per-task 8 -n 4000 ./model   (in a batch job)\n  \
             cutline run --nodes 500 --spares 4 --join a:7000,b:7000,c:7000 --key ~/job.key -n 4000 ./model\n\n\
             Exit codes: the job's own; 2 bad usage; 65 no intact snapshot, or consistency in doubt; \
             69 not enough machines; 75 suspended"
@@ -130,6 +134,9 @@ pub(crate) enum Command {
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether { runtime: String },
+    /// Lists this machine's networks for a `cutline run`, which alone starts this
+    #[command(hide = true)]
+    Networks,
     /// Works on the archive for a `cutline run`, which alone starts this
     #[command(hide = true)]
     #[command(name = "aide")]
@@ -253,9 +260,12 @@ pub(crate) struct Run {
     /// Restore a job that has been deadlocked for this long; the second time, stop with 65
     #[arg(long, default_value = "1m", value_name = "DURATION", value_parser = parse_timeout)]
     pub(crate) stall_timeout: Duration,
-    /// Under Slurm, suspend this long before the time limit, or a quarter of the time if that is less
+    /// Under Slurm, PBS or LSF, suspend this long before the time limit, or a quarter of the time if that is less
     #[arg(long, default_value = "5m", value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) stop_before: Duration,
+    /// Suspend after this many seconds
+    #[arg(long, env = "MPIEXEC_TIMEOUT", value_name = "SECONDS", value_parser = parse_seconds)]
+    pub(crate) timeout: Option<Duration>,
     // This and `--label` only choose what is reported. Neither has a gain to measure, or a journal entry of
     // its own.
     /// Append one JSON line for each event to this file
@@ -264,6 +274,9 @@ pub(crate) struct Run {
     /// Start each line of output with its rank
     #[arg(short, long, alias = "tag-output")]
     pub(crate) label: bool,
+    /// Also write each rank's output to DIR/1/rank.N/stdout and stderr
+    #[arg(long, value_name = "DIR")]
+    pub(crate) output_filename: Option<PathBuf>,
     // `committed` makes the log exactly the surviving run's; the gain was not measured. Off because lines
     // then lag by up to one `--interval`. Turn it on if a program reads the log, or it has timings or seeds
     // that differ in redone work. See docs/output.md and journal/comparing-output.md.
@@ -288,6 +301,11 @@ pub(crate) struct Run {
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
+    // Lets a workflow driver's retry resume; there is no gain to measure. Off because a model may read any variable.
+    // Name those that only count the driver's tries. See journal/launch-lines.md.
+    /// Variables that may change between a job's commands; * stands for any start or end of a name
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    pub(crate) ignore_env: Vec<String>,
     // Ends the wait for the last run's machines; the gain was not measured. Off because a chain could go on
     // from stale restart files, and end with 0. Turn it on if such a machine is gone for good, or the job has
     // moved to another path. See journal/bug-038-chain-without-its-files.md and
@@ -329,6 +347,16 @@ pub(crate) struct Run {
     /// The range for every listener but the advertised one
     #[arg(long, value_name = "LOW-HIGH")]
     pub(crate) ports: Option<cutline_net::Ports>,
+    /// The network for messages and copies, such as ib0 or 10.1.0.0/16 [default: in an allocation, the fastest that
+    /// its nodes share; otherwise that of the machines' names]
+    #[arg(long, value_name = "NAME|SUBNET", value_delimiter = ',')]
+    pub(crate) interface: Vec<String>,
+    /// Set a variable in the environment of every program
+    #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
+    pub(crate) genv: Vec<(OsString, OsString)>,
+    /// A file that every node must see. Only `cutline run` gives this
+    #[arg(long, hide = true)]
+    pub(crate) shared_mark: Option<PathBuf>,
     #[command(flatten, next_help_heading = "The ranks")]
     pub(crate) placing: Placing,
     #[command(flatten, next_help_heading = "The job's files")]
@@ -341,25 +369,40 @@ pub(crate) struct Run {
     pub(crate) first: Segment,
     #[arg(skip)]
     pub(crate) others: Vec<Segment>,
+    /// What follows `run`, as [`crate::mpirun::rewrite`] gives it.
+    #[arg(skip)]
+    pub(crate) words: Vec<OsString>,
 }
 
-// `--ntasks-per-node` and `--multi-prog` only describe the job, as do the options of `Ssh`, `Cluster` and
-// `Segment`. They have no gain to measure. See journal/starting-by-ssh.md for `Ssh`; the rest have no entry
-// of their own.
-#[derive(Args)]
-pub(crate) struct Placing {
-    /// Put at most this many ranks on a node; nodes that are left over are spares
-    #[arg(long, alias = "npernode", value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
-    pub(crate) ntasks_per_node: Option<u32>,
-    // `core` keeps the scheduler from putting two ranks on one core. The gain was not measured:
-    // journal/bug-095-pause-of-large-ranks.md did not try it, and journal/background-priority.md has a single
-    // run with it. No reason for the default is recorded. Turn it on where you would bind under `mpirun`.
-    /// Whether each rank gets a core of its own, on whichever machine it runs
-    #[arg(long, default_value = "none")]
-    pub(crate) bind_to: Binding,
-    /// PROGRAM is a file that says which ranks run what, as for srun
-    #[arg(long)]
-    pub(crate) multi_prog: bool,
+impl Run {
+    /// Exits if they are not a launch line.
+    pub(crate) fn from_words(words: &[OsString]) -> Self {
+        let is_in_slurm = std::env::var_os("SLURM_JOB_ID").is_some();
+        let words = crate::mpirun::rewrite(words, is_in_slurm).unwrap_or_else(|reason| refuse(reason));
+        let mut segments = words.split(|word| word == ":");
+        let first =
+            ["cutline".into(), "run".into()].into_iter().chain(segments.next().unwrap_or_default().to_vec());
+        let Command::Run(mut run) = Command::parse_from(first) else { unreachable!() };
+        run.others = segments.map(Segment::parse_from).collect();
+        for segment in [&mut run.first].into_iter().chain(&mut run.others) {
+            segment.env.splice(..0, run.genv.iter().cloned());
+        }
+        Self { words, ..*run }
+    }
+
+    pub(crate) fn with_options(&self, options: impl IntoIterator<Item: Into<OsString>>) -> Self {
+        Self::from_words(&Vec::from_iter(
+            options.into_iter().map(Into::into).chain(self.words.iter().cloned()),
+        ))
+    }
+
+    pub(crate) fn without_option(mut self, name: &str) -> Self {
+        let mut options = self.words.iter().take_while(|word| *word != "--");
+        if let Some(at) = options.position(|word| word.to_string_lossy().split('=').next() == Some(name)) {
+            self.words.remove(at);
+        }
+        Self::from_words(&self.words)
+    }
 }
 
 #[derive(Args)]
@@ -371,9 +414,9 @@ pub(crate) struct Ssh {
     /// The hosts, such as a,b or node[01-20]
     #[arg(short = 'H', long, value_name = "HOST,...", conflicts_with_all = ["nodes", "local_nodes", "key"])]
     pub(crate) host: Vec<String>,
-    /// The command that reaches a host, with any options
-    #[arg(long, default_value = "ssh", env = "CUTLINE_SSH", value_name = "COMMAND")]
-    pub(crate) ssh: String,
+    /// The command that reaches a host, with any options [default: ssh, or LSF's blaunch]
+    #[arg(long, env = "CUTLINE_SSH", value_name = "COMMAND")]
+    pub(crate) ssh: Option<String>,
 }
 
 #[derive(Args)]
@@ -419,17 +462,17 @@ pub(crate) enum IfTaken {
 
 #[derive(Args)]
 pub(crate) struct Cluster {
-    /// The number of working machines
-    #[arg(long, value_name = "N", requires_all = ["join", "key"], value_parser = clap::value_parser!(u32).range(1..))]
+    /// The number of working machines. In an allocation it needs no --join, and the other nodes are spares
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) nodes: Option<u32>,
     /// A few of the machines, through which the others find the group
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires = "nodes")]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', requires_all = ["nodes", "key"])]
     pub(crate) join: Vec<String>,
     /// The job's key, made by `cutline key`
     #[arg(long, value_name = "FILE")]
     pub(crate) key: Option<PathBuf>,
     /// The address that this machine advertises [default: its own, with the port of --join]
-    #[arg(long, value_name = "HOST:PORT", requires = "nodes")]
+    #[arg(long, value_name = "HOST:PORT", requires = "join")]
     pub(crate) listen: Option<String>,
 }
 
@@ -453,17 +496,11 @@ pub(crate) enum Output {
     Committed,
 }
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-pub(crate) enum Binding {
-    Core,
-    None,
-}
-
 /// One program of the job, between colons.
 #[derive(Clone, Parser)]
 #[command(name = "cutline run ... :", no_binary_name = true)]
 pub(crate) struct Segment {
-    /// How many ranks run it; also -np. A lone program may leave it to --ntasks-per-node
+    /// How many ranks run it; also -np. A lone program may leave it to --ntasks-per-node, or to the allocation
     #[arg(short = 'n', long = "ntasks", alias = "np", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) ranks: Option<u32>,
     /// Set a variable in its environment, or pass on this command's
@@ -488,12 +525,19 @@ pub(crate) fn parse(words: Vec<OsString>) -> Command {
         }
         _ => return Command::parse_from(words),
     }
-    let respell = |segment| crate::mpirun::respell(segment).unwrap_or_else(|reason| refuse(reason));
-    let mut segments = words[2..].split(|word| word == ":").map(respell);
-    let first = words[..2].iter().cloned().chain(segments.next().unwrap_or_default());
-    let Command::Run(mut run) = Command::parse_from(first) else { unreachable!() };
-    run.others = segments.map(Segment::parse_from).collect();
-    Command::Run(run)
+    let token = task_token(&words).map(OsString::from);
+    let restore_colon =
+        |word: &OsString| if Some(word) == token.as_ref() { ":".into() } else { word.clone() };
+    let words = words[if token.is_some() { 4 } else { 2 }..].iter().map(restore_colon);
+    Command::Run(Box::new(Run::from_words(&Vec::from_iter(words))))
+}
+
+/// See [`TASK_OF`].
+pub(crate) fn task_token(words: &[OsString]) -> Option<&str> {
+    match words {
+        [_, verb, option, token, ..] if verb == "run" && option == TASK_OF => token.to_str(),
+        _ => None,
+    }
 }
 
 fn refuse(reason: String) -> ! {
@@ -503,6 +547,10 @@ fn refuse(reason: String) -> ! {
 fn parse_duration(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(text)
         .map_err(|_| "write a number and a unit, such as 500ms, 5s, 10m or 2h".into())
+}
+
+fn parse_seconds(text: &str) -> Result<Duration, String> {
+    parse_timeout(&if text.parse::<u64>().is_ok() { format!("{text}s") } else { text.into() })
 }
 
 fn parse_timeout(text: &str) -> Result<Duration, String> {

@@ -28,10 +28,15 @@ use std::process::ExitCode;
 use view::{files, metrics, report, snapshots, status, top};
 
 fn main() -> ExitCode {
-    let command = arguments::parse(std::env::args_os().collect());
+    let words = Vec::from_iter(std::env::args_os());
+    let command = arguments::parse(words.clone());
     // SAFETY: no thread has been started.
     unsafe { handover::load_runtime(matches!(command, Command::Run(_) | Command::Tether { .. })) };
-    ExitCode::from(exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed)) as u8)
+    let code = exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed));
+    if let Some(token) = arguments::task_token(&words) {
+        run::own_step::report(token, code);
+    }
+    ExitCode::from(code as u8)
 }
 
 /// Returns the exit code.
@@ -43,6 +48,7 @@ fn execute(command: Command) -> anyhow::Result<i32> {
         Command::Tether { runtime } => {
             handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
         }
+        Command::Networks => run::network::print(),
         Command::ArchiveIo => done(cutline_agent::archive_io::serve()),
         Command::Node(NodeCommand::Start { node, about }) => done(run::local::start_node(&about, node)),
         Command::Node(NodeCommand::Off { machine, about }) => done(node_off::declare(&about, &machine)),
@@ -88,7 +94,14 @@ fn hand_over(command: &Command) -> anyhow::Result<()> {
             handover::before_using(&about.dir)
         }
         Doctor(options) => handover::before_using(&options.dir),
-        Run(_) | Agent { .. } | Tether { .. } | ArchiveIo | Bench(_) | Key { .. } | Manual { .. } => Ok(()),
+        Run(_)
+        | Agent { .. }
+        | Tether { .. }
+        | Networks
+        | ArchiveIo
+        | Bench(_)
+        | Key { .. }
+        | Manual { .. } => Ok(()),
     }
 }
 

@@ -18,7 +18,9 @@ fn describe(command: &clap::Command, name: &str) -> String {
     let operands = command.get_positionals().map(|operand| format!(" {operand}"));
     let about = command.get_about().expect("every command says what it does");
     let mut text = format!("\n### `{name}{}`\n\n{about}.\n", String::from_iter(operands));
-    let options = command.get_arguments().filter(|it| !it.is_positional() && it.get_id() != "help");
+    let options = command
+        .get_arguments()
+        .filter(|it| !it.is_positional() && !it.is_hide_set() && it.get_id() != "help");
     let rows = String::from_iter(options.map(describe_option));
     if !rows.is_empty() {
         text += &format!("\n| Option | Meaning |\n|---|---|\n{rows}");

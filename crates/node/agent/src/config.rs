@@ -60,7 +60,12 @@ pub struct Config {
     pub input_file: Option<PathBuf>,
     /// Likewise, the file that its standard output goes to.
     pub output_file: Option<PathBuf>,
-    pub binds_to_cores: bool,
+    pub binding: crate::binding::Binding,
+    /// Slurm sends a signal to every process of a step, so the node does not pass it on.
+    pub do_signals_reach_ranks: bool,
+    /// `--ignore-env`.
+    pub ignored_variables: Vec<String>,
+    pub rank_files: Option<crate::output::RankFiles>,
     #[serde(default)]
     pub output: OutputMode,
 }

@@ -8,6 +8,7 @@
 
 mod archive;
 pub mod archive_io;
+pub mod binding;
 pub mod calls_in_flight;
 mod claim;
 mod clock;
@@ -39,6 +40,7 @@ pub mod runtime;
 mod say;
 pub mod seal;
 pub mod settled;
+pub mod signals;
 mod startup;
 mod storage;
 mod supervisor;

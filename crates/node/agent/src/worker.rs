@@ -48,6 +48,7 @@ pub(crate) struct Site {
     pub(crate) on_clearing_up: fn(),
     /// Set once the node has been told to stop by a signal.
     pub(crate) has_notice: Arc<AtomicBool>,
+    pub(crate) signals: Arc<crate::signals::Relay>,
     /// Why this node must not return the job's exit code 0.
     pub(crate) shortfall: Arc<OnceLock<String>>,
 }
@@ -60,8 +61,7 @@ pub(crate) struct JobContext {
     pub(crate) storage: Arc<Storage>,
     pub(crate) file_manager: FileManager,
     pub(crate) forwarder: Forwarder,
-    /// `None` unless ranks are to be bound.
-    pub(crate) cores: Option<crate::supervisor::Cores>,
+    pub(crate) slots: crate::binding::Slots,
     /// Set while the worker waits for all work on ranks to end.
     pub(crate) is_stopping: AtomicBool,
     /// The newest commit's floor, until a thread takes it up.
@@ -232,7 +232,6 @@ impl JobContext {
             .unprotected(config.settings.interval == Interval::Off);
         let storage = Storage::open(&layout.pieces(&site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
-        let cores = config.binds_to_cores.then(crate::supervisor::Cores::find);
         Ok(Self {
             site,
             job,
@@ -240,7 +239,7 @@ impl JobContext {
             storage,
             file_manager,
             forwarder,
-            cores,
+            slots: crate::binding::Slots::new(),
             is_stopping: false.into(),
             next_trim: None.into(),
             unsynced_blocks: 0.into(),

@@ -14,8 +14,11 @@ pub(crate) const REQUEST: &str = "cutline tether needs the runtime";
 
 /// For the host's shell.
 pub(crate) fn remote_command() -> io::Result<String> {
-    let program = origin().installed_command.to_string_lossy().replace('\'', r"'\''");
-    Ok(format!("exec '{program}' tether {}", runtime::own()?.manifest.digest()))
+    Ok(on_host(&format!("tether {}", runtime::own()?.manifest.digest())))
+}
+
+pub(crate) fn on_host(arguments: &str) -> String {
+    format!("exec '{}' {arguments}", origin().installed_command.to_string_lossy().replace('\'', r"'\''"))
 }
 
 /// One copy serves all hosts, which may ask at once.

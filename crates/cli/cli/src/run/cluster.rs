@@ -58,7 +58,12 @@ pub(super) async fn run(
             say!("cutline: {ending}, so the job goes on from the archive");
             Err(start_over())
         }
-        Departure { ending, job, .. } => Ok((job, exit::conclude(&layout, &ending))),
+        Departure { ending, job, is_the_jobs, .. } => {
+            if is_the_jobs {
+                super::own_step::note_end_of_job();
+            }
+            Ok((job, exit::conclude(&layout, &ending)))
+        }
     }
 }
 
@@ -78,12 +83,8 @@ pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) 
     })?;
     // Nodes that share loopback are somebody's rehearsal of separate machines.
     let host = if config.ip.is_loopback() { place.address.clone() } else { config.ip.to_string() };
-    let identity = Identity {
-        name: place.address.clone(),
-        domain: place.domain.unwrap_or(host),
-        address: place.address,
-        listener,
-    };
+    let identity =
+        Identity { name: place.name, domain: place.domain.unwrap_or(host), address: place.address, listener };
     config
         .layout
         .write_config(&config)

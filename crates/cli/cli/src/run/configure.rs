@@ -1,10 +1,11 @@
 //! From the command line to the configuration that every node of the job is given.
 
 use super::programs;
-use crate::arguments::{Binding, DEFAULT_DIR, IfTaken, LedgerKind, Output, Run};
+use crate::arguments::{DEFAULT_DIR, IfTaken, LedgerKind, Output, Run};
 use anyhow::{Context, ensure};
-use cutline_agent::output::OutputMode;
-use cutline_agent::{Archive, Config, Layout, LedgerChoice};
+use cutline_agent::binding::Topology;
+use cutline_agent::output::{OutputMode, RankFiles};
+use cutline_agent::{Archive, Config, Layout, LedgerChoice, Program};
 use cutline_protocol::{Interval, Settings, Shape};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -33,12 +34,37 @@ pub(super) fn warn_of_lone_spare(config: &Config, run: &Run) {
     }
 }
 
-fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
-    let (asked_nodes, per_node) = (run.cluster.nodes.or(run.local_nodes), run.placing.ntasks_per_node);
-    let room = asked_nodes.zip(per_node).map(|(nodes, ranks)| nodes.saturating_mul(ranks));
+/// Returns the programs, the job's shape, and how many nodes are left as spares.
+pub(super) fn check_ranks(run: &Run, asked_nodes: Option<u32>) -> anyhow::Result<(Vec<Program>, Shape, u32)> {
+    let room = run.placing.ranks_per_node()?.map(|ranks| asked_nodes.unwrap_or(1).saturating_mul(ranks));
     let (programs, command) = programs::check(run, room)?;
     let ranks = programs.iter().map(|program| program.ranks).fold(0, u32::saturating_add);
     let (blocks, spares) = deal(run, ranks, asked_nodes)?;
+    Ok((programs, Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() }, spares))
+}
+
+fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
+    let (programs, shape, spares) = check_ranks(run, run.cluster.nodes.or(run.local_nodes))?;
+    let (ranks, blocks, is_local) = (shape.ranks, shape.blocks, shape.shares_all_files);
+    ensure!(
+        !run.placing.deals_in_turn() || is_local || blocks == 1 || blocks == ranks,
+        "cutline deals the ranks to the nodes in even blocks, and cannot deal them in turn; ask for that with \
+         --map-by slot, or leave the option out"
+    );
+    let variable = |name: &str| {
+        let given = programs.iter().flat_map(|it| &it.environment).rfind(|it| it.0 == name);
+        given.map(|it| it.1.to_string_lossy().into()).or_else(|| super::allocation::variable(name))
+    };
+    // The command that starts the hosts by ssh may have other processors than they.
+    let is_for_hosts = !is_local && run.cluster.join.is_empty();
+    let ranks_here = if is_local { ranks } else { ranks.div_ceil(blocks) };
+    let binding =
+        run.placing.binding(&Topology::here(), if is_for_hosts { 0 } else { ranks_here }, variable)?;
+    if is_local && !run.interface.is_empty() {
+        super::network::own_address(&run.interface, None)?;
+    }
+    run.shared_mark.iter().try_for_each(|mark| super::allocation::SharedMark::check(mark))?;
+    let rank_files = run.output_filename.as_ref().map(std::path::absolute).transpose()?;
     ensure!(
         run.max_daily_writes.is_none() || run.interval == Interval::Auto,
         "--max-daily-writes works by lengthening the interval, so it needs --interval auto"
@@ -59,7 +85,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
     };
     Ok(Config {
         settings: Settings {
-            shape: Shape { command, ranks, blocks, shares_all_files: run.cluster.nodes.is_none() },
+            shape,
             working_directory: None,
             directories: Default::default(),
             spares,
@@ -106,7 +132,10 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         accepts_changed_inputs: run.resume,
         input_file: find_file("/proc/self/fd/0"),
         output_file: find_file("/proc/self/fd/1"),
-        binds_to_cores: run.placing.bind_to == Binding::Core,
+        binding,
+        do_signals_reach_ranks: false,
+        ignored_variables: run.ignore_env.clone(),
+        rank_files: rank_files.map(|directory| RankFiles { directory, ranks }),
         output: match run.output {
             Output::Live => OutputMode::Live,
             Output::Committed => OutputMode::Committed,
@@ -120,7 +149,7 @@ fn find_file(descriptor: &str) -> Option<PathBuf> {
 
 /// How many blocks the ranks make, and how many nodes are left as spares.
 fn deal(run: &Run, ranks: u32, asked_nodes: Option<u32>) -> anyhow::Result<(u32, u32)> {
-    let filled = run.placing.ntasks_per_node.map(|per_node| ranks.div_ceil(per_node));
+    let filled = run.placing.ranks_per_node()?.map(|per_node| ranks.div_ceil(per_node));
     let nodes = asked_nodes.unwrap_or(filled.unwrap_or(LOCAL_NODES_DEFAULT).max(run.replicas - 1));
     if let Some(filled) = filled {
         ensure!(

@@ -13,6 +13,8 @@ pub(super) fn port_for(hash: u64) -> u16 {
 
 /// Where this machine is, as the others see it.
 pub(super) struct Place {
+    /// The address that it has without `--interface`.
+    pub(super) name: String,
     pub(super) address: String,
     pub(super) socket: SocketAddr,
     pub(super) domain: Option<String>,
@@ -21,7 +23,7 @@ pub(super) struct Place {
 impl Place {
     pub(super) fn find(run: &Run) -> anyhow::Result<Self> {
         let cluster = &run.cluster;
-        cutline_net::Key::load(cluster.key.as_ref().expect("--nodes requires it"))?;
+        cutline_net::Key::load(cluster.key.as_ref().expect("--join requires it"))?;
         for address in cluster.join.iter().chain(&cluster.listen) {
             let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
             port.with_context(|| format!("{address} has no port; write HOST:PORT"))?;
@@ -48,8 +50,21 @@ impl Place {
         } else if is_wildcard {
             socket.set_ip(Ipv4Addr::LOCALHOST.into());
         }
-        let address = if is_wildcard { socket.to_string() } else { address };
-        Ok(Self { address, socket, domain: run.domain.first().cloned() })
+        let name = if is_wildcard { socket.to_string() } else { address };
+        let mut address = name.clone();
+        // The seeds are still called by their names, at which they listen too.
+        if !run.interface.is_empty() {
+            let ip = super::network::own_address(&run.interface, Some(socket.ip()))?;
+            anyhow::ensure!(
+                ip.is_loopback() == socket.ip().is_loopback(),
+                "either --interface or the machines' names lead to loopback, and not both; choose another"
+            );
+            if ip != socket.ip() {
+                socket.set_ip(ip);
+                address = socket.to_string();
+            }
+        }
+        Ok(Self { name, address, socket, domain: run.domain.first().cloned() })
     }
 }
 

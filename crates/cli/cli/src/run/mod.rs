@@ -11,6 +11,8 @@ mod limits;
 pub(crate) mod local;
 mod meeting;
 mod multi_prog;
+pub(crate) mod network;
+pub(crate) mod own_step;
 mod programs;
 mod reporter;
 mod rerun;
@@ -18,11 +20,14 @@ mod resume;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
+mod time_limit;
 mod volatile;
 
 use crate::arguments::Run;
 use crate::runtime::block_on;
 use crate::{exit, handover};
+use allocation::{Allocation, BatchSystem};
+use anyhow::ensure;
 use cutline_agent::Archive;
 use cutline_agent::output::{InitialSizes, LogPlaces};
 use reporter::Reporter;
@@ -30,22 +35,41 @@ use reporter::Reporter;
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let sizes = InitialSizes::measure();
     let dir = run.dir.clone().unwrap_or(crate::arguments::DEFAULT_DIR.into());
-    if let Some(hosts) = ssh::Hosts::find(&run)? {
-        handover::before_running(&[dir], run.archive.as_deref(), run.fresh)?;
-        return ssh::run(run, hosts, sizes);
-    }
     let mut step = slurm::Step::find(&run)?;
+    let is_placed = step.is_some() || run.local_nodes.is_some() || !run.cluster.join.is_empty();
+    let allocation = if is_placed { None } else { Allocation::find(allocation::variable)? };
+    ensure!(
+        run.cluster.nodes.is_none() || !run.cluster.join.is_empty() || allocation.is_some(),
+        "--nodes needs --join and --key, unless the command stands in a batch script in the place of mpirun"
+    );
+    let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
     let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
-    handover::before_running(&dirs.unwrap_or(vec![dir]), run.archive.as_deref(), run.fresh)?;
-    let is_dir_named = run.dir.is_some();
-    match &mut step {
-        Some(step) => step.complete(&mut run)?,
-        None if run.cluster.nodes.or(run.local_nodes).is_some() => {}
-        None => allocation::refuse_unused(|name| std::env::var(name).ok().filter(|it| !it.is_empty()))?,
+    handover::before_running(&dirs.unwrap_or(vec![dir]), archive.as_deref(), run.fresh)?;
+    let _mark;
+    if let Some(allocation) = &allocation {
+        (run, _mark) = allocation.complete(run)?;
     }
+    let system = allocation.as_ref().map(|it| it.system);
+    if let Some(hosts) = ssh::Hosts::find(&run)? {
+        if allocation.is_some() && run.interface.is_empty() {
+            run = run.with_options(network::choose(
+                hosts.count() as u32,
+                hosts.probes(&run)?,
+                run.rank_timeout,
+            )?);
+        }
+        let time = time_limit::time_to_work(&run, system);
+        return ssh::run(run, hosts, sizes, time);
+    }
+    if let Some(nodes) = allocation.map(|it| it.nodes).filter(|nodes| *nodes > 1) {
+        return own_step::run(run, nodes);
+    }
+    let is_dir_named = run.dir.is_some();
+    step.iter_mut().try_for_each(|step| step.complete(&mut run))?;
+    let system = system.or(step.as_ref().filter(|step| step.keeps_time()).map(|_| BatchSystem::Slurm));
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
-    let outcome = run_here(&run, step.as_ref(), sizes).map_err(|error| name_full_disk(error, &run));
+    let outcome = run_here(&run, step.is_some(), system, sizes).map_err(|error| name_full_disk(error, &run));
     cutline_agent::archive_io::dismiss();
     step.iter().for_each(|step| step.handle_end(&run));
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
@@ -65,9 +89,15 @@ fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
 }
 
 /// Runs this machine's node of a cluster, or all the nodes of a local job.
-fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyhow::Result<i32> {
+fn run_here(
+    run: &Run,
+    is_step: bool,
+    system: Option<BatchSystem>,
+    sizes: InitialSizes,
+) -> anyhow::Result<i32> {
     let mut config = configure::job(run)?;
-    config.is_started_together = step.is_some();
+    config.is_started_together = is_step;
+    config.do_signals_reach_ranks = is_step;
     configure::warn_of_lone_spare(&config, run);
     limits::check(&config, run.cluster.nodes.is_none())?;
     config.check_file_systems()?;
@@ -99,9 +129,7 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
     let printer = reporter::open_streams(&config, run.label, sizes, LogPlaces::of(&config))?;
     let (for_nodes, printed) = (config.clone(), printer.clone());
     let (job, code) = block_on(async {
-        if let Some(time) = step.and_then(|step| step.time_to_work(run.stop_before)) {
-            tokio::spawn(suspend_after(time));
-        }
+        tokio::spawn(time_limit::suspend_after(time_limit::time_to_work(run, system)));
         match place {
             Some(place) => {
                 cluster::run(for_nodes, place, &run.cluster.join, has_old_input, printer, reporter).await
@@ -121,9 +149,4 @@ fn run_here(run: &Run, step: Option<&slurm::Step>, sizes: InitialSizes) -> anyho
         0 if had_lost_lines => Ok(reporter::conclude_without_lines(&config)),
         code => Ok(code),
     }
-}
-
-async fn suspend_after(time: std::time::Duration) {
-    tokio::time::sleep(time).await;
-    let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1);
 }

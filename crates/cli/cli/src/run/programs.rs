@@ -31,8 +31,7 @@ fn refuse_launcher(segment: &Segment) -> anyhow::Result<()> {
     let name = Path::new(&segment.words[0]).file_stem().unwrap_or_default().to_string_lossy();
     ensure!(
         !LAUNCHERS.contains(&&*name),
-        "cutline stands in the place of {name}, and starts the ranks itself; write `cutline run -n N PROGRAM`, \
-         and under Slurm put `srun` before that"
+        "cutline stands in the place of {name}, and starts the ranks itself; write `cutline run -n N PROGRAM`"
     );
     Ok(())
 }
@@ -59,9 +58,7 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
     let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
     let place = describe_folder(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
-    // The tasks of a job array have one command, and do different work.
-    let task =
-        std::env::var("SLURM_ARRAY_TASK_ID").map_or(String::new(), |it| format!(" (as array task {it})"));
+    let task = super::allocation::array_task().map_or(String::new(), |it| format!(" (as array task {it})"));
     let description = format!("-n {ranks} {}{place}{task} [{checksum:08x}]", said.join(" "));
     Ok((
         Program {

@@ -124,7 +124,7 @@ pub(super) fn open_streams(
 ) -> anyhow::Result<Printer> {
     output::spool_input(&config.layout.input_spool()).context("cannot keep standard input")?;
     let marks = config.archive.as_ref().map_or(config.layout.printed_marks(), Archive::printed_marks);
-    Ok(Printer::new(&marks, logs, is_labelled, sizes))
+    Ok(Printer::new(&marks, logs, is_labelled, sizes, config.rank_files.clone()))
 }
 
 /// For a command that finds its job finished. Its reader may have emptied the log that the job was printed to.

@@ -1,7 +1,8 @@
 //! Under `srun`, the hosts, port, key, folder and time limit all follow from the allocation.
 
-use super::meeting;
+use super::allocation::BatchSystem;
 use super::slurm_directories::Directories;
+use super::{meeting, time_limit};
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use cutline_agent::say;
@@ -14,6 +15,8 @@ use std::process::Command;
 use std::time::Duration;
 
 const SEEDS: usize = 3;
+/// From here on, steps stand for the allocation itself, as that of the shell which `salloc` starts does.
+const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
 const COMMAND_FILE: &str = "step.command";
 /// No machine can join an allocation, so a job that is short of one does better to requeue.
 const WAIT: Duration = Duration::from_secs(60);
@@ -36,6 +39,11 @@ impl Step {
         else {
             return Ok(None);
         };
+        let is_script =
+            variable("SLURM_STEP_ID").and_then(|id| id.parse::<u32>().ok()) >= Some(FIRST_SPECIAL_STEP);
+        if is_script || run.ssh.hostfile.is_some() || !run.ssh.host.is_empty() {
+            return Ok(None);
+        }
         let hosts = hostlist_parser::parse(&list)
             .ok()
             .with_context(|| format!("cannot read Slurm's list of nodes, {list}"))?;
@@ -55,7 +63,7 @@ impl Step {
         ensure!(
             variable("SLURM_HET_SIZE").is_none_or(|components| components == "1"),
             "this step is heterogeneous: srun splits its line at a colon, so cutline would see only the first \
-             program; name the programs in a file for `cutline run --multi-prog`"
+             program; leave `srun` out, or name the programs in a file for `cutline run --multi-prog`"
         );
         Ok(Some(Self { name, hosts, host, link: None }))
     }
@@ -83,7 +91,7 @@ impl Step {
         let is_bound_to_nodes = self.hosts.len() > 1 && run.archive.is_none();
         let command = self.describe(run)?;
         ensure!(
-            !is_bound_to_nodes || time_left().is_none(),
+            !is_bound_to_nodes || time_limit::time_left(BatchSystem::Slurm).is_none(),
             "this Slurm job has a time limit, and with no --archive the next allocation would not find its \
              snapshots; add --archive with a directory on shared storage"
         );
@@ -240,11 +248,9 @@ impl Step {
         Some(Directories { own, slurm_job, host: self.host.clone(), keeps_logs: is_dir_named })
     }
 
-    /// How long the job may run before it has to suspend, leaving `margin` or a quarter of its time for that.
-    pub(super) fn time_to_work(&self, margin: Duration) -> Option<Duration> {
-        // A few machines are enough to keep the time, and spare the controller thousands of questions.
-        self.hosts.iter().take(SEEDS).find(|host| **host == self.host)?;
-        time_left().map(|left| left - margin.min(left / 4))
+    /// A few machines are enough for that, and spare the controller thousands of questions.
+    pub(super) fn keeps_time(&self) -> bool {
+        self.hosts.iter().take(SEEDS).any(|host| *host == self.host)
     }
 }
 
@@ -260,23 +266,7 @@ fn is_resumable(record: &cutline_protocol::Record) -> bool {
     !record.is_over() && !record.is_refused
 }
 
-/// `None` if the Slurm job has no limit, or Slurm does not say.
-fn time_left() -> Option<Duration> {
-    let variable = |name| std::env::var(name).ok();
-    // The number of an array's last task also names the whole array.
-    let task = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
-    let job = task.map(|(array, task)| format!("{array}_{task}")).or_else(|| variable("SLURM_JOB_ID"))?;
-    let mut squeue = Command::new("squeue");
-    // A user's defaults, such as SQUEUE_PARTITION, could hide the job.
-    for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_")) {
-        squeue.env_remove(name);
-    }
-    let answer = squeue.args(["--noheader", "--format=%L", "--jobs", &job]).output().ok()?;
-    // An array that is used as a chain has unset the task's number, and may get a line for each task.
-    str::from_utf8(&answer.stdout).ok()?.split_whitespace().filter_map(parse_time_left).min()
-}
-
-fn drawn_infix() -> String {
+pub(super) fn drawn_infix() -> String {
     format!(".{:016x}", xxhash_rust::xxh3::xxh3_64(&Key::generate().derive("name")))
 }
 
@@ -305,27 +295,4 @@ fn locate(nodes: Vec<String>) -> Vec<String> {
     let answer = String::from_utf8_lossy(&answer);
     let address = |node: &str| answer.lines().find_map(|line| line.strip_prefix(node)?.strip_prefix(' '));
     nodes.iter().map(|node| address(node).unwrap_or(node).trim().to_owned()).collect()
-}
-
-/// `[DAYS-][HOURS:]MINUTES:SECONDS`, or a word such as `UNLIMITED`.
-fn parse_time_left(text: &str) -> Option<Duration> {
-    let fields = text.rsplit(['-', ':']).zip([1, 60, 3600, 86_400]);
-    fields
-        .map(|(field, seconds)| Some(field.parse::<u64>().ok()? * seconds))
-        .sum::<Option<u64>>()
-        .map(Duration::from_secs)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn time_left_is_read_in_each_of_its_forms() {
-        let seconds = |text| parse_time_left(text).map(|left| left.as_secs());
-        assert_eq!(
-            ["0:59", "11:59:58", "1-00:00:01", "UNLIMITED", ""].map(seconds),
-            [Some(59), Some(43_198), Some(86_401), None, None]
-        );
-    }
 }

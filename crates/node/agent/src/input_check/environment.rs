@@ -41,6 +41,9 @@ pub(super) struct Environment {
     /// Those that a batch system may change, and that name a directory. What they lead to is compared instead.
     /// Each comes with whether it holds the machine's name or the batch job's number.
     directories: BTreeMap<String, (Vec<u8>, bool)>,
+    /// The patterns of the present command's `--ignore-env`.
+    #[serde(skip)]
+    ignored: Vec<String>,
 }
 
 impl Environment {
@@ -48,6 +51,7 @@ impl Environment {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let identifiers = IDENTIFIERS.iter().filter_map(|name| std::env::var(name).ok()).chain([host]);
         let mut environment = Self::inherited(std::env::vars_os(), &Vec::from_iter(identifiers));
+        environment.ignored.clone_from(&config.ignored_variables);
         let mut given = BTreeMap::<String, Vec<u8>>::new();
         for (name, value) in config.programs.iter().flat_map(|program| &program.environment) {
             given.entry(name.to_string_lossy().into_owned()).or_default().extend(value.as_encoded_bytes());
@@ -74,6 +78,7 @@ impl Environment {
                 && (it.0.contains("SCRATCH") || (counts(it) && hash(&it.1).is_none()))
         };
         Self {
+            ignored: Vec::new(),
             values: named.iter().filter(counts).map(|(name, value)| (name.clone(), hash(value))).collect(),
             directories: named
                 .iter()
@@ -99,7 +104,7 @@ impl Environment {
             };
             Some(InputChange { description, unless_written: Vec::new() })
         };
-        self.directories.iter().filter_map(change).collect()
+        self.directories.iter().filter(|it| !now.ignores(it.0)).filter_map(change).collect()
     }
 
     pub(super) fn compare(&self, now: &Self) -> Vec<InputChange> {
@@ -117,18 +122,27 @@ impl Environment {
         };
         BTreeSet::from_iter(self.values.keys().chain(now.values.keys()))
             .into_iter()
+            .filter(|name| !now.ignores(name))
             .filter_map(change)
             .collect()
+    }
+
+    fn ignores(&self, name: &str) -> bool {
+        self.ignored.iter().any(|pattern| matches(pattern, name))
     }
 }
 
 fn is_ignored(name: &str) -> bool {
-    IGNORED.split_whitespace().any(|pattern| match (pattern.starts_with('*'), pattern.ends_with('*')) {
+    IGNORED.split_whitespace().any(|pattern| matches(pattern, name))
+}
+
+fn matches(pattern: &str, name: &str) -> bool {
+    match (pattern.starts_with('*'), pattern.ends_with('*')) {
         (true, true) => name.contains(pattern.trim_matches('*')),
         (true, false) => name.ends_with(&pattern[1..]),
         (false, true) => name.starts_with(pattern.trim_end_matches('*')),
         (false, false) => name == pattern,
-    })
+    }
 }
 
 #[cfg(test)]

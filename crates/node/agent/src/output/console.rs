@@ -105,6 +105,13 @@ impl Console {
         (self.follows_another, self.has_given_notice) = (true, false);
     }
 
+    /// Another file that the user has asked for lacks lines.
+    pub(super) fn handle_lost_copy(&mut self) {
+        self.has_lost_lines.store(true, Relaxed);
+        self.owes_note_of_loss = true;
+        self.note_lost_lines();
+    }
+
     pub(super) fn handle_loss(&mut self) {
         self.follows_loss = true;
     }

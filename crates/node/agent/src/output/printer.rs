@@ -2,6 +2,7 @@
 
 use super::console::Console;
 use super::kept_logs::LogPlaces;
+use super::rank_files::{self, RankFiles};
 use super::sink::InitialSizes;
 use super::text::{Batch, Receipt};
 use crate::clock;
@@ -41,6 +42,8 @@ struct Shared {
     console: Mutex<(Console, Term)>,
     /// On a cluster: this node's term as coordinator, and until when no other can have taken its place.
     lease: Mutex<Option<(Term, Time)>>,
+    /// Dropped at its first error.
+    rank_files: Mutex<Option<rank_files::Writer>>,
     has_lost_lines: Arc<AtomicBool>,
     follows_loss: AtomicBool,
     /// Taken when the first batch comes.
@@ -50,13 +53,20 @@ struct Shared {
 impl Printer {
     /// Keeps a copy of what it prints in `transcripts`, and what it cannot print beside the `logs` in `--dir`.
     /// With `is_labelled`, each line starts with its rank.
-    pub fn new(transcripts: &Path, logs: LogPlaces, is_labelled: bool, initial_sizes: InitialSizes) -> Self {
+    pub fn new(
+        transcripts: &Path,
+        logs: LogPlaces,
+        is_labelled: bool,
+        initial_sizes: InitialSizes,
+        rank_files: Option<RankFiles>,
+    ) -> Self {
         let console = Console::new(transcripts.into(), logs, is_labelled);
         let (has_lost_lines, console) = (console.has_lost_lines(), Mutex::new((console, FIRST_TERM)));
         let initial_sizes = Mutex::new(initial_sizes);
         let shared = Arc::new(Shared {
             console,
             lease: Mutex::new(None),
+            rank_files: Mutex::new(rank_files.map(rank_files::Writer::new)),
             has_lost_lines,
             follows_loss: AtomicBool::new(false),
             initial_sizes,
@@ -182,6 +192,12 @@ impl Shared {
         }
         let initial_sizes = std::mem::take(&mut *self.initial_sizes.lock().unwrap());
         let (receipt, has_printed) = console.print(batch, initial_sizes);
+        let mut rank_files = self.rank_files.lock().unwrap();
+        if let Some(Err(error)) = rank_files.as_mut().map(|it| it.write(batch)) {
+            crate::say!("cutline: warning: cannot write the files of --output-filename: {error}");
+            *rank_files = None;
+            console.handle_lost_copy();
+        }
         if has_printed && self.current_term() != Some(term) {
             console.handle_late_print();
         }
@@ -241,6 +257,7 @@ mod tests {
             LogPlaces { layout: crate::Layout(directory.path().into()), archive: None, own: String::new() },
             false,
             InitialSizes::default(),
+            None,
         );
         printer.extend_lease(Term(1), clock::now());
         assert!(printer.print(batch()).await.is_none());

@@ -74,7 +74,7 @@ pub(super) async fn load(
                 streams: Streams::open(input, rank_resources.logs, job_context.forwarder.clone())?,
                 journal: rank_resources.journal,
                 temporary_directory: rank_resources.temporary_directory,
-                core: job_context.cores.as_ref().and_then(|cores| cores.take(rank)),
+                processors: bind(job_context, rank),
                 snapshot: rank_resources
                     .snapshot
                     .map(|(image, record)| io::Result::Ok((pour(image)?, pour(record)?)))
@@ -93,6 +93,17 @@ pub(super) async fn load(
         processes.push(process);
     }
     Ok(())
+}
+
+fn bind(job_context: &JobContext, rank: Rank) -> Option<Arc<crate::binding::Processors>> {
+    let site = &job_context.site;
+    let processors = job_context.slots.take(&site.config, rank);
+    if site.config.binding.is_reported {
+        let place =
+            processors.as_ref().map_or("is not bound".into(), |it| format!("is bound to processors {it}"));
+        site.inputs.send(crate::inputs::Input::Warning(format!("rank {rank} {place}")));
+    }
+    processors
 }
 
 /// An empty file in memory, which the restorers fill. A limit on the size of files holds for it too.
@@ -137,6 +148,9 @@ fn gather(
     }
     let temporary_directory = job_context.file_manager.temporary_directory(launch.block)?;
     let rank_resources = |rank: Rank| {
+        if let Some(files) = config.rank_files.as_ref().filter(|_| launch.piece.is_none()) {
+            files.begin(rank)?;
+        }
         let mut bytes = Vec::new();
         let bookmark = match part(&part_name(rank, "bookmark"))? {
             Some(mut part) => part.read_to_end(&mut bytes).map(|_| postcard::from_bytes(&bytes))??,

@@ -1,7 +1,6 @@
 //! One block of ranks in one incarnation: starts or restores them, and takes them through snapshots.
 
 mod children;
-mod cores;
 mod finishing;
 mod gauge;
 mod loading;
@@ -12,7 +11,6 @@ mod socket;
 mod streams;
 mod throttle;
 
-pub(crate) use cores::Cores;
 pub(crate) use process::withhold_inherited_descriptors;
 
 use crate::input_check::InputRecord;
@@ -34,6 +32,7 @@ use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
+use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -53,6 +52,7 @@ enum News {
     /// The ranks have exited, and no snapshot will need their processes any more.
     EndRanks,
     Dismissed,
+    Signal(rustix::process::Signal),
     /// From the rank at this index in the block.
     Said(usize, FromRank),
     Exited(usize, ExitStatus),
@@ -152,6 +152,7 @@ impl SupervisorTask {
                 }
                 News::Overdue(epoch) => self.report_children_in_the_way(epoch),
                 News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
+                News::Signal(signal) => self.processes.iter().for_each(|process| process.signal(signal)),
                 News::Said(index, message) => self.handle_message(index, message),
                 News::Exited(index, status) => self.handle_exit(index, status),
                 News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
@@ -175,6 +176,7 @@ impl SupervisorTask {
         match direction {
             Direction::Run => {
                 self.tell_all(&ToRank::Run);
+                self.forward_signals();
                 self.announce_offsets();
                 self.gauge = Gauge::start(self.processes.iter().map(|process| process.pid).collect());
                 self.state = BlockState::Running;
@@ -219,6 +221,24 @@ impl SupervisorTask {
             }
             Direction::PrintRest => _ = self.have_all_exited.send_replace(true),
         }
+    }
+
+    fn forward_signals(&mut self) {
+        let (site, inbox) = (&self.job_context.site, self.inbox.clone());
+        let mut signals = site.signals.subscribe();
+        let snapshot = self.launch.piece.map_or(Epoch(0), |(piece, _)| piece.snapshot);
+        if let Some(warning) = site.signals.missed_by(snapshot).filter(|_| self.launch.block.0 == 0) {
+            site.inputs.send(crate::inputs::Input::Warning(warning));
+        }
+        self.tasks.spawn(async move {
+            loop {
+                match signals.recv().await {
+                    Ok(signal) => inbox.send(News::Signal(signal)),
+                    Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => return,
+                }
+            }
+        });
     }
 
     fn handle_message(&mut self, index: usize, message: FromRank) {

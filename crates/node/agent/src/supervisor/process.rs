@@ -1,17 +1,17 @@
 //! One rank's process: the program, or the restorer that will become it.
 
 use super::children::RankProcess;
-use super::cores::Core;
 use super::socket::Socket;
 use super::streams::Streams;
 use super::{Inbox, News};
 use crate::Config;
+use crate::binding::Processors;
 use crate::runtime::{self, Runtime};
 use cutline_guest::{
     AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, LIBRARY_FD, LIBRARY_PATH, SHARED_COPY_FD,
 };
 use cutline_protocol::Rank;
-use rustix::process::{Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -38,7 +38,7 @@ pub(super) struct Process {
     lifeline: Option<oneshot::Sender<()>>,
     watcher: JoinHandle<()>,
     _helpers: JoinSet<()>,
-    _core: Option<Core>,
+    _processors: Option<Arc<Processors>>,
 }
 
 /// What a rank is started with.
@@ -47,7 +47,7 @@ pub(super) struct LaunchResources {
     pub(super) journal: OwnedFd,
     /// The block's own `$TMPDIR`, if the machine's would not follow it.
     pub(super) temporary_directory: Option<PathBuf>,
-    pub(super) core: Option<Core>,
+    pub(super) processors: Option<Arc<Processors>>,
     /// Pipes with the image and the recorded messages.
     pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
     /// For a restore: where the block's ranks share their programs and libraries.
@@ -66,7 +66,7 @@ impl Process {
             streams: (streams, mut helpers),
             journal,
             temporary_directory,
-            core,
+            processors,
             snapshot,
             shared_copy,
         } = launch_resources;
@@ -75,7 +75,7 @@ impl Process {
         let runtime = runtime::own()?;
         let mut command =
             if image.is_some() { restorer(runtime) } else { program(config, rank, temporary_directory) };
-        if let Some(&cpus) = core.as_deref() {
+        if let Some(cpus) = processors.as_deref().map(Processors::to_set) {
             // SAFETY: between `fork` and `exec` this makes one system call.
             unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &cpus)?)) };
         }
@@ -125,8 +125,16 @@ impl Process {
             lifeline,
             watcher,
             _helpers: helpers,
-            _core: core,
+            _processors: processors,
         })
+    }
+
+    /// A rank that has finished is only kept for the snapshots of the others.
+    pub(super) fn signal(&self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| !self.is_gone && !self.has_finished) {
+            // An error means that it is dead, which its exit will report.
+            let _ = rustix::process::kill_process(pid, signal);
+        }
     }
 
     pub(super) fn kill(&mut self) {
@@ -169,6 +177,12 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     let block = blocks.find(|ranks| ranks.contains(&rank.0)).expect("every rank belongs to a block");
     command.env("OMPI_COMM_WORLD_LOCAL_RANK", (rank.0 - block.start).to_string());
     command.env("OMPI_COMM_WORLD_LOCAL_SIZE", block.len().to_string());
+    // In a step, these describe the node's own task.
+    if std::env::var_os("SLURM_PROCID").is_some() {
+        let numbers = [rank.0, rank.0 - block.start, shape.ranks, shape.ranks].map(|it| it.to_string());
+        command
+            .envs(["SLURM_PROCID", "SLURM_LOCALID", "SLURM_NTASKS", "SLURM_NPROCS"].into_iter().zip(numbers));
+    }
     command.current_dir(config.working_folder.join(program.folder.as_deref().unwrap_or(".".as_ref())));
     let mut preload = OsString::from(LIBRARY_PATH);
     let given = program.environment.iter().rfind(|(name, _)| name == "LD_PRELOAD");

@@ -178,12 +178,22 @@ impl Thread {
         self.pending.take().iter().for_each(pending::queue_for_this_thread);
     }
 
-    /// Binds the thread as before if the program had bound it, and the rank still has those processors.
+    /// Binds the thread again if the program had bound it. A rank that has moved to as many other processors keeps its
+    /// threads' order on them. Otherwise the thread gets its old ones, if the rank still has those.
     pub(crate) fn bind_again(&self, checkpointer: &Self) {
-        let allowed = sched_getaffinity(None).unwrap_or_default();
-        let fits = (0..CpuSet::MAX_CPU).all(|cpu| allowed.is_set(cpu) || !self.processors.is_set(cpu));
-        if fits && self.processors != checkpointer.processors {
-            let _ = sched_setaffinity(Pid::from_raw(ids::look_up(self.known_id).real), &self.processors);
+        let (before, now) = (checkpointer.processors, sched_getaffinity(None).unwrap_or_default());
+        let members = |set: CpuSet| (0..CpuSet::MAX_CPU).filter(move |&cpu| set.is_set(cpu));
+        let lies_in = |set: CpuSet| members(self.processors).all(|cpu| set.is_set(cpu));
+        let mut processors = self.processors;
+        if before.count() == now.count() && lies_in(before) {
+            processors.clear();
+            let pairs = members(before).zip(members(now));
+            pairs.filter(|&(old, _)| self.processors.is_set(old)).for_each(|(_, new)| processors.set(new));
+        } else if !lies_in(now) {
+            return;
+        }
+        if self.processors != before {
+            let _ = sched_setaffinity(Pid::from_raw(ids::look_up(self.known_id).real), &processors);
         }
     }
 }

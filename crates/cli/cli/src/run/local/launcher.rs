@@ -91,6 +91,7 @@ pub(crate) async fn run(
     let [mut interrupt, mut usr1, mut term, mut child] =
         [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate(), SignalKind::child()]
             .map(|kind| signal(kind).expect("these can be handled"));
+    let mut forwarded = cutline_agent::signals::Forwarded::listen()?;
     launcher.start_all(earlier).await?;
 
     loop {
@@ -100,6 +101,7 @@ pub(crate) async fn run(
             _ = child.recv() => launcher.reap(),
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
+            signal = forwarded.next() => launcher.signal_nodes(signal),
             _ = interrupt.recv() => return Ok(exit::interrupted()),
             () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => {
                 // A program that has failed may have left much to print.
@@ -304,9 +306,14 @@ impl Launcher<'_> {
         self.deadline = self.config.settings.wait.map(|wait| Instant::now() + wait);
     }
 
+    fn signal_nodes(&self, signal: Signal) {
+        // An error means that the node is gone.
+        self.nodes.values().for_each(|&agent| _ = kill_process(agent, signal));
+    }
+
     fn suspend(&mut self) {
         self.is_suspending = true;
-        self.nodes.values().for_each(|&agent| _ = kill_process(agent, Signal::USR1));
+        self.signal_nodes(Signal::USR1);
         if self.nodes.is_empty() {
             (self.ending, self.deadline) = (Some(Ending::Suspended), Some(Instant::now()));
         }

@@ -26,6 +26,13 @@ impl Hosts {
         self.0.len()
     }
 
+    /// For each host, the command that asks for its networks.
+    pub(crate) fn probes(&self, run: &Run) -> anyhow::Result<Vec<std::process::Command>> {
+        let (shell, command) =
+            (super::line::RemoteShell::of(run)?, crate::handover::ssh::on_host("networks"));
+        Ok(self.0.iter().map(|host| shell.command(host, &command)).collect())
+    }
+
     /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: ranks are dealt in even blocks.
     fn parse(text: &str) -> anyhow::Result<Self> {
         let mut hosts = Vec::new();

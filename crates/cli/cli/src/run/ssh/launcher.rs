@@ -1,10 +1,10 @@
 //! Briefs the hosts, passes on what they say, and makes one ending of theirs.
 
-use super::line::{Intent, Line, News};
+use super::line::{Intent, Line, News, RemoteShell};
 use super::{Farewell, HostConfig, Hosts};
 use crate::arguments::Run;
 use crate::run::reporter::{self, Reporter};
-use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume};
+use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume, time_limit};
 use crate::{exit, runtime};
 use anyhow::{Context, ensure};
 use cutline_agent::output::{InitialSizes, LogPlaces, Printer};
@@ -12,13 +12,13 @@ use cutline_agent::{Config, Departure, records};
 use cutline_net::Key;
 use cutline_protocol::{Ending, Event, Record};
 use std::collections::BTreeMap;
-use std::ffi::OsString;
+use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 const SEEDS: usize = 5;
@@ -48,7 +48,12 @@ struct Launcher {
     deadline: Option<Instant>,
 }
 
-pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> anyhow::Result<i32> {
+pub(crate) fn run(
+    mut run: Run,
+    Hosts(hosts): Hosts,
+    sizes: InitialSizes,
+    time_to_work: Option<Duration>,
+) -> anyhow::Result<i32> {
     let spares = *run.spares.get_or_insert(0);
     let nodes = (hosts.len() as u32).saturating_sub(spares);
     ensure!(nodes > 0, "--spares {spares} leaves none of the {} hosts to work", hosts.len());
@@ -98,20 +103,20 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
     cleanup::begin(&config.layout)?;
     crate::handover::store_runtime(&config.layout);
     config.layout.write_config(&config)?;
-    let briefing = brief(&config, &hosts, nodes)?;
+    let briefing = brief(&run, &config, &hosts, nodes)?;
     reporter::engage_archive_io(&config, false)?;
     let logs = LogPlaces::of(&config).on_hosts(run.dir.is_some());
     let (reporter, printer) =
         (Reporter::new(run.events.as_deref())?, reporter::open_streams(&config, run.label, sizes, logs)?);
 
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
-    let ssh: Vec<_> = run.ssh.ssh.split_whitespace().map(String::from).collect();
-    ensure!(!ssh.is_empty(), "--ssh names no command");
+    let (shell, signals) = (RemoteShell::of(&run)?, broadcast::Sender::new(cutline_agent::signals::BACKLOG));
     let is_fresh = Arc::new(AtomicBool::new(run.fresh));
     let lines = hosts.iter().map(|host| Line {
         is_fresh: is_fresh.clone(),
         host: host.clone(),
-        ssh: ssh.clone(),
+        shell: shell.clone(),
+        signals: signals.clone(),
         briefing: briefing(host),
         layout: config.layout.clone(),
         printer: printer.clone(),
@@ -130,12 +135,20 @@ pub(crate) fn run(mut run: Run, Hosts(hosts): Hosts, sizes: InitialSizes) -> any
         farewell,
         deadline,
     };
-    let code = runtime::block_on(launcher.run(lines, news, &printer))??;
+    let code = runtime::block_on(async {
+        tokio::spawn(time_limit::suspend_after(time_to_work));
+        launcher.run(lines, news, &signals, &printer).await
+    })??;
     Ok(reporter::unless_lines_are_lost(&config, &printer, cleanup::finish(&config, None, code)?))
+}
+
+pub(crate) fn is_private(variable: &OsStr) -> bool {
+    PRIVATE_VARIABLES.iter().any(|private| variable.as_encoded_bytes().starts_with(private.as_bytes()))
 }
 
 /// `--fresh` and running again remove the job's key, and a host that is given a new key discards what it holds.
 fn brief(
+    run: &Run,
     config: &Config,
     hosts: &[String],
     nodes: u32,
@@ -144,12 +157,9 @@ fn brief(
     let (key, name) = (keep(&config.layout.local_key())?, keep(&config.layout.hosts_name())?.derive("name"));
     let name = xxhash_rust::xxh3::xxh3_64(&name);
     let port = config.ports.first().unwrap_or(meeting::port_for(name));
-    let is_public = |(name, _): &(OsString, OsString)| {
-        !PRIVATE_VARIABLES.iter().any(|private| name.as_encoded_bytes().starts_with(private.as_bytes()))
-    };
     let common = HostConfig {
-        words: std::env::args_os().collect(),
-        environment: std::env::vars_os().filter(is_public).collect(),
+        words: run.words.clone(),
+        environment: std::env::vars_os().filter(|(name, _)| !is_private(name)).collect(),
         working_folder: std::env::current_dir().context("the working folder is gone")?,
         key: super::hosts_key(&key),
         folder_name: format!("cutline-{:08x}", name as u32),
@@ -173,11 +183,13 @@ impl Launcher {
         mut self,
         lines: Vec<Line>,
         mut news: mpsc::UnboundedReceiver<(String, News)>,
+        signals: &broadcast::Sender<i32>,
         printer: &Printer,
     ) -> anyhow::Result<i32> {
         let [mut interrupt, mut usr1, mut term] =
             [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate()]
                 .map(|kind| signal(kind).expect("these can be handled"));
+        let mut forwarded = cutline_agent::signals::Forwarded::listen()?;
         let _lines: tokio::task::JoinSet<()> = lines.into_iter().map(Line::hold).collect();
         let mut is_interrupted = false;
         loop {
@@ -185,6 +197,9 @@ impl Launcher {
                 news = news.recv() => match news {
                     Some((host, news)) => self.handle(&host, news),
                     None => break,
+                },
+                signal = forwarded.next() => if signals.send(signal.as_raw()).is_err() {
+                    self.warn(format!("no host is connected, so signal {} has reached no rank", signal.as_raw()));
                 },
                 _ = usr1.recv() => self.intend(Intent::Suspend),
                 _ = term.recv() => self.intend(Intent::Suspend),

@@ -15,13 +15,37 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
 const REFUSAL_WITHIN: Duration = Duration::from_secs(2);
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
 /// These come after the user's own, and ssh heeds the first of each.
 const SSH_OPTIONS: [&str; 5] =
     ["-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=5"];
+
+/// The words of `--ssh`.
+#[derive(Clone)]
+pub(super) struct RemoteShell(Vec<String>);
+
+impl RemoteShell {
+    pub(super) fn of(run: &crate::arguments::Run) -> anyhow::Result<Self> {
+        let words =
+            Vec::from_iter(run.ssh.ssh.as_deref().unwrap_or("ssh").split_whitespace().map(String::from));
+        anyhow::ensure!(!words.is_empty(), "--ssh names no command");
+        Ok(Self(words))
+    }
+
+    pub(super) fn command(&self, host: &str, remote_command: &str) -> std::process::Command {
+        let mut command = std::process::Command::new(&self.0[0]);
+        command.args(&self.0[1..]);
+        // LSF's has none of ssh's options.
+        if !std::path::Path::new(&self.0[0]).ends_with("blaunch") {
+            command.args(SSH_OPTIONS).arg("--");
+        }
+        command.args([host, remote_command]);
+        command
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Intent {
@@ -42,13 +66,14 @@ pub(super) enum News {
 
 pub(super) struct Line {
     pub(super) host: String,
-    pub(super) ssh: Vec<String>,
+    pub(super) shell: RemoteShell,
     pub(super) briefing: HostConfig,
     /// Shared by all lines. See [`HostConfig::is_fresh`].
     pub(super) is_fresh: Arc<AtomicBool>,
     pub(super) layout: Layout,
     pub(super) printer: Printer,
     pub(super) intent: watch::Receiver<Intent>,
+    pub(super) signals: broadcast::Sender<i32>,
     pub(super) news: mpsc::UnboundedSender<(String, News)>,
 }
 
@@ -87,13 +112,11 @@ impl Line {
     }
 
     async fn call(&self, past: &Past) -> io::Result<Farewell> {
-        let mut command = Command::new(&self.ssh[0]);
-        command.args(&self.ssh[1..]).args(SSH_OPTIONS).args(["--", &self.host]);
-        command.arg(handover::ssh::remote_command()?);
+        let mut command = Command::from(self.shell.command(&self.host, &handover::ssh::remote_command()?));
         // In a group of its own, so that Ctrl-C leaves it time to see the host stop.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
         let mut ssh = (command.kill_on_drop(true).spawn())
-            .map_err(|error| io::Error::other(format!("cannot run {}: {error}", self.ssh[0])))?;
+            .map_err(|error| io::Error::other(format!("cannot run {}: {error}", self.shell.0[0])))?;
         let (Some(down), Some(up), Some(mut stderr)) =
             (ssh.stdin.take(), ssh.stdout.take(), ssh.stderr.take())
         else {
@@ -164,9 +187,11 @@ impl Line {
     ) -> io::Result<()> {
         let (mut intent, mut heartbeats) = (self.intent.clone(), tokio::time::interval(HEARTBEAT_EVERY));
         let (spool, mut offset) = (self.layout.input_spool(), Some(0));
+        let mut signals = self.signals.subscribe();
         loop {
             let message = tokio::select! {
                 Some(message) = outbox.recv() => message,
+                Ok(signal) = signals.recv() => ToHost::Signal(signal),
                 _ = heartbeats.tick() => ToHost::Heartbeat,
                 _ = intent.changed() => match *intent.borrow() {
                     Intent::Suspend => ToHost::Suspend,

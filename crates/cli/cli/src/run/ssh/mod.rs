@@ -10,6 +10,7 @@ mod line;
 mod tether;
 
 pub(super) use hosts::Hosts;
+pub(crate) use launcher::is_private;
 pub(super) use launcher::run;
 pub(crate) use tether::be_tethered;
 
@@ -33,6 +34,7 @@ pub(crate) fn hosts_key(own: &cutline_net::Key) -> [u8; 32] {
 /// The first message to a host.
 #[derive(Clone, Serialize, Deserialize)]
 struct HostConfig {
+    /// Those after `run`.
     words: Vec<OsString>,
     environment: Vec<(OsString, OsString)>,
     working_folder: PathBuf,
@@ -66,6 +68,8 @@ enum ToHost {
     Printed(Option<cutline_agent::output::Receipt>),
     /// The job's last record is on the command's disk.
     Remembered,
+    /// For the ranks.
+    Signal(i32),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,10 +2,10 @@
 
 use super::{Farewell, FromHost, GREETING, HEARTBEAT_EVERY, HostConfig, ToHost};
 use crate::answer::answer;
-use crate::arguments::{self, Command, Run};
+use crate::arguments::{self, Run};
 use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume, volatile};
 use crate::runtime::block_on;
-use anyhow::{Context, bail};
+use anyhow::Context;
 use cutline_agent::control_socket::{ControlClient, Request, View};
 use cutline_agent::output::{Batch, Printer, Receipt, SpoolWriter};
 use cutline_agent::{Config, Console, Departure, Layout, records};
@@ -73,7 +73,7 @@ pub(crate) fn be_tethered() -> anyhow::Result<i32> {
 async fn serve(briefing: HostConfig, outbox: &Outbox) -> anyhow::Result<Option<Farewell>> {
     let folder = &briefing.working_folder;
     std::env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
-    let Command::Run(mut run) = arguments::parse(briefing.words.clone()) else { bail!("not a run") };
+    let mut run = Run::from_words(&briefing.words);
     let key = Key::from(briefing.key);
     let (is_dir_named, is_fresh, last_hosts) =
         (run.dir.is_some(), briefing.is_fresh, briefing.last_hosts.clone());
@@ -212,6 +212,9 @@ async fn obey(
                     _ = unconfirmed.pop_front().zip(receipt).map(|(printed, receipt)| printed.send(receipt));
                 }
                 Some(ToHost::Suspend) => kill_process(getpid(), Signal::USR1)?,
+                Some(ToHost::Signal(number)) => {
+                    Signal::from_named_raw(number).map_or(Ok(()), |signal| kill_process(getpid(), signal))?;
+                }
                 Some(ToHost::Visit(request)) => _ = outbox.send(FromHost::View(visit(layout, request).await)),
                 Some(ToHost::Input(bytes)) => {
                     spool = tokio::task::spawn_blocking(move || spool.append(&bytes).map(|()| spool)).await??;

@@ -1,0 +1,149 @@
+//! The options of Open MPI's `mpirun`, of the `mpiexec` of MPICH, Intel and Cray, and of `srun`, that we spell otherwise.
+//!
+//! One that changes nothing under cutline is dropped. One that cannot be honoured is refused.
+
+use super::{Part, Values, split_at_equals};
+use std::ffi::OsString;
+
+const WHOLE_ENVIRONMENT: &str =
+    "the ranks get this command's whole environment, so unset there what they must not see";
+const EVEN_BLOCKS: &str =
+    "ranks are dealt to the nodes in even blocks, and may move; see --ntasks-per-node and --map-by";
+/// Parameters that Open MPI's launcher reads, and that no rank would act on.
+const FOR_ITS_LAUNCHER: [&str; 6] =
+    ["mca_base_env_list", "rmaps_", "hwloc_base_", "hwloc_default_", "orte_default_", "orte_rankfile"];
+
+/// Returns false if the option is none of theirs.
+pub(super) fn translate(
+    name: &str,
+    has_two_dashes: bool,
+    values: &mut Values,
+    part: &mut Part,
+) -> Result<bool, String> {
+    let flag = values.flag;
+    let refuse = |why: &str| Err(format!("cutline cannot honour {flag}: {why}"));
+    match name {
+        // ---- The environment ----
+        "x" => match values.next()? {
+            given if split_at_equals(&given).1.is_some() => part.add("env", given),
+            pattern => pass_on(&pattern.to_string_lossy(), part),
+        },
+        "env" | "genv" if !has_two_dashes => {
+            let mut variable = values.next()?;
+            if split_at_equals(&variable).1.is_none() {
+                variable.extend(["=".into(), values.next()?]);
+            }
+            part.add(name, variable);
+        }
+        "mca" | "gmca" => match (values.text()?, values.text()?) {
+            (key, _) if key == "rmaps_base_oversubscribe" => part.flag("oversubscribe"),
+            (key, _) if FOR_ITS_LAUNCHER.iter().any(|it| key.starts_with(it)) => {
+                return refuse(&format!(
+                    "{key} is for Open MPI's own launcher; write the option that it stands for"
+                ));
+            }
+            (key, networks) if key == "btl_tcp_if_include" => part.add("interface", networks),
+            (key, value) => {
+                let scope = if part.is_first || name == "gmca" { "genv" } else { "env" };
+                part.add(scope, format!("OMPI_MCA_{key}={value}"));
+            }
+        },
+        "export" => {
+            let list = values.text()?;
+            let Some(("ALL", given)) = Some(list.split_once(',').unwrap_or((&list, ""))) else {
+                return refuse(WHOLE_ENVIRONMENT);
+            };
+            given.split(',').filter(|it| it.contains('=')).for_each(|it| part.add("genv", it));
+        }
+        "genvlist" | "envlist" | "genvnone" | "envnone" => return refuse(WHOLE_ENVIRONMENT),
+        "wd" | "chdir" | "D" => part.add("wdir", values.next()?),
+
+        // ---- Which ranks there are, and where ----
+        "app" | "configfile" => read_app_file(values)?,
+        "c" => part.c = Some(values.next()?),
+        "N" | "ppn" | "perhost" => {
+            part.has_capital_n |= name == "N";
+            part.add("ntasks-per-node", values.next()?);
+        }
+        "pernode" => part.add("ntasks-per-node", "1"),
+        "npersocket" | "ntasks-per-socket" => part.add("map-by", format!("ppr:{}:socket", values.text()?)),
+        "bynode" | "rr" => part.add("rank-by", "node"),
+        "m" | "distribution" => match &*values.text()? {
+            "block" | "block:block" | "*" => {}
+            "block:cyclic" => part.add("map-by", "socket"),
+            "cyclic" | "cyclic:block" => part.add("rank-by", "node"),
+            _ => return refuse(EVEN_BLOCKS),
+        },
+        "f" => part.add("hostfile", values.next()?),
+        "hosts" | "nodelist" | "w" => part.add("host", values.next()?),
+        "iface" => part.add("interface", values.next()?),
+        "rankfile" | "rf" | "cpu-set" | "cpu-list" => return refuse(EVEN_BLOCKS),
+
+        // ---- Binding ----
+        "cpus-per-proc" | "cpus-per-rank" | "depth" => part.add("cpus-per-task", values.next()?),
+        "bind-to-core" => part.add("bind-to", "core"),
+        "bind-to-socket" => part.add("bind-to", "socket"),
+        "cpu-bind" | "cpu_bind" | "hint" => {
+            for word in values.text()?.split(',') {
+                match word {
+                    "q" | "quiet" => {}
+                    "v" | "verbose" => part.flag("report-bindings"),
+                    "no" | "none" => part.add("bind-to", "none"),
+                    "core" | "cores" | "depth" | "nomultithread" => part.add("bind-to", "core"),
+                    "thread" | "threads" | "multithread" => part.add("bind-to", "hwthread"),
+                    "socket" | "sockets" => part.add("bind-to", "socket"),
+                    "numa" | "ldoms" => part.add("bind-to", "numa"),
+                    _ => return refuse(&format!("it has nothing like `{word}`; see --bind-to and --map-by")),
+                }
+            }
+        }
+
+        // ---- Streams ----
+        "prepend-rank" => part.flag("label"),
+        "stdin" if values.text()? == "0" => {}
+        "stdin" => return refuse("standard input goes to rank 0"),
+
+        // ---- What cutline does anyway ----
+        "allow-run-as-root" | "genvall" | "envall" | "q" | "quiet" | "u" | "unbuffered" | "byslot" | "K"
+        | "K1" | "k" | "no-kill" | "whole" => {}
+        "kill-on-bad-exit" if values.attached.take().is_none_or(|it| it == "1") => {}
+        "kill-on-bad-exit" => return refuse("a rank that fails ends the job"),
+        // cutline is the process manager, and reaches the nodes in its own way.
+        "mpi" | "launcher" | "bootstrap" => drop(values.next()?),
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// `-x NAME` or `-x PREFIX*`. The ranks inherit nearly every variable, and naming one would make a resume compare it.
+fn pass_on(pattern: &str, part: &mut Part) {
+    let matches =
+        |name: &str| pattern.strip_suffix('*').map_or(name == pattern, |start| name.starts_with(start));
+    for (name, value) in std::env::vars_os() {
+        if name.to_str().is_some_and(matches) && crate::run::ssh::is_private(&name) {
+            part.add("env", [name, value].join("=".as_ref()));
+        }
+    }
+}
+
+/// Puts the file's lines, with colons between them, in the place of the option.
+fn read_app_file(values: &mut Values) -> Result<(), String> {
+    let (flag, file) = (values.flag, std::path::PathBuf::from(values.next()?));
+    let unusable = |why: &dyn std::fmt::Display| format!("cannot use {flag} {}: {why}", file.display());
+    let text = std::fs::read_to_string(&file).map_err(|error| unusable(&error))?;
+    let lines = text.trim_start_matches('\u{feff}').lines().map(shlex::split).collect::<Option<Vec<_>>>();
+    let mut lines = lines.ok_or_else(|| unusable(&"a quote is not closed"))?;
+    lines.retain(|words| !words.is_empty());
+    if lines
+        .iter()
+        .flatten()
+        .any(|word| ["app", "configfile"].contains(&word.trim_start_matches('-')) && word.starts_with('-'))
+    {
+        return Err(unusable(&"it names another such file"));
+    }
+    if !values.rest.is_empty() {
+        return Err(unusable(&"it has to be the last option, since it names all the programs"));
+    }
+    values.rest.extend(lines.join(&String::from(":")).into_iter().map(OsString::from));
+    Ok(())
+}

@@ -1,0 +1,244 @@
+//! Reads a launch line that was written for `mpirun`, `mpiexec` or `srun`, and rewrites it in cutline's own options.
+//!
+//! Each option of ours comes out as one word, `--name` or `--name=VALUE`. Rewriting the result again changes nothing.
+
+mod foreign;
+mod placing;
+
+pub(crate) use placing::Placing;
+
+use crate::arguments::Run;
+use clap::{Arg, Args};
+use std::collections::VecDeque;
+use std::ffi::{OsStr, OsString};
+
+/// Our `mpirun` puts this first, so that options which `srun` has with another meaning are not in doubt.
+const AS_MPIRUN: &str = "--as-mpirun";
+
+/// One program of the line.
+#[derive(Default)]
+struct Part {
+    options: Vec<OsString>,
+    program: Vec<OsString>,
+    /// The value of `-c`, and whether there is an `-N`. What they mean depends on the rest.
+    c: Option<OsString>,
+    has_capital_n: bool,
+    is_first: bool,
+}
+
+impl Part {
+    fn add(&mut self, name: &str, value: impl AsRef<OsStr>) {
+        self.options.push([OsStr::new(&format!("--{name}=")), value.as_ref()].join(OsStr::new("")));
+    }
+
+    fn flag(&mut self, name: &str) {
+        self.options.push(format!("--{name}").into());
+    }
+
+    fn has_count(&self) -> bool {
+        self.options.iter().any(|option| option.as_encoded_bytes().starts_with(b"--ntasks="))
+    }
+}
+
+/// `words` are those after `run`. `is_in_slurm` means that the line may have been `srun`'s.
+pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsString>, String> {
+    let as_mpirun = words.first().is_some_and(|word| word == AS_MPIRUN);
+    let ours = Run::augment_args(clap::Command::new("run"));
+    let mut rest = VecDeque::from(words[usize::from(as_mpirun)..].to_vec());
+    let mut parts = Vec::<Part>::new();
+    loop {
+        let mut part = read_part(&ours, &mut rest, parts.is_empty())?;
+        settle_letters(&mut part, is_in_slurm && !as_mpirun)?;
+        // Drivers repeat the job's options before each program.
+        if let Some(first) = parts.first_mut() {
+            let is_for_all = |option: &mut OsString| option.as_encoded_bytes().starts_with(b"--genv=");
+            first.options.extend(part.options.extract_if(.., is_for_all));
+            part.options.retain(|option| is_for_one_program(option) || !first.options.contains(option));
+        }
+        parts.push(part);
+        if rest.pop_front().is_none() {
+            break;
+        }
+    }
+    let words_of = |part: Part| {
+        // An option may be said twice, as by `--cpu-bind=cores --hint=nomultithread`. The last value of a variable counts.
+        let is_last = |(at, option): &(usize, &OsString)| !part.options[at + 1..].contains(option);
+        let options = part.options.iter().enumerate().filter(is_last).map(|(_, option)| option.clone());
+        Vec::from_iter(options.chain(["--".into()]).chain(part.program.iter().cloned()))
+    };
+    Ok(Vec::from_iter(parts.into_iter().map(words_of)).join(&OsString::from(":")))
+}
+
+fn is_for_one_program(option: &OsStr) -> bool {
+    ["--ntasks=", "--env=", "--wdir="]
+        .iter()
+        .any(|name| option.as_encoded_bytes().starts_with(name.as_bytes()))
+}
+
+/// Takes the words up to the next colon.
+fn read_part(ours: &clap::Command, rest: &mut VecDeque<OsString>, is_first: bool) -> Result<Part, String> {
+    let mut part = Part { is_first, ..Part::default() };
+    while let Some(word) = rest.pop_front_if(|word| word.as_encoded_bytes().starts_with(b"-") && word != "-")
+    {
+        if word == "--" {
+            break;
+        }
+        read_option(ours, &word, rest, &mut part)?;
+    }
+    part.program.extend(std::iter::from_fn(|| rest.pop_front_if(|word| word != ":")));
+    Ok(part)
+}
+
+fn read_option(
+    ours: &clap::Command,
+    word: &OsStr,
+    rest: &mut VecDeque<OsString>,
+    part: &mut Part,
+) -> Result<(), String> {
+    let (flag, attached) = split_at_equals(word);
+    let (name, has_two_dashes) = (flag.trim_start_matches('-'), flag.starts_with("--"));
+    let is_named = |option: &&Arg| {
+        let is_alias = option.get_all_aliases().is_some_and(|aliases| aliases.contains(&name));
+        let is_letter = !has_two_dashes && option.get_short().is_some_and(|it| it.to_string() == name);
+        option.get_long() == Some(name) || is_alias || is_letter
+    };
+    let mut values = Values { flag: &flag, attached, rest };
+    if foreign::translate(name, has_two_dashes, &mut values, part)? {
+        return values.attached.map_or(Ok(()), |_| Err(format!("{flag} takes no value")));
+    }
+    if let Some(option) = ours.get_arguments().find(is_named) {
+        let long = option.get_long().expect("every option has a long name");
+        match option.get_action().takes_values() || values.attached.is_some() {
+            true => part.add(long, values.next()?),
+            false => part.flag(long),
+        }
+        return Ok(());
+    }
+    // `-n4`, `-Hnode1` or `-ln 4`. Any other word, such as `-nolocal`, is a long option that we do not have.
+    let text = word.to_string_lossy();
+    let (letter, tail) = (text.get(..2).unwrap_or_default(), text.get(2..).unwrap_or_default());
+    let tail = match letter {
+        "-n" | "-N" | "-c" if tail.parse::<u32>().is_ok() => tail.to_owned(),
+        "-H" => tail.to_owned(),
+        "-l" if tail.starts_with('n') => format!("-{tail}"),
+        _ if has_two_dashes || ["h", "help"].contains(&name) => {
+            // The parser has the best words for it.
+            part.options.push(if name == "help" && !has_two_dashes { "--help".into() } else { word.into() });
+            return Ok(());
+        }
+        _ => return Err(format!("cutline has no {flag}; `cutline help run` lists its options")),
+    };
+    rest.push_front(tail.into());
+    rest.push_front(letter.into());
+    Ok(())
+}
+
+fn split_at_equals(word: &OsStr) -> (String, Option<OsString>) {
+    use std::os::unix::ffi::OsStrExt;
+    let mut halves = word.as_bytes().splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
+    (halves.next().unwrap_or_default().to_string_lossy().into(), halves.next().map(OsString::from))
+}
+
+/// What follows an option's name.
+struct Values<'a> {
+    flag: &'a str,
+    attached: Option<OsString>,
+    rest: &'a mut VecDeque<OsString>,
+}
+
+impl Values<'_> {
+    fn next(&mut self) -> Result<OsString, String> {
+        let value = self.attached.take().or_else(|| self.rest.pop_front_if(|word| word != ":"));
+        value.ok_or_else(|| format!("{} needs a value", self.flag))
+    }
+
+    fn text(&mut self) -> Result<String, String> {
+        self.next()?.into_string().map_err(|_| format!("the value of {} is not text", self.flag))
+    }
+}
+
+/// To `mpirun`, `-c` is the number of ranks and `-N` the ranks on each node. To `srun` they are the cores of each rank and
+/// the number of nodes. Beside `-n` that changes at most where the ranks lie.
+fn settle_letters(part: &mut Part, may_be_srun: bool) -> Result<(), String> {
+    let has_count = part.has_count();
+    if may_be_srun && !has_count && (part.c.is_some() || part.has_capital_n) {
+        return Err(
+            "without -n, mpirun and srun start different numbers of ranks for -c and -N; add -n, or write \
+                    --cpus-per-task, --ntasks-per-node or --nodes"
+                .into(),
+        );
+    }
+    if let Some(value) = part.c.take() {
+        part.add(if has_count { "cpus-per-task" } else { "ntasks" }, value);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rewritten(line: &str, is_in_slurm: bool) -> Result<String, String> {
+        let words = rewrite(&Vec::from_iter(line.split(' ').map(OsString::from)), is_in_slurm)?;
+        assert_eq!(rewrite(&words, is_in_slurm).as_ref(), Ok(&words));
+        Ok(words.join(" ".as_ref()).into_string().unwrap())
+    }
+
+    #[test]
+    fn other_launchers_options_become_ours() {
+        for (line, ours) in [
+            ("-hostfile h -l -wdir=w -np 2 m", "--hostfile=h --label --wdir=w --ntasks=2 -- m"),
+            ("--ssh -x -ln 2 m -host a -x", "--ssh=-x --label --ntasks=2 -- m -host a -x"),
+            ("-n2 -Hmain -- m -N 1", "--ntasks=2 --host=main -- m -N 1"),
+            ("-x A=1=2 -x PATH --oversubscribe -q m", "--env=A=1=2 --oversubscribe -- m"),
+            (
+                "--mca io romio321 a : --mca b 1 b",
+                "--genv=OMPI_MCA_io=romio321 -- a : --env=OMPI_MCA_b=1 -- b",
+            ),
+            ("--mca btl_tcp_if_include ib0 m", "--interface=ib0 -- m"),
+            ("-env A 1 -env B=2 a : -genv C 3 b", "--env=A=1 --env=B=2 --genv=C=3 -- a : -- b"),
+            ("-f h -ppn 2 -prepend-rank m", "--hostfile=h --ntasks-per-node=2 --label -- m"),
+            ("-c 4 -N 2 m", "--ntasks-per-node=2 --ntasks=4 -- m"),
+            ("-n 8 -c4 --mpi=pmix -K1 -u m", "--ntasks=8 --cpus-per-task=4 -- m"),
+            ("--export=ALL,A=1 --chdir d m", "--genv=A=1 --wdir=d -- m"),
+            ("--cpu-bind=verbose,cores --hint=nomultithread m", "--report-bindings --bind-to=core -- m"),
+            ("-m cyclic:block -npersocket 2 m", "--rank-by=node --map-by=ppr:2:socket -- m"),
+            (
+                "--map-by numa -n 1 a : --map-by numa -n 1 b",
+                "--map-by=numa --ntasks=1 -- a : --ntasks=1 -- b",
+            ),
+        ] {
+            assert_eq!(rewritten(line, false).as_deref(), Ok(ours));
+        }
+    }
+
+    #[test]
+    fn the_lines_of_an_app_file_are_the_programs() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "# ocean\r\n-np 2 a 'x y'\r\n\r\n-x A=1 -np 1 b\r\n").unwrap();
+        assert_eq!(
+            rewritten(&format!("-l --app {}", file.path().display()), false).unwrap(),
+            "--label --ntasks=2 -- a x y : --env=A=1 --ntasks=1 -- b"
+        );
+    }
+
+    #[test]
+    fn what_cannot_be_honoured_is_refused() {
+        for (line, words) in [
+            ("-hetero-nodes m", "cutline help run"),
+            ("-nolocal m", "has no -nolocal"),
+            ("--rankfile f m", "even blocks"),
+            ("--export=NONE m", "whole environment"),
+            ("-genvlist A m", "whole environment"),
+            ("--mca mca_base_env_list A=1 m", "mca_base_env_list"),
+            ("--cpu-bind=map_cpu:0,2 m", "map_cpu"),
+            ("--stdin all m", "rank 0"),
+            ("-n 2 -x", "needs a value"),
+            ("-c 4 m", "add -n"),
+            ("-N 4 m", "add -n"),
+        ] {
+            assert!(rewritten(line, true).unwrap_err().contains(words), "{line}");
+        }
+        assert!(rewritten("--as-mpirun -N 4 m", true).is_ok());
+    }
+}
