@@ -98,6 +98,7 @@ when it was written, at the commits that it names, and a design that lost can be
 |---|---|
 | [running-again](running-again.md) | Passing from a finished job to the next, on machines that are not in step |
 | [changed-inputs](changed-inputs.md) | Telling a user's edit from the job's own write |
+| [binding](binding.md) | Which cores a rank gets, and why not from hwloc |
 | [starting-by-ssh](starting-by-ssh.md) | One command for many hosts |
 | [notice-to-every-process](notice-to-every-process.md) | A last snapshot when a batch system signals everything at once |
 

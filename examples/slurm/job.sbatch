@@ -61,6 +61,9 @@ for word; do
         :-n* | :--np* | :--ntasks | :--ntasks=* | :--multi-prog* | :-- | :[!-]*) is_past_options=yes ;;
         :--*=* | :-l | :--label | :--fresh | :--once | :--resume | :--retry | :--pack) ;;
         :--start-anywhere | :--allow-memory-store) ;;
+        :*-oversubscribe | :*-use-hwthread-cpus | :*-report-bindings | :*-allow-run-as-root | :*-tag-output) ;;
+        :*-prepend-rank | :*-envall | :-genvall | :*-pernode | :*-bynode | :*-byslot | :-rr | :*-bind-to-* | :-[qukK] | :-K1) ;;
+        :*-quiet | :*-unbuffered | :--no-kill | :--whole | :--kill-on-bad-exit) ;;
         :-*) is_value=yes ;;
     esac
     if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi
@@ -72,12 +75,14 @@ refuse_lost_colon() {
     counts=0 awaits=''
     for word; do
         case $awaits:$word in
-            value:*) awaits=program ;;
+            value:* | name:*=*) awaits=program ;;
+            name:*) awaits=value ;;
             count:*) if is_number "$word"; then counts=$((counts + 1)) awaits=program; else awaits=''; fi ;;
             *:-n | *:-np | *:--np | *:-ntasks | *:--ntasks) awaits=count ;;
             *:-n[0-9=]* | *:-np=* | *:--np=* | *:-ntasks=* | *:--ntasks=*) counts=$((counts + 1)) awaits=program ;;
-            program:-env | program:--env | program:-wdir | program:--wdir) awaits=value ;;
-            program:-env=* | program:--env=* | program:-wdir=* | program:--wdir=* | program:--) ;;
+            program:-env | program:-genv | program:-mca | program:--mca) awaits=name ;;
+            program:--env | program:-x | program:-wdir | program:--wdir | program:-wd | program:--chdir) awaits=value ;;
+            program:-env=* | program:--env=* | program:-wdir=* | program:--wdir=* | program:--chdir=* | program:--) ;;
             program:-*) awaits='' ;;
             program:*)
                 awaits=''

@@ -40,6 +40,9 @@ fn the_tarball_works_anywhere_with_nothing_on_the_path_and_the_deb_holds_the_sam
     let program = sandbox.install(&program("launch/introduce"));
     let run = format!("moved/bin/cutline run --ledger etcd -n 1 {}", program.display());
     assert!(shell(&sandbox, "/nowhere", &run).contains("0/1 in work"));
+    let run = format!("CUTLINE_OPTIONS=--label mpiexec -env FIELD salt -n 1 {}", program.display());
+    let path = format!("{}:/usr/bin", sandbox.path("work/moved/libexec/cutline/bin").display());
+    assert!(shell(&sandbox, &path, &run).contains("0: 0/1 in work FIELD=salt"));
 }
 
 #[test]

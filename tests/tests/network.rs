@@ -224,3 +224,24 @@ fn a_coordinator_that_is_frozen_around_its_commit_and_thaws_deposed_changes_noth
     assert!(commits.iter().all(is_listed), "{commits:?} against {history}");
     cluster.ends_as_a_plain_run();
 }
+
+#[test]
+fn with_an_interface_nothing_needs_the_network_of_the_names_once_the_machines_have_met() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let cluster = Cluster::new(&Workload::new(4, program("cluster/chatter")), 2, 1);
+    for machine in 0..3 {
+        let mut ip = std::process::Command::new("ip");
+        ip.args(["addr", "add", &format!("198.51.100.{}/24", machine + 1), "dev", "eth0"]);
+        assert!(cluster.lan.on(machine, || ip.status()).unwrap().success());
+    }
+    let mut cluster = cluster.options("--interface ib9,198.51.100.0/24").running();
+    cluster.etcd_members(3);
+    (0..3).for_each(|machine| cluster.lan.unplug(machine));
+    cluster.fresh_commit();
+    assert_never_rolled_back(&cluster);
+    cluster.destroy(cluster.worker());
+    cluster.is_restored();
+    cluster.ends_as_a_plain_run();
+}

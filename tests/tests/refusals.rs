@@ -126,7 +126,7 @@ fn habits_from_other_tools() {
     for (words, cure) in [
         ("run -hostfile nowhere -n 2 true", "cannot read --hostfile nowhere"),
         ("run -np 2 -wdir nowhere true", "--wdir nowhere is not a folder"),
-        ("run -n 1 true : -x A -n 1 true", "--env NAME"),
+        ("run -n 1 true : -envlist A -n 1 true", "whole environment"),
         ("run -n 1 mpirun -n 2 true", "stands in the place of mpirun"),
         ("run --multi-prog programs.conf -n 4", "options go before"),
         ("resume", "the `cutline run` that started a job resumes it"),

@@ -559,6 +559,8 @@ fn the_job_script_refuses_a_programs_own_count_only_before_what_may_be_a_program
         ("-n 3 4", 0),
         ("-n 3 -x y", 0),
         ("-np 3 --wdir . y", 2),
+        ("-np 3 -x A y", 2),
+        ("-np 3 -env A 1 y", 2),
         ("-n3 y", 2),
         ("-n 3 y ::", 0),
     ] {
@@ -591,7 +593,13 @@ fn the_last_task_of_an_array_asks_for_its_own_time_limit_and_requeues_only_itsel
 
 #[test]
 fn the_job_script_leaves_the_programs_own_fresh_to_it_however_the_ranks_are_given() {
-    for ranks in ["-n 1", "--ntasks 1", "--ntasks=1", "--local-nodes 1 --spares 1 --ntasks-per-node 1 -l"] {
+    for ranks in [
+        "-n 1",
+        "--ntasks 1",
+        "--ntasks=1",
+        "--local-nodes 1 --spares 1 --ntasks-per-node 1 -l",
+        "-npernode 1 --oversubscribe",
+    ] {
         let sandbox = chain_sandbox();
         let path = script_without_slurm(&sandbox)
             .get_envs()

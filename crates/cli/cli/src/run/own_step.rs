@@ -53,7 +53,7 @@ fn srun(nodes: u32) -> Command {
     let mut srun = Command::new("srun");
     srun.args([format!("--nodes={nodes}"), format!("--ntasks={nodes}")]);
     srun.args(["--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--disable-status"]);
-    srun.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0", "env", "-u", "SLURM_WHOLE"]);
+    srun.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0", "/usr/bin/env", "-u", "SLURM_WHOLE"]);
     // Unlike the option, the variable does not upset a Slurm that is too old to need it.
     srun.env("SLURM_WHOLE", "1");
     for (name, value) in std::env::vars_os() {
