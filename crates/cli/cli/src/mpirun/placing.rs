@@ -107,12 +107,16 @@ impl Placing {
         let spread =
             map_by.and_then(|it| if let Object::Part(level) = it.object { Some(level) } else { None });
         let is_on = |value: String| !["false", "none", "disabled"].contains(&&*value.to_lowercase());
-        let has_threads = PINNING_VARIABLES.iter().filter_map(|name| variable(name)).any(is_on)
-            || variable("SLURM_CPUS_PER_TASK").is_some_and(|count| count != "1");
+        let of_slurm = ["SRUN_CPUS_PER_TASK", "SLURM_CPUS_PER_TASK"]
+            .into_iter()
+            .find_map(|it| variable(it)?.parse().ok());
+        let has_threads =
+            PINNING_VARIABLES.iter().filter_map(|name| variable(name)).any(is_on) || of_slurm > Some(1);
         let width = match (cores, level.or(spread)) {
             _ if self.bind_to.is_some_and(|it| it.level.is_none()) => Width::Unbound,
             (Some(cores), _) => Width::Cores(cores),
-            (None, Some(_)) => Width::Cores(1),
+            // To srun, `--cpu-bind=cores` means as many as the job has asked for.
+            (None, Some(_)) => Width::Cores(of_slurm.unwrap_or(1).max(1)),
             (None, None) if has_threads => Width::Share,
             (None, None) => Width::Unbound,
         };
@@ -255,6 +259,7 @@ mod tests {
             ("--cpus-per-task 6 --oversubscribe", 3, "0-5,8-13 0-3,6-11,14-15 0-1,4-9,12-15"),
             ("$OMP_PROC_BIND=close", 2, "0-3,8-11 4-7,12-15"),
             ("$SLURM_CPUS_PER_TASK=2", 4, "0-1,8-9 2-3,10-11 4-5,12-13 6-7,14-15"),
+            ("$SLURM_CPUS_PER_TASK=2 --bind-to core", 2, "0-1,8-9 2-3,10-11"),
             ("$OMP_PROC_BIND=FALSE", 1, "-"),
             ("$OMP_PLACES=cores --bind-to none", 1, "-"),
         ] {

@@ -177,8 +177,8 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     let block = blocks.find(|ranks| ranks.contains(&rank.0)).expect("every rank belongs to a block");
     command.env("OMPI_COMM_WORLD_LOCAL_RANK", (rank.0 - block.start).to_string());
     command.env("OMPI_COMM_WORLD_LOCAL_SIZE", block.len().to_string());
-    // In a step, these describe the node's own task.
-    if std::env::var_os("SLURM_PROCID").is_some() {
+    // As they are inherited, they describe the node's own task, or the batch script.
+    if config.are_ranks_slurm_tasks {
         let numbers = [rank.0, rank.0 - block.start, shape.ranks, shape.ranks].map(|it| it.to_string());
         command
             .envs(["SLURM_PROCID", "SLURM_LOCALID", "SLURM_NTASKS", "SLURM_NPROCS"].into_iter().zip(numbers));
