@@ -41,6 +41,7 @@ mod say;
 pub mod seal;
 pub mod settled;
 pub mod signals;
+pub mod stacks;
 mod startup;
 mod storage;
 mod supervisor;

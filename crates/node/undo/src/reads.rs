@@ -94,6 +94,8 @@ pub enum Kept {
     Source,
     /// The copy is a directory's entries.
     Listing,
+    /// A read or a question has found the end of an open file.
+    End,
 }
 
 impl Read {
@@ -407,11 +409,13 @@ impl Own {
             let found = Inode::open(path).ok().flatten().filter(|it| it.glance.is_regular());
             // The job may have put another directory in that one's place.
             let is_there = || name_at(path).is_some_and(|it| it.directory == *directory);
-            if found
-                .is_some_and(|it| is_foreign(&it.id) && !past.originals.contains_key(&it.id) && is_there())
-            {
-                let name = path.file_name().unwrap_or_default().into();
-                own.waiting.insert(name_hash(&Name { directory: *directory, name }));
+            let found =
+                found.filter(|it| is_foreign(&it.id) && !past.originals.contains_key(&it.id) && is_there());
+            let Some(found) = found else { continue };
+            let name = Name { directory: *directory, name: path.file_name().unwrap_or_default().into() };
+            // A process may die between a creation and its note.
+            if !past.epochs.iter().any(|it| it.shows_filling(&name, found.id).unwrap_or(false)) {
+                own.waiting.insert(name_hash(&name));
             }
         }
         Ok(own)
@@ -534,7 +538,8 @@ fn name_hash(name: &Name) -> KeyHash {
     KeyHash::of(&Key::of_name(name, "name").name)
 }
 
-fn name_at(path: &Path) -> Option<Name> {
+/// The entry of a directory that `path` leads to now.
+pub fn name_at(path: &Path) -> Option<Name> {
     let directory = Inode::open(&path.parent()?.join(".")).ok()??;
     Some(Name { directory: directory.id, name: path.file_name()?.into() })
 }
@@ -993,6 +998,19 @@ impl Journal {
         Ok(all)
     }
 
+    /// Whether lost work that is still being redone has changed any of `names`, or without them, has written any file.
+    pub(crate) fn has_lost_any(&self, names: Option<&BTreeSet<Name>>) -> io::Result<bool> {
+        self.refresh_lost()?;
+        for records in self.all_lost()? {
+            let own = records.read::<Own>(&own_key())?.unwrap_or_default();
+            let has_name = |name| own.names.contains(&name_hash(name));
+            if names.map_or(!own.files.is_empty(), |all| all.iter().any(has_name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether any lost work has taken a name from `file`, which a rollback has then given back.
     pub fn has_put_back(&self, file: FileId) -> io::Result<bool> {
         for records in self.all_lost()? {
@@ -1082,11 +1100,12 @@ impl Journal {
 
     /// The program has failed by itself. The user may mend an input, and a new command has to see that.
     pub fn forget_reads(&self) -> io::Result<()> {
-        for records in self.all_epochs()? {
+        let Some(held) = unless_absent(self.hold())? else { return Ok(()) };
+        for records in held.all_epochs()? {
             records.logs()?.iter().try_for_each(|log| remove_tree(log))?;
         }
-        self.numbered("incarnation")?.iter().try_for_each(|(_, path)| remove_tree(&path.join("unsynced")))?;
-        crate::remove_journals_files(&self.lost_directory(), "lost").map(drop)
+        held.numbered("incarnation")?.iter().try_for_each(|(_, path)| remove_tree(&path.join("unsynced")))?;
+        crate::remove_journals_files(&held.lost_directory(), "lost").map(drop)
     }
 
     /// Keeps the pin of `file` for as long as snapshot `epoch` may be restored.

@@ -13,6 +13,7 @@ mod meeting;
 mod multi_prog;
 pub(crate) mod network;
 pub(crate) mod own_step;
+mod presence;
 mod programs;
 mod reporter;
 mod rerun;
@@ -58,6 +59,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
                 run.rank_timeout,
             )?);
         }
+        crate::slurm_jobs::register(&run);
         let time = time_limit::time_to_work(&run, system);
         return ssh::run(run, hosts, sizes, time);
     }
@@ -67,6 +69,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let is_dir_named = run.dir.is_some();
     step.iter_mut().try_for_each(|step| step.complete(&mut run))?;
     let system = system.or(step.as_ref().filter(|step| step.keeps_time()).map(|_| BatchSystem::Slurm));
+    crate::slurm_jobs::register(&run);
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
     let outcome = run_here(&run, step.is_some(), system, sizes).map_err(|error| name_full_disk(error, &run));

@@ -80,6 +80,8 @@ fn parse_clock(text: &str) -> Option<Duration> {
     fields
         .map(|(field, seconds)| Some(field.parse::<u64>().ok()? * seconds))
         .sum::<Option<u64>>()
+        // Slurm's backfill gives a year to a job that has no limit.
+        .filter(|&seconds| seconds < 364 * 86_400)
         .map(Duration::from_secs)
 }
 
@@ -91,8 +93,8 @@ mod tests {
     fn time_left_is_read_in_each_of_its_forms() {
         let seconds = |left: Option<Duration>| left.map(|left| left.as_secs());
         assert_eq!(
-            ["0:59", "11:59:58", "1-00:00:01", "UNLIMITED", ""].map(parse_clock).map(seconds),
-            [Some(59), Some(43_198), Some(86_401), None, None]
+            ["0:59", "11:59:58", "1-00:00:01", "UNLIMITED", "364-23:59:58", ""].map(parse_clock).map(seconds),
+            [Some(59), Some(43_198), Some(86_401), None, None, None]
         );
         let qstat =
             "Job Id: 7.pbs\n    resources_used.walltime = 00:02:00\n    Resource_List.walltime = 48:00:00\n";

@@ -128,6 +128,7 @@ fn roll_back_held(
         permit().map_err(io::Error::other)
     })
     .map_err(|error| permit().err().unwrap_or(failed(error)))?;
+    crate::taken::awaited::carry_over(journal, incarnation).map_err(&failed)?;
     let named = BTreeSet::from_iter(
         notices
             .iter()
