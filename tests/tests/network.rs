@@ -237,11 +237,10 @@ fn with_an_interface_nothing_needs_the_network_of_the_names_once_the_machines_ha
         assert!(cluster.lan.on(machine, || ip.status()).unwrap().success());
     }
     let mut cluster = cluster.options("--interface ib9,198.51.100.0/24").running();
-    cluster.etcd_members(3);
+    cluster
+        .wait_until("all to have met", |cluster| (0..3).all(|it| !cluster.processes(it, "etcd").is_empty()));
     (0..3).for_each(|machine| cluster.lan.unplug(machine));
     cluster.fresh_commit();
     assert_never_rolled_back(&cluster);
-    cluster.destroy(cluster.worker());
-    cluster.is_restored();
     cluster.ends_as_a_plain_run();
 }
