@@ -9,7 +9,8 @@
 #
 #     SEGMENTS=3 BEFORE='cp year$SEGMENT.nml input.nml' AFTER='cp history.nc history$SEGMENT.nc' sbatch ...
 #
-# One of the two is run again only if it fails, or if the allocation ends in the middle of it.
+# One of the two is run again only if it fails, or if the allocation ends in the middle of it. After each,
+# every file system of the node is synced, or only those of the directories in HOOKS_WRITE_IN and of this one.
 #
 # If the job is cancelled or fails, the same `sbatch` goes on where it stopped. To go on with other options or
 # variables, name the chain's directory: CHAIN_DIR=cutline-archive-1234 sbatch ...
@@ -32,8 +33,8 @@ patience=45
 # segment: give them for a mended submission, or to begin again. See journal/bug-036-chain-submitted-again.md
 # and journal/bug-375-job-script-refuses-fresh.md.
 # The programs do not get these, since cutline would take a change in them for a changed input.
-before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-}
-unset BEFORE AFTER CHAIN_DIR
+before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-} hooks_write_in=${HOOKS_WRITE_IN:-}
+unset BEFORE AFTER CHAIN_DIR HOOKS_WRITE_IN
 
 say() {
     echo "job.sbatch: $*" >&2
@@ -60,6 +61,9 @@ for word; do
         :-n* | :--np* | :--ntasks | :--ntasks=* | :--multi-prog* | :-- | :[!-]*) is_past_options=yes ;;
         :--*=* | :-l | :--label | :--fresh | :--once | :--resume | :--retry | :--pack) ;;
         :--start-anywhere | :--allow-memory-store) ;;
+        :*-oversubscribe | :*-use-hwthread-cpus | :*-report-bindings | :*-allow-run-as-root | :*-tag-output) ;;
+        :*-prepend-rank | :*-envall | :-genvall | :*-pernode | :*-bynode | :*-byslot | :-rr | :*-bind-to-* | :-[qukK] | :-K1) ;;
+        :*-quiet | :*-unbuffered | :--no-kill | :--whole | :--kill-on-bad-exit) ;;
         :-*) is_value=yes ;;
     esac
     if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi
@@ -71,12 +75,14 @@ refuse_lost_colon() {
     counts=0 awaits=''
     for word; do
         case $awaits:$word in
-            value:*) awaits=program ;;
+            value:* | name:*=*) awaits=program ;;
+            name:*) awaits=value ;;
             count:*) if is_number "$word"; then counts=$((counts + 1)) awaits=program; else awaits=''; fi ;;
             *:-n | *:-np | *:--np | *:-ntasks | *:--ntasks) awaits=count ;;
             *:-n[0-9=]* | *:-np=* | *:--np=* | *:-ntasks=* | *:--ntasks=*) counts=$((counts + 1)) awaits=program ;;
-            program:-env | program:--env | program:-wdir | program:--wdir) awaits=value ;;
-            program:-env=* | program:--env=* | program:-wdir=* | program:--wdir=* | program:--) ;;
+            program:-env | program:-genv | program:-mca | program:--mca) awaits=name ;;
+            program:--env | program:-x | program:-wdir | program:--wdir | program:-wd | program:--chdir) awaits=value ;;
+            program:-env=* | program:--env=* | program:-wdir=* | program:--wdir=* | program:--chdir=* | program:--) ;;
             program:-*) awaits='' ;;
             program:*)
                 awaits=''
@@ -305,29 +311,18 @@ once() {
     return $code
 }
 
-# sync_mount PATH: a plain `sync` would wait for ever for any mount that is stuck. One that does not even say how large
-# it is cannot have served the hook that has just ended.
-sync_mount() {
-    blocks=$(timeout -s KILL 20 stat -f -c %b "$1" 2>/dev/null)
-    [ $? != 137 ] || say "$1 does not answer, and is not synced"
-    [ "${blocks:-0}" = 0 ] || sync -f "$1" 2>/dev/null || {
-        say "$1 cannot be synced alone, so waiting for all file systems"
-        sync
-    }
-}
-
 # What a hook has written, on whichever file system, must be on the disk before the note that it is done.
 run_hook() {
     [ -n "$1" ] || return 0
     sh -ec "$1" || return
-    sync -f . || return
-    (
-        while read -r _ mount kind options _; do
-            case $kind,$options in autofs,* | *tmpfs,* | "$kind",ro,* | "$kind",ro) continue ;; esac
-            sync_mount "$(printf %b "$(printf %s "$mount" | sed 's/\\/\\0/g')")" </dev/null &
-        done </proc/self/mounts
-        wait
-    )
+    if [ -z "$hooks_write_in" ]; then
+        { sleep 10 && say "waiting for all of this node's file systems to sync, of which one may be stuck; to wait" \
+            "only for those that BEFORE and AFTER write to, name a directory on each in HOOKS_WRITE_IN"; } >/dev/null &
+        sync
+        kill $! 2>/dev/null
+    fi
+    # shellcheck disable=SC2086
+    sync -f . $hooks_write_in
 }
 
 # ---- A segment ----

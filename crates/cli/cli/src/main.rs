@@ -31,10 +31,15 @@ use std::process::ExitCode;
 use view::{files, metrics, report, snapshots, stack, status, top};
 
 fn main() -> ExitCode {
-    let command = arguments::parse(std::env::args_os().collect());
+    let words = Vec::from_iter(std::env::args_os());
+    let command = arguments::parse(words.clone());
     // SAFETY: no thread has been started.
     unsafe { handover::load_runtime(matches!(command, Command::Run(_) | Command::Tether { .. })) };
-    ExitCode::from(exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed)) as u8)
+    let code = exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed));
+    if let Some(token) = arguments::task_token(&words) {
+        run::own_step::report(token, code);
+    }
+    ExitCode::from(code as u8)
 }
 
 /// Returns the exit code.
@@ -48,6 +53,7 @@ fn execute(mut command: Command) -> anyhow::Result<i32> {
         Command::Tether { runtime } => {
             handover::ssh::before_tether(&runtime).and_then(|()| run::ssh::be_tethered())
         }
+        Command::Networks => run::network::print(),
         Command::ArchiveIo => done(cutline_agent::archive_io::serve()),
         Command::ReadStacks { pids } => {
             answer::write(cutline_agent::stacks::read_as_json(&pids));
@@ -104,6 +110,7 @@ fn hand_over(command: &mut Command) -> anyhow::Result<()> {
         Run(_)
         | Agent { .. }
         | Tether { .. }
+        | Networks
         | ArchiveIo
         | ReadStacks { .. }
         | Bench(_)

@@ -8,6 +8,7 @@
 
 mod archive;
 pub mod archive_io;
+pub mod binding;
 pub mod calls_in_flight;
 mod claim;
 mod clock;
@@ -40,6 +41,7 @@ pub mod runtime;
 mod say;
 pub mod seal;
 pub mod settled;
+pub mod signals;
 pub mod stacks;
 mod startup;
 mod storage;

@@ -58,7 +58,12 @@ pub(super) async fn run(
             say!("cutline: {ending}, so the job goes on from the archive");
             Err(start_over())
         }
-        Departure { ending, job, .. } => Ok((job, exit::conclude(&layout, &ending))),
+        Departure { ending, job, is_the_jobs, .. } => {
+            if is_the_jobs {
+                super::own_step::note_end_of_job();
+            }
+            Ok((job, exit::conclude(&layout, &ending)))
+        }
     }
 }
 
@@ -80,7 +85,7 @@ pub(super) async fn be_node(config: Config, place: Place, console: Console<'_>) 
     let host = if config.ip.is_loopback() { place.address.clone() } else { config.ip.to_string() };
     let rack = super::topology::rack();
     let identity = Identity {
-        name: place.address.clone(),
+        name: place.name,
         is_domain_inferred: place.domain.is_none() && rack.is_some(),
         domain: place.domain.or(rack).unwrap_or(host),
         address: place.address,
