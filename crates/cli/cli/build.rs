@@ -3,11 +3,14 @@
 use std::path::Path;
 use std::process::Command;
 
+include!("../../../packaging/sysroot.rs");
+
 /// `git archive` puts the commit here; see .gitattributes.
 const ARCHIVED_COMMIT: &str = "$Format:%H$";
 
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
+    link_for_oldest_glibc();
     let branch = git(&["symbolic-ref", "HEAD"]);
     for name in ["HEAD", "logs/HEAD"].into_iter().chain(branch.as_deref()) {
         // Cargo takes a missing file for one that has always changed.

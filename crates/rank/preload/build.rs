@@ -2,6 +2,8 @@
 
 use std::{env, fs, io};
 
+include!("../../../packaging/sysroot.rs");
+
 /// An MPI names the version that it was linked against, and the loader warns if a library lacks it.
 const VERSIONS: std::ops::RangeInclusive<u32> = 0..=20;
 
@@ -26,5 +28,6 @@ fn main() -> io::Result<()> {
     for (name, version) in VERSIONED_SYMBOLS {
         println!("cargo::rustc-link-arg-cdylib=-Wl,--defsym=\"{name}@FABRIC_{version}\"={name}");
     }
+    link_for_oldest_glibc();
     Ok(())
 }

@@ -1,19 +1,9 @@
-//! The ways around our own interception: the C library's own symbols, and system calls that go straight to the kernel.
+//! The way around our own interception: system calls that go straight to the kernel.
 
-use std::ffi::{CStr, c_long};
+use std::ffi::c_long;
 
 /// The arguments of a system call. The kernel ignores those that the call does not have.
 pub type Arguments = [usize; 6];
-
-/// The C library's own definition of `name`, whoever else defines one.
-pub fn find(name: &CStr) -> Option<*mut u8> {
-    // SAFETY: the strings are terminated, and `RTLD_NOLOAD` runs no constructor.
-    let entry = unsafe {
-        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        libc::dlsym(library, name.as_ptr())
-    };
-    (!entry.is_null()).then_some(entry.cast())
-}
 
 /// Makes a system call without the C library, and past any [fence](crate::fence). A failure comes back as a
 /// negated error number.

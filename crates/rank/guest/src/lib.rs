@@ -1,7 +1,7 @@
 //! What our code needs in order to live inside somebody else's process.
 //!
 //! - [`CriticalSection`] keeps a thread from being cut in the middle of our code.
-//! - [`detour`] makes system calls that are not intercepted.
+//! - [`detour`] makes system calls that are not intercepted, and [`c_library`] finds the functions that we hide.
 //! - [`pointers`] finds out whether an address that the program gives can be used.
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
@@ -15,6 +15,7 @@
 //! saved in the image and be wrong on the next machine.
 
 pub mod background;
+pub mod c_library;
 pub mod delays;
 pub mod detour;
 pub mod fence;

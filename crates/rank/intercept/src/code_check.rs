@@ -34,7 +34,7 @@ unsafe extern "C" {
 }
 
 /// Call it once, while there is only one thread.
-pub(crate) fn install(c_library: &Object) -> Result<(), PatchError> {
+pub(crate) fn install(c_library: &[Object]) -> Result<(), PatchError> {
     const NAME: &std::ffi::CStr = c"_dl_debug_state";
     // SAFETY: the loader has set the field before it runs any constructor, and asking for the vDSO has no effect.
     let (notify, vdso) = unsafe { (_r_debug.notify, libc::getauxval(libc::AT_SYSINFO_EHDR) as usize) };
@@ -49,9 +49,10 @@ pub(crate) fn install(c_library: &Object) -> Result<(), PatchError> {
         patch::overwrite(notify, &patch::far_jump(check as *const () as usize))
     })?;
     // The loader and the vDSO change no file, and the C library's calls are accounted for.
-    let known = [notify, vdso, c_library.code.start, check as *const () as usize];
+    let known = [notify, vdso, check as *const () as usize];
+    let known = known.into_iter().chain(c_library.iter().map(|part| part.code.start));
     *CHECKED.lock().expect("a panic ends the process") =
-        known.into_iter().filter_map(Object::around).map(|object| object.code).collect();
+        known.filter_map(Object::around).map(|object| object.code).collect();
     check();
     Ok(())
 }

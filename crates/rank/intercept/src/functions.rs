@@ -8,10 +8,13 @@ use crate::dispatch::{Outcome, dispatch};
 use crate::object::Object;
 use crate::patch::{self, PatchError};
 use crate::processes;
-use cutline_guest::detour::{self, Arguments, c_result};
+use cutline_guest::c_library;
+use cutline_guest::detour::{Arguments, c_result};
 use cutline_image::continuity::{addressed, cancel, clocks, pthread};
 use libc::*;
 use std::ffi::CStr;
+use std::ops::Range;
+use std::sync::OnceLock;
 
 /// A function that has been found, and has room for the jump.
 pub(crate) struct Replacement {
@@ -28,15 +31,24 @@ impl Replacement {
     }
 }
 
-pub(crate) fn locate(library: &Object) -> Result<Vec<Replacement>, PatchError> {
-    let locate = |(name, ours): (&'static CStr, *const ())| {
-        let entry = detour::find(name).ok_or(PatchError::Missing(name))? as usize;
-        let function = library.function_around(entry).ok_or(PatchError::TooShort(name))?;
-        // SAFETY: the library's code is readable, and nobody is changing it.
-        let fits = patch::has_room_for_far_jump(unsafe { patch::bytes(&(entry..function.end)) });
-        if fits { Ok(Replacement { entry, ours }) } else { Err(PatchError::TooShort(name)) }
-    };
-    list().into_iter().map(locate).collect()
+/// Every copy of each function, in whichever of the C library's `parts` it lies.
+pub(crate) fn locate(parts: &[Object]) -> Result<Vec<Replacement>, PatchError> {
+    let mut found = Vec::new();
+    for (name, ours) in list().into_iter().chain(by_version(parts)) {
+        let copies = c_library::copies(name);
+        if copies.is_empty() {
+            return Err(PatchError::Missing(name));
+        }
+        for entry in copies.into_iter().map(|entry| entry as usize) {
+            let function = parts.iter().find_map(|part| part.function_around(entry));
+            // SAFETY: the library's code is readable, and nobody is changing it.
+            if !function.is_some_and(|it| patch::has_room_for_far_jump(unsafe { patch::bytes(&(entry..it.end)) })) {
+                return Err(PatchError::TooShort(name));
+            }
+            found.push(Replacement { entry, ours });
+        }
+    }
+    Ok(found)
 }
 
 #[inline]
@@ -68,14 +80,12 @@ macro_rules! replacement {
 fn list() -> Vec<(&'static CStr, *const ())> {
     vec![
         (c"read", replacement!(SYS_read)),
-        (c"__read_nocancel", replacement!(SYS_read)),
         (c"__read_chk", replacement!(|arguments| c_result(checked_read(arguments)))),
         (c"pread64", replacement!(SYS_pread64)),
         (c"readv", replacement!(SYS_readv)),
         (c"preadv", replacement!(SYS_preadv: [a, b, c, d, ..] => [a, b, c, d, 0, 0])),
         (c"preadv2", replacement!(SYS_preadv2: [a, b, c, d, e, _] => [a, b, c, d, 0, e])),
         (c"write", replacement!(SYS_write)),
-        (c"__write_nocancel", replacement!(SYS_write)),
         (c"pwrite64", replacement!(SYS_pwrite64)),
         (c"writev", replacement!(SYS_writev)),
         (c"pwritev", replacement!(SYS_pwritev: [a, b, c, d, ..] => [a, b, c, d, 0, 0])),
@@ -111,10 +121,8 @@ fn list() -> Vec<(&'static CStr, *const ())> {
         (c"sigtimedwait", replacement!(|arguments| c_result(sigtimedwait(arguments)))),
         (c"_exit", replacement!(SYS_exit_group)),
         // These do something that the system call behind them could not.
-        (c"_Fork", replacement!(|_| c_result(processes::fork_with(cutline_image::fork::bare) as isize))),
         (c"__ctype_init", begin_thread as _),
         (c"getpid", cancel::library_getpid as _),
-        (c"clock_gettime", clocks::clock_gettime as _),
         (c"sigqueue", addressed::sigqueue as _),
         (c"pthread_kill", pthread::pthread_kill as _),
         (c"pthread_sigqueue", pthread::pthread_sigqueue as _),
@@ -122,6 +130,41 @@ fn list() -> Vec<(&'static CStr, *const ())> {
         (c"pthread_setname_np", pthread::pthread_setname_np as _),
         (c"pthread_mutexattr_setprotocol", pthread::pthread_mutexattr_setprotocol as _),
     ]
+}
+
+/// What differs between a C library of one part and the older ones of several.
+fn by_version(parts: &[Object]) -> Vec<(&'static CStr, *const ())> {
+    let [_, threads, ..] = parts else {
+        return vec![
+            (c"__read_nocancel", replacement!(SYS_read)),
+            (c"__write_nocancel", replacement!(SYS_write)),
+            (c"_Fork", replacement!(|_| c_result(processes::fork_with(cutline_image::fork::bare) as isize))),
+            (c"clock_gettime", clocks::clock_gettime as _),
+        ];
+    };
+    THREAD_LIBRARY.get_or_init(|| threads.code.clone());
+    // `fork` has its `clone` inline there, which `sites` leads to the same place as `_Fork`.
+    vec![
+        (c"nanosleep", replacement!(SYS_nanosleep)),
+        (c"wait", replacement!(SYS_wait4: [status, ..] => [usize::MAX, status, 0, 0, 0, 0])),
+        (c"waitpid", replacement!(SYS_wait4: [a, b, c, ..] => [a, b, c, 0, 0, 0])),
+        (c"clock_gettime", clock_by_caller as _),
+    ]
+}
+
+/// The code of `libpthread`, where that is a library of its own.
+static THREAD_LIBRARY: OnceLock<Range<usize>> = OnceLock::new();
+
+/// `libpthread` makes timeouts out of deadlines, and those that it is given are by the machine's clock.
+#[unsafe(naked)]
+extern "C" fn clock_by_caller() {
+    extern "C" fn read(clock: clockid_t, time: Option<&mut timespec>, caller: usize) -> i32 {
+        match THREAD_LIBRARY.get().is_some_and(|code| code.contains(&caller)) {
+            true => clocks::machine_clock_gettime(clock, time),
+            false => clocks::clock_gettime(clock, time),
+        }
+    }
+    std::arch::naked_asm!("mov rdx, [rsp]", "jmp {}", sym read)
 }
 
 /// The C library calls `__ctype_init` on every new thread, its own helpers too, before any of the program's code.

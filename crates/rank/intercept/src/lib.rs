@@ -41,7 +41,7 @@ pub use user_dispatch::is_available as is_user_dispatch_available;
 #[derive(Debug, thiserror::Error)]
 pub enum InstallError {
     #[error(
-        "has a C library that cutline cannot intercept: {0}; use a distribution's own glibc, 2.34 or later"
+        "has a C library that cutline cannot intercept: {0}; use a distribution's own glibc, 2.28 or later"
     )]
     Library(#[from] PatchError),
     #[error(
@@ -58,23 +58,26 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     let _shield = cutline_guest::CriticalSection::raise();
     hooks::set(hooks);
     exec::install();
-    let library = object::Object::c_library()?;
-    let replacements = functions::locate(&library)?;
+    let parts = object::Object::c_library()?;
+    let replacements = functions::locate(&parts)?;
     let replaced = Vec::from_iter(replacements.iter().map(|replacement| replacement.entry));
-    let rewrite = sites::Rewrite::of_c_library(&library, &replaced)?;
+    let rewrites = parts.iter().map(|part| sites::Rewrite::of_c_library(part, &replaced));
+    let rewrites = rewrites.collect::<Result<Vec<_>, _>>()?;
     if !user_dispatch::prepare() {
-        rewrite.first_unaccounted().map_or(Ok(()), |offset| Err(InstallError::UnseenCall(offset)))?;
-        code_check::install(&library)?;
-        generated_code::install(&library);
+        if let Some(offset) = rewrites.iter().find_map(sites::Rewrite::first_unaccounted) {
+            return Err(InstallError::UnseenCall(offset));
+        }
+        code_check::install(&parts)?;
+        generated_code::install(&parts[0]);
     }
     trap::install()?;
-    library.while_writable(|| {
+    for (part, rewrite) in parts.iter().zip(rewrites) {
         // SAFETY: the code is writable, and each replacement keeps its function's contract.
-        unsafe {
-            replacements.iter().for_each(|replacement| replacement.apply());
+        part.while_writable(|| unsafe {
+            replacements.iter().filter(|it| part.code.contains(&it.entry)).for_each(|it| it.apply());
             rewrite.apply();
-        }
-    })?;
+        })?;
+    }
     user_dispatch::enable_in_this_thread();
     cutline_image::on_thread_restored(user_dispatch::enable_in_this_thread);
     Ok(())

@@ -24,9 +24,13 @@ pub(crate) struct Object {
 }
 
 impl Object {
-    pub(crate) fn c_library() -> Result<Self, PatchError> {
-        let inside = cutline_guest::detour::find(c"write").ok_or(PatchError::Missing(c"write"))?;
-        Self::around(inside as usize).filter(|it| !it.functions.is_empty()).ok_or(PatchError::NoFunctionTable)
+    /// Each part of the C library, `libc.so.6` first.
+    pub(crate) fn c_library() -> Result<Vec<Self>, PatchError> {
+        let part = |(name, inside): (_, Option<*mut u8>)| {
+            let part = Self::around(inside.ok_or(PatchError::MissingPart(name))? as usize);
+            part.filter(|it| !it.functions.is_empty()).ok_or(PatchError::NoFunctionTable)
+        };
+        cutline_guest::c_library::landmarks().map(part).collect()
     }
 
     /// The object that has code at `address`. It must stay loaded while the result is used.

@@ -13,6 +13,8 @@ pub(crate) const NEAR_JUMP_BYTES: usize = 5;
 pub enum PatchError {
     #[error("it has no function {0:?}")]
     Missing(&'static CStr),
+    #[error("its part {0:?} cannot be loaded")]
+    MissingPart(&'static CStr),
     #[error("its function {0:?} does not begin with {FAR_JUMP_BYTES} bytes of instructions of its own")]
     TooShort(&'static CStr),
     #[error("it has no table of its functions (.eh_frame_hdr)")]

@@ -9,7 +9,8 @@ use crate::find_sites::{self, SYSCALL, Site};
 use crate::object::Object;
 use crate::patch::{self, PatchError};
 use crate::table;
-use cutline_guest::detour::{self, Arguments};
+use cutline_guest::c_library;
+use cutline_guest::detour::Arguments;
 use cutline_image::continuity::waits;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::arch::naked_asm;
@@ -98,8 +99,9 @@ impl Rewrite {
 /// The function has no symbol. Apart from `syscall`, it is the only short one that takes a call's number from its caller.
 fn is_cancellation_point(library: &Object, site: &Site) -> bool {
     const FUNCTION_BYTES_MAX: usize = 80;
-    let is_syscall = |start: usize| detour::find(c"syscall") == Some(start as *mut u8);
+    let is_syscall = |start: usize| c_library::find(c"syscall") == Some(start as *mut u8);
     site.number.is_none()
+        && !c_library::is_split()
         && library
             .function_around(site.address)
             .is_some_and(|it| it.len() <= FUNCTION_BYTES_MAX && !is_syscall(it.start))

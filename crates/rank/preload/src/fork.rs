@@ -2,7 +2,7 @@
 //!
 //! Every lock that a child may need is held across the system call, and across nothing else. `fork` first runs the
 //! program's handlers, whose writes must be journalled, and takes the locks of stdio and `malloc`, whose holders
-//! may be waiting for ours. So this runs in `_Fork`, its innermost step.
+//! may be waiting for ours. So this runs around its innermost step.
 
 use cutline_guest::{CriticalSection, fence, private};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

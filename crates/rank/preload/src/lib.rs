@@ -26,6 +26,7 @@ use cutline_protocol::rank::Welcome;
 use std::error::Error;
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 #[global_allocator]
 static HEAP: Heap = Heap::new();
@@ -41,6 +42,10 @@ static CONSTRUCTOR: startup_order::Constructor = start;
 /// # Safety
 /// Only the loader may call it.
 unsafe extern "C" fn start(count: c_int, arguments: *mut *mut c_char, environment: *mut *mut c_char) {
+    static HAS_STARTED: AtomicBool = AtomicBool::new(false);
+    if HAS_STARTED.swap(true, Relaxed) {
+        return;
+    }
     // Dropped last, when the handlers are in place.
     let _blocked = image::continuity::notice::Blocked::find();
     let _shield = CriticalSection::raise();

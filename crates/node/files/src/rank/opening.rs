@@ -115,7 +115,8 @@ fn may_write(from: RawFd, path: &CStr, flags: OFlags) -> rustix::io::Result<()> 
     if FileType::from_raw_mode(rustix::fs::statat(borrow(from), path, how)?.st_mode) == FileType::Symlink {
         return Ok(());
     }
-    rustix::fs::accessat(borrow(from), path, Access::WRITE_OK, AtFlags::EACCESS | how)
+    // It is no link, and a kernel before 5.8 could not be told to follow none.
+    rustix::fs::accessat(borrow(from), path, Access::WRITE_OK, AtFlags::EACCESS)
 }
 
 /// Through its name, if the descriptor is open only for reading.

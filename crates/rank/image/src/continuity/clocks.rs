@@ -121,6 +121,12 @@ pub extern "C" fn clock_gettime(clock: clockid_t, time: Option<&mut timespec>) -
     c_result(time.map_or(-libc::EFAULT as isize, |time| read(clock, time))) as i32
 }
 
+/// For the waits of a C library that reads the clock itself, to compare it with a deadline that has been translated.
+pub fn machine_clock_gettime(clock: clockid_t, time: Option<&mut timespec>) -> i32 {
+    let _shield = CriticalSection::raise();
+    c_result(time.map_or(-libc::EFAULT as isize, |time| vdso::clock_gettime(clock, time))) as i32
+}
+
 /// Interposed, like [`time`], because the C library hands out the vDSO's function in place of its own.
 pub extern "C" fn gettimeofday(time: Option<&mut libc::timeval>, zone: Option<&mut [i32; 2]>) -> i32 {
     let now = from_ns(now_ns(CLOCK_REALTIME));

@@ -103,8 +103,8 @@ macro_rules! waits {
         /// # Safety
         /// As for the C library's.
         pub unsafe extern "C" fn $timed($($argument: usize,)+ time: *const timespec) -> i32 {
-            // SAFETY: the same wait.
-            unsafe { $clocked($($argument,)+ CLOCK_REALTIME, time) }
+            // SAFETY: the program's own call.
+            unsafe { $how(CLOCK_REALTIME, time, |time| original!($timed($($argument,)+ time) -> i32)) }
         }
         waits!(@clocked $how: $clocked($($argument),+));
     )+};
@@ -134,8 +134,10 @@ pub unsafe extern "C" fn pthread_cond_timedwait(
     mutex: usize,
     time: *const timespec,
 ) -> i32 {
-    // SAFETY: the same wait, by the clock that the condition was made with.
-    unsafe { pthread_cond_clockwait(condition, mutex, clock_of(condition), time) }
+    // SAFETY: the program's own call, by the clock that the condition was made with.
+    unsafe {
+        until(clock_of(condition), time, |time| original!(pthread_cond_timedwait(condition, mutex, time) -> i32))
+    }
 }
 
 /// There is no function for this, and the place of the flag has moved between releases of the C library.

@@ -59,6 +59,10 @@ fn wrap_existing() {
             let _ = exchange(signal, Some(action));
         }
     }
+    // Before glibc 2.34 this handler is installed at the start, not at the first use.
+    if let Some(action) = Action::of(cancel::SIGNAL).ok().filter(Action::has_handler) {
+        cancel::set_action(action).expect("the signal has just had a handler");
+    }
 }
 
 /// For the handler of a trapped system call, which is entered with every other signal blocked. It runs `call` as the

@@ -36,7 +36,21 @@ fn next_definition(cache: &std::sync::atomic::AtomicUsize, name: &str) -> usize 
     use std::sync::atomic::Ordering::Relaxed;
     if cache.load(Relaxed) == 0 {
         // SAFETY: `original!` terminates the name.
-        cache.store(unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr().cast()) } as usize, Relaxed);
+        let entry = unsafe {
+            match name {
+                // Before glibc 2.36, `dlsym` would find the version for conditions of another layout.
+                "pthread_cond_timedwait\0" => {
+                    libc::dlvsym(libc::RTLD_NEXT, name.as_ptr().cast(), c"GLIBC_2.3.2".as_ptr())
+                }
+                _ => libc::dlsym(libc::RTLD_NEXT, name.as_ptr().cast()),
+            }
+        };
+        if entry.is_null() {
+            let name = name.trim_end_matches('\0');
+            cutline_guest::complain(format_args!("the program calls {name}, which this C library lacks"));
+            std::process::abort();
+        }
+        cache.store(entry as usize, Relaxed);
     }
     cache.load(Relaxed)
 }

@@ -1,7 +1,7 @@
 //! Starts the one thread that is ours.
 
 use super::park;
-use cutline_guest::{CriticalSection, detour};
+use cutline_guest::{CriticalSection, c_library};
 use std::ffi::c_void;
 use std::io;
 use std::mem::{forget, transmute, zeroed};
@@ -16,8 +16,28 @@ const STACK_BYTES: usize = 8 << 20;
 static THREAD_COUNT: OnceLock<Option<&AtomicU32>> = OnceLock::new();
 
 fn find_thread_count() -> Option<&'static AtomicU32> {
+    let count = c_library::find(c"__nptl_nthreads").or_else(find_unexported_thread_count)?;
     // SAFETY: an unsigned int that the C library only changes atomically.
-    detour::find(c"__nptl_nthreads").map(|count| unsafe { AtomicU32::from_ptr(count.cast()) })
+    Some(unsafe { AtomicU32::from_ptr(count.cast()) })
+}
+
+/// Before glibc 2.34 the count has no symbol. It is the only variable that `pthread_create` increments.
+fn find_unexported_thread_count() -> Option<*mut u8> {
+    /// `lock inc dword [rip + ...]`
+    const INCREMENT: [u8; 3] = [0xf0, 0xff, 0x05];
+    const RTLD_DL_SYMENT: i32 = 1;
+    let entry = c_library::find(c"pthread_create")?;
+    let (mut place, mut symbol) = (std::mem::MaybeUninit::uninit(), null_mut());
+    // SAFETY: the loader fills in both, and the function's code is readable and stays loaded.
+    let code = unsafe {
+        libc::dladdr1(entry.cast(), place.as_mut_ptr(), &mut symbol, RTLD_DL_SYMENT);
+        std::slice::from_raw_parts(entry, symbol.cast::<libc::Elf64_Sym>().as_ref()?.st_size as usize)
+    };
+    let mut found = code.windows(INCREMENT.len() + 4).filter_map(|window| {
+        let distance = i32::from_le_bytes(window.strip_prefix(&INCREMENT)?.try_into().ok()?);
+        Some(window.as_ptr_range().end.wrapping_offset(distance as isize).cast_mut())
+    });
+    found.next().filter(|_| found.next().is_none())
 }
 
 /// Runs `work` on a thread that takes none of the program's signals and is never parked.
@@ -51,9 +71,8 @@ pub fn spawn_checkpointer(work: fn() -> !) -> io::Result<()> {
         return Err(io::Error::from_raw_os_error(error));
     }
     // A program whose main thread has left ends with its last thread, so the checkpointer must not be counted.
-    if let Some(count) = THREAD_COUNT.get_or_init(find_thread_count) {
-        count.fetch_sub(1, SeqCst);
-    }
+    let unknown = || io::Error::other("the C library's count of threads cannot be found; use a distribution's glibc");
+    THREAD_COUNT.get_or_init(find_thread_count).ok_or_else(unknown)?.fetch_sub(1, SeqCst);
     // Only now: the C library claims the signal when it makes its first thread.
     park::install()?;
     MAY_FREEZE.get_or_init(|| ());

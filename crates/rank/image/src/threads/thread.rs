@@ -6,7 +6,7 @@ use crate::continuity::usage::Spent;
 use crate::continuity::{deadlines, ids, pthread};
 use crate::kernel::{call, give_up};
 use crate::process::pending;
-use cutline_guest::detour;
+use cutline_guest::{c_library, detour};
 use rustix::io::Errno;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
@@ -65,7 +65,7 @@ pub(crate) struct Thread {
 }
 
 pub(super) fn install() -> std::io::Result<()> {
-    if let (Some(offset), Some(size)) = (detour::find(c"__rseq_offset"), detour::find(c"__rseq_size")) {
+    if let (Some(offset), Some(size)) = (c_library::find(c"__rseq_offset"), c_library::find(c"__rseq_size")) {
         // SAFETY: their types are given in <sys/rseq.h>.
         let (offset, size) = unsafe { (*offset.cast::<isize>(), *size.cast::<u32>() as usize) };
         if size > 0 {
