@@ -5,14 +5,17 @@
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
 # make planted   plant sixteen bugs in a copy, one at a time, and show what catches each
+# make matrix    real MPIs, C libraries and climate libraries, each through a node's loss; ROWS=PATTERN for some
 # make install   a relocatable tree under PREFIX
-# make dist      a tarball and a .deb, with etcd, in build/dist
+# make dist      a wheel, a tarball, a .deb and a Spack recipe, for glibc 2.28 and later, in build/dist
 # make examples  the example MPI programs, in build/examples
 # Each first installs what the machine lacks.
 
 PREFIX ?= /usr/local
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 RELEASE := $(TARGET)/release
+BUNDLE := $(TARGET)/bundle
+OLD_GLIBC = root=$$(scripts/conda-env.sh glibc-2.28) && CUTLINE_SYSROOT=$$root
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 # A system test is a whole job, and wants about four cores.
@@ -31,11 +34,27 @@ demo: build examples
 released: setup
 	@scripts/released/build.sh $(TARGET) || [ $$? = 3 ]
 
-install: build released
-	scripts/install.sh $(RELEASE) "$(DESTDIR)$(PREFIX)"
+# With micromamba, what is built runs on glibc 2.28, and has MPIs to swap in. Without, it runs on this machine's or later.
+portable: setup
+	@if command -v micromamba >/dev/null; then $(OLD_GLIBC) cargo build --locked --release --workspace && \
+	    scripts/bundle.sh $(BUNDLE) $(BUNDLED); \
+	else echo "make: without micromamba, no MPI is bundled and the build is for this glibc" >&2; $(MAKE) build; fi
 
-dist: build released
-	scripts/dist.sh $(RELEASE) build/dist
+install: BUNDLED = mpich openmpi-5 openmpi-4-local
+install: portable released
+	scripts/install.sh $(RELEASE) "$(DESTDIR)$(PREFIX)" $(BUNDLE)
+
+dist: setup released
+	$(OLD_GLIBC) cargo build --locked --release --workspace
+	scripts/bundle.sh $(BUNDLE) mpich openmpi-5 openmpi-4 etcd
+	scripts/dist.sh $(RELEASE) build/dist $(BUNDLE)
+
+# CI tries the debug build, which is there already.
+matrix: setup-tests
+	$(OLD_GLIBC) cargo build --locked --workspace $(if $(QUICK),,--release)
+	scripts/bundle.sh $(BUNDLE) mpich openmpi-5 $(if $(QUICK),openmpi-4-local,openmpi-4 etcd)
+	scripts/install.sh $(TARGET)/$(if $(QUICK),debug,release) build/matrix/prefix $(BUNDLE)
+	CUTLINE=build/matrix/prefix/bin/cutline tests/matrix/run.sh build/matrix '$(if $(QUICK),quick,$(ROWS))'
 
 test: lint released
 	cargo build --locked --workspace
@@ -79,4 +98,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released install dist test test-nfs known-issues soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released portable install dist matrix test test-nfs known-issues soak fuzz planted lint setup setup-tests clean

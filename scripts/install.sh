@@ -1,8 +1,8 @@
 #!/bin/sh
-# Lays out a tree that can be moved anywhere. Usage: install.sh BUILD_FOLDER PREFIX; `make install` builds first.
+# Lays out a tree that can be moved anywhere. Usage: install.sh BUILD_FOLDER PREFIX [BUNDLE_FOLDER]; `make install` builds first.
 set -eu
 
-built=$1 prefix=$2 source=$(dirname "$0")/..
+built=$1 prefix=$2 bundle=${3:-} source=$(dirname "$0")/..
 docs=$prefix/share/doc/cutline
 lib=$prefix/lib/cutline released=$built/../4b149fb3
 
@@ -19,6 +19,14 @@ install -D -t "$lib/$own" "$built/libcutline.so" "$built/cutline-restorer"
 install -D -t "$prefix/bin" "$built/cutline"
 find "$lib" -mindepth 1 -maxdepth 1 -name 'build-*' ! -name "$own" -exec rm -r {} +
 umask 022
+# Running ranks have the old files mapped, so those are replaced and never overwritten.
+for mpi in mpich openmpi-4 openmpi-5; do
+    [ -n "$bundle" ] && [ -d "$bundle/$mpi" ] || continue
+    ! cmp -s "$bundle/$mpi/recipe" "$lib/mpi/$mpi/recipe" || continue
+    rm -rf "$lib/mpi/$mpi"
+    mkdir -p "$lib/mpi"
+    cp -R "$bundle/$mpi" "$lib/mpi"
+done
 install -D -m 644 -t "$prefix/include" "$source"/crates/api/group/include/*
 install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/api/group/Cargo.toml"
 install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/api/group/src/lib.rs"

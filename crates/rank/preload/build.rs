@@ -8,7 +8,10 @@ include!("../../../packaging/sysroot.rs");
 const VERSIONS: std::ops::RangeInclusive<u32> = 0..=20;
 
 /// Linked callers accept a symbol without a version, but Intel MPI looks these up by hand.
-const VERSIONED_SYMBOLS: [(&str, &str); 7] = [
+const VERSIONED_SYMBOLS: [(&str, &str); 10] = [
+    ("fi_dupinfo", "1.3"),
+    ("fi_freeinfo", "1.3"),
+    ("fi_getinfo", "1.3"),
     ("fi_dupinfo", "1.1"),
     ("fi_fabric", "1.1"),
     ("fi_freeinfo", "1.1"),

@@ -17,6 +17,7 @@ mod prune;
 mod reference;
 mod run;
 mod runtime;
+mod site_mpi;
 mod units;
 mod user_requests;
 mod verify;

@@ -1,15 +1,21 @@
 //! Tells, before any rank starts, whether a program can run under cutline.
 //!
 //! Our runtime gets into a rank by being preloaded, and gets beneath its MPI by standing in for libfabric.
-//! A program that would escape either is refused here, with the cure. What only shows later, such as an
-//! MPI that Python loads, is refused by the runtime when `MPI_Init` is called.
+//! An MPI that cannot use libfabric is swapped for a bundled one where that is sound. Any other program that would escape
+//! is refused here, with the cure. What only shows later, such as an MPI that Python loads, is refused by the runtime when
+//! `MPI_Init` is called.
 
 mod libraries;
+mod mpi;
+mod swap;
+
+pub use swap::{Swap, Unsound};
 
 use goblin::elf::{Elf, header::EM_X86_64};
+use libraries::Loading;
 use memmap2::Mmap;
 use rustix::fs::{Access, access};
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::os::unix::{ffi::OsStrExt, fs::MetadataExt};
 use std::path::{Path, PathBuf};
@@ -17,6 +23,35 @@ use std::{env, io};
 
 /// As many as the kernel follows.
 const INTERPRETERS_MAX: usize = 4;
+/// A library names no loader.
+const SYSTEM_LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
+/// No script that only starts a program is longer.
+const SCRIPT_BYTES_MAX: usize = 64 << 10;
+
+/// How a rank would be started.
+#[derive(Clone, Copy)]
+pub struct Launch<'a> {
+    pub program: &'a Path,
+    pub arguments: &'a [OsString],
+    /// Where it starts.
+    pub folder: &'a Path,
+    /// Its `LD_LIBRARY_PATH`, if that is not this process's.
+    pub search_path: Option<&'a OsStr>,
+    /// A program or library that loads the MPI, where neither the arguments nor a script name it.
+    pub loads_mpi: Option<&'a Path>,
+    /// The folder with the MPIs that may be swapped in.
+    pub bundles: &'a Path,
+    /// cutline's own library, which is the rank's libfabric.
+    pub runtime: Option<std::os::fd::BorrowedFd<'a>>,
+}
+
+/// The MPI that a rank would load by itself.
+#[derive(Debug)]
+pub struct Mpi {
+    pub library: PathBuf,
+    /// Why it has to be replaced, and by what.
+    pub swap: Option<(&'static str, Swap)>,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot run {}: {flaw}", program.display())]
@@ -52,25 +87,58 @@ pub enum Flaw {
     MissingLibrary(String),
     #[error("its MPI is linked into it, out of cutline's reach; link it against a shared libmpi")]
     StaticMpi,
+    #[error("its loader, {}, is not glibc's, the only C library that cutline can intercept; rebuild it", .0.display())]
+    OtherCLibrary(PathBuf),
+    #[error("its C library is glibc 2.{0}; run it on 2.28 or later, as in a container of EL8")]
+    OldCLibrary(u32),
+    #[error("its C library, glibc 2.{0}, is older than this cutline was built for; install one from `make dist`")]
+    OlderThanBuild(u32),
     #[error(
-        "its MPI, {}, was built without libfabric, so its messages would bypass cutline; run it on an \
-         MPICH built with --with-device=ch4:ofi, such as `pip install mpich`, or on Open MPI",
-        .0.display()
+        "its MPI, {}, {obstacle}, so its messages would bypass cutline, and {unsound}; build it with an MPI that \
+         uses libfabric: Intel MPI, Open MPI --with-ofi, or MPICH --with-device=ch4:ofi --with-libfabric=DIR",
+        library.display()
     )]
-    MpiWithoutFabric(PathBuf),
+    MpiWithoutFabric { library: PathBuf, obstacle: &'static str, unsound: Box<Unsound> },
 }
 
-/// Checks the file that `exec` would run for `program`, looking along `PATH` for a bare name.
-/// A script is as suitable as its interpreter.
-pub fn inspect(program: &Path) -> Result<(), Unsuitable> {
-    let mut path = locate(program).ok_or(Unsuitable { program: program.into(), flaw: Flaw::Missing })?;
+/// Checks the file that `exec` would run, looking along `PATH` for a bare name. A script is as suitable as its interpreter.
+/// Returns the MPI, if one can be seen from here.
+pub fn inspect(launch: Launch) -> Result<Option<Mpi>, Unsuitable> {
+    let program = launch.program;
+    let first = locate(program).ok_or(Unsuitable { program: program.into(), flaw: Flaw::Missing })?;
+    let mut path = first.clone();
     for _ in 0..=INTERPRETERS_MAX {
-        match inspect_file(&path).map_err(|flaw| Unsuitable { program: path, flaw })? {
-            Some(interpreter) => path = interpreter,
-            None => return Ok(()),
+        match inspect_file(&path, launch).map_err(|flaw| Unsuitable { program: path, flaw })? {
+            Kind::Script { interpreter } => path = interpreter,
+            Kind::Program(None) => return look_behind(&first, launch),
+            Kind::Program(mpi) => return Ok(mpi),
         }
     }
     Err(Unsuitable { program: program.into(), flaw: Flaw::EndlessInterpreters })
+}
+
+/// For a wrapper, such as `numactl` or a script: the MPI of the programs that its arguments or its text name. It may start
+/// none of them, so their flaws are left to show when it does, and a rank makes sure that it is one of those that were checked.
+fn look_behind(wrapper: &Path, launch: Launch) -> Result<Option<Mpi>, Unsuitable> {
+    if let Some(file) = launch.loads_mpi {
+        let loader = libraries::with_elf(file, |elf, _| elf.interpreter.map(PathBuf::from)).flatten();
+        let mpi = inspect_libraries(file, loader.unwrap_or(SYSTEM_LOADER.into()), launch);
+        return mpi.map_err(|flaw| Unsuitable { program: file.into(), flaw });
+    }
+    let script = map(wrapper).ok().filter(|it| it.starts_with(b"#!") && it.len() <= SCRIPT_BYTES_MAX);
+    let words = script.as_deref().unwrap_or_default().split(|byte| b" \t\r\n\"'=;".contains(byte));
+    let paths = words.filter(|word| word.contains(&b'/')).map(OsStr::from_bytes);
+    let named = launch.arguments.iter().map(OsString::as_os_str).chain(paths).map(|it| launch.folder.join(it));
+    let named = std::collections::BTreeSet::from_iter(named.filter(|it| can_run(it)));
+    let mut mpis = named.iter().filter_map(|file| match inspect_file(file, launch) {
+        Ok(Kind::Program(mpi)) => mpi,
+        Ok(Kind::Script { .. }) | Err(_) => None,
+    });
+    let mut first = mpis.next();
+    if let Some((_, swap)) = first.as_mut().and_then(|it| it.swap.as_mut()) {
+        mpis.filter_map(|it| it.swap).for_each(|(_, other)| swap.absorb(other));
+    }
+    Ok(first)
 }
 
 fn locate(program: &Path) -> Option<PathBuf> {
@@ -87,15 +155,19 @@ fn can_run(path: &Path) -> bool {
     path.is_file() && access(path, Access::EXEC_OK).is_ok()
 }
 
-/// Returns the interpreter, if the file is a script.
-fn inspect_file(path: &Path) -> Result<Option<PathBuf>, Flaw> {
+enum Kind {
+    Script { interpreter: PathBuf },
+    Program(Option<Mpi>),
+}
+
+fn inspect_file(path: &Path, launch: Launch) -> Result<Kind, Flaw> {
     if !can_run(path) {
         return Err(if path.exists() { Flaw::NotExecutable } else { Flaw::Missing });
     }
     let bytes = map(path).map_err(Flaw::Unreadable)?;
     if let Some(line) = bytes.strip_prefix(b"#!") {
         let mut words = line.split(|byte| b" \t\n".contains(byte)).filter(|word| !word.is_empty());
-        return Ok(Some(OsStr::from_bytes(words.next().ok_or(Flaw::UnknownFormat)?).into()));
+        return Ok(Kind::Script { interpreter: OsStr::from_bytes(words.next().ok_or(Flaw::UnknownFormat)?).into() });
     }
     let elf = Elf::parse(&bytes).map_err(|_| Flaw::UnknownFormat)?;
     if !elf.is_64 || elf.header.e_machine != EM_X86_64 {
@@ -105,7 +177,24 @@ fn inspect_file(path: &Path) -> Result<Option<PathBuf>, Flaw> {
     if is_privileged(path) {
         return Err(Flaw::Privileged);
     }
-    libraries::inspect(path, &elf, Path::new(loader)).map(|()| None)
+    if libraries::defines(&elf, mpi::HALLMARK) {
+        return Err(Flaw::StaticMpi);
+    }
+    inspect_libraries(path, loader.into(), launch).map(Kind::Program)
+}
+
+fn inspect_libraries(file: &Path, loader: PathBuf, launch: Launch) -> Result<Option<Mpi>, Flaw> {
+    // `$ORIGIN` is the folder of the program itself, not that of a link to it.
+    let file = file.canonicalize().map_err(Flaw::Unreadable)?;
+    let loading = Loading { file, loader, search_path: launch.search_path, runtime: launch.runtime };
+    let libraries = loading.libraries()?;
+    let Some(found) = mpi::find(&libraries) else { return Ok(None) };
+    let library = found.library.path.clone();
+    let swap = found.obstacle.map(|obstacle| match swap::plan(&loading, &libraries, &found, launch.bundles) {
+        Ok(swap) => Ok((obstacle, swap)),
+        Err(unsound) => Err(Flaw::MpiWithoutFabric { library: library.clone(), obstacle, unsound: unsound.into() }),
+    });
+    Ok(Some(Mpi { swap: swap.transpose()?, library }))
 }
 
 fn is_privileged(path: &Path) -> bool {

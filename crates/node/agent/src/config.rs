@@ -77,6 +77,15 @@ pub struct Program {
     pub real_folder: Option<PathBuf>,
     /// If set, `%t` in an argument stands for the rank, and `%o` for its distance from this one.
     pub range_start: Option<u32>,
+    pub mpi_swap: Option<MpiSwap>,
+}
+
+/// A bundled MPI in the place of the program's own. These paths are this machine's, and no part of the job's identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MpiSwap {
+    pub preload: OsString,
+    /// The bundle's folder, and then the files that were found to fit it, with colons between.
+    pub description: OsString,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

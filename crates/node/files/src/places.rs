@@ -416,7 +416,7 @@ fn is_writable(folder: &Path) -> bool {
 /// Resolves links in as much of `path` as exists yet.
 fn canonical(path: &Path) -> PathBuf {
     let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-    let resolved = |top: &Path| moved(&path, top, &top.canonicalize().ok()?);
+    let resolved = |top: &Path| moved(&path, top, &cutline_undo::identity::real_path(top).ok()?);
     path.ancestors().find_map(resolved).unwrap_or_else(|| path.clone())
 }
 

@@ -9,7 +9,7 @@ mod etcd;
 mod etcd_supervisor;
 
 pub use etcd_supervisor::{
-    EtcdSupervisor, Outlook, Rival, Settings, StartError, TieBreak, find_bundled_etcd, find_etcd,
+    EtcdSupervisor, Outlook, Release, Rival, UnusableEtcd, Settings, StartError, TieBreak, find_bundled_etcd, find_etcd,
     give_up_ledger, holds_member, ledger_id,
 };
 

@@ -435,6 +435,12 @@ pub fn kernel_name(fd: BorrowedFd) -> io::Result<PathBuf> {
     read_link(CWD, &magic_link(fd))
 }
 
+/// `Path::canonicalize`, without the C library's heap. A rank must not wait for that while it holds a lock of ours: `fork`
+/// takes the two in the other order.
+pub fn real_path(path: &Path) -> io::Result<PathBuf> {
+    kernel_name(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty())?.as_fd())
+}
+
 pub(crate) fn read_link(directory: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
     Ok(OsString::from_vec(rustix::fs::readlinkat(directory, path, Vec::new())?.into_bytes()).into())
 }

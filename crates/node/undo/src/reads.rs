@@ -831,7 +831,7 @@ impl Lost {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         // A colleague who has delivered the bytes must not choose, by a new link, the directory that gets them.
         let then = disk::parent(&read.real);
-        let path = match disk::parent(&read.path).canonicalize() {
+        let path = match crate::identity::real_path(disk::parent(&read.path)) {
             Ok(now) if now == then => now.join(read.path.file_name().unwrap_or_default()),
             _ => read.path.to_path_buf(),
         };

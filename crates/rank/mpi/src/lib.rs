@@ -5,6 +5,7 @@
 //! - `settings` steer the MPI to those two and away from everything else.
 //! - `calls` looks in on a few MPI calls, to learn when a rank may sleep and to refuse what cannot work.
 //! - `errata` cures the bugs that Open MPI has only over libfabric.
+//! - `swapped` sees to a bundled MPI that has taken the place of the program's own.
 //! - `phantom` gives MPICH descriptors that the kernel knows nothing of.
 //!
 //! All of this is plain private memory, used only by the program's own threads. So a snapshot may fall
@@ -17,6 +18,7 @@ mod layout;
 mod phantom;
 mod pmi;
 mod settings;
+mod swapped;
 mod symbols;
 mod vain_polls;
 mod waiting;

@@ -72,12 +72,23 @@ const OTHER_LAUNCHERS: &[&str] = &[
     "I_MPI_PMI_LIBRARY",
 ];
 
+/// What a site sets for its own network. Each would lead the MPI to a provider, a library or a thread that is not there.
+const OTHER_NETWORKS: &[&str] = &[
+    "I_MPI_OFI_PROVIDER",
+    "I_MPI_OFI_LIBRARY",
+    "I_MPI_ASYNC_PROGRESS",
+    "OMPI_MCA_mtl_ofi_provider_exclude",
+    "OMPI_MCA_opal_common_ofi_provider_include",
+    "OMPI_MCA_opal_common_ofi_provider_exclude",
+    "MPIR_CVAR_OFI_USE_PROVIDER",
+];
+
 /// Exploring the real machine is most of `MPI_Init`'s time, and what it found would be wrong after a move.
 const PLAIN_TOPOLOGY: &[(&str, &str)] =
     &[("HWLOC_SYNTHETIC", "pack:1 core:1 pu:1"), ("HWLOC_PLUGINS_PATH", "/nonexistent")];
 
 pub(crate) fn apply(world: &World) {
-    OTHER_LAUNCHERS.iter().for_each(|name| remove(name));
+    OTHER_LAUNCHERS.iter().chain(OTHER_NETWORKS).for_each(|name| remove(name));
     OPEN_MPI.iter().chain(MPICH).for_each(|(name, value)| set(name, value));
     set("FLUX_PMI_LIBRARY_PATH", symbols::own_path());
     // Open MPI takes the upper half for the job's family, and family 0 for its own daemons.
@@ -107,12 +118,12 @@ pub(crate) fn with_plain_topology<T>(start_mpi: impl FnOnce() -> T) -> T {
     result
 }
 
-fn set(name: &str, value: impl AsRef<OsStr>) {
+pub(crate) fn set(name: &str, value: impl AsRef<OsStr>) {
     // SAFETY: this runs before `main`, or around `MPI_Init`, which changes the environment itself.
     unsafe { env::set_var(name, value) }
 }
 
-fn remove(name: &str) {
+pub(crate) fn remove(name: &str) {
     // SAFETY: as in `set`.
     unsafe { env::remove_var(name) }
 }

@@ -74,7 +74,7 @@ fn is_foreign(address: *mut c_void) -> bool {
     path_of(address).is_some_and(|path| path != own_path())
 }
 
-fn path_of(address: *const c_void) -> Option<&'static OsStr> {
+pub(crate) fn path_of(address: *const c_void) -> Option<&'static OsStr> {
     // SAFETY: zeros are a valid `Dl_info`, and on success it names a file that we never unload.
     unsafe {
         let mut place: libc::Dl_info = std::mem::zeroed();
@@ -83,7 +83,7 @@ fn path_of(address: *const c_void) -> Option<&'static OsStr> {
     }
 }
 
-fn loaded_libraries() -> Vec<CString> {
+pub(crate) fn loaded_libraries() -> Vec<CString> {
     unsafe extern "C" fn note(library: *mut dl_phdr_info, _: usize, paths: *mut c_void) -> c_int {
         // SAFETY: the loader passes a named library, and the vector from below.
         unsafe { (*paths.cast::<Vec<CString>>()).push(CStr::from_ptr((*library).dlpi_name).into()) };

@@ -29,7 +29,7 @@ pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
 }
 
 pub(super) fn program(path: &Path) -> Finding {
-    let flaw = cutline_inspect::inspect(path).err();
+    let flaw = crate::site_mpi::inspect(path, &[], ".".as_ref(), &[]).err();
     Finding::new("program", path.display())
         .warns_if(
             is_wrapper_without_exec(path),

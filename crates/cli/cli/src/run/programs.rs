@@ -55,7 +55,7 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
         }
         None => segment.wdir.as_ref().map_or(named.to_owned(), |folder| folder.join(named)),
     };
-    cutline_inspect::inspect(&file)?;
+    let mpi_swap = crate::site_mpi::prepare(&file, &words[1..], folder, &segment.env)?;
     let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
     let place = describe_folder(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
@@ -68,6 +68,7 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
             ranks,
             range_start: segment.range_start,
             words,
+            mpi_swap,
             environment: segment.env.clone(),
             folder: segment.wdir.clone(),
             real_folder: segment.wdir.as_deref().map(Path::canonicalize).transpose()?,

@@ -99,7 +99,7 @@ impl Runtime {
         command
     }
 
-    pub(crate) fn library(&self) -> BorrowedFd<'_> {
+    pub fn library(&self) -> BorrowedFd<'_> {
         self.file(LIBRARY).as_fd()
     }
 

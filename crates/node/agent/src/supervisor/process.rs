@@ -175,6 +175,10 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     if let Some(theirs) = given.map(|(_, value)| value.clone()).or_else(|| std::env::var_os("LD_PRELOAD")) {
         preload.extend([":".into(), theirs]);
     }
+    if let Some(swap) = &program.mpi_swap {
+        preload.extend([":".as_ref(), &*swap.preload]);
+        command.env(cutline_guest::MPI_SWAP_VARIABLE, &swap.description);
+    }
     // Under `mpirun` Python sees a terminal, and prints each line as it comes.
     command.env("LD_PRELOAD", preload).env("PYTHONUNBUFFERED", "1");
     command.env(HOST_NAME_VARIABLE, &*rustix::system::uname().nodename().to_string_lossy());

@@ -96,11 +96,7 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
     let follows = follows_path(number, arguments);
     let looks_at_path = follows || [SYS_newfstatat, SYS_statx, SYS_readlinkat].contains(&number);
     let given = arguments;
-    let translate = || {
-        let own = looks_at_path.then(|| virtual_stat::own_proc_path(path(given[1])?)).flatten();
-        // A call that is about the link to the program itself must not be given the program.
-        own.filter(|own| follows || !virtual_stat::is_own_exe(own))
-    };
+    let translate = || looks_at_path.then(|| virtual_stat::own_proc_path(path(given[1])?, follows)).flatten();
     let own = translate();
     arguments[1] = own.as_ref().map_or(arguments[1], |own| own.as_ptr() as usize);
     let [a, b, c, d, e, _] = arguments;

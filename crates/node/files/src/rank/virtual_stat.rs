@@ -331,7 +331,8 @@ pub(super) fn is_cutline() -> bool {
 }
 
 /// What `path` has to be turned into, if it lies in a restored rank's part of `/proc`, where the ids are the kernel's.
-pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
+/// Unless the call `follows` links, the link to the program stays a link.
+pub(super) fn own_proc_path(path: &CStr, follows: bool) -> Option<CString> {
     let old = path.to_str().ok()?;
     let mut parts = Vec::from_iter(old.strip_prefix("/proc/")?.split('/').map(String::from));
     let _shield = CriticalSection::raise();
@@ -344,14 +345,14 @@ pub(super) fn own_proc_path(path: &CStr) -> Option<CString> {
     // `realpath` first turns "self" into the kernel's number.
     let is_self = parts[0] == "self" || parts[0].parse() == Ok(rustix::process::getpid().as_raw_pid());
     match &mut parts[1..] {
-        [exe] if exe == "exe" && is_self && is_restored() => return EXECUTABLE.get().cloned(),
+        [exe] if exe == "exe" && follows && is_self && is_restored() => return EXECUTABLE.get().cloned(),
         [task, thread, ..] if task == "task" && is_self => translate(thread, hooks().real_thread_id),
         _ => {}
     }
     CString::new(Some(format!("/proc/{}", parts.join("/"))).filter(|new| new != old)?).ok()
 }
 
-pub(super) fn is_own_exe(path: &CStr) -> bool {
+fn is_own_exe(path: &CStr) -> bool {
     EXECUTABLE.get().is_some_and(|executable| **executable == *path)
 }
 
@@ -360,7 +361,7 @@ pub(super) fn is_own_exe(path: &CStr) -> bool {
 /// # Safety
 /// `capacity` bytes at `buffer` must be writable.
 pub(super) unsafe fn read_own_exe(link: &CStr, buffer: usize, capacity: usize) -> Option<isize> {
-    let target = own_proc_path(link).filter(|target| is_own_exe(target))?;
+    let target = own_proc_path(link, true).filter(|target| is_own_exe(target))?;
     let len = target.count_bytes().min(capacity as u32 as usize);
     // SAFETY: the caller's promise.
     unsafe { (buffer as *mut libc::c_char).copy_from_nonoverlapping(target.as_ptr(), len) };

@@ -7,20 +7,22 @@ use super::memory::Memory;
 use super::peer_state::Health;
 use super::process::Process;
 use super::rejoin::{self, Return};
+use super::release::Release;
 use super::{ROUND, Shared, data, next_round};
 use cutline_net::Certificates;
 use std::io;
 use std::net::TcpListener;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const CHORES_PACE: Duration = Duration::from_secs(2);
 const RESTART_PACE: Duration = Duration::from_secs(1);
+const GAVE_UP: &str = "this node's etcd has failed: ";
 
 pub(super) struct MemberReconciler {
     shared: Arc<Shared>,
-    program: PathBuf,
+    release: Release,
     pems: Certificates,
     /// As it is on the disk.
     memory: Memory,
@@ -43,12 +45,12 @@ struct Start {
 }
 
 impl MemberReconciler {
-    pub(super) fn new(shared: Arc<Shared>, program: PathBuf, pems: Certificates, memory: Memory) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, release: Release, pems: Certificates, memory: Memory) -> Self {
         let ports = memory.seat.iter().flat_map(|seat| [seat.peer_port, seat.client_port]);
         let reserved = ports.flat_map(|port| TcpListener::bind((shared.settings.bind_ip, port))).collect();
         Self {
             shared,
-            program,
+            release,
             pems,
             memory,
             chores_done: Instant::now(),
@@ -215,6 +217,9 @@ impl MemberReconciler {
         self.chores_done = Instant::now();
         if let Some((process, membership)) = self.process.as_ref().zip(open) {
             process.trim_log();
+            if self.last_start.is_some_and(|start| start.at.elapsed() > CHORES_PACE) {
+                self.shared.learn(|known| known.trouble.take_if(|it| it.starts_with(GAVE_UP)));
+            }
             let data = data::path(&self.shared.settings.folder, membership, seat);
             let _ = self.on_disk(move |_| data::reserve_headroom(&data)).await;
         }
@@ -228,6 +233,9 @@ impl MemberReconciler {
                 return Ok(());
             }
             tracing::info!("etcd has exited; see {}", folder.join("etcd.log").display());
+            if let Some(complaint) = process.complaint() {
+                self.shared.learn(|known| known.trouble = Some(format!("{GAVE_UP}{complaint}")));
+            }
             self.stop_etcd().await;
         }
         let now = Instant::now();
@@ -249,7 +257,7 @@ impl MemberReconciler {
         self.on_disk(move |folder| data::keep_only(folder, Some(&kept))).await?;
         self.reserved.clear();
         self.process =
-            Some(Process::start(&self.program, &self.shared.settings, &self.pems, membership, seat)?);
+            Some(Process::start(&self.release, &self.shared.settings, &self.pems, membership, seat)?);
         self.set_health(Health::Running);
         Ok(())
     }

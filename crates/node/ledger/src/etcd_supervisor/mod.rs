@@ -24,11 +24,13 @@ mod peer_state;
 mod process;
 mod reconfiguration;
 mod rejoin;
+mod release;
 mod rival;
 mod roll_call;
 
 pub use giving_up::{Outlook, give_up_ledger};
 pub use process::{find_bundled_etcd, find_etcd};
+pub use release::{Release, UnusableEtcd};
 pub use rival::Rival;
 
 use crate::endpoints::Endpoints;
@@ -88,6 +90,8 @@ pub type TieBreak = Arc<dyn Fn(&str, &str) -> Result<(), String> + Send + Sync>;
 pub enum StartError {
     #[error("etcd is not on the PATH; install it (Debian's etcd-server), or name a running one with --etcd")]
     NoEtcd,
+    #[error(transparent)]
+    Unusable(#[from] UnusableEtcd),
     #[error("cannot keep the ledger's files in {}: {cause}", .folder.display())]
     Folder { folder: PathBuf, cause: std::io::Error },
 }
@@ -114,7 +118,7 @@ impl EtcdSupervisor {
     /// Call this inside the runtime, on a thread that lives as long as the process, because etcd dies with
     /// that thread. Call it before taking other ports from the range: a returning member needs its old ones.
     pub fn start(settings: Settings) -> Result<Self, StartError> {
-        let program = process::find_etcd().ok_or(StartError::NoEtcd)?;
+        let release = Release::of(&process::find_etcd().ok_or(StartError::NoEtcd)?)?;
         let in_folder = |cause| StartError::Folder { folder: settings.folder.clone(), cause };
         let pems = settings.key.certificates([membership::host_of(&settings.address)]).map_err(in_folder)?;
         let tls = TlsOptions::new()
@@ -134,7 +138,7 @@ impl EtcdSupervisor {
         shared.announce();
         let mut loops = JoinSet::new();
         loops.spawn(
-            member_reconciler::MemberReconciler::new(shared.clone(), program, pems.clone(), memory).run(),
+            member_reconciler::MemberReconciler::new(shared.clone(), release, pems.clone(), memory).run(),
         );
         loops.spawn(gossip::run(shared.clone()));
         loops.spawn(health_monitor::run(shared.clone(), pems));

@@ -1,6 +1,7 @@
 //! The etcd process: its files, its flags, and its death with the agent.
 
 use super::membership::{Membership, Seat};
+use super::release::{Release, complaint_in};
 use super::{Settings, data};
 use cutline_net::Certificates;
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
@@ -8,7 +9,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 const LOG_BYTES_MAX: u64 = 4 << 20;
@@ -22,12 +23,9 @@ const TUNING: &[&str] = &[
     // etcd's own check makes every change wait until all members have been connected for five seconds.
     "--strict-reconfig-check=false",
     "--snapshot-count=1000",
-    "--max-snapshots=2",
     "--max-wals=2",
     "--client-cert-auth=true",
     "--peer-client-cert-auth=true",
-    // A certificate proves the job's key. A node with several addresses may call from any of them.
-    "--experimental-peer-skip-client-san-verification=true",
     "--enable-grpc-gateway=false",
     "--logger=zap",
     "--log-outputs=stderr",
@@ -52,19 +50,25 @@ pub fn find_bundled_etcd() -> Option<PathBuf> {
 pub(super) struct Process {
     child: Child,
     log: File,
+    log_path: PathBuf,
+    /// Where this process's lines begin.
+    log_start: usize,
 }
 
 impl Process {
     pub(super) fn start(
-        program: &Path,
+        release: &Release,
         settings: &Settings,
         pems: &Certificates,
         membership: &Membership,
         seat: &Seat,
     ) -> io::Result<Self> {
         let folder = &settings.folder;
-        let log = cutline_private::append_to_file(&folder.join("etcd.log"))?;
-        let mut command = Command::new(program);
+        let log_path = folder.join("etcd.log");
+        let log = cutline_private::append_to_file(&log_path)?;
+        let log_start = log.metadata()?.len() as usize;
+        let mut command = Command::new(&release.program);
+        command.args(release.flags());
         // etcd takes flags from the environment too. Two threads keep it off the model's cores.
         command.env_clear().env("GOMAXPROCS", "2").args(TUNING).args(place_flags(settings, membership, seat));
         // It holds its last 5,000 writes, and by default as much again in garbage.
@@ -80,11 +84,18 @@ impl Process {
         }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
         die_with_parent(&mut command);
-        Ok(Self { child: command.spawn()?, log })
+        Ok(Self { child: command.spawn()?, log, log_path, log_start })
     }
 
     pub(super) fn has_exited(&mut self) -> bool {
         !matches!(self.child.try_wait(), Ok(None))
+    }
+
+    /// What it said, if it has given up by itself.
+    pub(super) fn complaint(&mut self) -> Option<String> {
+        self.child.try_wait().ok()??.code().filter(|&code| code != 0)?;
+        let log = std::fs::read(&self.log_path).unwrap_or_else(|error| error.to_string().into());
+        Some(complaint_in(&String::from_utf8_lossy(log.get(self.log_start..).unwrap_or(&log))).into())
     }
 
     pub(super) fn hang_up_on_idle_callers(&mut self) {

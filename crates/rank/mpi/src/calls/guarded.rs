@@ -1,13 +1,14 @@
 //! The calls that could take a program beyond our protection, or to a wrong answer.
 
 use crate::{Phase, errata, fabric, pmi, refuse, settings, symbols, this_rank};
-use std::ffi::c_int;
+use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const MPI_THREAD_MULTIPLE: c_int = 3;
 
 const UNSUITABLE_MPI: &str = "this MPI would send its messages past cutline, where they cannot be saved; use one \
-    that was built with libfabric, such as Debian's Open MPI or the MPICH of `pip install mpich`";
+    that was built with libfabric, or have it swapped for a bundled one: set CUTLINE_SWAP_MPI_FOR to the program or the \
+    Python extension that loads it";
 
 static DYNAMIC_WINDOWS_WOULD_HANG: AtomicBool = AtomicBool::new(false);
 
@@ -17,6 +18,7 @@ intercept!(MPI_Init_thread(argc argv level provided) |real| start(level as c_int
 fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
     // Again, in case the program has changed them. In a rank's child, this is as far as it gets.
     settings::apply(&this_rank().world);
+    crate::swapped::prepare();
     if is_mpich_without_libfabric() {
         refuse(UNSUITABLE_MPI);
     }
@@ -36,6 +38,32 @@ fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
         refuse(UNSUITABLE_MPI);
     }
     result
+}
+
+/// Open MPI would go on to end the process, with a message that blames a component which we have asked for.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mca_base_framework_open(framework: *const [*const c_char; 2], flags: c_int) -> c_int {
+    // SAFETY: Open MPI's own call. A framework begins with the names of its project and of itself.
+    unsafe {
+        let result = call!(mca_base_framework_open(framework, flags));
+        if result != 0 && is_rank() && [c"mtl", c"btl"].contains(&CStr::from_ptr((*framework)[1])) {
+            refuse(UNSUITABLE_MPI);
+        }
+        result
+    }
+}
+
+/// Version 4 fails here if it has no plug-in that can use our process manager.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn orte_init(count: super::Word, arguments: super::Word, kind: super::Word) -> c_int {
+    // SAFETY: Open MPI's own call.
+    let result = unsafe { call!(orte_init(count, arguments, kind)) };
+    if result != 0 && is_rank() { refuse(UNSUITABLE_MPI) } else { result }
+}
+
+/// Not one of Open MPI's tools, which a rank may have started.
+fn is_rank() -> bool {
+    crate::THIS_RANK.get().is_some()
 }
 
 /// Asked beforehand, or it would first be refused for the sockets that it opens, with no cure named.

@@ -20,6 +20,7 @@ pub(crate) use receives::{free_unused_buffer, take_over_truncation};
 
 use crate::calls::{call, intercept};
 use crate::symbols::{self, Foreign};
+use std::ffi::c_int;
 use std::sync::{Once, OnceLock};
 
 pub(crate) fn is_open_mpi() -> bool {
@@ -44,6 +45,18 @@ pub(crate) fn handle_barrier() {
     static PATCHED: Once = Once::new();
     if crate::fabric::is_in_use() && is_open_mpi() {
         PATCHED.call_once(tables::patch_tables);
+    }
+}
+
+/// Before 5.0.9 only `pml ob1` starts the transports from which Open MPI 5 makes windows.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mca_pml_base_select(has_progress_threads: bool, is_threaded: bool) -> c_int {
+    // SAFETY: Open MPI's own call, and the second does nothing if it has been made already.
+    unsafe {
+        match call!(mca_pml_base_select(has_progress_threads, is_threaded)) {
+            0 if !is_open_mpi_4() => call!(mca_bml_base_init(has_progress_threads, is_threaded)),
+            result => result,
+        }
     }
 }
 

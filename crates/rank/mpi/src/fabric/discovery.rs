@@ -81,6 +81,12 @@ impl Description {
         offer
     }
 
+    /// Whether our offer has what these hints demand of the endpoint, beyond its capabilities.
+    fn can_be_met(&self) -> bool {
+        let (transmit, receive) = (&self.transmit.0, &self.receive.0);
+        [0, FI_EP_RDM].contains(&self.endpoint.0.r#type) && transmit.iov_limit.max(receive.iov_limit) <= 1
+    }
+
     /// # Safety
     /// `info` and each of its parts is valid or null.
     unsafe fn copy_of(info: *const Info) -> Self {
@@ -127,7 +133,7 @@ extern "C" fn fi_version() -> u32 {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn fi_getinfo(
-    _version: u32,
+    version: u32,
     _node: *const c_char,
     _service: *const c_char,
     _flags: u64,
@@ -137,8 +143,13 @@ unsafe extern "C" fn fi_getinfo(
     // SAFETY: the hints are valid or null, and the caller has room for the answer.
     unsafe {
         let hints = Description::copy_of(hints);
+        if version >> 16 > VERSION >> 16 {
+            found.write(null_mut());
+            return -libc::ENOSYS;
+        }
         let provider = hints.fabric.0.prov_name;
         if hints.info.0.caps & !(CAPABILITIES | REMOTE_MEMORY) != 0
+            || !hints.can_be_met()
             || (!provider.is_null() && CStr::from_ptr(provider) != NAME)
         {
             found.write(null_mut());
@@ -175,8 +186,29 @@ extern "C" fn fi_open() -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn fi_strerror(error: c_int) -> *const c_char {
-    // SAFETY: any number is allowed. libfabric's errors are mostly the system's.
-    unsafe { libc::strerror(error.abs()) }
+    match error.saturating_abs() {
+        FI_EAVAIL => c"Error available".as_ptr(),
+        FI_ETRUNC => c"Truncation error".as_ptr(),
+        // SAFETY: any number is allowed. The others that we return are the system's.
+        error => unsafe { libc::strerror(error) },
+    }
+}
+
+/// There are no settings.
+#[unsafe(no_mangle)]
+extern "C" fn fi_getparams(list: &mut usize, count: &mut c_int) -> c_int {
+    (*list, *count) = (0, 0);
+    0
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fi_freeparams() {}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fi_tostr_r(text: *mut c_char, capacity: usize) -> *mut c_char {
+    // SAFETY: the caller has that much room.
+    unsafe { libc::snprintf(text, capacity, c"%s".as_ptr(), fi_tostr()) };
+    text
 }
 
 /// Intel MPI learns our version from this.

@@ -17,6 +17,7 @@ declare! {
         PMIX_SUCCESS: c_int = 0;
         PMIX_ERR_NOT_FOUND: c_int = -46;
         PMIX_ERR_NOT_SUPPORTED: c_int = -47;
+        PMIX_RANK_WILDCARD: u32 = u32::MAX - 1;
         PMIX_BOOL: u16 = 1;
         PMIX_STRING: u16 = 3;
         PMIX_UINT16: u16 = 13;
@@ -180,8 +181,8 @@ extern "C" fn PMIx_Commit() -> c_int {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn PMIx_Fence(_ranks: Word, rank_count: usize) -> c_int {
-    if rank_count > 0 {
+extern "C" fn PMIx_Fence(first: Option<&Process>, rank_count: usize) -> c_int {
+    if rank_count > 0 && first.is_none_or(|it| it.rank != PMIX_RANK_WILDCARD) {
         refuse(
             "the MPI asked for a fence among some ranks only; start it with MPI_Init, and use MPI_Comm_free",
         );
@@ -194,7 +195,7 @@ type Done = extern "C" fn(status: c_int, context: Word);
 
 #[unsafe(no_mangle)]
 extern "C" fn PMIx_Fence_nb(
-    ranks: Word,
+    ranks: Option<&Process>,
     rank_count: usize,
     _: Word,
     _: Word,

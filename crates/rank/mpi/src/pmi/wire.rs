@@ -56,7 +56,7 @@ fn answer(request: &str) -> String {
             Some(value) => format!("cmd=get_result rc=0 value={value}"),
             None => "cmd=get_result rc=-1 msg=key_not_found value=unknown".into(),
         },
-        "barrier_in" => {
+        "barrier_in" if field("group").is_empty() => {
             super::barrier();
             "cmd=barrier_out rc=0".into()
         }

@@ -13,7 +13,7 @@ use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
 use cutline_undo::disk;
-use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path};
+use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path, real_path};
 use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
@@ -196,7 +196,7 @@ fn may_be_input(name: &Path) -> bool {
 /// Resolves the links in as much of `name` as there is. None if it is no input.
 pub(super) fn resolve(name: &Path) -> io::Result<Option<(Domain, PathBuf)>> {
     for part in name.ancestors().skip(1) {
-        let (Ok(real), Ok(rest)) = (part.canonicalize(), name.strip_prefix(part)) else { continue };
+        let (Ok(real), Ok(rest)) = (real_path(part), name.strip_prefix(part)) else { continue };
         match medium_at(&real) {
             Ok(medium) => {
                 return Ok(domain_of_input(&real.join(rest), medium).map(|it| (it, real.join(rest))));
@@ -417,7 +417,7 @@ pub(super) fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> {
     const LINKS_MAX: usize = 40;
     let target = |link: &PathBuf| {
         let target = disk::parent(link).join(link.read_link().ok()?);
-        let real = || Some(disk::parent(&target).canonicalize().ok()?.join(target.file_name()?));
+        let real = || Some(real_path(disk::parent(&target)).ok()?.join(target.file_name()?));
         Some(real().unwrap_or(target.clone()))
     };
     std::iter::successors(Some(path.to_path_buf()), target).take(LINKS_MAX)

@@ -12,7 +12,7 @@ use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp
 use crate::agent::is_any_output;
 use crate::places::Domain;
 use crate::read_counts::SOURCES;
-use cutline_undo::identity::{Inode, Status};
+use cutline_undo::identity::{Inode, Status, real_path};
 use cutline_undo::reads::{Kept, Lost, Own, Read, directory_of};
 use rustix::fd::{AsFd, RawFd};
 use rustix::fs::FileType;
@@ -125,7 +125,7 @@ fn compare(
         // The job had put it there, and the rank that did so may be behind this time.
         _ if read.directory.is_none() => true,
         // `--exclude` follows symbolic links to where they lead now.
-        _ if name.canonicalize().is_ok_and(|it| settings().layout.excludes(&it)) => true,
+        _ if real_path(&name).is_ok_and(|it| settings().layout.excludes(&it)) => true,
         // Scripts may do as they please with output that the job only clears away.
         _ if matches!(purpose, Purpose::Removal)
             && found.is_none_or(|it| it.0.id != read.file)

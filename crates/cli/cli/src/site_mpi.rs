@@ -1,0 +1,56 @@
+//! The MPI that a program was built with, and the bundled one that takes its place if cutline cannot sit beneath it.
+
+use cutline_agent::{MpiSwap, say};
+use cutline_inspect::{Launch, Mpi, Unsuitable};
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+
+/// Names the program or library that loads the MPI, where the launch line does not show it.
+const LOADER_VARIABLE: &str = "CUTLINE_SWAP_MPI_FOR";
+
+pub(crate) fn inspect(
+    program: &Path,
+    arguments: &[OsString],
+    folder: &Path,
+    environment: &[(OsString, OsString)],
+) -> Result<Option<Mpi>, Unsuitable> {
+    let given = |wanted: &str| environment.iter().rfind(|(name, _)| name == wanted).map(|(_, value)| value);
+    let loads_mpi = given(LOADER_VARIABLE).cloned().or_else(|| std::env::var_os(LOADER_VARIABLE));
+    let loads_mpi = loads_mpi.filter(|it| !it.is_empty()).map(|it| folder.join(it));
+    let (search_path, loads_mpi) = (given("LD_LIBRARY_PATH").map(|it| &**it), loads_mpi.as_deref());
+    // Whatever needs the library says so if it is missing.
+    let runtime = cutline_agent::runtime::own().ok().map(|it| it.library());
+    cutline_inspect::inspect(Launch { program, arguments, folder, search_path, loads_mpi, bundles: &bundles(), runtime })
+}
+
+/// Checks the program, and says so once if its MPI is swapped.
+pub(crate) fn prepare(
+    program: &Path,
+    arguments: &[OsString],
+    folder: &Path,
+    environment: &[(OsString, OsString)],
+) -> Result<Option<MpiSwap>, Unsuitable> {
+    static SAID: Once = Once::new();
+    let Some(mpi) = inspect(program, arguments, folder, environment)? else { return Ok(None) };
+    let Some((_, swap)) = &mpi.swap else { return Ok(None) };
+    SAID.call_once(|| say!("cutline: {}", describe(&mpi)));
+    let files = Vec::from_iter([&swap.bundle].into_iter().chain(&swap.checked).map(|it| it.as_os_str()));
+    Ok(Some(MpiSwap { preload: swap.preload(), description: files.join(":".as_ref()) }))
+}
+
+pub(crate) fn describe(mpi: &Mpi) -> String {
+    let library = mpi.library.display();
+    match &mpi.swap {
+        None => library.to_string(),
+        Some((obstacle, swap)) => format!(
+            "{library} {obstacle}, so it is swapped for the bundled {}; the last bits of sums may differ from its own",
+            swap.name
+        ),
+    }
+}
+
+fn bundles() -> PathBuf {
+    let prefix = crate::handover::installed_command().ancestors().nth(2).unwrap_or("/".as_ref());
+    prefix.join("lib/cutline/mpi")
+}

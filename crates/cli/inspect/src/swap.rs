@@ -1,0 +1,120 @@
+//! Puts a bundled MPI with the same binary interface in the place of one that cutline cannot sit beneath.
+//!
+//! A preloaded library takes the place of any other with its soname, whatever the program's own search path is. The loader
+//! itself then shows whether every import is met. `scripts/bundle.sh` makes the bundles.
+
+use crate::libraries::{Library, Loading, exported_functions, imports, with_elf};
+use crate::mpi::{self, Family, Found};
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, PartialEq)]
+pub struct Swap {
+    /// As in "MPICH 5.0.2".
+    pub name: String,
+    pub bundle: PathBuf,
+    /// The program's own libraries that wrap MPI's functions, and so have to stay ahead of it.
+    pub(crate) wrappers: Vec<PathBuf>,
+    pub(crate) replacements: Vec<PathBuf>,
+    /// The files for which this was found sound.
+    pub checked: Vec<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unsound {
+    #[error("this install has no bundled MPI in {}, as one from `make dist` has", .0.display())]
+    NotBundled(PathBuf),
+    #[error("no bundled MPI has the binary interface of {0}")]
+    OtherInterface(String),
+    #[error("the bundled {0} does not fit it: {1}")]
+    Objection(String, String),
+    #[error(
+        "{} calls MPI from Fortran that gfortran has not compiled, so the bundled MPI may take its LOGICAL values for others",
+        .0.display()
+    )]
+    OtherFortran(PathBuf),
+    #[error("the loader cannot preload {}, whose path has a space or a colon", .0.display())]
+    OddPath(PathBuf),
+}
+
+impl Swap {
+    /// For `LD_PRELOAD`.
+    pub fn preload(&self) -> OsString {
+        Vec::from_iter(self.wrappers.iter().chain(&self.replacements).map(|it| it.as_os_str())).join(":".as_ref())
+    }
+
+    /// Takes in the swap for another program of the same rank, unless the two would need different libraries.
+    pub(crate) fn absorb(&mut self, other: Self) {
+        if (&self.bundle, &self.wrappers) == (&other.bundle, &other.wrappers) {
+            let new = Vec::from_iter(other.replacements.into_iter().filter(|it| !self.replacements.contains(it)));
+            self.replacements.extend(new);
+            self.checked.extend(other.checked);
+        }
+    }
+}
+
+pub(crate) fn plan(loading: &Loading, libraries: &[Library], mpi: &Found, bundles: &Path) -> Result<Swap, Unsound> {
+    let bundle = bundles.join(match mpi.family {
+        Family::OpenMpi4 => "openmpi-4",
+        Family::OpenMpi5 => "openmpi-5",
+        Family::Mpich => "mpich",
+    });
+    let name = std::fs::read_to_string(bundle.join("name")).map_err(|_| Unsound::NotBundled(bundle.clone()))?;
+    let replacement = |library: &Library| {
+        Some(bundle.join("lib").join(&library.name)).filter(|it| is_part_of_mpi(library) && it.exists())
+    };
+    replacement(mpi.library).ok_or_else(|| Unsound::OtherInterface(mpi.library.name.clone()))?;
+    let mut callers = libraries.iter().filter(|it| !is_part_of_mpi(it)).map(|it| &it.path).chain([&loading.file]);
+    if let Some(file) = callers.find(|it| calls_from_other_fortran(it)) {
+        return Err(Unsound::OtherFortran(file.clone()));
+    }
+    let ahead = libraries.iter().take_while(|it| it.name != mpi.library.name);
+    let swap = Swap {
+        name: name.trim().into(),
+        wrappers: ahead.filter(|it| !is_part_of_mpi(it) && wraps_mpi(&it.path)).map(|it| it.path.clone()).collect(),
+        replacements: libraries.iter().filter_map(replacement).collect(),
+        checked: vec![loading.file.clone()],
+        bundle,
+    };
+    let is_odd = |path: &&PathBuf| path.as_os_str().as_encoded_bytes().iter().any(|byte| b" :".contains(byte));
+    if let Some(path) = swap.wrappers.iter().chain(&swap.replacements).chain(&swap.checked).find(is_odd) {
+        return Err(Unsound::OddPath(path.clone()));
+    }
+    match objection(loading, &swap) {
+        Ok(None) => Ok(swap),
+        Ok(Some(objection)) => Err(Unsound::Objection(swap.name, objection)),
+        Err(flaw) => Err(Unsound::Objection(swap.name, flaw.to_string())),
+    }
+}
+
+/// The first that the swap brings about. A library may leave symbols open by itself, as Python's modules do.
+fn objection(loading: &Loading, swap: &Swap) -> Result<Option<String>, crate::Flaw> {
+    let ((_, before), (left, after)) = (loading.bind("".as_ref())?, loading.bind(&swap.preload())?);
+    // It would supply whatever ours lacks, and those functions would work on an MPI that was never started.
+    let second = mpi::find(&left).filter(|it| !it.library.path.starts_with(&swap.bundle));
+    let second = second.map(|it| format!("{} would be loaded as well", it.library.path.display()));
+    Ok(second.or_else(|| after.difference(&before).next().cloned()))
+}
+
+/// Its C library, its bindings, and what only they use. A profiler such as `libmpiP` is not among them.
+fn is_part_of_mpi(library: &Library) -> bool {
+    ["libmpi.", "libmpi_", "libmpich", "libmpifort", "libmpicxx", "libopen-pal.", "libopen-rte."]
+        .iter()
+        .any(|start| library.name.starts_with(start))
+}
+
+fn wraps_mpi(library: &Path) -> bool {
+    let is_mpis = |name: &str| name.starts_with("MPI_") || name.starts_with("mpi_");
+    with_elf(library, |elf, _| exported_functions(elf).any(is_mpis)) == Some(true)
+}
+
+/// The bundles were built for gfortran's `.true.`, which is 1. Intel's and NVIDIA's is -1, and their `.false.` is any even number.
+fn calls_from_other_fortran(file: &Path) -> bool {
+    with_elf(file, |elf, _| {
+        let is_fortrans = |name: &str| name.starts_with("mpi_") && name.ends_with('_');
+        // Linking against libgfortran, as for a library of numerics, does not make the code gfortran's.
+        let is_gfortrans = imports(elf).any(|name| name.starts_with("_gfortran_"))
+            || crate::libraries::defines(elf, "_gfortran_set_args");
+        imports(elf).any(is_fortrans) && !is_gfortrans
+    }) == Some(true)
+}

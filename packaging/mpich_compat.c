@@ -1,0 +1,16 @@
+/* What the Fortran bindings of MPICH 3.4 to 4.1 import, and the bundled MPICH has under another name. */
+
+int MPII_Comm_get_attr(int communicator, int key, void *value, int *found, int form);
+
+int MPII_Comm_get_attr_fort(int communicator, int key, void *value, int *found, int form) {
+    return MPII_Comm_get_attr(communicator, key, value, found, form);
+}
+
+#define RENAMED(what)                                                        \
+    int PMPI_Remove_error_##what(int);                                       \
+    int MPIX_Delete_error_##what(int it) { return PMPI_Remove_error_##what(it); } \
+    int PMPIX_Delete_error_##what(int it) { return PMPI_Remove_error_##what(it); }
+
+RENAMED(class)
+RENAMED(code)
+RENAMED(string)
