@@ -55,7 +55,7 @@ matrix: setup-tests
 	$(OLD_GLIBC) cargo build --locked --workspace $(if $(QUICK),,--release)
 	scripts/bundle.sh $(BUNDLE) mpich openmpi-5 $(if $(QUICK),openmpi-4-local,openmpi-4 etcd)
 	scripts/install.sh $(TARGET)/$(if $(QUICK),debug,release) build/matrix/prefix $(BUNDLE)
-	CUTLINE=build/matrix/prefix/bin/cutline tests/matrix/run.sh build/matrix '$(if $(QUICK),quick,$(ROWS))'
+	CUTLINE=build/matrix/prefix/bin/cutline tests/matrix/run.py build/matrix '$(if $(QUICK),quick,$(ROWS))'
 
 test: lint released
 	cargo build --locked --workspace

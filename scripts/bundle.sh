@@ -121,9 +121,10 @@ bundle_openmpi_4() (
     cp "$from"/lib/openmpi/mca_*.so "$part/lib/openmpi"
     cp -R "$from/share/openmpi" "$part/share"
     cp LICENSE "$part/licences/openmpi"
+    tar --extract --to-stdout --file openmpi_*.debian.tar.* debian/copyright >"$part/licences/all-parts"
     cp opal/mca/hwloc/hwloc*/hwloc/COPYING "$part/licences/hwloc"
     cp opal/mca/event/libevent*/libevent/LICENSE "$part/licences/libevent"
-    cp ompi/mca/io/romio*/romio/COPYRIGHT "$part/licences/romio"
+    cp ompi/mca/topo/treematch/treematch/LICENSE "$part/licences/treematch"
     finish_libraries
     echo "Open MPI 4.1.$(sed -n 's/^release=//p' VERSION)" >"$part/name"
 )

@@ -1,10 +1,10 @@
 #!/bin/sh
-# Makes a tarball and a .deb that need neither Rust nor a separate etcd. Usage: dist.sh BUILD_FOLDER OUT_FOLDER;
-# `make dist` builds first. They run wherever the C library is as new as this machine's.
+# Makes a wheel, a tarball with its Spack recipe, and a .deb, which need neither Rust nor a separate etcd.
+# Usage: dist.sh BUILD_FOLDER OUT_FOLDER [BUNDLE_FOLDER]; `make dist` builds first, for glibc 2.28.
 set -eu
 umask 022
 
-built=$1 out=$2 scripts=$(dirname "$0")
+built=$1 out=$2 bundle=${3:-} scripts=$(dirname "$0")
 version=$("$built/cutline" --version | cut -d ' ' -f 2)
 name=cutline-$version-$(uname -m)
 scratch=$(mktemp --directory)
@@ -12,8 +12,9 @@ trap 'rm -rf "$scratch"' EXIT
 tree=$scratch/$name
 licences=$tree/share/doc/cutline/licences
 
-# etcd may only be passed on with its notices, and only Debian's package says where those are.
+# For want of a bundled one. etcd may only be passed on with its notices, and only Debian's package says where those are.
 add_etcd() {
+    [ ! -e "$tree/lib/cutline/etcd" ] || return 0
     if [ ! -f /usr/share/doc/etcd-server/copyright ]; then
         echo "dist: etcd is left out, for want of Debian's etcd-server and its licence notice" >&2
         return
@@ -29,6 +30,13 @@ list_crates() {
     cargo tree --manifest-path "$scripts/../Cargo.toml" --locked --edges normal,no-proc-macro --prefix none \
         --format '{p}: {l}' -p cutline -p cutline-preload -p cutline-restorer >"$scratch/crates"
     grep -v '^cutline\|(\*)$\|^$' "$scratch/crates" | sort -u >"$licences/rust-crates"
+}
+
+make_spack_repository() {
+    mkdir -p "$out/spack/packages/cutline"
+    printf 'repo:\n  namespace: cutline\n' >"$out/spack/repo.yaml"
+    sed -e "s/@VERSION@/$version/; s/@TARBALL@/$name.tar.gz/; s/@SHA256@/$(sha256sum <"$out/$name.tar.gz" | cut -c -64)/" \
+        "$scripts/../packaging/spack-package.py.in" >"$out/spack/packages/cutline/package.py"
 }
 
 make_deb() {
@@ -54,11 +62,15 @@ EOF
     dpkg-deb --build --root-owner-group -Zgzip -z6 "$scratch/deb" "$out"
 }
 
-"$scripts/install.sh" "$built" "$tree"
-strip --strip-debug "$tree/bin/cutline" "$tree"/lib/cutline/build-*/*
+"$scripts/install.sh" "$built" "$tree" "$bundle"
+strip "$tree/bin/cutline"
+# A debugger that looks at a rank needs the library's symbols.
+strip --strip-debug "$tree"/lib/cutline/build-*/*
 mkdir -p "$licences" "$out"
 add_etcd
 list_crates
 tar --create --gzip --owner=0 --group=0 --file "$out/$name.tar.gz" --directory "$scratch" "$name"
 echo "dist: made $out/$name.tar.gz"
+make_spack_repository
+python3 "$scripts/../packaging/wheel_backend.py" "$tree" "$out"
 ! command -v dpkg-deb >/dev/null || make_deb

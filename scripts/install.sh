@@ -27,6 +27,11 @@ for mpi in mpich openmpi-4 openmpi-5; do
     mkdir -p "$lib/mpi"
     cp -R "$bundle/$mpi" "$lib/mpi"
 done
+if [ -n "$bundle" ] && [ -d "$bundle/etcd" ]; then
+    install -t "$lib" "$bundle/etcd/etcd"
+    install -D -m 644 "$bundle/etcd/licences/etcd/LICENSE" "$docs/licences/etcd"
+fi
+install -D -m 644 "$source/packaging/modulefile" "$prefix/share/modulefiles/cutline/$("$built/cutline" --version | cut -d ' ' -f 2)"
 install -D -m 644 -t "$prefix/include" "$source"/crates/api/group/include/*
 install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/api/group/Cargo.toml"
 install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/api/group/src/lib.rs"
