@@ -29,6 +29,7 @@ mod refusal;
 mod sigsys;
 mod sites;
 pub mod table;
+mod trampolines;
 mod trap;
 mod user_dispatch;
 
@@ -67,8 +68,8 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
         if let Some(offset) = rewrites.iter().find_map(sites::Rewrite::first_unaccounted) {
             return Err(InstallError::UnseenCall(offset));
         }
+        generated_code::install()?;
         code_check::install(&parts)?;
-        generated_code::install(&parts[0]);
     }
     trap::install()?;
     for (part, rewrite) in parts.iter().zip(rewrites) {
