@@ -1,6 +1,6 @@
 //! Real files, built by the system's compilers, are accepted or refused for the right reason.
 
-use cutline_inspect::{Flaw, inspect};
+use cutline_inspect::{Flaw, Launch, Mpi, Unsound, Unsuitable};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -37,6 +37,13 @@ impl JobContext {
         self.build("cc", "libmpich.so", TINY_MPI, &["-shared", "-fPIC"]);
         self.build("cc", "model", CALLS_TINY_MPI, &["-L.", "-lmpich", "-Wl,-rpath,$ORIGIN"])
     }
+}
+
+/// Its bundled MPIs lie beside it.
+fn inspect(program: &Path) -> Result<Option<Mpi>, Unsuitable> {
+    let folder = program.parent().unwrap();
+    let (search_path, loads_mpi, runtime) = (None, None, None);
+    cutline_inspect::inspect(Launch { program, arguments: &[], folder, search_path, loads_mpi, bundles: folder, runtime })
 }
 
 fn flaw(program: impl AsRef<Path>) -> Flaw {
@@ -87,7 +94,7 @@ fn a_program_that_would_escape_preloading_is_refused() {
 #[test]
 fn an_mpi_that_would_bypass_the_channels_is_refused() {
     let shop = JobContext::new();
-    assert!(matches!(flaw(shop.program_on_an_mpi_without_libfabric()), Flaw::MpiWithoutFabric(_)));
+    assert!(matches!(flaw(shop.program_on_an_mpi_without_libfabric()), Flaw::MpiWithoutFabric { .. }));
     let linked_in = shop.build("cc", "whole", &format!("{TINY_MPI} {EMPTY_MAIN}"), &[]);
     assert!(matches!(flaw(linked_in), Flaw::StaticMpi));
 }
@@ -99,4 +106,71 @@ fn a_missing_library_is_named() {
     let program = shop.build("cc", "model", CALLS_TINY_MPI, &["-L.", "-lgone", "-Wl,-rpath,$ORIGIN"]);
     fs::remove_file(library).unwrap();
     assert!(matches!(flaw(program), Flaw::MissingLibrary(name) if name == "libgone.so"));
+}
+
+const SITES_MPI: &str = "int PMPI_Comm_create_group(void) { return 0; } int MPI_Send(void) { return 0; } \
+                         int MPIX_Vendors(void) { return 0; } int mpi_send_(void) { return 0; } long handle[4];";
+const BUNDLED_MPI: &str = "int PMPI_Comm_create_group(void) { return 0; } int MPI_Send(void) { return 0; } \
+                           int mpi_send_(void) { return 0; } long handle[8];";
+
+impl JobContext {
+    fn with_two_mpis() -> Self {
+        let shop = Self::new();
+        fs::create_dir_all(shop.0.path().join("mpich/lib")).unwrap();
+        shop.write("mpich/name", "Tiny 1.0\n", 0o644);
+        for (file, source) in [("libmpi.so.12", SITES_MPI), ("mpich/lib/libmpi.so.12", BUNDLED_MPI)] {
+            shop.build("cc", file, source, &["-shared", "-fPIC", "-Wl,-soname,libmpi.so.12"]);
+        }
+        shop
+    }
+
+    fn model(&self, declaration: &str, body: &str, libraries: &[&str]) -> PathBuf {
+        let options = [&["-Wl,--no-as-needed,--disable-new-dtags,-rpath,$ORIGIN"], libraries, &["libmpi.so.12"]].concat();
+        self.build("cc", "model", &format!("{declaration}; int main(void) {{ return {body}; }}"), &options)
+    }
+}
+
+fn unsound(program: PathBuf) -> Unsound {
+    match flaw(program) {
+        Flaw::MpiWithoutFabric { unsound, .. } => *unsound,
+        other => panic!("{other}"),
+    }
+}
+
+#[test]
+fn an_mpi_without_libfabric_is_swapped_behind_its_profiler_and_behind_a_script() {
+    let shop = JobContext::with_two_mpis();
+    let flags = ["-shared", "-fPIC", "-Wl,-soname,libprofiler.so"];
+    shop.build("cc", "libprofiler.so", "int MPI_Send(void) { return 1; }", &flags);
+    let model = shop.model("int MPI_Send(void)", "MPI_Send()", &["libprofiler.so"]);
+    for program in [model.clone(), shop.write("script", "#!/bin/sh\nexec ./model \"$@\"\n", 0o755)] {
+        let (_, swap) = inspect(&program).unwrap().unwrap().swap.unwrap();
+        let top = shop.0.path().display();
+        assert_eq!(swap.preload(), *format!("{top}/libprofiler.so:{top}/mpich/lib/libmpi.so.12"));
+        assert_eq!((&*swap.name, &*swap.checked), ("Tiny 1.0", std::slice::from_ref(&model)));
+    }
+}
+
+#[test]
+fn a_swap_that_cannot_be_shown_sound_is_refused_with_the_reason() {
+    let shop = JobContext::with_two_mpis();
+    for (declaration, body, reason) in [
+        ("int MPIX_Vendors(void)", "MPIX_Vendors()", "undefined symbol: MPIX_Vendors"),
+        ("extern long handle[4]", "handle[0]", "`handle' has different size"),
+        ("int mpi_send_(void)", "mpi_send_()", "Fortran that gfortran has not compiled"),
+    ] {
+        let found = unsound(shop.model(declaration, body, &[])).to_string();
+        assert!(found.contains(reason), "{found}");
+    }
+    assert!(matches!(unsound(shop.program_on_an_mpi_without_libfabric()), Unsound::OtherInterface(_)));
+}
+
+#[test]
+fn a_program_with_another_c_librarys_loader_is_refused_and_that_loader_is_not_run() {
+    let shop = JobContext::new();
+    let source = "int creat(const char *, int); int main(int count, char **words) { return creat(words[1], 0); }";
+    let loader = shop.build("cc", "ld-other.so", source, &["-static"]);
+    let program = shop.build("cc", "model", EMPTY_MAIN, &[&format!("-Wl,--dynamic-linker={}", loader.display())]);
+    assert!(matches!(flaw(&program), Flaw::OtherCLibrary(_)));
+    assert_ne!(program.metadata().unwrap().len(), 0);
 }

@@ -7,6 +7,7 @@
 use crate::patch::{self, NEAR_JUMP_BYTES};
 use crate::table;
 use iced_x86::{Code, EncodingKind, FlowControl, Instruction, Mnemonic, OpKind, Register};
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) const SYSCALL: [u8; 2] = [0x0f, 0x05];
 /// `mov rax, 15; syscall`
@@ -53,7 +54,7 @@ pub(crate) fn in_function(code: &[u8], address: usize) -> Vec<Site> {
     let site = |(index, call): (usize, &Instruction)| Site {
         address: call.ip() as usize,
         lead_in: lead_in(&instructions, index).filter(|_| is_understood && !uses_avx),
-        number: constant_in(Register::RAX, &instructions[..index]).filter(|_| is_understood),
+        number: number_at(&instructions, index).filter(|_| is_understood),
     };
     calls.map(site).collect()
 }
@@ -70,7 +71,7 @@ pub(crate) fn calls_among_data(code: &[u8], address: usize) -> Vec<(usize, Optio
             &instructions[index.saturating_sub(NEIGHBOURS)..instructions.len().min(index + NEIGHBOURS)];
         let is_data =
             |it: &Instruction| it.is_invalid() && it.ip() as usize + PADDING_BYTES_MAX < address + code.len();
-        let number = constant_in(Register::RAX, &instructions[..index]);
+        let number = number_at(&instructions, index);
         let is_code = number.is_some_and(|it| (it as usize) < table::NUMBERS) || !nearby.iter().any(is_data);
         is_code.then_some((call.ip() as usize, number))
     };
@@ -101,26 +102,80 @@ fn lead_in(function: &[Instruction], index: usize) -> Option<LeadIn> {
     })
 }
 
+/// The number of the call that the instruction with this index makes.
+fn number_at(function: &[Instruction], index: usize) -> Option<u32> {
+    constant_in(Register::RAX, &function[..index]).or_else(|| constant_on_every_path(function, index))
+}
+
+/// What an instruction leaves in a register.
+enum Effect {
+    Unchanged,
+    Constant(u32),
+    CopyOf(Register),
+    Unknown,
+}
+
+fn effect_on(register: Register, it: &Instruction) -> Effect {
+    let is_result = register == Register::RAX && matches!(it.mnemonic(), Mnemonic::Call | Mnemonic::Syscall);
+    let only_reads = matches!(it.mnemonic(), Mnemonic::Cmp | Mnemonic::Test | Mnemonic::Push | Mnemonic::Pop);
+    if !is_result && (it.op0_register().full_register() != register || only_reads) {
+        return Effect::Unchanged;
+    }
+    match (it.mnemonic(), it.op1_kind()) {
+        (Mnemonic::Mov, OpKind::Register) => Effect::CopyOf(it.op1_register().full_register()),
+        (Mnemonic::Mov, _) => it.try_immediate(1).map_or(Effect::Unknown, |value| Effect::Constant(value as u32)),
+        (Mnemonic::Xor, OpKind::Register) if it.op0_register() == it.op1_register() => Effect::Constant(0),
+        _ => Effect::Unknown,
+    }
+}
+
 /// The constant that `instructions` last put into `register`, in the order of their addresses. That is how compilers
 /// load a call's number, even when they do it ahead of a loop and by way of another register.
-fn constant_in(register: Register, instructions: &[Instruction]) -> Option<u32> {
-    let sets_it = |it: &Instruction| {
-        let is_result =
-            register == Register::RAX && matches!(it.mnemonic(), Mnemonic::Call | Mnemonic::Syscall);
-        let only_reads =
-            matches!(it.mnemonic(), Mnemonic::Cmp | Mnemonic::Test | Mnemonic::Push | Mnemonic::Pop);
-        is_result || (it.op0_register().full_register() == register && !only_reads)
-    };
-    let index = instructions.iter().rposition(sets_it)?;
-    let last = &instructions[index];
-    match (last.mnemonic(), last.op1_kind()) {
-        (Mnemonic::Mov, OpKind::Register) => {
-            constant_in(last.op1_register().full_register(), &instructions[..index])
+fn constant_in(mut register: Register, instructions: &[Instruction]) -> Option<u32> {
+    for it in instructions.iter().rev() {
+        match effect_on(register, it) {
+            Effect::Unchanged => {}
+            Effect::Constant(value) => return Some(value),
+            Effect::CopyOf(source) => register = source,
+            Effect::Unknown => break,
         }
-        (Mnemonic::Mov, _) => last.try_immediate(1).ok().map(|value| value as u32),
-        (Mnemonic::Xor, OpKind::Register) if last.op0_register() == last.op1_register() => Some(0),
-        _ => None,
     }
+    None
+}
+
+/// Follows the function's jumps backwards, for code in which an exit that restores the register lies in between.
+fn constant_on_every_path(function: &[Instruction], call: usize) -> Option<u32> {
+    use FlowControl::{IndirectBranch, Return, UnconditionalBranch};
+    if function.iter().any(|it| it.flow_control() == IndirectBranch) {
+        return None;
+    }
+    let mut jumps = BTreeMap::<u64, Vec<usize>>::new();
+    for (index, it) in function.iter().enumerate() {
+        jumps.entry(it.near_branch_target()).or_default().push(index);
+    }
+    let (mut found, mut seen, mut open) = (None, BTreeSet::new(), vec![(call, Register::RAX)]);
+    while let Some((index, register)) = open.pop() {
+        // At the function's start, the register holds what the caller has passed.
+        let above = index.checked_sub(1)?;
+        let falls = !matches!(function[above].flow_control(), Return | UnconditionalBranch);
+        let jumps = jumps.get(&function[index].ip()).into_iter().flatten().copied();
+        let before = Vec::from_iter(jumps.chain(falls.then_some(above)));
+        // Anything but padding is then entered from outside, as by a part of the function that lies elsewhere.
+        if before.is_empty() && !matches!(function[index].mnemonic(), Mnemonic::Nop | Mnemonic::Xchg) {
+            return None;
+        }
+        for index in before.into_iter().filter(|&index| seen.insert((index, register))) {
+            let it = &function[index];
+            let is_popped = it.mnemonic() == Mnemonic::Pop && it.op0_register() == register;
+            match effect_on(register, it) {
+                Effect::Unchanged if !is_popped => open.push((index, register)),
+                Effect::CopyOf(source) => open.push((index, source)),
+                Effect::Constant(value) if *found.get_or_insert(value) == value => {}
+                _ => return None,
+            }
+        }
+    }
+    found
 }
 
 #[cfg(test)]
@@ -168,6 +223,16 @@ mod tests {
     fn but_never_one_that_is_the_target_of_a_jump() {
         let site = only_site(&[MOV_R8D_202, XOR_EDI_EDI, MOV_EAX_R8D, &SYSCALL, &jump_back(5)]);
         assert_eq!(site.lead_in.map(|it| (it.address, it.can_be_bypassed)), Some((AT, true)));
+    }
+
+    /// As in GCC 16's OpenMP runtime.
+    #[test]
+    fn the_number_is_followed_past_an_exit_that_restores_its_register() {
+        let (load_r8, leave, jump_over_exit) = ([0x4c, 0x8b, 0x04, 0x24], [0xc3], [0x74, 5]);
+        let exit_and_call = [&jump_over_exit[..], &load_r8, &leave, MOV_EAX_R8D, &SYSCALL].concat();
+        assert_eq!(only_site(&[MOV_R8D_202, &exit_and_call]).number, Some(202));
+        let jump_over_loading = [0x74, 6];
+        assert_eq!(only_site(&[&jump_over_loading, MOV_R8D_202, &exit_and_call]).number, None);
     }
 
     #[test]

@@ -93,6 +93,15 @@ impl Object {
         (self.code.contains(&start) && address < end).then_some(start..end)
     }
 
+    /// Up to the end of the last function. Older linkers put constants after that, into the same segment.
+    pub(crate) fn listed_code(&self) -> Range<usize> {
+        let Some(&[start, description]) = self.functions.last() else { return self.code.clone() };
+        let at = |distance: i32| self.table_origin.wrapping_add_signed(distance as isize);
+        // SAFETY: the table points to the function's description, in which its length is the fourth word.
+        let len_bytes = unsafe { (at(description) as *const u32).add(3).read_unaligned() };
+        self.code.start..(at(start) + len_bytes as usize).min(self.code.end)
+    }
+
     /// Runs `work` with the object's code writable. The code stays executable throughout.
     pub(crate) fn while_writable(&self, work: impl FnOnce()) -> Result<(), PatchError> {
         if self.is_writable {

@@ -34,16 +34,18 @@ pub(crate) struct Rewrite {
 impl Rewrite {
     /// `replaced` are the functions that will never run again.
     pub(crate) fn of_c_library(library: &Object, replaced: &[usize]) -> Result<Self, PatchError> {
+        let code = library.listed_code();
         // SAFETY: the library's code is readable, and nobody is changing it.
-        let candidates = memchr::memmem::find_iter(unsafe { patch::bytes(&library.code) }, &SYSCALL);
+        let candidates = memchr::memmem::find_iter(unsafe { patch::bytes(&code) }, &SYSCALL);
         let mut functions = Vec::from_iter(
             candidates.filter_map(|offset| library.function_around(library.code.start + offset)),
         );
         functions.dedup();
         functions.retain(|function| !replaced.contains(&function.start));
         let sites_in = |function: &Range<usize>| {
+            let function = function.start..function.end.min(code.end);
             // SAFETY: likewise.
-            find_sites::in_function(unsafe { patch::bytes(function) }, function.start)
+            find_sites::in_function(unsafe { patch::bytes(&function) }, function.start)
         };
         let sites = Vec::from_iter(functions.iter().flat_map(sites_in));
         if let Some(site) = sites.iter().find(|site| is_cancellation_point(library, site)) {
