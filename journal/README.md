@@ -22,6 +22,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | | |
 |---|---|
 | [mpi-standing-in](mpi-standing-in.md) | Getting beneath four MPIs with nothing outside the image |
+| [sites-software](sites-software.md) | Old C libraries, and MPIs that cannot use libfabric |
 | [mpi-open-mpi-errata](mpi-open-mpi-errata.md) | The bugs that Open MPI has only over libfabric |
 | [channel-flow-control](channel-flow-control.md) | Bounded memory, without hanging programs that count on buffering |
 | [channel-waiting](channel-waiting.md) | When a rank spins, yields and sleeps |

@@ -176,6 +176,9 @@ pub(crate) struct Checkup {
     /// Gigabytes of state that the ranks of one machine will hold
     #[arg(long, value_name = "GB", default_value_t = 1.0)]
     pub(crate) state: f64,
+    /// Have the small job that loses a node write its files in the working directory, to try that file system
+    #[arg(long)]
+    pub(crate) trial: bool,
     /// Answer in JSON
     #[arg(long)]
     pub(crate) json: bool,

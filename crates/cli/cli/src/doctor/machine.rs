@@ -6,21 +6,23 @@ use crate::units;
 use rustix::process::{Resource, getrlimit};
 use std::io::Read;
 use std::path::Path;
-use std::process::Command;
 
 /// The last commit and the next, each of this machine and of a partner.
 const DISK_PER_STATE_BYTE: u64 = 4;
 /// The state, and its pages as they were at the cut.
 const MEMORY_PER_STATE_BYTE: u64 = 2;
 const OPEN_FILES_MIN: u64 = 4096;
+const OLDEST_LINUX: [u32; 2] = [4, 18];
+/// See docs/supported.md.
+const NEWEST_GLIBC_TRIED: [u32; 2] = [2, 42];
 
 pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
     let findings = [
+        c_library(),
         kernel(),
         system_calls(),
         huge_pages(),
         limits(),
-        mpi(),
         etcd(),
         disk(folder, state_bytes),
         memory(state_bytes),
@@ -29,8 +31,11 @@ pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
 }
 
 pub(super) fn program(path: &Path) -> Finding {
-    let flaw = crate::site_mpi::inspect(path, &[], ".".as_ref(), &[]).err();
-    Finding::new("program", path.display())
+    let (mpi, flaw) = match crate::site_mpi::inspect(path, &[], ".".as_ref(), &[]) {
+        Ok(mpi) => (mpi.map(|it| format!("; its MPI: {}", crate::site_mpi::describe(&it))), None),
+        Err(flaw) => (None, Some(flaw)),
+    };
+    Finding::new("program", format!("{}{}", path.display(), mpi.unwrap_or_default()))
         .warns_if(
             is_wrapper_without_exec(path),
             "if this script starts the MPI program, it must do so with `exec`, as in `exec ./model \"$@\"`",
@@ -49,10 +54,28 @@ fn is_wrapper_without_exec(path: &Path) -> bool {
     text.lines().next().is_some_and(is_shell) && !code.any(|word| word == "exec")
 }
 
+/// As `[2, 28]` of "2.28", or `[4, 18]` of "4.18.0-553.el8".
+fn release_of(version: &str) -> Vec<u32> {
+    version.split(['.', '-']).take(2).map_while(|number| number.parse().ok()).collect()
+}
+
+/// This command has loaded, so the library is not too old for it.
+fn c_library() -> Finding {
+    // SAFETY: the string is a constant.
+    let version = unsafe { std::ffi::CStr::from_ptr(libc::gnu_get_libc_version()) }.to_string_lossy();
+    Finding::new("C library", format!("glibc {version}")).warns_if(
+        release_of(&version) > NEWEST_GLIBC_TRIED.into(),
+        "it is newer than any that cutline has been run on. Each rank checks at its start that it can intercept it, so \
+         go by the trial",
+    )
+}
+
 fn kernel() -> Finding {
     // This file exists exactly when the option does.
     let can_restore = Path::new("/proc/sys/kernel/ns_last_pid").exists();
-    Finding::new("kernel", format!("Linux {}", rustix::system::uname().release().to_string_lossy()))
+    let version = rustix::system::uname().release().to_string_lossy().into_owned();
+    Finding::new("kernel", format!("Linux {version}"))
+        .fails_if(release_of(&version) < OLDEST_LINUX.into(), "use Linux 4.18 or later")
         .fails_if(!can_restore, "use a kernel with CONFIG_CHECKPOINT_RESTORE, as distributions' kernels are")
 }
 
@@ -85,23 +108,13 @@ fn limits() -> Finding {
         )
 }
 
-fn first_line_of(program: &str) -> Option<String> {
-    let output = Command::new(program).arg("--version").output().ok()?;
-    String::from_utf8_lossy(&output.stdout).lines().next().map(String::from)
-}
-
-fn mpi() -> Finding {
-    let version = first_line_of("mpirun");
-    Finding::new("MPI", version.as_deref().unwrap_or("no mpirun on PATH"))
-        .warns_if(version.is_none(), "load your MPI's module, or install Open MPI")
-}
-
 fn etcd() -> Finding {
-    let version = cutline_ledger::find_etcd().and_then(|etcd| first_line_of(&etcd.to_string_lossy()));
-    Finding::new("etcd", version.as_deref().unwrap_or("not on PATH")).warns_if(
-        version.is_none(),
-        "a cluster needs it: put `etcd` (Debian's etcd-server) on PATH, or use the site's with --etcd",
-    )
+    let cure = "a cluster needs it: put `etcd` (Debian's etcd-server) on PATH, or use the site's with --etcd";
+    match cutline_ledger::find_etcd().map(|etcd| cutline_ledger::Release::of(&etcd)) {
+        Some(Ok(etcd)) => Finding::new("etcd", format!("{}, version {}", etcd.program.display(), etcd.version)),
+        Some(Err(error)) => Finding::new("etcd", "of no use to a cluster").warns_if(true, error),
+        None => Finding::new("etcd", "not on PATH").warns_if(true, cure),
+    }
 }
 
 fn disk(folder: &Path, state_bytes: u64) -> Finding {
@@ -124,9 +137,8 @@ fn nfs4() -> Option<Finding> {
 }
 
 fn memory(state_bytes: u64) -> Finding {
-    let system = rustix::system::sysinfo();
     let (total_bytes, needed_bytes) =
-        (system.totalram * u64::from(system.mem_unit), state_bytes * MEMORY_PER_STATE_BYTE);
+        (cutline_image::memory_limit_bytes(), state_bytes * MEMORY_PER_STATE_BYTE);
     Finding::new(
         "memory",
         format!("{} for {} of state", units::bytes(total_bytes), units::bytes(state_bytes)),

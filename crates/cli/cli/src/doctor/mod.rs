@@ -1,5 +1,6 @@
 //! `cutline doctor`: finds out, before a three-week run, what would go wrong with it.
 
+mod file_system;
 mod links;
 mod machine;
 mod trial;
@@ -48,8 +49,8 @@ impl Finding {
             Verdict::Warning => "warn",
             Verdict::Failure => "FAIL",
         };
-        answer!("{verdict:<5} {:<11} {}", self.check, self.found);
-        self.cure.iter().for_each(|cure| answer!("{:17} -> {cure}", ""));
+        answer!("{verdict:<5} {:<12} {}", self.check, self.found);
+        self.cure.iter().for_each(|cure| answer!("{:18} -> {cure}", ""));
     }
 }
 
@@ -59,9 +60,16 @@ pub(crate) fn run(options: &Checkup) -> anyhow::Result<i32> {
     let existing = dir.ancestors().find(|folder| folder.is_dir()).expect("the root exists");
     let state_bytes = (options.state * 1e9) as u64;
     let program = options.program.as_deref().map(machine::program);
-    let findings = (machine::check(existing, state_bytes).into_iter().chain(program))
+    let work = std::env::current_dir()?;
+    let (mpi, trial) = trial::Trial::build(existing);
+    let is_left_out = options.trial && trial.is_none();
+    let left_out = is_left_out.then(|| Finding::new("trial", "not made").fails_if(true, "it needs a working mpicc"));
+    let findings = (machine::check(existing, state_bytes).into_iter())
+        .chain([file_system::check(&work, options.trial), mpi])
+        .chain(program)
         .chain(links::check(&dir))
-        .chain(std::iter::once_with(|| trial::check(existing)))
+        .chain(trial.iter().map(|trial| trial.check(options.trial.then_some(&work))))
+        .chain(left_out)
         .inspect(|finding| {
             if !options.json {
                 finding.print();

@@ -1,24 +1,38 @@
-/* Two ranks pass a number back and forth, stirring it, until a file named "end" appears. Each then checks
- * its own number against one that it has worked out alone. */
+/* Two ranks pass a number back and forth, stirring it, until a file named "end" appears. At each step both append it to a log,
+ * add to a count in a file that they share, and replace a restart file. Each then checks all of that against what it works
+ * out alone, so a step that was redone without a rollback shows. */
+#include <fcntl.h>
 #include <mpi.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <unistd.h>
+
+#define MUST(holds) ((holds) ? (void)0 : (void)(perror("trial: not so: " #holds), MPI_Abort(MPI_COMM_WORLD, 1)))
 
 static uint64_t stir(uint64_t number) { return number * 6364136223846793005u + 1; }
 
 int main(int argc, char **argv) {
     int rank, ended = 0;
-    uint64_t passed = 0, alone = 0;
+    uint64_t passed = 0, alone = 0, steps = 0, found = 0;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    while (!ended) {
+    const char *draft = rank ? "draft.1" : "draft.0", *restart = rank ? "restart.1" : "restart.0";
+    int log = open(rank ? "log.1" : "log.0", O_RDWR | O_CREAT | O_APPEND, 0600), counts = open("counts", O_RDWR | O_CREAT, 0600);
+    off_t place = rank * 4096;
+    MUST(log >= 0 && counts >= 0 && pwrite(counts, &found, 8, place) == 8);
+    for (; !ended; steps++) {
         passed = stir(passed);
-        alone = stir(alone);
         MPI_Sendrecv_replace(&passed, 1, MPI_UINT64_T, 1 - rank, 0, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        usleep(1000);
-        ended = access("end", F_OK) == 0;
+        MUST(write(log, &passed, 8) == 8);
+        MUST(pread(counts, &found, 8, place) == 8 && found++ == steps && pwrite(counts, &found, 8, place) == 8);
+        int file = open(draft, O_WRONLY | O_CREAT | O_EXCL, 0600);
+        MUST(write(file, &passed, 8) == 8 && !close(file) && !rename(draft, restart));
+        usleep(10000);
+        ended = rank == 0 && access("end", F_OK) == 0;
         MPI_Bcast(&ended, 1, MPI_INT, 0, MPI_COMM_WORLD);
     }
-    MPI_Finalize();
-    return passed != alone;
+    MUST(lseek(log, 0, SEEK_END) == (off_t)(8 * steps));
+    for (uint64_t step = 0; step < steps; step++) MUST(pread(log, &found, 8, 8 * step) == 8 && found == (alone = stir(alone)));
+    MUST(read(open(restart, O_RDONLY), &found, 8) == 8 && found == alone && passed == alone);
+    return MPI_Finalize();
 }

@@ -74,14 +74,24 @@ struct Bound {
 #[derive(Clone, Copy)]
 pub(super) struct Headroom([Option<Bound>; BOUNDS_MAX]);
 
+/// The machine's memory, and each control group that allows this process less.
+fn limits() -> Vec<(u64, Gauge)> {
+    let machine_bytes = look_up(c"/proc/meminfo", ["MemTotal:"]).map_or(u64::MAX, |kb| kb << 10);
+    let memberships = kernel::read(c"/proc/self/cgroup").unwrap_or_default();
+    let memberships = String::from_utf8_lossy(&memberships);
+    let groups = HIERARCHIES.iter().flat_map(|hierarchy| hierarchy.limited_groups(&memberships));
+    let groups = groups.filter(|(limit_bytes, _)| *limit_bytes < machine_bytes);
+    groups.chain([(machine_bytes, Gauge::Machine)]).collect()
+}
+
+/// The tightest of the limits that this process is under.
+pub fn memory_limit_bytes() -> u64 {
+    limits().into_iter().map(|(limit_bytes, _)| limit_bytes).min().unwrap_or(u64::MAX)
+}
+
 impl Headroom {
     pub(super) fn survey() -> Self {
-        let machine_bytes = look_up(c"/proc/meminfo", ["MemTotal:"]).map_or(u64::MAX, |kb| kb << 10);
-        let memberships = kernel::read(c"/proc/self/cgroup").unwrap_or_default();
-        let memberships = String::from_utf8_lossy(&memberships);
-        let groups = HIERARCHIES.iter().flat_map(|hierarchy| hierarchy.limited_groups(&memberships));
-        let groups = groups.filter(|(limit_bytes, _)| *limit_bytes < machine_bytes);
-        Self::within(groups.chain([(machine_bytes, Gauge::Machine)]).collect())
+        Self::within(limits())
     }
 
     fn within(mut limits: Vec<(u64, Gauge)>) -> Self {

@@ -41,6 +41,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use unforked::Unforked;
 use writer::Plan;
 
+pub use headroom::memory_limit_bytes;
 pub use backing::Backings;
 pub use headroom::Pressure;
 pub use packing::Packing;
