@@ -63,7 +63,10 @@ def build_wheel(wheel_directory: str, config_settings: object = None, metadata_d
     parts = "mpich openmpi-5 etcd" + (" openmpi-4" if shutil.which("apt-get") else "")
     with tempfile.TemporaryDirectory() as folder:
         # pip's own search path would hide the standard library's `venv` and `pip` from the scripts.
-        subprocess.run(["env", "-u", "PYTHONPATH", "make", "-C", SOURCE, "install", f"PREFIX={folder}", f"BUNDLED={parts}"], check=True)
+        subprocess.run(
+            ["env", "-u", "PYTHONPATH", "make", "-C", SOURCE, "install", f"PREFIX={folder}", f"BUNDLED={parts}"],
+            check=True,
+        )
         tree = Path(folder)
         output_of("strip", "--strip-debug", tree / "bin/cutline", *tree.glob("lib/cutline/build-*/*"))
         return pack(tree, Path(wheel_directory))

@@ -39,10 +39,8 @@ copy_conda_licences() {
 # DT_RPATH, unlike DT_RUNPATH, outranks the LD_LIBRARY_PATH of the site's module.
 # shellcheck disable=SC2016
 finish_libraries() {
-    for library in $(find "$part/lib" -type f -name '*.so*'); do
-        strip --strip-debug "$library"
-        patchelf --force-rpath --set-rpath '$ORIGIN:$ORIGIN/..' "$library"
-    done
+    find "$part/lib" -type f -exec strip --strip-debug {} +
+    find "$part/lib" -type f -print0 | xargs -0 -n 1 patchelf --force-rpath --set-rpath '$ORIGIN:$ORIGIN/..'
     newest=$(find "$part/lib" -type f -exec objdump -T {} + | grep -o 'GLIBC_2[0-9.]*' | sort -uV | tail -n 1)
     printf '%s\n' "$newest" GLIBC_2.28 | sort -V --check=quiet || { echo "bundle: $name needs $newest" >&2 && exit 1; }
 }

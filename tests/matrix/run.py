@@ -85,8 +85,15 @@ class Job:
             return
         self.top = top = have(mpi)
         self.launcher = [top / "bin/mpiexec"]
-        self.flags = [f"-I{top}/include", f"-I{top}/lib", f"-L{top}/lib", f"-Wl,-rpath,{top}/lib,--allow-shlib-undefined"]
-        self.flags += ["-lmpi_usempif08", "-lmpi_mpifh", "-lmpi"] if mpi.startswith("openmpi") else ["-lmpifort", "-lmpi"]
+        self.flags = [
+            f"-I{top}/include",
+            f"-I{top}/lib",
+            f"-L{top}/lib",
+            f"-Wl,-rpath,{top}/lib,--allow-shlib-undefined",
+        ]
+        self.flags += (
+            ["-lmpi_usempif08", "-lmpi_mpifh", "-lmpi"] if mpi.startswith("openmpi") else ["-lmpifort", "-lmpi"]
+        )
         if mpi.startswith("openmpi"):
             self.launcher += loose
             # As a site's module does.
@@ -171,7 +178,12 @@ class Job:
 def rows():
     """Each is a name, an MPI, and what makes its job."""
     only_c = ["openmpi-4.0.5-tcp", "openmpi-5.0.7", "openmpi-5.0.8", "openmpi-5.0.10"]
-    mpis = ["openmpi-4.1.4-debian", "mpich-4.0.2-debian-ucx", *(it for it in CONDA if re.match("(openmpi|m)", it)), *INTEL]
+    mpis = [
+        "openmpi-4.1.4-debian",
+        "mpich-4.0.2-debian-ucx",
+        *(it for it in CONDA if re.match("(openmpi|m)", it)),
+        *INTEL,
+    ]
     for mpi in mpis:
         yield f"{mpi}-c", mpi, lambda job: job.build("ring.c")
         if mpi not in only_c:

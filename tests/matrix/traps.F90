@@ -71,7 +71,8 @@ program traps
     call MPI_Sendrecv_replace(MPI_BOTTOM, 1, absolute, mod(me + 1, ranks), step, MPI_ANY_SOURCE, MPI_ANY_TAG, twin, status, e)
     call MPI_Get_count(status, absolute, count, e)
     call MPI_Comm_free(twin, e)
-    call MPI_File_write_at_all(file, int(4*(step*ranks + me), MPI_OFFSET_KIND), largest + passed, 1, MPI_INTEGER, MPI_STATUS_IGNORE, e)
+    call MPI_File_write_at_all(file, int(4*(step*ranks + me), MPI_OFFSET_KIND), largest + passed, 1, &
+                               MPI_INTEGER, MPI_STATUS_IGNORE, e)
     if (me == 0) then
       print '(a,*(1x,g0))', 'step', step, found, found_value, deleted, handled, trim(word), largest, every, some, pair, total, &
         passed, status(MPI_SOURCE), status(MPI_TAG), count

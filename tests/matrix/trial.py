@@ -97,7 +97,9 @@ def attempt(folder, job, cutline):
         run.destroy_a_node(deadline)
         code = run.finish(deadline)
         if job.refusal:
-            return "works" if code == 2 and job.refusal in run.read("err") else f"NOT REFUSED ({code}) {run.complaint()}"
+            return (
+                "works" if code == 2 and job.refusal in run.read("err") else f"NOT REFUSED ({code}) {run.complaint()}"
+            )
         if code != 0:
             return f"FAILS ({code}) {run.complaint()}"
         if plain.results() != run.results():

@@ -21,7 +21,15 @@ pub(crate) fn inspect(
     let (search_path, loads_mpi) = (given("LD_LIBRARY_PATH").map(|it| &**it), loads_mpi.as_deref());
     // Whatever needs the library says so if it is missing.
     let runtime = cutline_agent::runtime::own().ok().map(|it| it.library());
-    cutline_inspect::inspect(Launch { program, arguments, folder, search_path, loads_mpi, bundles: &bundles(), runtime })
+    cutline_inspect::inspect(Launch {
+        program,
+        arguments,
+        folder,
+        search_path,
+        loads_mpi,
+        bundles: &bundles(),
+        runtime,
+    })
 }
 
 /// Checks the program, and says so once if its MPI is swapped.

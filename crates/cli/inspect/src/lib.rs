@@ -91,7 +91,9 @@ pub enum Flaw {
     OtherCLibrary(PathBuf),
     #[error("its C library is glibc 2.{0}; run it on 2.28 or later, as in a container of EL8")]
     OldCLibrary(u32),
-    #[error("its C library, glibc 2.{0}, is older than this cutline was built for; install one from `make dist`")]
+    #[error(
+        "its C library, glibc 2.{0}, is older than this cutline was built for; install one from `make dist`"
+    )]
     OlderThanBuild(u32),
     #[error(
         "its MPI, {}, {obstacle}, so its messages would bypass cutline, and {unsound}; build it with an MPI that \
@@ -128,7 +130,8 @@ fn look_behind(wrapper: &Path, launch: Launch) -> Result<Option<Mpi>, Unsuitable
     let script = map(wrapper).ok().filter(|it| it.starts_with(b"#!") && it.len() <= SCRIPT_BYTES_MAX);
     let words = script.as_deref().unwrap_or_default().split(|byte| b" \t\r\n\"'=;".contains(byte));
     let paths = words.filter(|word| word.contains(&b'/')).map(OsStr::from_bytes);
-    let named = launch.arguments.iter().map(OsString::as_os_str).chain(paths).map(|it| launch.folder.join(it));
+    let named =
+        launch.arguments.iter().map(OsString::as_os_str).chain(paths).map(|it| launch.folder.join(it));
     let named = std::collections::BTreeSet::from_iter(named.filter(|it| can_run(it)));
     let mut mpis = named.iter().filter_map(|file| match inspect_file(file, launch) {
         Ok(Kind::Program(mpi)) => mpi,
@@ -167,7 +170,9 @@ fn inspect_file(path: &Path, launch: Launch) -> Result<Kind, Flaw> {
     let bytes = map(path).map_err(Flaw::Unreadable)?;
     if let Some(line) = bytes.strip_prefix(b"#!") {
         let mut words = line.split(|byte| b" \t\n".contains(byte)).filter(|word| !word.is_empty());
-        return Ok(Kind::Script { interpreter: OsStr::from_bytes(words.next().ok_or(Flaw::UnknownFormat)?).into() });
+        return Ok(Kind::Script {
+            interpreter: OsStr::from_bytes(words.next().ok_or(Flaw::UnknownFormat)?).into(),
+        });
     }
     let elf = Elf::parse(&bytes).map_err(|_| Flaw::UnknownFormat)?;
     if !elf.is_64 || elf.header.e_machine != EM_X86_64 {
@@ -190,10 +195,13 @@ fn inspect_libraries(file: &Path, loader: PathBuf, launch: Launch) -> Result<Opt
     let libraries = loading.libraries()?;
     let Some(found) = mpi::find(&libraries) else { return Ok(None) };
     let library = found.library.path.clone();
-    let swap = found.obstacle.map(|obstacle| match swap::plan(&loading, &libraries, &found, launch.bundles) {
-        Ok(swap) => Ok((obstacle, swap)),
-        Err(unsound) => Err(Flaw::MpiWithoutFabric { library: library.clone(), obstacle, unsound: unsound.into() }),
-    });
+    let swap =
+        found.obstacle.map(|obstacle| match swap::plan(&loading, &libraries, &found, launch.bundles) {
+            Ok(swap) => Ok((obstacle, swap)),
+            Err(unsound) => {
+                Err(Flaw::MpiWithoutFabric { library: library.clone(), obstacle, unsound: unsound.into() })
+            }
+        });
     Ok(Some(Mpi { swap: swap.transpose()?, library }))
 }
 

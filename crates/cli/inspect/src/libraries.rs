@@ -39,7 +39,8 @@ impl Loading<'_> {
         }
         let output = self.trace(&mut Command::new(&self.loader), "".as_ref())?;
         let (libraries, said) = (listed(&output)?, [output.stdout, output.stderr].concat());
-        let lacks_version = memchr::memmem::find(&said, format!("not found (required by {RUNTIME})").as_bytes());
+        let lacks_version =
+            memchr::memmem::find(&said, format!("not found (required by {RUNTIME})").as_bytes());
         match c_library_minor(&libraries) {
             Some(minor @ ..GLIBC_MINOR_MIN) => Err(Flaw::OldCLibrary(minor)),
             Some(minor) if lacks_version.is_some() => Err(Flaw::OlderThanBuild(minor)),

@@ -40,43 +40,56 @@ pub enum Unsound {
 impl Swap {
     /// For `LD_PRELOAD`.
     pub fn preload(&self) -> OsString {
-        Vec::from_iter(self.wrappers.iter().chain(&self.replacements).map(|it| it.as_os_str())).join(":".as_ref())
+        Vec::from_iter(self.wrappers.iter().chain(&self.replacements).map(|it| it.as_os_str()))
+            .join(":".as_ref())
     }
 
     /// Takes in the swap for another program of the same rank, unless the two would need different libraries.
     pub(crate) fn absorb(&mut self, other: Self) {
         if (&self.bundle, &self.wrappers) == (&other.bundle, &other.wrappers) {
-            let new = Vec::from_iter(other.replacements.into_iter().filter(|it| !self.replacements.contains(it)));
+            let new =
+                Vec::from_iter(other.replacements.into_iter().filter(|it| !self.replacements.contains(it)));
             self.replacements.extend(new);
             self.checked.extend(other.checked);
         }
     }
 }
 
-pub(crate) fn plan(loading: &Loading, libraries: &[Library], mpi: &Found, bundles: &Path) -> Result<Swap, Unsound> {
+pub(crate) fn plan(
+    loading: &Loading,
+    libraries: &[Library],
+    mpi: &Found,
+    bundles: &Path,
+) -> Result<Swap, Unsound> {
     let bundle = bundles.join(match mpi.family {
         Family::OpenMpi4 => "openmpi-4",
         Family::OpenMpi5 => "openmpi-5",
         Family::Mpich => "mpich",
     });
-    let name = std::fs::read_to_string(bundle.join("name")).map_err(|_| Unsound::NotBundled(bundle.clone()))?;
+    let name =
+        std::fs::read_to_string(bundle.join("name")).map_err(|_| Unsound::NotBundled(bundle.clone()))?;
     let replacement = |library: &Library| {
         Some(bundle.join("lib").join(&library.name)).filter(|it| is_part_of_mpi(library) && it.exists())
     };
     replacement(mpi.library).ok_or_else(|| Unsound::OtherInterface(mpi.library.name.clone()))?;
-    let mut callers = libraries.iter().filter(|it| !is_part_of_mpi(it)).map(|it| &it.path).chain([&loading.file]);
+    let mut callers =
+        libraries.iter().filter(|it| !is_part_of_mpi(it)).map(|it| &it.path).chain([&loading.file]);
     if let Some(file) = callers.find(|it| calls_from_other_fortran(it)) {
         return Err(Unsound::OtherFortran(file.clone()));
     }
     let ahead = libraries.iter().take_while(|it| it.name != mpi.library.name);
     let swap = Swap {
         name: name.trim().into(),
-        wrappers: ahead.filter(|it| !is_part_of_mpi(it) && wraps_mpi(&it.path)).map(|it| it.path.clone()).collect(),
+        wrappers: ahead
+            .filter(|it| !is_part_of_mpi(it) && wraps_mpi(&it.path))
+            .map(|it| it.path.clone())
+            .collect(),
         replacements: libraries.iter().filter_map(replacement).collect(),
         checked: vec![loading.file.clone()],
         bundle,
     };
-    let is_odd = |path: &&PathBuf| path.as_os_str().as_encoded_bytes().iter().any(|byte| b" :".contains(byte));
+    let is_odd =
+        |path: &&PathBuf| path.as_os_str().as_encoded_bytes().iter().any(|byte| b" :".contains(byte));
     if let Some(path) = swap.wrappers.iter().chain(&swap.replacements).chain(&swap.checked).find(is_odd) {
         return Err(Unsound::OddPath(path.clone()));
     }
@@ -93,7 +106,9 @@ fn objection(loading: &Loading, swap: &Swap) -> Result<Option<String>, crate::Fl
     // It would supply whatever ours lacks, and those functions would work on an MPI that was never started.
     let second = mpi::find(&left).filter(|it| !it.library.path.starts_with(&swap.bundle));
     let second = second.map(|it| format!("{} would be loaded as well", it.library.path.display()));
-    Ok(second.or_else(|| after.difference(&before).next().cloned()))
+    // Only the addresses of Open MPI's `MPI_STATUS_IGNORE` and its like matter, and its own libraries differ on their sizes.
+    let matters = |it: &&String| !(it.contains("Symbol `mpi_fortran_") && it.contains("has different size"));
+    Ok(second.or_else(|| after.difference(&before).find(matters).cloned()))
 }
 
 /// Its C library, its bindings, and what only they use. A profiler such as `libmpiP` is not among them.

@@ -43,7 +43,15 @@ impl JobContext {
 fn inspect(program: &Path) -> Result<Option<Mpi>, Unsuitable> {
     let folder = program.parent().unwrap();
     let (search_path, loads_mpi, runtime) = (None, None, None);
-    cutline_inspect::inspect(Launch { program, arguments: &[], folder, search_path, loads_mpi, bundles: folder, runtime })
+    cutline_inspect::inspect(Launch {
+        program,
+        arguments: &[],
+        folder,
+        search_path,
+        loads_mpi,
+        bundles: folder,
+        runtime,
+    })
 }
 
 fn flaw(program: impl AsRef<Path>) -> Flaw {
@@ -125,7 +133,9 @@ impl JobContext {
     }
 
     fn model(&self, declaration: &str, body: &str, libraries: &[&str]) -> PathBuf {
-        let options = [&["-Wl,--no-as-needed,--disable-new-dtags,-rpath,$ORIGIN"], libraries, &["libmpi.so.12"]].concat();
+        let options =
+            [&["-Wl,--no-as-needed,--disable-new-dtags,-rpath,$ORIGIN"], libraries, &["libmpi.so.12"]]
+                .concat();
         self.build("cc", "model", &format!("{declaration}; int main(void) {{ return {body}; }}"), &options)
     }
 }
@@ -168,9 +178,11 @@ fn a_swap_that_cannot_be_shown_sound_is_refused_with_the_reason() {
 #[test]
 fn a_program_with_another_c_librarys_loader_is_refused_and_that_loader_is_not_run() {
     let shop = JobContext::new();
-    let source = "int creat(const char *, int); int main(int count, char **words) { return creat(words[1], 0); }";
+    let source =
+        "int creat(const char *, int); int main(int count, char **words) { return creat(words[1], 0); }";
     let loader = shop.build("cc", "ld-other.so", source, &["-static"]);
-    let program = shop.build("cc", "model", EMPTY_MAIN, &[&format!("-Wl,--dynamic-linker={}", loader.display())]);
+    let program =
+        shop.build("cc", "model", EMPTY_MAIN, &[&format!("-Wl,--dynamic-linker={}", loader.display())]);
     assert!(matches!(flaw(&program), Flaw::OtherCLibrary(_)));
     assert_ne!(program.metadata().unwrap().len(), 0);
 }

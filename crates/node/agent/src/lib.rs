@@ -50,7 +50,7 @@ mod yielding;
 
 pub use archive::{Archive, ArchiveError};
 pub use claim::has_gone_on;
-pub use config::{MpiSwap, Config, Identity, LedgerChoice, Program};
+pub use config::{Config, Identity, LedgerChoice, MpiSwap, Program};
 pub use driver::{Console, Departure, StartError, run};
 pub use event_loop::event_loop;
 pub use fence::Fence;

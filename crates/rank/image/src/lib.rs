@@ -18,7 +18,9 @@ mod threads;
 
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
-pub use memory::{Backings, Packing, Pressure, Reserve, WriteError, Writer, madvise, memory_limit_bytes, scratch};
+pub use memory::{
+    Backings, Packing, Pressure, Reserve, WriteError, Writer, madvise, memory_limit_bytes, scratch,
+};
 pub use threads::{
     FreezeError, Frozen, freeze, lease_stop, lease_timer, on_thread_restored, rseq, spawn_checkpointer,
 };

@@ -123,7 +123,9 @@ fn effect_on(register: Register, it: &Instruction) -> Effect {
     }
     match (it.mnemonic(), it.op1_kind()) {
         (Mnemonic::Mov, OpKind::Register) => Effect::CopyOf(it.op1_register().full_register()),
-        (Mnemonic::Mov, _) => it.try_immediate(1).map_or(Effect::Unknown, |value| Effect::Constant(value as u32)),
+        (Mnemonic::Mov, _) => {
+            it.try_immediate(1).map_or(Effect::Unknown, |value| Effect::Constant(value as u32))
+        }
         (Mnemonic::Xor, OpKind::Register) if it.op0_register() == it.op1_register() => Effect::Constant(0),
         _ => Effect::Unknown,
     }

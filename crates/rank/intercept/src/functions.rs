@@ -42,7 +42,8 @@ pub(crate) fn locate(parts: &[Object]) -> Result<Vec<Replacement>, PatchError> {
         for entry in copies.into_iter().map(|entry| entry as usize) {
             let function = parts.iter().find_map(|part| part.function_around(entry));
             // SAFETY: the library's code is readable, and nobody is changing it.
-            if !function.is_some_and(|it| patch::has_room_for_far_jump(unsafe { patch::bytes(&(entry..it.end)) })) {
+            let code = function.map(|it| unsafe { patch::bytes(&(entry..it.end)) });
+            if !code.is_some_and(patch::has_room_for_far_jump) {
                 return Err(PatchError::TooShort(name));
             }
             found.push(Replacement { entry, ours });

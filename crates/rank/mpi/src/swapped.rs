@@ -9,17 +9,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 /// Where Open MPI looks for its parts. The site's module may have set any of these for its own.
-const FOLDERS: [(&str, &str); 10] = [
+const FOLDERS: [(&str, &str); 8] = [
     ("OPAL_PREFIX", ""),
     ("OPAL_EXEC_PREFIX", ""),
     ("OPAL_LIBDIR", "lib"),
     ("OPAL_PKGLIBDIR", "lib/openmpi"),
     ("OPAL_SYSCONFDIR", "etc"),
     ("OPAL_PKGDATADIR", "share/openmpi"),
-    ("OMPI_MCA_mca_base_component_path", "lib/openmpi"),
     ("PMIX_PREFIX", ""),
     ("PMIX_INSTALL_PREFIX", ""),
-    ("PMIX_MCA_mca_base_component_path", "lib/pmix"),
 ];
 
 /// Call it just before `MPI_Init`, when no wrapper can change the program or its environment any more.
@@ -33,7 +31,8 @@ pub(crate) fn prepare() {
         return;
     }
     let libraries = symbols::loaded_libraries();
-    let libraries = libraries.iter().filter_map(|it| Path::new(OsStr::from_bytes(it.to_bytes())).canonicalize().ok());
+    let libraries =
+        libraries.iter().filter_map(|it| Path::new(OsStr::from_bytes(it.to_bytes())).canonicalize().ok());
     if !env::current_exe().into_iter().chain(libraries).any(|it| checked.contains(&it)) {
         refuse(
             "its MPI was swapped for another program, which its wrapper names too; set CUTLINE_SWAP_MPI_FOR to the \
@@ -41,9 +40,13 @@ pub(crate) fn prepare() {
         );
     }
     FOLDERS.iter().for_each(|(name, folder)| set(name, bundle.join(folder)));
-    remove("OPAL_DESTDIR");
+    ["OPAL_DESTDIR", "OMPI_MCA_mca_base_component_path", "PMIX_MCA_mca_base_component_path"]
+        .into_iter()
+        .for_each(remove);
     // The programs that the rank starts from now on keep their own libraries.
     let preload = env::var_os("LD_PRELOAD").unwrap_or_default();
-    let others = Vec::from_iter(env::split_paths(&preload).filter(|it| !it.starts_with(bundle)).map(PathBuf::into_os_string));
+    let others = Vec::from_iter(
+        env::split_paths(&preload).filter(|it| !it.starts_with(bundle)).map(PathBuf::into_os_string),
+    );
     set("LD_PRELOAD", others.join(OsStr::new(":")));
 }

@@ -59,7 +59,8 @@ pub(crate) unsafe fn initialise_c_library(
     // SAFETY: this is the loader's own way to call them. They only set variables, so they may run twice.
     unsafe {
         for library in [c_library].into_iter().chain(opener) {
-            let first = library.value(DT_INIT).map(|it| std::mem::transmute::<usize, Constructor>(library.base + it));
+            let first =
+                library.value(DT_INIT).map(|it| std::mem::transmute::<usize, Constructor>(library.base + it));
             let others = library.constructors().ok_or(StartupError::UnknownLoader)?;
             first.iter().chain(&*others).for_each(|constructor| constructor(count, arguments, environment));
         }
@@ -129,7 +130,10 @@ impl Library {
 
     fn constructors(&self) -> Option<*mut [Constructor]> {
         let (offset, len_bytes) = self.value(DT_INIT_ARRAY).zip(self.value(DT_INIT_ARRAYSZ))?;
-        Some(std::ptr::slice_from_raw_parts_mut((self.base + offset) as _, len_bytes / size_of::<Constructor>()))
+        Some(std::ptr::slice_from_raw_parts_mut(
+            (self.base + offset) as _,
+            len_bytes / size_of::<Constructor>(),
+        ))
     }
 
     fn value(&self, wanted: usize) -> Option<usize> {

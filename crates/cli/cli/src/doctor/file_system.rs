@@ -15,7 +15,8 @@ pub(super) fn check(work: &Path, is_tried: bool) -> Finding {
     let (kind, options) = mount_of(work, &mounts).unwrap_or(("an unknown file system", ""));
     let finding = Finding::new("files", format!("{} is on {kind}", work.display()));
     let Ok(scratch) = tempfile::Builder::new().prefix("cutline-doctor-").tempdir_in(work) else {
-        return finding.warns_if(true, "you cannot write there; run this where the job will write its output");
+        return finding
+            .warns_if(true, "you cannot write there; run this where the job will write its output");
     };
     let lacking = try_what_a_rollback_needs(scratch.path()).err();
     finding
@@ -32,14 +33,18 @@ pub(super) fn check(work: &Path, is_tried: bool) -> Finding {
 
 fn try_what_a_rollback_needs(folder: &Path) -> Result<(), String> {
     let needs = |what: &str, outcome: io::Result<()>| {
-        outcome.map_err(|error| format!("a rollback needs {what} ({error}); work on another file system or mount"))
+        outcome.map_err(|error| {
+            format!("a rollback needs {what} ({error}); work on another file system or mount")
+        })
     };
     let path = folder.join("file");
-    let file = std::fs::File::create(&path).map_err(|error| format!("no file can be made there ({error}); make room"))?;
+    let file = std::fs::File::create(&path)
+        .map_err(|error| format!("no file can be made there ({error}); make room"))?;
     needs("hard links", std::fs::hard_link(&path, folder.join("hard")))?;
     needs("symbolic links", std::os::unix::fs::symlink("file", folder.join("soft")))?;
     for lock in [fcntl_lock, flock] {
-        let outcome = lock(&file, FlockOperation::NonBlockingLockExclusive).and(lock(&file, FlockOperation::Unlock));
+        let outcome =
+            lock(&file, FlockOperation::NonBlockingLockExclusive).and(lock(&file, FlockOperation::Unlock));
         needs("locks", outcome.map_err(io::Error::from))?;
     }
     check_lasting_identities(folder, folder).map_err(|error| error.to_string())
@@ -57,7 +62,8 @@ fn mount_of<'a>(path: &Path, mounts: &'a str) -> Option<(&'a str, &'a str)> {
 
 #[test]
 fn the_innermost_mount_counts() {
-    let mounts = "/dev/a / ext4 rw 0 0\nmds:/fs /big\\040scratch lustre rw,localflock 0 0\nx /big tmpfs rw 0 0\n";
+    let mounts =
+        "/dev/a / ext4 rw 0 0\nmds:/fs /big\\040scratch lustre rw,localflock 0 0\nx /big tmpfs rw 0 0\n";
     assert_eq!(mount_of("/big scratch/run".as_ref(), mounts), Some(("lustre", "rw,localflock")));
     assert_eq!(mount_of("/bigger".as_ref(), mounts), Some(("ext4", "rw")));
 }

@@ -111,7 +111,9 @@ fn limits() -> Finding {
 fn etcd() -> Finding {
     let cure = "a cluster needs it: put `etcd` (Debian's etcd-server) on PATH, or use the site's with --etcd";
     match cutline_ledger::find_etcd().map(|etcd| cutline_ledger::Release::of(&etcd)) {
-        Some(Ok(etcd)) => Finding::new("etcd", format!("{}, version {}", etcd.program.display(), etcd.version)),
+        Some(Ok(etcd)) => {
+            Finding::new("etcd", format!("{}, version {}", etcd.program.display(), etcd.version))
+        }
         Some(Err(error)) => Finding::new("etcd", "of no use to a cluster").warns_if(true, error),
         None => Finding::new("etcd", "not on PATH").warns_if(true, cure),
     }

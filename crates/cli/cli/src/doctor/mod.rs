@@ -63,7 +63,8 @@ pub(crate) fn run(options: &Checkup) -> anyhow::Result<i32> {
     let work = std::env::current_dir()?;
     let (mpi, trial) = trial::Trial::build(existing);
     let is_left_out = options.trial && trial.is_none();
-    let left_out = is_left_out.then(|| Finding::new("trial", "not made").fails_if(true, "it needs a working mpicc"));
+    let left_out =
+        is_left_out.then(|| Finding::new("trial", "not made").fails_if(true, "it needs a working mpicc"));
     let findings = (machine::check(existing, state_bytes).into_iter())
         .chain([file_system::check(&work, options.trial), mpi])
         .chain(program)

@@ -22,23 +22,32 @@ impl Trial {
     /// `folder` is to hold the snapshots. Also returns what there is to say of the MPI.
     pub(super) fn build(folder: &Path) -> (Finding, Option<Self>) {
         if which::which("mpicc").is_err() {
-            let cure = "load your MPI's module, so that `mpicc` can build a small job, or name a program to check";
+            let cure =
+                "load your MPI's module, so that `mpicc` can build a small job, or name a program to check";
             return (Finding::new("MPI", "no mpicc on PATH").warns_if(true, cure), None);
         }
         let attempt = || {
             let trial = Self { scratch: private_folder_in(&cutline_private::place_for_programs(folder))? };
             fs::write(trial.path("trial.c"), include_str!("trial.c"))?;
-            let built = Command::new("mpicc").args(["-o", "trial", "trial.c"]).current_dir(&trial.scratch).output()?;
+            let built = Command::new("mpicc")
+                .args(["-o", "trial", "trial.c"])
+                .current_dir(&trial.scratch)
+                .output()?;
             let complaint = String::from_utf8_lossy(&built.stderr);
-            ensure!(built.status.success(), "mpicc does not work; load your MPI's module: {}", complaint.trim());
+            ensure!(
+                built.status.success(),
+                "mpicc does not work; load your MPI's module: {}",
+                complaint.trim()
+            );
             let mpi = site_mpi::inspect(&trial.path("trial"), &[], trial.scratch.path(), &[])?;
             Ok((mpi.map_or("mpicc's".into(), |it| site_mpi::describe(&it)), trial))
         };
         match attempt() {
             Ok((mpi, trial)) => (Finding::new("MPI", mpi), Some(trial)),
-            Err::<_, anyhow::Error>(error) => {
-                (Finding::new("MPI", "what mpicc builds cannot be run").fails_if(true, format!("{error:#}")), None)
-            }
+            Err::<_, anyhow::Error>(error) => (
+                Finding::new("MPI", "what mpicc builds cannot be run").fails_if(true, format!("{error:#}")),
+                None,
+            ),
         }
     }
 
@@ -48,11 +57,13 @@ impl Trial {
         match private_folder_in(work).and_then(|folder| self.lose_a_node(folder.path())) {
             Ok(()) => Finding::new(
                 "trial",
-                format!("an MPI job lost a node, was rolled back, and ended with the right files in {}", work.display()),
+                format!(
+                    "an MPI job lost a node, was rolled back, and ended with the right files in {}",
+                    work.display()
+                ),
             ),
-            Err(error) => {
-                Finding::new("trial", "a small MPI job could not be protected").fails_if(true, format!("{error:#}"))
-            }
+            Err(error) => Finding::new("trial", "a small MPI job could not be protected")
+                .fails_if(true, format!("{error:#}")),
         }
     }
 
@@ -63,7 +74,11 @@ impl Trial {
     fn lose_a_node(&self, work: &Path) -> anyhow::Result<()> {
         let mut run = Command::new(std::env::current_exe()?);
         run.args("run --allow-memory-store --local-nodes 2 --spares 1 --interval 200ms -n 2".split(' '));
-        run.arg("--dir").arg(self.path("state")).arg("--events").arg(self.path("events")).arg(self.path("trial"));
+        run.arg("--dir")
+            .arg(self.path("state"))
+            .arg("--events")
+            .arg(self.path("events"))
+            .arg(self.path("trial"));
         run.current_dir(work).stdin(Stdio::null()).stdout(Stdio::null());
         let mut job = Running(run.stderr(fs::File::create(self.path("complaints"))?).spawn()?);
         let complaints = || fs::read_to_string(self.path("complaints")).unwrap_or_default().trim().to_owned();
@@ -108,7 +123,9 @@ impl Trial {
 fn private_folder_in(folder: &Path) -> anyhow::Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     builder.prefix("cutline-doctor-").permissions(fs::Permissions::from_mode(0o700));
-    builder.tempdir_in(folder).with_context(|| format!("cannot write in {}; choose another folder", folder.display()))
+    builder
+        .tempdir_in(folder)
+        .with_context(|| format!("cannot write in {}; choose another folder", folder.display()))
 }
 
 struct Running(Child);

@@ -136,7 +136,11 @@ pub unsafe extern "C" fn pthread_cond_timedwait(
 ) -> i32 {
     // SAFETY: the program's own call, by the clock that the condition was made with.
     unsafe {
-        until(clock_of(condition), time, |time| original!(pthread_cond_timedwait(condition, mutex, time) -> i32))
+        until(
+            clock_of(condition),
+            time,
+            |time| original!(pthread_cond_timedwait(condition, mutex, time) -> i32),
+        )
     }
 }
 

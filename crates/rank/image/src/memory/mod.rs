@@ -41,9 +41,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use unforked::Unforked;
 use writer::Plan;
 
-pub use headroom::memory_limit_bytes;
 pub use backing::Backings;
 pub use headroom::Pressure;
+pub use headroom::memory_limit_bytes;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
 pub use reserve::Reserve;

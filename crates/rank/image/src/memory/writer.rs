@@ -177,7 +177,9 @@ fn step_aside(sink: u32, parent: Pid) -> Result<(), Errno> {
         unsafe {
             if call(libc::SYS_close_range, [fds.start as usize, fds.end as usize - 1]).is_err() {
                 let limit = process::getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
-                fds.take_while(|&fd| u64::from(fd) < limit).for_each(|fd| rustix::io::close(fd as i32));
+                // Most of these are not open.
+                fds.take_while(|&fd| u64::from(fd) < limit)
+                    .for_each(|fd| _ = call(libc::SYS_close, [fd as usize]));
             }
         }
     }

@@ -71,7 +71,8 @@ pub fn spawn_checkpointer(work: fn() -> !) -> io::Result<()> {
         return Err(io::Error::from_raw_os_error(error));
     }
     // A program whose main thread has left ends with its last thread, so the checkpointer must not be counted.
-    let unknown = || io::Error::other("the C library's count of threads cannot be found; use a distribution's glibc");
+    let unknown =
+        || io::Error::other("the C library's count of threads cannot be found; use a distribution's glibc");
     THREAD_COUNT.get_or_init(find_thread_count).ok_or_else(unknown)?.fetch_sub(1, SeqCst);
     // Only now: the C library claims the signal when it makes its first thread.
     park::install()?;

@@ -125,7 +125,7 @@ fn compare(
         // The job had put it there, and the rank that did so may be behind this time.
         _ if read.directory.is_none() => true,
         // `--exclude` follows symbolic links to where they lead now.
-        _ if real_path(&name).is_ok_and(|it| settings().layout.excludes(&it)) => true,
+        _ if real_path(name).is_ok_and(|it| settings().layout.excludes(&it)) => true,
         // Scripts may do as they please with output that the job only clears away.
         _ if matches!(purpose, Purpose::Removal)
             && found.is_none_or(|it| it.0.id != read.file)
