@@ -74,6 +74,17 @@ pub(crate) enum Command {
     },
     /// Watch the job live
     Top(About),
+    /// Show where each rank is, grouping those that are alike
+    Stack {
+        /// Only this rank, with the command for a debugger
+        #[arg(long, value_name = "N")]
+        rank: Option<u32>,
+        /// Also the frames inside MPI, the C library and cutline
+        #[arg(long)]
+        full: bool,
+        #[command(flatten)]
+        about: About,
+    },
     /// Write a self-contained HTML page: the timeline, where the time went, pauses, and slow machines
     Report {
         #[arg(long, default_value = "cutline-report.html", value_name = "FILE.html")]
@@ -126,10 +137,13 @@ pub(crate) enum Command {
     Bench(cutline_bench::Options),
     /// One local node. Only `cutline run` starts these
     #[command(hide = true)]
-    Agent { dir: PathBuf, node: String },
+    Agent { dir: PathBuf, node: String, dir_device: u64, dir_inode: u64 },
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether { runtime: String },
+    /// Reads ranks' stacks for their node, which alone starts this
+    #[command(hide = true)]
+    ReadStacks { pids: Vec<u32> },
     /// Works on the archive for a `cutline run`, which alone starts this
     #[command(hide = true)]
     #[command(name = "aide")]
@@ -161,8 +175,14 @@ pub(crate) enum NodeCommand {
 #[derive(Args, Clone)]
 pub(crate) struct About {
     /// The job's state on this machine, or its archive
-    #[arg(long, default_value = DEFAULT_DIR)]
+    #[arg(long, alias = "archive", default_value = DEFAULT_DIR)]
     pub(crate) dir: PathBuf,
+    /// The number of the Slurm job that it runs in, or ran in
+    #[arg(long, short, value_name = "NUMBER", conflicts_with = "dir", value_parser = crate::slurm_jobs::parse_number)]
+    pub(crate) job: Option<String>,
+    /// For a Slurm job that has no archive.
+    #[arg(skip)]
+    pub(crate) contact: Option<crate::nodes::Contact>,
     /// Answer in JSON
     #[arg(long)]
     pub(crate) json: bool,
