@@ -43,6 +43,10 @@ finish_libraries() {
     find "$part/lib" -type f -print0 | xargs -0 -n 1 patchelf --force-rpath --set-rpath '$ORIGIN:$ORIGIN/..'
     newest=$(find "$part/lib" -type f -exec objdump -T {} + | grep -o 'GLIBC_2[0-9.]*' | sort -uV | tail -n 1)
     printf '%s\n' "$newest" GLIBC_2.28 | sort -V --check=quiet || { echo "bundle: $name needs $newest" >&2 && exit 1; }
+    find "$part/lib" -type f -exec patchelf --print-needed {} \; | sort -u |
+        grep -Ev '^(ld-linux-x86-64|lib(c|m|dl|pthread|rt|util|gcc_s|stdc\+\+|fabric))\.so' | while read -r needed; do
+        [ -e "$part/lib/$needed" ] || { echo "bundle: $name needs $needed, which a site may lack" >&2 && exit 1; }
+    done
 }
 
 bundle_mpich() {
@@ -108,7 +112,7 @@ bundle_openmpi_4() (
             --with-ofi="$fabric" --with-hwloc=internal --with-libevent=internal --with-pmix=internal \
             --enable-mpi-fortran=mpifh --enable-mpi-cxx --enable-mpi1-compatibility --disable-oshmem --disable-libompitrace \
             --without-ucx --without-verbs --without-psm --without-psm2 --disable-libxml2 --disable-libudev \
-            --disable-dependency-tracking --enable-mca-no-build=pmix-pmix3x,btl-usnic,btl-vader,btl-tcp,op-avx &&
+            --disable-dependency-tracking --enable-mca-no-build=pmix-pmix3x,reachable-netlink,btl-usnic,btl-vader,btl-tcp,op-avx &&
             make -j "$(nproc)" && make install DESTDIR="$work/installed"
     } >"$out/openmpi-4.log" 2>&1 || { tail -n 30 "$out/openmpi-4.log" >&2 && exit 1; }
     from=$work/installed/nonexistent
