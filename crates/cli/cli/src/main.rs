@@ -18,6 +18,7 @@ mod prune;
 mod reference;
 mod run;
 mod runtime;
+mod site_mpi;
 mod slurm_jobs;
 mod units;
 mod user_requests;

@@ -9,7 +9,8 @@ use crate::find_sites::{self, SYSCALL, Site};
 use crate::object::Object;
 use crate::patch::{self, PatchError};
 use crate::table;
-use cutline_guest::detour::{self, Arguments};
+use cutline_guest::c_library;
+use cutline_guest::detour::Arguments;
 use cutline_image::continuity::waits;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use std::arch::naked_asm;
@@ -33,16 +34,18 @@ pub(crate) struct Rewrite {
 impl Rewrite {
     /// `replaced` are the functions that will never run again.
     pub(crate) fn of_c_library(library: &Object, replaced: &[usize]) -> Result<Self, PatchError> {
+        let code = library.listed_code();
         // SAFETY: the library's code is readable, and nobody is changing it.
-        let candidates = memchr::memmem::find_iter(unsafe { patch::bytes(&library.code) }, &SYSCALL);
+        let candidates = memchr::memmem::find_iter(unsafe { patch::bytes(&code) }, &SYSCALL);
         let mut functions = Vec::from_iter(
             candidates.filter_map(|offset| library.function_around(library.code.start + offset)),
         );
         functions.dedup();
         functions.retain(|function| !replaced.contains(&function.start));
         let sites_in = |function: &Range<usize>| {
+            let function = function.start..function.end.min(code.end);
             // SAFETY: likewise.
-            find_sites::in_function(unsafe { patch::bytes(function) }, function.start)
+            find_sites::in_function(unsafe { patch::bytes(&function) }, function.start)
         };
         let sites = Vec::from_iter(functions.iter().flat_map(sites_in));
         if let Some(site) = sites.iter().find(|site| is_cancellation_point(library, site)) {
@@ -98,8 +101,9 @@ impl Rewrite {
 /// The function has no symbol. Apart from `syscall`, it is the only short one that takes a call's number from its caller.
 fn is_cancellation_point(library: &Object, site: &Site) -> bool {
     const FUNCTION_BYTES_MAX: usize = 80;
-    let is_syscall = |start: usize| detour::find(c"syscall") == Some(start as *mut u8);
+    let is_syscall = |start: usize| c_library::find(c"syscall") == Some(start as *mut u8);
     site.number.is_none()
+        && !c_library::is_split()
         && library
             .function_around(site.address)
             .is_some_and(|it| it.len() <= FUNCTION_BYTES_MAX && !is_syscall(it.start))
