@@ -43,6 +43,7 @@ use writer::Plan;
 
 pub use backing::Backings;
 pub use headroom::Pressure;
+pub use headroom::memory_limit_bytes;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
 pub use reserve::Reserve;
