@@ -43,18 +43,13 @@ pub(crate) unsafe fn load_runtime(starts_ranks: bool) {
     });
 }
 
-/// The command that the user ran, also where that has handed over to a job's own build.
+/// The command that the user ran, also where that has handed over to a job's own build. Other machines are to run this one.
 pub(crate) fn installed_command() -> &'static Path {
     &origin().installed_command
 }
 
 fn origin() -> &'static Origin {
     ORIGIN.get().expect("the runtime is loaded first")
-}
-
-/// What other machines are to run. It hands over there in its turn.
-pub(crate) fn installed_command() -> &'static Path {
-    &origin().installed_command
 }
 
 /// For a command about the job in `dir`, which may be an archive. Returns only if this build is to answer.

@@ -21,8 +21,8 @@ mod resume;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
-mod topology;
 mod time_limit;
+mod topology;
 mod volatile;
 
 use crate::arguments::Run;
