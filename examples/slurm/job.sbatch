@@ -59,7 +59,7 @@ for word; do
         yes:*) is_value='' ;;
         :-n* | :--np* | :--ntasks | :--ntasks=* | :--multi-prog* | :-- | :[!-]*) is_past_options=yes ;;
         :--*=* | :-l | :--label | :--fresh | :--once | :--resume | :--retry | :--pack) ;;
-        :--start-anywhere | :--allow-memory-store) ;;
+        :--start-anywhere | :--step-back | :--allow-memory-store) ;;
         :-*) is_value=yes ;;
     esac
     if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi

@@ -310,3 +310,66 @@ fn a_group_that_has_lost_its_ledgers_disks_is_pointed_to_the_archive() {
     assert!(commits.iter().any(|commit| commit.snapshot() == restored));
     cluster.ends_as_a_plain_run();
 }
+
+fn archive_after(job: &mut Job, step: u32) -> Option<u64> {
+    job.prints(&format!("step {step}:"));
+    let snapshot = job.snapshot_now().snapshot();
+    job.next_where("snapshot_archived", |event| event.snapshot() == snapshot);
+    snapshot
+}
+
+#[test]
+fn a_later_allocation_goes_back_to_an_older_snapshot_of_the_archive_with_its_files() {
+    let plan = || archived_ring().interval("off").options("--archive-keep last=4");
+    let mut job = plan().start();
+    let [dropped, wanted] = [10, 30].map(|step| archive_after(&mut job, step).unwrap());
+    suspend(&mut job);
+    job.next_allocation(&plan().nodes(2));
+    job.next("restore_finished");
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.cutline("node start").exits_with(0);
+    archive_after(&mut job, 90);
+    suspend(&mut job);
+
+    job.next_allocation(&plan().options(&format!("--from {dropped}")));
+    job.wait().exits_with(2).says(&format!("--from can be one of: {wanted}, "));
+    job.next_allocation(&plan().options(&format!("--from {wanted}")));
+    assert_eq!(job.next("restore_finished").snapshot(), Some(wanted));
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_crash_that_repeats_steps_back_through_the_archives_snapshots() {
+    let mut job = archived_ring().interval("off").options("--archive-keep 3 --step-back").start();
+    let [oldest, older, newest] = [10, 30, 50].map(|step| archive_after(&mut job, step));
+    for restored in [newest, newest, older, older, older, oldest] {
+        job.signal_rank(1, Signal::SEGV);
+        assert_eq!(job.next("restore_finished").snapshot(), restored);
+    }
+    job.ends_as_a_plain_run();
+}
+
+#[test]
+fn history_gives_way_to_a_script_unless_settling_is_held_back() {
+    for (options, may_go_back) in [("", false), ("--settle-after 1h", true)] {
+        let plan = || archived_ring().interval("off").options(options);
+        let mut job = plan().start();
+        let old = archive_after(&mut job, 10).unwrap();
+        let mut confirm = job.sandbox.cutline();
+        confirm.args(["confirm", "--now", "--dir", "../state", "--", "true"]);
+        let mut confirm = job.sandbox.spawn(&mut confirm);
+        job.next("snapshot_archived");
+        if !may_go_back {
+            assert!(confirm.wait().unwrap().success());
+        }
+        suspend(&mut job);
+        assert_eq!(confirm.wait().unwrap().success(), !may_go_back);
+        job.next_allocation(&plan().options(&format!("--from {old}")));
+        if may_go_back {
+            job.ends_as_a_plain_run();
+        } else {
+            job.wait().exits_with(65).says("has vouched for later work");
+        }
+    }
+}

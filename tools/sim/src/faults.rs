@@ -223,6 +223,11 @@ impl Group {
         self.oracle.wanted_retreat = Some(snapshot);
     }
 
+    /// The oracle allows no other step back.
+    pub fn expect_step_back(&mut self, snapshot: Epoch) {
+        self.oracle.wanted_retreat = Some(snapshot);
+    }
+
     /// What `cutline snapshot`, `suspend` or `drain` does on this machine.
     pub fn user_request(&mut self, machine: Machine, then: Then) {
         let Some(pid) = self.hardware[machine.0].running else { return };
@@ -230,6 +235,8 @@ impl Group {
             self.process(pid).node.desired_state().map(|desired_state| desired_state.record.last_snapshot)
         {
             self.process(pid).is_shut_down |= then == Then::ShutDown;
+            // It is about what has committed already.
+            let after = if then == Then::Vouch { Epoch(self.committed().0 - 1) } else { after };
             self.report(pid, Report::UserRequest(UserRequest { after, then }));
         }
     }

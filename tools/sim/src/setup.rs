@@ -23,6 +23,8 @@ pub struct Setup {
     pub keep: u32,
     pub from: Option<Epoch>,
     pub has_archive: bool,
+    pub retention: cutline_protocol::Retention,
+    pub steps_back: bool,
     /// Names, addresses and paths as long as on a real cluster, for counting bytes.
     pub has_long_names: bool,
     pub machines_per_rack: usize,
@@ -62,6 +64,8 @@ impl Setup {
             keep: 1,
             from: None,
             has_archive: false,
+            retention: cutline_protocol::Retention { last: 2, hourly: 3, ..Default::default() },
+            steps_back: false,
             has_long_names: false,
             machines_per_rack: 1,
             memory_bytes: 1 << 40,
@@ -144,6 +148,9 @@ impl Setup {
             slack: self.slack,
             new_secret: Default::default(),
             operator_key: Default::default(),
+            vouched: Default::default(),
+            steps_back: self.steps_back,
+            retention: self.retention,
         }
     }
 }

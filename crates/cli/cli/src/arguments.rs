@@ -238,7 +238,7 @@ pub(crate) struct Run {
     #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
     pub(crate) replicas: u32,
     // Lets a job outlive its machines' disks; the gain was not measured. Off because it needs shared storage
-    // for twice the job's state (docs/sizing.md). Turn it on if a run may span allocations. See
+    // for five times the job's state (docs/sizing.md). Turn it on if a run may span allocations. See
     // journal/archive.md.
     /// Shared storage that commits are also copied to, and that a later allocation resumes from
     #[arg(long, value_name = "DIR")]
@@ -249,6 +249,24 @@ pub(crate) struct Run {
     /// How many commits to keep on the nodes
     #[arg(long, default_value_t = 1, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub(crate) keep: u32,
+    // More history outlasts a fault that shows late; the gain was not measured. The default is short because each
+    // snapshot takes up to the job's whole state, and undo records last as long. See journal/archive-history.md.
+    /// Which snapshots the archive keeps, such as last=2,hourly=6,daily=7,weekly=4 [default: last=2,hourly=3, with
+    /// as many last as --keep]
+    #[arg(long, value_name = "RULES", requires = "archive", value_parser = crate::run::retention::parse)]
+    pub(crate) archive_keep: Option<cutline_protocol::Retention>,
+    // Keeps history beside a script that takes settled output; the gain was not measured. Off because that script
+    // then waits up to twice as long, and a model that waits for it too. Turn it on for a long run whose output is
+    // only archived. See journal/archive-history.md.
+    /// Call no output settled or confirmed for this long, so that the job can always go back that far
+    #[arg(long, value_name = "DURATION", requires = "archive", value_parser = parse_duration)]
+    pub(crate) settle_after: Option<Duration>,
+    // Carries a run past a flipped bit that was committed; the gain was not measured. Off because it gives up
+    // commits, in vain if the crash is the program's own. Turn it on for a trusted model that nobody attends. See
+    // journal/archive-history.md.
+    /// If a crash repeats on other machines too, go back to older kept snapshots, one after the other
+    #[arg(long)]
+    pub(crate) step_back: bool,
     // Goes on when the newest commit is damaged, out of reach or not wanted; the gain was not measured. Off
     // because it gives up work, which only the user may decide. See journal/archive.md and
     // journal/bug-028-from-ignored-or-destructive.md.

@@ -32,7 +32,7 @@ struct State {
     settled_point: Epoch,
     oldest_restore_point: Epoch,
     newest_commit: Epoch,
-    /// `None` if the job has no archive.
+    /// The oldest that the archive holds settling back for. `None` if the job has no archive.
     archived: Option<Epoch>,
 }
 
@@ -138,7 +138,8 @@ fn read_state(about: &About) -> anyhow::Result<Option<State>> {
         None => Phase::Stopped,
     };
     let (run, oldest_restore_point) = ((record.job, record.incarnation), record.oldest_restore_point());
-    let (newest_commit, archived) = (record.restore_point(), record.archive.as_ref().map(|it| it.noted));
+    let (newest_commit, archived) =
+        (record.restore_point(), record.archive.as_ref().map(|it| it.held.unwrap_or(it.noted).min(it.noted)));
     Ok(Some(State {
         run,
         phase,

@@ -207,7 +207,7 @@ fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool 
         && match &user_request.then {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
             Then::Vouch => record.settled_point() > user_request.after,
-            Then::Prune => record.older.is_empty(),
+            Then::Prune => !record.has_older(),
             // Granted when the command has returned.
             Then::Suspend | Then::ShutDown => false,
             Then::Drain(node) => {

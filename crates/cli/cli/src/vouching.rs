@@ -1,7 +1,8 @@
 //! Before a script is told that some work is final, no earlier commit may be on offer to `--from`.
 //!
 //! The one that is kept for fear of a deadlock cannot simply be waited out, since the job may be waiting for that script.
-//! So the ledger gives it up. A later allocation knows only the archive, whose note may lag, so that gets a mark.
+//! Nor should the archive's history hold every script up for hours. So the ledger gives them up.
+//! A later allocation knows only the archive, whose note may lag, so that gets a mark.
 
 use crate::job::Job;
 use anyhow::Context;

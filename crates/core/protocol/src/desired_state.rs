@@ -185,7 +185,7 @@ impl DesiredState {
             Then::Suspend | Then::ShutDown => true,
             Then::Vouch => (self.record.settled_point()..self.record.oldest_restore_point())
                 .contains(&user_request.after),
-            Then::Prune => lacks_commit || !self.record.older.is_empty(),
+            Then::Prune => lacks_commit || self.record.has_older(),
             // A drain that cannot be done now must not surprise anybody when a node is added.
             Then::Drain(name) => self.record.hosts.iter().any(|host| host.name == *name) && self.has_spare(),
         }

@@ -190,6 +190,15 @@ impl History {
         }
     }
 
+    /// Work that had been committed is given up too.
+    pub(crate) fn handle_retreat(&mut self, work_ms: u64) {
+        self.redone_ms = self.redone_ms.saturating_add(work_ms);
+        self.outages
+            .back_mut()
+            .into_iter()
+            .for_each(|it| it.redone_ms = it.redone_ms.saturating_add(work_ms));
+    }
+
     pub(crate) fn handle_stop(&mut self, unix_ms: u64, reason: String) {
         self.last_stop = Some(Stop { unix_ms, reason, is_resumed: false });
     }

@@ -92,6 +92,8 @@ pub struct Commit {
     /// One for each block.
     pub pieces: Vec<Piece>,
     pub figures: SnapshotStats,
+    /// For how long the ranks have run to get this far, lost work apart.
+    pub work_ms: u64,
     pub announced: bool,
 }
 
@@ -125,11 +127,15 @@ impl Claim {
     }
 }
 
-/// The times that the user has sent the job back to an older commit.
+/// The times that the job has gone back to an older commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Retreats {
     pub count: u32,
     pub last: Epoch,
+    /// The last that `--from` has named.
+    pub asked: Epoch,
+    /// After `--step-back`, a crash is taken for the same one until a commit has this [`Commit::work_ms`].
+    pub cured_at_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -138,14 +144,18 @@ pub struct Archived {
     pub commit: Option<Commit>,
     /// The one that the archive itself is known to name, which may be the one before.
     pub noted: Epoch,
-    /// An earlier one that stays there, because the newest may hold a deadlock.
-    pub fallback: Option<Commit>,
+    /// The oldest that this note offers.
+    pub oldest_noted: Option<Epoch>,
+    /// Earlier ones that stay there, oldest first: by the [`crate::Retention`], or because the newest may hold a deadlock.
+    pub older: Vec<Commit>,
+    /// Nothing after this one of them is settled.
+    pub held: Option<Epoch>,
 }
 
 impl Archived {
     /// Those whose pieces are there, oldest first.
     pub fn commits(&self) -> impl Iterator<Item = &Commit> {
-        self.fallback.iter().chain(&self.commit)
+        self.older.iter().chain(&self.commit)
     }
 
     pub fn holds(&self, snapshot: Epoch) -> bool {
@@ -202,11 +212,15 @@ impl Record {
     /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's.
     ///
     /// One that is kept for fear of a deadlock does not count. The job may be waiting for a script, which would in turn
-    /// wait for its files to be settled.
+    /// wait for its files to be settled. Nor do the archive's older ones, unless they are held.
     pub fn oldest_restore_point(&self) -> Epoch {
         let fallback = self.stalls.fallback.map(|(snapshot, _)| snapshot);
         let older = self.older.iter().map(|it| it.snapshot).filter(|&it| Some(it) != fallback);
-        self.archive.iter().map(|it| it.noted).chain(older).fold(self.restore_point(), Epoch::min)
+        self.archive
+            .iter()
+            .flat_map(|it| it.held.into_iter().chain([it.noted]))
+            .chain(older)
+            .fold(self.restore_point(), Epoch::min)
     }
 
     /// What came before this snapshot is final. [`crate::Then::Vouch`] brings it up to the oldest restore point.
@@ -216,7 +230,8 @@ impl Record {
 
     /// How far back the undo records must reach, for the sake of `--from`.
     pub fn oldest_kept(&self) -> Epoch {
-        self.all_kept().map(|it| it.snapshot).fold(self.oldest_restore_point(), Epoch::min)
+        let noted = self.archive.iter().filter_map(|it| it.oldest_noted);
+        self.all_kept().map(|it| it.snapshot).chain(noted).fold(self.oldest_restore_point(), Epoch::min)
     }
 
     pub fn committed_piece(&self, block: Block) -> Option<(PieceName, Digest)> {
@@ -230,6 +245,16 @@ impl Record {
         let by_number =
             archived.chain(&self.older).chain(&self.commit).map(|commit| (commit.snapshot, commit));
         BTreeMap::from_iter(by_number).into_values()
+    }
+
+    /// Those that the job can still go back to, oldest first: no script has been told that later work is final.
+    pub fn all_offered(&self) -> impl Iterator<Item = &Commit> {
+        self.all_kept().filter(|commit| commit.snapshot >= self.stalls.vouched)
+    }
+
+    /// Whether there is something for `cutline prune` to drop.
+    pub fn has_older(&self) -> bool {
+        !self.older.is_empty() || self.archive.as_ref().is_some_and(|archive| !archive.older.is_empty())
     }
 
     pub fn kept(&self, snapshot: Epoch) -> Option<&Commit> {
@@ -284,6 +309,13 @@ impl Knowledge {
 
     pub(crate) fn knows_newer_commit(self, record: &Record) -> bool {
         (self.retreats, self.restore_point) > (record.retreats.count, record.restore_point())
+    }
+}
+
+impl Commit {
+    /// For one that is to be had only from the archive.
+    pub(crate) fn forget_holders(&mut self) {
+        self.pieces.iter_mut().for_each(|piece| (piece.holders, piece.former_holders) = Default::default());
     }
 }
 

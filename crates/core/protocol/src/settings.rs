@@ -38,6 +38,11 @@ pub struct Settings {
     pub keep: u32,
     /// Go back to this kept commit.
     pub from: Option<Epoch>,
+    /// Go back to older commits, one after the other, if a crash repeats.
+    pub steps_back: bool,
+    pub retention: crate::Retention,
+    /// What the archive's marks add to that job's [`crate::wait::Stalls::vouched`].
+    pub vouched: (crate::JobId, Epoch),
     pub has_archive: bool,
     /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
     pub heritage: Option<Result<Record, String>>,
@@ -75,7 +80,7 @@ pub enum Interval {
 impl Settings {
     /// See [`Self::from`]. `None` once the job has gone back there.
     pub(crate) fn wanted_retreat(&self, record: &Record) -> Option<Epoch> {
-        self.from.filter(|&snapshot| snapshot != record.retreats.last)
+        self.from.filter(|&snapshot| snapshot != record.retreats.asked)
     }
 
     pub(crate) fn unix_ms(&self, now: Time) -> u64 {

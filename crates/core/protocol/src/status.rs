@@ -41,7 +41,7 @@ pub struct NodeReport {
     pub hang: Option<Hang>,
     pub user_requests: Vec<UserRequest>,
     /// How its share of the last order for the archive has ended.
-    pub archived: Option<(Stamp, Result<(), String>)>,
+    pub archived: Option<(Stamp, Result<(), crate::ArchiveFault>)>,
     /// The commit named by the last note that it wrote in the archive, as coordinator.
     pub noted: Option<Result<Epoch, String>>,
 }
@@ -185,7 +185,7 @@ pub enum Then {
     Drain(NodeName),
     /// Drop the older commits.
     Prune,
-    /// Give up going back to a commit that is kept only for fear of a deadlock. Needs no new commit.
+    /// Give up going back to commits that are kept only as history, or for fear of a deadlock. Needs no new commit.
     Vouch,
     /// The machine that wishes this is being shut down. If most are, that is a batch system's notice, and suspends the job.
     ShutDown,

@@ -70,6 +70,13 @@ pub enum Direction {
     PrintRest,
 }
 
+/// Why a piece has not got into the archive.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub struct ArchiveFault {
+    pub reason: String,
+    pub is_full: bool,
+}
+
 /// Which snapshots a store still needs.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Keep {
@@ -103,7 +110,7 @@ pub enum Report {
     Unreachable(Vec<String>),
     Hang(Option<crate::Hang>),
     UserRequest(UserRequest),
-    Archived(Stamp, Result<(), String>),
+    Archived(Stamp, Result<(), ArchiveFault>),
     NotUnarchived(Incarnation, RunFailure),
     /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
     /// the archived commit that the last one named.

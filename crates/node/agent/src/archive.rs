@@ -70,6 +70,15 @@ impl Classified for ArchiveError {
 }
 
 impl ArchiveError {
+    pub(crate) fn is_full(&self) -> bool {
+        match self {
+            Self::Io(error) => {
+                matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            }
+            other => matches!(other, Self::Store(StoreError::Full { .. })),
+        }
+    }
+
     /// The note is not damaged, so a good copy of it would not help.
     pub fn is_of_other_version(&self) -> bool {
         matches!(self, Self::Note(_, unreadable) if unreadable.class() == ErrorClass::Unsupported)

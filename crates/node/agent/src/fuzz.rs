@@ -45,6 +45,9 @@ impl Obedient {
             slack: Duration::ZERO,
             new_secret: Default::default(),
             operator_key: Default::default(),
+            vouched: Default::default(),
+            steps_back: false,
+            retention: Default::default(),
         };
         let [name, address, channel_address, domain, store] = ["n"; 5].map(String::from);
         let (life, memory_bytes, features) = (AgentInstance { pid: 1, nonce }, 1 << 30, Features::default());

@@ -28,13 +28,15 @@ const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.vers
 /// Also how soon a write that has failed is tried again.
 pub(crate) const RENEW_EVERY: std::time::Duration = std::time::Duration::from_secs(2);
 
-/// About the most that a job's record takes in the ledger.
-pub fn bytes_max(blocks: u32, commits: u32, replicas: u32) -> u64 {
+/// About the most that a job's record takes in the ledger. `archived` counts the commits that only the archive has.
+pub fn bytes_max(blocks: u32, commits: u32, archived: u32, replicas: u32) -> u64 {
     const HISTORY: u64 = 32 << 10;
     const PER_HOST: u64 = 40;
     const PER_PIECE: u64 = 40;
     const PER_COPY: u64 = 6;
-    let per_block = PER_HOST + u64::from(commits) * (PER_PIECE + PER_COPY * u64::from(replicas));
+    let per_block = PER_HOST
+        + u64::from(archived) * PER_PIECE
+        + u64::from(commits) * (PER_PIECE + PER_COPY * u64::from(replicas));
     per_block.saturating_mul(blocks.into()).saturating_add(HISTORY)
 }
 
@@ -397,17 +399,18 @@ mod tests {
             snapshot: Epoch(snapshot),
             pieces: (0..BLOCKS).map(|block| piece(snapshot, block)).collect(),
             figures: Default::default(),
+            work_ms: 0,
             announced: true,
         };
         let mut record = Record::clone(&crate::fuzz::some_records()[0]);
         (record.shape.blocks, record.last_snapshot) = (BLOCKS as u32, Epoch(3));
         record.hosts = (0..BLOCKS).map(|node| Host { name: name(node), life: life(node, 0) }).collect();
         record.suspects = (0..BLOCKS).map(|node| life(node, 1)).collect();
-        record.archive = Some(Archived { commit: Some(commit(1)), noted: Epoch(1), fallback: None });
+        record.archive = Some(Archived { commit: Some(commit(1)), noted: Epoch(1), ..Archived::default() });
         (record.older, record.commit) = (vec![commit(2)], Some(commit(3)));
 
         let (plain, encoded) = (postcard::to_stdvec(&record).unwrap().len() as u64, encode(&record));
-        let foreseen = bytes_max(BLOCKS as u32, 3, 2);
+        let foreseen = bytes_max(BLOCKS as u32, 3, 0, 2);
         println!("{plain} bytes plain, {} packed, {foreseen} foreseen", encoded.len());
         assert!(
             encoded.len() as u64 <= foreseen

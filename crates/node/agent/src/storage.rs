@@ -9,8 +9,8 @@ use crate::yielding::Yielding;
 use cutline_guest::background::step_back;
 use cutline_net::{Connection, Purpose};
 use cutline_protocol::{
-    Block, Classified, CopyFault, CopyOrder, Digest, ErrorClass, Incarnation, JobId, Keep, PieceName, Report,
-    Secret, Stamp,
+    ArchiveFault, Block, Classified, CopyFault, CopyOrder, Digest, ErrorClass, Incarnation, JobId, Keep,
+    PieceName, Report, Secret, Stamp,
 };
 use cutline_store::{Store, StoreError};
 use std::path::Path;
@@ -168,8 +168,11 @@ pub(crate) fn archive(job_context: &JobContext, id: Stamp, pieces: &[(PieceName,
             .try_for_each(|&piece| {
                 archive.put(job_context.job, &job_context.secret, piece, &job_context.storage.store)
             })
-            .map_err(|error| error.to_string()),
-        None => Err(format!("{} was started without --archive", job_context.site.name)),
+            .map_err(|error| ArchiveFault { reason: error.to_string(), is_full: error.is_full() }),
+        None => Err(ArchiveFault {
+            reason: format!("{} was started without --archive", job_context.site.name),
+            is_full: false,
+        }),
     };
     job_context.report(Report::Archived(id, outcome));
 }

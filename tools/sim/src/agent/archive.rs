@@ -4,7 +4,9 @@ use crate::disk::{Content, Disk};
 use crate::group::Pid;
 use crate::ledger::Ledger;
 use crate::{Group, millis, secs};
-use cutline_protocol::{Archived, Digest, Epoch, Incarnation, PieceName, Record, Report, RunFailure, Stamp};
+use cutline_protocol::{
+    ArchiveFault, Archived, Digest, Epoch, Incarnation, PieceName, Record, Report, RunFailure, Stamp,
+};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -45,7 +47,9 @@ impl Group {
     pub(super) fn put_in_archive(&mut self, pid: Pid, id: Stamp, pieces: &[(PieceName, Digest)]) {
         let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
         let outcome = pieces.iter().try_for_each(|&(name, _)| {
-            let content = self.read_piece(pid, name).ok_or("the piece cannot be read")?;
+            let content = self
+                .read_piece(pid, name)
+                .ok_or(ArchiveFault { reason: "the piece cannot be read".into(), is_full: false })?;
             let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
             self.archive.pieces.retain(|other, _| noted.holds(other.snapshot) || !is_obsolete(other));
             self.archive.pieces.insert(name, content);

@@ -1,6 +1,6 @@
 //! Resuming in a later allocation, and going back to an older commit when the user asks: P4 and P18.
 
-use cutline_protocol::{Block, Ending, Epoch, Then};
+use cutline_protocol::{Block, Ending, Epoch, Retention, Then};
 use cutline_sim::{Group, Machine, Setup, secs};
 
 fn archived_job() -> Group {
@@ -46,4 +46,66 @@ fn the_job_goes_back_to_a_kept_commit_when_asked_and_only_once() {
     group.start_all();
     assert_eq!(group.next_restore(), Some(newer));
     group.finish();
+}
+
+fn with_history(last: u32) -> Group {
+    let retention = Retention { last, ..Retention::default() };
+    let mut group = Setup { has_archive: true, steps_back: true, retention, ..Setup::of(3, 1) }.running();
+    group.until(|group| offered(group).len() >= 4);
+    group
+}
+
+fn offered(group: &Group) -> Vec<Epoch> {
+    group.record().iter().flat_map(|record| record.all_offered()).map(|commit| commit.snapshot).collect()
+}
+
+/// Returns before anything has come of the third crash.
+fn crash_thrice(group: &mut Group) {
+    for crashes in 1..=3 {
+        group.signal_a_rank(group.hosts()[1], 11);
+        if crashes < 3 {
+            group.next_restore();
+        }
+    }
+}
+
+#[test]
+fn a_later_allocation_goes_back_to_any_of_the_archives_snapshots() {
+    for age in 1..4 {
+        let mut group = with_history(4);
+        group.user_request(Machine(0), Then::Suspend);
+        assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+        let wanted = *offered(&group).iter().nth_back(age).unwrap();
+        group.ask_to_go_back(wanted);
+        group.move_to_new_allocation();
+        assert_eq!(group.next_restore(), Some(wanted));
+        group.next_commit();
+        group.finish();
+    }
+}
+
+#[test]
+fn a_crash_that_repeats_steps_back_past_the_commits_of_its_own_redone_work_until_none_is_left() {
+    let mut group = with_history(20);
+    for older in offered(&group).into_iter().rev().skip(1) {
+        group.expect_step_back(older);
+        crash_thrice(&mut group);
+        assert_eq!(group.next_restore(), Some(older));
+        group.next_commit();
+        group.next_commit();
+    }
+    crash_thrice(&mut group);
+    assert_eq!(group.endings(), vec![Ending::Finished(139); 4]);
+}
+
+#[test]
+fn no_step_back_undoes_what_a_script_was_told_is_final() {
+    let mut group = with_history(20);
+    group.until(|group| group.record().is_some_and(|it| it.oldest_restore_point() == it.restore_point()));
+    let newest = group.committed();
+    group.user_request(Machine(0), Then::Vouch);
+    group.until(|group| offered(group)[0] == newest);
+    assert_eq!(group.committed(), newest);
+    crash_thrice(&mut group);
+    assert_eq!(group.endings(), vec![Ending::Finished(139); 4]);
 }

@@ -16,10 +16,12 @@ const RECHECK_AFTER: std::time::Duration = std::time::Duration::from_millis(100)
 /// The checks only read, and many of them take a file server's passing error for a missing file. Nobody may be there
 /// to submit the job again, so they are repeated before it is refused.
 pub(super) fn job(run: &Run) -> anyhow::Result<Config> {
-    check_and_configure(run).or_else(|_| {
-        std::thread::sleep(RECHECK_AFTER);
-        check_and_configure(run)
-    })
+    check_and_configure(run)
+        .or_else(|_| {
+            std::thread::sleep(RECHECK_AFTER);
+            check_and_configure(run)
+        })
+        .map(|config| super::retention::choose(config, run))
 }
 
 /// The survivor of two cannot tell the other's death from a cut between them, after which both would go on.
@@ -42,6 +44,14 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
     ensure!(
         run.max_daily_writes.is_none() || run.interval == Interval::Auto,
         "--max-daily-writes works by lengthening the interval, so it needs --interval auto"
+    );
+    ensure!(
+        !(run.step_back && run.output == Output::Committed),
+        "--step-back undoes commits, whose lines --output committed has printed as final; leave one of the two out"
+    );
+    ensure!(
+        !run.step_back || run.keep > 1 || run.archive.is_some(),
+        "--step-back needs older snapshots to go back to; add --archive, or --keep with 2 or more"
     );
     let layout = Layout(
         std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
@@ -76,6 +86,9 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             rerun: cutline_protocol::Rerun { starts_anywhere: run.start_anywhere, ..Default::default() },
             keep: run.keep,
             from: None,
+            steps_back: run.step_back,
+            retention: Default::default(),
+            vouched: Default::default(),
             has_archive: run.archive.is_some(),
             heritage: None,
             last_claim: Default::default(),

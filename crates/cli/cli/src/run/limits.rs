@@ -99,17 +99,25 @@ fn kernel_setting(name: &str) -> Option<u64> {
 
 fn check_record(config: &Config) -> anyhow::Result<()> {
     let settings = &config.settings;
-    // An archive holds one commit and is being given another.
-    let commits = settings.keep.saturating_add(2 * u32::from(settings.has_archive));
-    let bytes = records::bytes_max(settings.shape.blocks, commits, settings.replicas);
-    ensure!(
-        bytes <= records::ETCD_ENTRY_BYTES_MAX || matches!(config.ledger, LedgerChoice::Embedded),
-        "with --keep {} on {} nodes the ledger's record would take {}, which is more than etcd allows; keep fewer",
+    let Some(bytes) = excess_of_record(config) else { return Ok(()) };
+    anyhow::bail!(
+        "with --keep {}{} on {} nodes the ledger's record would take {}, which is more than etcd allows; keep fewer",
         settings.keep,
+        if settings.retention.older_max() > 0 { " and this --archive-keep" } else { "" },
         settings.shape.blocks,
         units::bytes(bytes)
-    );
-    Ok(())
+    )
+}
+
+/// The record's size, if the ledger could not take it.
+pub(super) fn excess_of_record(config: &Config) -> Option<u64> {
+    let settings = &config.settings;
+    // An archive holds one commit and is being given another.
+    let commits = settings.keep.saturating_add(2 * u32::from(settings.has_archive));
+    let bytes =
+        records::bytes_max(settings.shape.blocks, commits, settings.retention.older_max(), settings.replicas);
+    Some(bytes)
+        .filter(|_| bytes > records::ETCD_ENTRY_BYTES_MAX && !matches!(config.ledger, LedgerChoice::Embedded))
 }
 
 /// Takes all that the hard limit allows, and returns that.

@@ -16,6 +16,7 @@ mod programs;
 mod reporter;
 mod rerun;
 mod resume;
+pub(crate) mod retention;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;

@@ -159,19 +159,24 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         }
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
+    if let Some(archive) = config.archive.as_ref().filter(|_| run.step_back || is_going_back(run, known)) {
+        config.settings.vouched = (known.job, crate::vouching::vouched_in(archive, known.job)?);
+    }
     if let Some(Origin::Snapshot(snapshot)) = run.from.filter(|_| is_going_back(run, known)) {
-        let kept: Vec<_> = known.all_kept().map(|commit| commit.snapshot.to_string()).collect();
+        let vouched = known.stalls.vouched.max(config.settings.vouched.1);
+        // One that has been dropped for a script's sake gets that reason too.
+        let is_vouched_away = known.kept(snapshot).is_some() || config.archive.is_some();
+        if let Some(reason) =
+            cutline_protocol::wait::objection_to_retreat(snapshot, vouched).filter(|_| is_vouched_away)
+        {
+            return Err(NotIntact(reason).into());
+        }
+        let offered = known.all_kept().map(|commit| commit.snapshot).filter(|&it| it >= vouched);
         ensure!(
             known.kept(snapshot).is_some(),
             "snapshot {snapshot} was not kept; --from can be one of: {}",
-            kept.join(", ")
+            Vec::from_iter(offered.map(|it| it.to_string())).join(", ")
         );
-        let marked =
-            config.archive.as_ref().map(|it| crate::vouching::vouched_in(it, known.job)).transpose()?;
-        let vouched = known.stalls.vouched.max(marked.unwrap_or_default());
-        if let Some(reason) = cutline_protocol::wait::objection_to_retreat(snapshot, vouched) {
-            return Err(NotIntact(reason).into());
-        }
         if snapshot != known.restore_point() {
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
             let places = config.places_with_key(known.job, &known.secret, "");
@@ -183,7 +188,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         }
         config.settings.from = Some(snapshot);
     } else if let Some(Origin::Snapshot(snapshot)) =
-        run.from.filter(|_| known.retreats.last != known.restore_point())
+        run.from.filter(|_| known.retreats.asked != known.restore_point())
     {
         say!(
             "cutline: the job has gone back to snapshot {snapshot} before, and does so only once, to keep the \
@@ -340,7 +345,7 @@ fn cannot_go_back(snapshot: Epoch, trouble: &str) -> NotIntact {
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
-    matches!(run.from, Some(Origin::Snapshot(snapshot)) if snapshot != known.retreats.last)
+    matches!(run.from, Some(Origin::Snapshot(snapshot)) if snapshot != known.retreats.asked)
         && known.exit_code != Some(0)
 }
 
@@ -401,7 +406,14 @@ fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<Origin>) -> Re
     // The job has run since, and could not say so.
     note.is_suspended &= unnoted.is_none();
     let archived = note.archive.as_ref().map_or(Epoch(0), |archive| archive.snapshot());
-    if archived == newest || from == Some(Origin::Archive) || from == Some(Origin::Snapshot(archived)) {
+    // A `--from` that has been obeyed stays on the command line, and accepts no further loss.
+    let is_archived = |it| {
+        it == archived || (it != note.retreats.asked && note.archive.iter().any(|archive| archive.holds(it)))
+    };
+    if archived == newest
+        || from == Some(Origin::Archive)
+        || matches!(from, Some(Origin::Snapshot(it)) if is_archived(it))
+    {
         return Ok(note);
     }
     let held = if archived == Epoch(0) { "no snapshot".into() } else { format!("snapshot {archived}") };

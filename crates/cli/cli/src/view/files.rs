@@ -60,7 +60,7 @@ fn so_far(job: &Job, config: &Config) -> anyhow::Result<BTreeSet<PathBuf>> {
     let (mut point, further) = (job.record.settled_point(), job.record.oldest_restore_point());
     let mut files = list(point)?;
     if further > point {
-        // The commit from before a wait is given up only for the sake of a file.
+        // The archive's history, and the commit from before a wait, are given up only for the sake of a file.
         let more = list(further)?;
         if more != files && vouching::vouch_in_ledger(job) {
             (point, files) = (further, more);

@@ -4,13 +4,13 @@ use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::{Attempt, Epoch, Record, SnapshotStats};
+use cutline_protocol::{Attempt, Commit, Epoch, Record, SnapshotStats};
 use serde_json::{Value, json};
 use std::time::Duration;
 
 pub(crate) fn list(about: &About) -> anyhow::Result<()> {
     let job = Job::find(about)?;
-    let attempts = &job.record.history.attempts;
+    let attempts = attempts(&job.record);
     if about.json {
         answer!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
         return Ok(());
@@ -18,6 +18,20 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
     answer!("{}", heading());
     attempts.iter().for_each(|attempt| answer!("{}", row(&job.record, attempt)));
     Ok(())
+}
+
+/// Oldest first, with the kept commits that the history no longer has. How long those took is not known.
+pub(super) fn attempts(record: &Record) -> Vec<Attempt> {
+    let recent = &record.history.attempts;
+    let is_forgotten = |commit: &&Commit| recent.front().is_none_or(|first| commit.snapshot < first.snapshot);
+    let recall = |commit: &Commit| Attempt {
+        snapshot: commit.snapshot,
+        started_unix_ms: commit.figures.cuts_unix_us.map_or(0, |(first, _)| first / 1000),
+        duration_ms: 0,
+        outcome: Ok(commit.figures),
+        slowest_node: None,
+    };
+    record.all_kept().filter(is_forgotten).map(recall).chain(recent.iter().cloned()).collect()
 }
 
 pub(super) fn heading() -> String {
@@ -36,13 +50,13 @@ pub(super) fn row(record: &Record, attempt: &Attempt) -> String {
     let cells = [
         snapshot.to_string(),
         units::span(units::age(*started_unix_ms)),
-        units::span(Duration::from_millis(*duration_ms)),
+        if *duration_ms == 0 { "-".into() } else { units::span(Duration::from_millis(*duration_ms)) },
         figure(|figures| format!("{:.1} ms", figures.pause_ms())),
         figure(|figures| figures.slowest_rank.to_string()),
         figure(|figures| format!("{:.1} ms", figures.skew_ms())),
         figure(|figures| units::bytes(figures.state_bytes)),
         figure(|figures| units::bytes(figures.channel_bytes)),
-        copies.map_or("-".into(), |copies| copies.to_string()),
+        copies.filter(|&copies| copies > 0).map_or("-".into(), |copies| copies.to_string()),
         outcome.as_ref().map_or_else(|reason| format!("aborted: {reason}"), |_| fate(record, *snapshot)),
     ];
     columns(if *snapshot == record.restore_point() { '*' } else { ' ' }, cells)
@@ -56,7 +70,9 @@ fn columns(star: char, cells: [String; 10]) -> String {
 
 fn fate(record: &Record, snapshot: Epoch) -> String {
     let fate = match record.kept(snapshot) {
+        _ if record.exit_code == Some(0) => return "committed; no longer needed".into(),
         _ if snapshot == record.restore_point() => "committed; a restore would use this",
+        Some(_) if snapshot < record.stalls.vouched => "committed, but later output has been settled",
         Some(_) => "committed, and kept",
         None => "committed, since replaced",
     };
@@ -64,7 +80,7 @@ fn fate(record: &Record, snapshot: Epoch) -> String {
 }
 
 fn is_archived(record: &Record, snapshot: Epoch) -> bool {
-    record.archive.as_ref().is_some_and(|archive| archive.snapshot() == snapshot)
+    record.archive.as_ref().is_some_and(|archive| archive.holds(snapshot))
 }
 
 fn describe(job: &Job, attempt: &Attempt) -> Value {
@@ -87,7 +103,7 @@ fn describe(job: &Job, attempt: &Attempt) -> Value {
         "snapshot": attempt.snapshot,
         "status": if figures.is_some() { "committed" } else { "aborted" },
         "restore_point": attempt.snapshot == job.record.restore_point(),
-        "kept": commit.is_some(),
+        "kept": commit.is_some() && attempt.snapshot >= job.record.stalls.vouched,
         "archived": is_archived(&job.record, attempt.snapshot),
         "time": attempt.started_unix_ms as f64 / 1e3,
         "duration_ms": attempt.duration_ms,

@@ -23,6 +23,10 @@ pub(super) struct Status<'a> {
     snapshot: Option<Epoch>,
     /// The newest in the archive, if the job has one; 0 while it is empty.
     archived: Option<Epoch>,
+    /// Earlier commits that `--from` can name, oldest first.
+    older: Vec<Epoch>,
+    /// How much more work the newest commit holds than the oldest of those.
+    pub(super) reach_seconds: f64,
     /// Since that snapshot's cut, or since the ranks last started.
     pub(super) unsaved_seconds: f64,
     /// Of the piece that has the fewest, on live nodes.
@@ -111,6 +115,11 @@ impl<'a> Status<'a> {
         };
         let (obstacle, history) = (job.find_obstacle(), &record.history);
         let has_command = job.has_command() || obstacle.is_some();
+        let older = Vec::from_iter(
+            record
+                .all_offered()
+                .filter(|it| it.snapshot < record.restore_point() && record.exit_code != Some(0)),
+        );
         let last_stop = match &history.last_stop {
             _ if record.exit_code == Some(0) => None,
             Some(stop) if has_command || !stop.is_resumed => Some((stop.unix_ms, &*stop.reason)),
@@ -137,6 +146,11 @@ impl<'a> Status<'a> {
             coordinator: live.map(|_| record.coordinator.name.as_str()),
             snapshot: record.commit.as_ref().map(|commit| commit.snapshot),
             archived: record.archive.as_ref().map(Archived::snapshot),
+            reach_seconds: older
+                .first()
+                .zip(record.commit.as_ref())
+                .map_or(0.0, |(oldest, newest)| newest.work_ms.saturating_sub(oldest.work_ms) as f64 / 1e3),
+            older: older.iter().map(|commit| commit.snapshot).collect(),
             unsaved_seconds: units::age(record.history.unsaved_since_unix_ms).as_secs_f64(),
             copies: live
                 .and(record.commit.as_ref())
@@ -219,6 +233,15 @@ impl fmt::Display for Status<'_> {
             Some(Epoch(0)) => writeln!(f, "archive   nothing yet")?,
             Some(snapshot) => writeln!(f, "archive   snapshot {snapshot}")?,
             None => {}
+        }
+        if !self.older.is_empty() {
+            let older = Vec::from_iter(self.older.iter().map(Epoch::to_string));
+            let reach = units::span(Duration::from_secs_f64(self.reach_seconds));
+            writeln!(
+                f,
+                "older     --from can be {}, which is up to {reach} of work earlier",
+                units::some_of(&older, 8)
+            )?;
         }
         writeln!(
             f,

@@ -5,7 +5,7 @@
 //! visible to a later allocation, so the commit before it stays usable until then.
 
 use super::Coordinator;
-use crate::{ArchiveOrder, Epoch, Event, Stamp, Time};
+use crate::{ArchiveOrder, Commit, Epoch, Event, Stamp, Time};
 use std::time::Duration;
 
 /// Shared storage is everybody's, so it is left alone this many times as long as it was used.
@@ -23,6 +23,7 @@ pub(super) struct ArchiveScheduler {
     urgent_failures: u32,
     /// Its pieces are there, and its note is awaited.
     unannounced: Option<Epoch>,
+    has_warned_of_room: bool,
     /// What was last warned of.
     trouble: Option<String>,
 }
@@ -36,7 +37,10 @@ impl Coordinator {
             Some(Err(reason)) if now >= self.archivist.rest_until => return self.archive_failed(now, reason),
             _ => return,
         }
-        self.record.archive.iter_mut().for_each(|archive| archive.noted = archived);
+        if let Some(archive) = self.record.archive.as_mut().filter(|archive| archive.noted != archived) {
+            archive.oldest_noted = archive.commits().map(|commit| commit.snapshot).min();
+            archive.noted = archived;
+        }
         let resumable = self.archivist.unannounced.take().filter(|snapshot| *snapshot == archived);
         self.events.extend(resumable.map(|snapshot| Event::SnapshotArchived { snapshot }));
         // The commit that the job is about to go back to may be the one that this would replace.
@@ -112,23 +116,57 @@ impl Coordinator {
                 return self.archive_failed(now, "a node was lost while it wrote".into());
             };
             match facts.archived.clone().filter(|(id, _)| *id == order.id) {
-                Some((_, Err(reason))) => return self.archive_failed(now, reason),
+                Some((_, Err(fault))) => {
+                    if fault.is_full {
+                        self.give_up_oldest_archived();
+                    }
+                    return self.archive_failed(now, fault.reason);
+                }
                 outcome => is_done &= outcome.is_some(),
             }
         }
         if is_done {
-            let commit = self.record.kept(order.snapshot).cloned();
-            let fallback = self.record.stalls.fallback.map(|(snapshot, _)| snapshot);
-            let last_good = fallback.filter(|&snapshot| snapshot < order.snapshot);
-            if let Some(archive) = &mut self.record.archive {
-                let earlier = [std::mem::replace(&mut archive.commit, commit), archive.fallback.take()];
-                archive.fallback = earlier.into_iter().flatten().find(|it| Some(it.snapshot) <= last_good);
-            }
+            self.add_to_archive(order.snapshot);
             let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
             let (orders_given, unannounced) = (self.archivist.orders_given, Some(order.snapshot));
-            self.archivist =
-                ArchiveScheduler { rest_until, orders_given, unannounced, ..ArchiveScheduler::default() };
+            self.archivist = ArchiveScheduler {
+                rest_until,
+                orders_given,
+                unannounced,
+                has_warned_of_room: self.archivist.has_warned_of_room,
+                ..ArchiveScheduler::default()
+            };
             self.drop_old_commits(self.settings.keep);
+        }
+    }
+
+    /// Makes this commit the archive's newest, and thins the others.
+    fn add_to_archive(&mut self, snapshot: Epoch) {
+        let (commit, stalls) = (self.record.kept(snapshot).cloned(), &self.record.stalls);
+        let Some(archive) = &mut self.record.archive else { return };
+        archive.older.extend(std::mem::replace(&mut archive.commit, commit));
+        archive.older.retain(|commit| commit.snapshot >= stalls.vouched);
+        let (mut kept, held) = self.settings.retention.select(&Vec::from_iter(archive.commits()));
+        let last_good = stalls.fallback.map(|(good, _)| good).filter(|&good| good < snapshot);
+        kept.extend(archive.older.iter().map(|it| it.snapshot).rfind(|&it| Some(it) <= last_good));
+        archive.older.retain(|commit| kept.contains(&commit.snapshot));
+        archive.held = held;
+        // They would only make the record longer.
+        archive.older.iter_mut().for_each(Commit::forget_holders);
+    }
+
+    /// The newest commit matters more than any history. The room is freed by the next try, once the note has changed.
+    fn give_up_oldest_archived(&mut self) {
+        let Some(archive) = self.record.archive.as_mut().filter(|archive| !archive.older.is_empty()) else {
+            return;
+        };
+        let snapshot = archive.older.remove(0).snapshot;
+        let oldest = archive.commits().next().map(|it| it.snapshot);
+        archive.held = archive.held.and(archive.held.max(oldest));
+        // A suspension tries on for as long as that helps.
+        self.archivist.urgent_failures = 0;
+        if !std::mem::replace(&mut self.archivist.has_warned_of_room, true) {
+            self.warn(format!("the archive is full, so it gives up older snapshots, beginning with {snapshot}; see --archive-keep"));
         }
     }
 

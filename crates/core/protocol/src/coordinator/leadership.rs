@@ -36,6 +36,9 @@ impl Coordinator {
         record.term = found.as_ref().map_or(record.term, |found| found.term.max(record.term)).next();
         record.coordinator_address.clone_from(&me.address);
         record.operator_key = settings.operator_key;
+        if settings.vouched.0 == record.job {
+            record.stalls.vouched = record.stalls.vouched.max(settings.vouched.1);
+        }
         if record.is_suspended && roster.is_none() {
             record.resumed_after = record.sequence;
         }
@@ -218,7 +221,7 @@ fn bequeath(mut noted: Record, settings: &Settings, me: &Member) -> Record {
     let mut commit = noted.archive.as_ref().and_then(|archive| archive.commit.clone());
     if let Some(commit) = &mut commit {
         commit.announced = true;
-        commit.pieces.iter_mut().for_each(|piece| (piece.holders, piece.former_holders) = Default::default());
+        commit.forget_holders();
     }
     // With no snapshot to hold it to its blocks, the job is dealt anew.
     if let Some(last) = noted.hosts.last().cloned() {
@@ -227,9 +230,11 @@ fn bequeath(mut noted: Record, settings: &Settings, me: &Member) -> Record {
     // The disks that hold older commits may be here again. They are looked for only if the user asks for one.
     let newest = commit.as_ref().map(|commit| commit.snapshot).filter(|_| settings.from.is_some());
     noted.older.retain(|older| Some(older.snapshot) < newest);
-    let archived_fallback = noted.archive.as_ref().and_then(|archive| archive.fallback.as_ref());
     noted.stalls.fallback =
-        archived_fallback.zip(noted.stalls.fallback).map(|(kept, (_, tally))| (kept.snapshot, tally));
+        noted.stalls.fallback.zip(noted.archive.as_ref()).and_then(|((good, tally), archive)| {
+            let kept = archive.older.iter().rfind(|it| it.snapshot <= good && good < archive.snapshot())?;
+            Some((kept.snapshot, tally))
+        });
     noted.history.begin_outage("the allocation ended");
     Record {
         sequence: 0,

@@ -146,7 +146,7 @@ impl Coordinator {
     }
 
     pub(super) fn refuse(&mut self, now: Time, since: Time, shortage: Shortage) {
-        let kept = self.record.all_kept().map(|commit| commit.snapshot);
+        let kept = self.record.all_offered().map(|commit| commit.snapshot);
         let reason = match (&shortage, kept.filter(|&kept| kept < self.record.restore_point()).last()) {
             (Shortage::Absent { .. } | Shortage::Destroyed { .. }, _) if self.wanted_retreat().is_some() => {
                 format!("{shortage}, or leave --from out; nothing has been given up")

@@ -211,7 +211,8 @@ impl Coordinator {
             }
         };
         self.record.stalls.fallback = self.fallback_for(open.epoch);
-        self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
+        let work_ms = self.work_ms_at(open.started_at);
+        self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, work_ms, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total));
         if std::mem::take(&mut self.is_degraded) {

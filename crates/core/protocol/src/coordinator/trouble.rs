@@ -180,16 +180,31 @@ impl Coordinator {
         *count += 1;
         let reason = format!("rank {rank} died of signal {signal}");
         if *count >= limit {
-            self.warn(format!(
-                "{reason}; that makes {limit} times with no commit in between, \
-                 so the job ends (--retry resumes it)"
-            ));
-            let reason = format!(
+            let crash = format!(
                 "rank {rank} on {} died of {}, {limit} times in a row",
                 host.name,
                 name_signal(signal)
             );
-            self.fail(now, 128 + signal, reason);
+            if self.settings.steps_back && signal != SIGKILL && self.step_back(now, &crash) {
+                return;
+            }
+            let older = self
+                .record
+                .all_offered()
+                .map(|it| it.snapshot)
+                .filter(|&it| it < self.record.restore_point());
+            let advice = match older.last() {
+                _ if self.settings.steps_back && signal != SIGKILL => {
+                    "; no older snapshot is left to step back to".into()
+                }
+                Some(older) => format!(", and --from {older} goes further back"),
+                None => String::new(),
+            };
+            self.warn(format!(
+                "{reason}; that makes {limit} times with no commit in between, \
+                 so the job ends (--retry resumes it{advice})"
+            ));
+            self.fail(now, 128 + signal, crash);
         } else {
             let times = *count;
             self.try_again(now, host, reason, times);
