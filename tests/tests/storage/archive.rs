@@ -57,6 +57,27 @@ fn a_full_archive_holds_up_no_commit_and_catches_up_when_there_is_room() {
 }
 
 #[test]
+fn an_archive_without_room_for_its_history_gives_that_up_for_the_newest_commit() {
+    if !in_namespaces() {
+        return;
+    }
+    let workload = || Workload::new(4, program("storage/ballast"));
+    let sandbox = workload().sandbox();
+    let disk = Disk::at(sandbox.make_folder("archive"));
+    let mut job = archived(workload()).options("--archive-keep 10").start_in(sandbox);
+    job.ranks_start(4);
+    (0..4).for_each(|_| _ = archive_now(&mut job));
+    // Room for notes, and for less than a snapshot.
+    job.sandbox.write("archive/room", vec![1; 1 << 20]);
+    disk.fill();
+    std::fs::remove_file(job.sandbox.path("archive/room")).unwrap();
+
+    let suspended = job.cutline("suspend --json").exits_with(0).json()["snapshot"].as_u64();
+    job.wait().exits_with(75).says("gives up older snapshots");
+    assert_eq!(verify_archive(&job).exits_with(0).json()["snapshot"].as_u64(), suspended);
+}
+
+#[test]
 fn a_suspension_that_a_full_archive_misses_says_so_and_the_older_snapshot_still_gives_the_right_end() {
     if !in_namespaces() {
         return;

@@ -102,6 +102,7 @@ fn a_crash_that_repeats_steps_back_past_the_commits_of_its_own_redone_work_until
 fn no_step_back_undoes_what_a_script_was_told_is_final() {
     let mut group = with_history(20);
     group.until(|group| group.record().is_some_and(|it| it.oldest_restore_point() == it.restore_point()));
+    group.pass(cutline_sim::millis(200));
     let newest = group.committed();
     group.user_request(Machine(0), Then::Vouch);
     group.until(|group| offered(group)[0] == newest);
