@@ -16,3 +16,12 @@ groups:
         expr: cutline_stalled == 1 or increase(cutline_stalls_total[1h]) > 0
         annotations:
           summary: Every rank has waited for a message that did not come. `cutline status` says who waited for whom.
+      - alert: CutlineMachineIsSlow
+        expr: cutline_node_slow{cause!="imbalance",replaced="false"} == 1 and ignoring(node, host, cause, replaced) cutline_running == 1
+        for: 10m
+        annotations:
+          summary: "{{ $labels.host }} has a slow {{ $labels.cause }} and still holds the job up. Is there a spare?"
+      - alert: CutlineMachineWasReplaced
+        expr: cutline_node_slow{replaced="true"} == 1
+        annotations:
+          summary: "{{ $labels.host }} had a slow {{ $labels.cause }} and has used up a spare. It needs repair."

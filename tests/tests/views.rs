@@ -81,8 +81,26 @@ fn prometheus_accepts_the_metrics_and_the_alert_rules() {
     promtool(&["check", "metrics"]).exits_with(0);
     promtool(&["check", "rules", "../alerts.yml"]).exits_with(0);
     for name in rules.split_whitespace().filter(|word| word.starts_with("cutline_")) {
-        assert!(metrics.contains(&format!("\n{name} ")), "a rule uses {name}, which is not served");
+        let name = name.split('{').next().unwrap();
+        assert!(metrics.contains(&format!("# TYPE {name} ")), "a rule uses {name}, which is not served");
     }
+
+    let slow = r#"cutline_node_slow{node="a:1",host="a",cause="disk",replaced="false"}"#;
+    let trial = serde_json::json!({ "rule_files": ["alerts.yml"], "tests": [{
+        "interval": "1m",
+        "input_series": [
+            { "series": slow, "values": "1x20" },
+            { "series": slow.replace("disk", "imbalance"), "values": "1x20" },
+            { "series": "cutline_running", "values": "1x20" },
+        ],
+        "promql_expr_test": [{
+            "expr": r#"count(ALERTS{alertname="CutlineMachineIsSlow",alertstate="firing"})"#,
+            "eval_time": "15m",
+            "exp_samples": [{ "value": 1 }],
+        }],
+    }]});
+    job.sandbox.write("trial.yml", trial.to_string());
+    promtool(&["test", "rules", "../trial.yml"]).exits_with(0);
 }
 
 #[test]
@@ -187,6 +205,7 @@ fn status_says_why_the_run_last_stopped() {
     job.run_again();
     job.next("restore_finished");
     assert!(last_stop(&job).contains("suspended"));
+    assert!(job.cutline("status --json").json()["time_spent"]["between_runs_ms"].as_u64() > Some(0));
 
     job.kill_everything();
     assert!(last_stop(&job).contains("killed"));
@@ -219,4 +238,17 @@ fn stack_and_gdb_find_the_program_in_restored_ranks_and_leave_its_result_alone()
     let frames = job.sandbox.run(gdb.args(advice.rsplit_once(": gdb ").unwrap().1.split_whitespace())).stdout;
     assert!(frames.contains(" main ("), "{frames}");
     job.ends_as_a_plain_run();
+}
+
+#[test]
+fn status_names_the_node_that_a_snapshot_waits_for() {
+    let mut job = Workload::new(4, program("ring")).protected().interval("off").start();
+    job.ranks_start(4);
+    job.signal_rank(3, Signal::STOP);
+    let mut snapshot = job.sandbox.cutline();
+    let mut snapshot = job.sandbox.spawn(snapshot.args(["snapshot", "--dir", "../state"]));
+    let expected = format!("1 of 2 nodes to go; preparing: {}\n", job.node_of(3));
+    job.wait_until("the node's name", |job| job.cutline("status").stdout.contains(&expected));
+    job.signal_rank(3, Signal::CONT);
+    assert!(snapshot.wait().unwrap().success());
 }

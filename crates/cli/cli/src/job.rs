@@ -1,10 +1,11 @@
 //! Finds out how a job stands: from one of its nodes if it is running, and otherwise from the disk.
 
 use crate::arguments::About;
-use crate::nodes::{Contact, NoAnswer, Nodes};
+use crate::nodes::{Contact, Dialer, NoAnswer, Nodes};
 use anyhow::{Context, bail};
+use cutline_agent::control_socket::{Request, View};
 use cutline_agent::{Archive, ArchiveError, Layout, records};
-use cutline_protocol::{Archived, DesiredState, Epoch, Record};
+use cutline_protocol::{Archived, DesiredState, Epoch, Record, SnapshotProgress};
 use std::sync::Arc;
 
 pub(crate) struct Job {
@@ -15,6 +16,8 @@ pub(crate) struct Job {
     pub(crate) live: Option<DesiredState>,
     /// Why none has, if they were dialled.
     pub(crate) no_answer: Option<NoAnswer>,
+    /// Only after [`Self::find_with_progress`].
+    pub(crate) progress: Option<SnapshotProgress>,
     /// The folder is not one that a node runs in.
     pub(crate) is_from_archive: bool,
     /// Why the latest run here could not go on.
@@ -44,6 +47,7 @@ impl Job {
                 nodes,
                 live: Some(visit.desired_state),
                 no_answer: None,
+                progress: None,
                 is_from_archive: true,
                 doubt: None,
             }),
@@ -52,6 +56,17 @@ impl Job {
                 "none of the job's nodes answers, and it has no --archive to tell how it stands; its standard error does"
             ),
         }
+    }
+
+    /// Asks the coordinator about the open snapshot too. The rest is worth showing if that one does not answer.
+    pub(crate) fn find_with_progress(about: &About) -> anyhow::Result<Self> {
+        let job = Self::find(about)?;
+        let ask = |live: &DesiredState| {
+            let coordinator = live.orders.snapshot.and(live.member(live.record.coordinator.life))?;
+            let mut client = Dialer::new(&job.layout, &job.record).call(coordinator).ok()?;
+            client.ask::<View>(&Request::Progress).ok()?.progress
+        };
+        Ok(Self { progress: job.live.as_ref().and_then(ask), ..job })
     }
 
     /// Asks nothing but this machine.
@@ -67,7 +82,7 @@ impl Job {
         let record = here.map_or_else(|| noted(&layout, about).map(Arc::new), Ok)?;
         let doubt =
             cutline_private::read_file(&layout.doubt()).ok().and_then(|it| String::from_utf8(it).ok());
-        Ok(Self { layout, record, nodes, live, no_answer: None, is_from_archive, doubt })
+        Ok(Self { layout, record, nodes, live, no_answer: None, progress: None, is_from_archive, doubt })
     }
 
     /// Whether a `cutline run` is known to be at work on it.

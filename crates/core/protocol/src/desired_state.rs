@@ -113,6 +113,25 @@ pub enum Step {
     Seal,
 }
 
+/// How far the open snapshot has got, as its coordinator knows. It is told only to whoever asks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    pub snapshot: Epoch,
+    pub elapsed: std::time::Duration,
+    /// The hosts that have yet to finish its present step.
+    pub pending: Vec<(NodeName, SnapshotTask)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotTask {
+    Preparing,
+    Cutting,
+    Writing,
+    /// Its piece is written, and is on its way to another node.
+    Copying,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyOrder {
     pub id: CopyId,

@@ -1,6 +1,6 @@
 //! What has happened to a job, for people to read. It lives in the ledger, so it outlives coordinators.
 
-use crate::{EndedJob, Epoch, NodeName, Rank};
+use crate::{EndedJob, Epoch, NodeName, Period, Rank, Trends};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -30,6 +30,9 @@ pub struct History {
     pub attempts: VecDeque<Attempt>,
     pub outages: VecDeque<Outage>,
     pub last_stop: Option<Stop>,
+    /// From the founding until the first ranks ran.
+    pub startup_ms: u64,
+    pub trends: Trends,
     /// The last few jobs that ended on these machines, or in this archive, before this one was founded.
     pub earlier_jobs: Vec<EndedJob>,
 }
@@ -134,6 +137,11 @@ impl SnapshotStats {
         self.pause_us_max as f64 / 1e3
     }
 
+    /// What the snapshot before this one took from the average rank; or, where no rank could be timed, the pause.
+    pub fn cost_ms(self) -> f64 {
+        self.toll.lost_seconds().map_or(self.pause_ms(), |seconds| seconds * 1e3)
+    }
+
     /// Includes the error of the machines' clocks.
     pub fn skew_ms(self) -> f64 {
         self.cuts_unix_us.map_or(0, |(first, last)| last.saturating_sub(first)) as f64 / 1e3
@@ -158,7 +166,17 @@ impl History {
         self.attempts.iter().rev().find_map(|attempt| Some((attempt, *attempt.outcome.as_ref().ok()?)))
     }
 
-    pub(crate) fn add(&mut self, attempt: Attempt) {
+    pub fn add(&mut self, attempt: Attempt) {
+        let news =
+            attempt.outcome.as_ref().map_or(Period { aborts: 1, ..Period::default() }, |figures| Period {
+                commits: 1,
+                duration_ms_max: attempt.duration_ms,
+                pause_us_max: figures.pause_us_max,
+                state_bytes_max: figures.state_bytes,
+                cost_ms: figures.cost_ms() as i64,
+                ..Period::default()
+            });
+        self.trends.add(attempt.started_unix_ms.saturating_sub(self.founded_unix_ms), news);
         match &attempt.outcome {
             Ok(figures) => {
                 self.commits += 1;
@@ -175,7 +193,7 @@ impl History {
     }
 
     /// The ranks stopped when they were last seen to run.
-    pub(crate) fn begin_outage(&mut self, reason: &str) {
+    pub fn begin_outage(&mut self, reason: &str) {
         if self.outages.back().is_none_or(|outage| outage.ended_unix_ms.is_some()) {
             let redone_ms = self.seen_unix_ms.saturating_sub(self.unsaved_since_unix_ms);
             self.redone_ms = self.redone_ms.saturating_add(redone_ms);
@@ -204,7 +222,7 @@ impl History {
     }
 
     /// Call it before [`Self::handle_running`], if the ranks are the first of a command that began at that time.
-    pub(crate) fn handle_new_command(&mut self, unix_ms: u64) {
+    pub fn handle_new_command(&mut self, unix_ms: u64) {
         let Some(outage) = self.outages.back_mut().filter(|outage| outage.ended_unix_ms.is_none()) else {
             return;
         };
@@ -216,10 +234,20 @@ impl History {
         self.last_stop = Some(Stop { is_resumed: true, ..stop });
     }
 
-    pub(crate) fn handle_running(&mut self, unix_ms: u64) {
+    pub fn handle_running(&mut self, unix_ms: u64) {
+        let age_ms = |unix_ms: u64| unix_ms.saturating_sub(self.founded_unix_ms);
         if let Some(outage) = self.outages.back_mut().filter(|outage| outage.ended_unix_ms.is_none()) {
             outage.ended_unix_ms = Some(unix_ms);
             self.down_ms = self.down_ms.saturating_add(unix_ms.saturating_sub(outage.began_unix_ms));
+            let (began_ms, none) = (age_ms(outage.began_unix_ms), Period::default());
+            let (lost_from_ms, command_ms) =
+                (began_ms.saturating_sub(outage.redone_ms), began_ms.saturating_add(outage.between_runs_ms));
+            self.trends.add_span(lost_from_ms..began_ms, |redone_ms| Period { redone_ms, ..none });
+            self.trends.add_span(began_ms..command_ms, |between_runs_ms| Period { between_runs_ms, ..none });
+            self.trends.add_span(began_ms..age_ms(unix_ms), |down_ms| Period { down_ms, ..none });
+        } else if self.unsaved_since_unix_ms == self.founded_unix_ms {
+            self.startup_ms = age_ms(unix_ms);
+            self.trends.add_span(0..self.startup_ms, |down_ms| Period { down_ms, ..Period::default() });
         }
         (self.unsaved_since_unix_ms, self.seen_unix_ms) = (unix_ms, unix_ms);
     }

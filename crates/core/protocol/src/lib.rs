@@ -36,6 +36,7 @@ mod slow_nodes;
 mod status;
 pub mod time;
 mod tree;
+mod trends;
 pub mod wait;
 mod work;
 
@@ -59,4 +60,5 @@ pub use slow_nodes::*;
 pub use status::*;
 pub use time::Time;
 pub use tree::{Down, LinkId, Up};
+pub use trends::{Period, Trends};
 pub use work::*;

@@ -27,6 +27,8 @@ pub enum Request {
     LookAtLedger,
     /// Fills in [`View::stacks`], and nothing else.
     Stacks,
+    /// Likewise [`View::progress`], which only the coordinator knows.
+    Progress,
     #[serde(rename = "Wish")]
     UserRequest(UserRequest),
 }
@@ -41,6 +43,7 @@ pub struct View {
     /// thawed works through old ones.
     pub last_snapshot: Option<cutline_protocol::Epoch>,
     pub stacks: Vec<crate::stacks::RankStack>,
+    pub progress: Option<cutline_protocol::SnapshotProgress>,
 }
 
 /// A listening socket that takes its name away with it.

@@ -245,6 +245,10 @@ impl Driver<'_> {
                 }
                 self.node.handle_report(now, report);
             }
+            Input::Visit(Request::Progress, reply) => {
+                // The visitor may have gone.
+                drop(reply.send(View { progress: self.node.snapshot_progress(now), ..View::default() }));
+            }
             Input::Visit(request, reply) => {
                 let asks_ledger = matches!(request, Request::LookAtLedger);
                 if let Request::UserRequest(user_request) = request {

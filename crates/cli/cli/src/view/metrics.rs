@@ -1,6 +1,6 @@
 //! `cutline metrics`: the job's figures in Prometheus' text format, printed once or served over HTTP.
 
-use super::status::Status;
+use super::status::{Status, word};
 use crate::arguments::About;
 use crate::job::Job;
 use anyhow::anyhow;
@@ -23,7 +23,7 @@ static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 pub(crate) fn run(about: &About, listen: Option<&str>) -> anyhow::Result<()> {
     let Some(address) = listen else {
-        crate::answer::write(render(&Job::find(about)?));
+        crate::answer::write(render(&Job::find_with_progress(about)?));
         return Ok(());
     };
     crate::runtime::block_on(serve(about, address))?
@@ -60,7 +60,7 @@ async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()>
     let turn = TURN.lock().await;
     let rendering = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        Job::find(&about).map(|job| render(&job))
+        Job::find_with_progress(&about).map(|job| render(&job))
     });
     let (status, body) = match rendering.await? {
         Ok(text) => ("200 OK", text),
@@ -74,7 +74,7 @@ async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()>
     caller.write_all(answer.as_bytes()).await
 }
 
-fn render(job: &Job) -> String {
+pub(super) fn render(job: &Job) -> String {
     let (status, history) = (Status::of(job), &job.record.history);
     let (attempt, figures) = history.newest_commit().unzip();
     let figures = figures.unwrap_or_default();
@@ -96,6 +96,31 @@ fn render(job: &Job) -> String {
         ("restores_total", "Restores that finished.", history.restores as f64),
         ("stalled", "Whether every rank waits for a message that does not come.", f64::from(status.stalled)),
         ("stalls_total", "Stalls that outlasted --stall-timeout.", job.record.stalls.count.into()),
+        (
+            "slow_nodes",
+            "Nodes that hold the others up, and still run ranks.",
+            status.slow_nodes.iter().filter(|it| !it.replaced).count() as f64,
+        ),
+        (
+            "open_snapshot_seconds",
+            "For how long the open snapshot has been under way.",
+            status.progress.as_ref().map_or(0.0, |it| it.seconds),
+        ),
+        (
+            "goodput_ratio",
+            "The share of work in the time for which the job has held its machines.",
+            status.goodput,
+        ),
+        (
+            "reach_seconds",
+            "How much work lies between the oldest snapshot on offer and the newest.",
+            status.reach_seconds,
+        ),
+        (
+            "between_runs_seconds_total",
+            "That part of the time without ranks in which the job was queued or stopped.",
+            seconds(history.between_runs_ms),
+        ),
         ("redone_seconds_total", "Work that was done again after restores.", seconds(history.redone_ms)),
         ("down_seconds_total", "Time in which no ranks ran.", seconds(history.down_ms)),
         (
@@ -106,7 +131,7 @@ fn render(job: &Job) -> String {
         (
             "commit_cost_seconds",
             "The compute that the last commit but one took from the average rank.",
-            figures.toll.lost_seconds().unwrap_or(0.0),
+            figures.toll.lost_seconds().unwrap_or(0.0).max(0.0),
         ),
         (
             "commit_written_bytes",
@@ -122,6 +147,13 @@ fn render(job: &Job) -> String {
         let _ = writeln!(
             text,
             "# HELP cutline_{name} {help}\n# TYPE cutline_{name} {kind}\ncutline_{name} {value}"
+        );
+    }
+    text += "# HELP cutline_node_slow A node that holds the others up, or has been replaced for that.\n# TYPE cutline_node_slow gauge\n";
+    for slow in &status.slow_nodes {
+        let (node, host, cause, replaced) = (slow.node, slow.host, word(slow.cause), slow.replaced);
+        text += &format!(
+            "cutline_node_slow{{node={node:?},host={host:?},cause={cause:?},replaced=\"{replaced}\"}} 1\n"
         );
     }
     text += "# HELP cutline_pause_seconds The longest pause of any rank, for each commit.\n# TYPE cutline_pause_seconds histogram\n";

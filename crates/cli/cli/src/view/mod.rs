@@ -1,6 +1,11 @@
 //! The ways of looking at a job. None of them changes anything.
 
+mod charts;
 pub(crate) mod files;
+mod goodput;
+mod hosts;
+#[cfg(test)]
+mod large_job;
 pub(crate) mod metrics;
 pub(crate) mod report;
 pub(crate) mod snapshots;

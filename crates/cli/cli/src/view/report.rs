@@ -1,22 +1,23 @@
 //! `cutline report`: one HTML page that needs nothing else, not even a network.
 
-use super::status::Status;
+use super::goodput::{self, span};
+use super::status::{Status, word};
+use super::{charts, snapshots};
 use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
 use anyhow::Context;
-use cutline_protocol::{Attempt, History, PAUSE_CLASSES_MS};
+use cutline_protocol::{Attempt, History, Outage, Record, SnapshotStats};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 
-const PAUSE_PROMISED_MS: u64 = 100;
-const LAGGARDS_SHOWN: usize = 8;
+/// A table's further rows are folded away.
+const ROWS_SHOWN: usize = 8;
 
 pub(crate) fn write(about: &About, output: &Path) -> anyhow::Result<()> {
-    let page = page(&Job::find(about)?).into_string();
+    let page = page(&Job::find_with_progress(about)?).into_string();
     std::fs::write(output, page)
         .with_context(|| format!("cannot write {}; choose another --output", output.display()))?;
     answer!(
@@ -30,10 +31,16 @@ pub(crate) fn write(about: &About, output: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn page(job: &Job) -> Markup {
+pub(super) fn page(job: &Job) -> Markup {
     let (status, history) = (Status::of(job), &job.record.history);
-    let end_ms =
-        if job.live.is_some() { units::since_unix_epoch().as_millis() as u64 } else { history.seen_unix_ms };
+    let (end_ms, trends) = (goodput::end_unix_ms(job), goodput::trends(job));
+    let tiles = [
+        (if status.stalled { "stalled" } else { status.state }.into(), "state"),
+        (format!("{:.1}%", 100.0 * status.goodput), "goodput so far"),
+        (history.commits.to_string(), "commits"),
+        (history.restores.to_string(), "restores"),
+        (span(status.time_spent.between_runs_ms), "between runs"),
+    ];
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -44,140 +51,116 @@ fn page(job: &Job) -> Markup {
                 style { (PreEscaped(include_str!("report.css"))) }
             }
             body {
-                h1 { "cutline report" }
-                pre { (status) }
-                (where_the_time_went(history, end_ms))
-                (timeline(history, end_ms))
-                .columns { (pauses(history)) (laggards(history)) }
+                h1 { "cutline report" small { (units::date(history.founded_unix_ms)) " to " (units::date(end_ms)) } }
+                .tiles { @for (figure, name) in tiles { div { b { (figure) } (name) } } }
+                pre { @for line in status.to_string().lines() { span { (line) } } }
+                (open_snapshot(&status))
+                (charts::where_the_time_went(&status.time_spent))
+                (charts::whole_run(history, &trends))
+                (charts::snapshot_trends(history, &trends))
+                (charts::timeline(history, end_ms))
+                .columns { (charts::pauses(history)) (laggards(&status, history)) }
+                (slow_machines(&status))
                 (outages(history))
+                (snapshot_table(&status, &job.record))
             }
         }
     }
 }
 
-fn span(ms: u64) -> String {
-    units::span(Duration::from_millis(ms))
-}
-
-fn percent(part: u64, whole: u64) -> String {
-    format!("{:.2}%", 100.0 * part as f64 / whole.max(1) as f64)
-}
-
-fn where_the_time_went(history: &History, end_ms: u64) -> Markup {
-    let total_ms = end_ms.saturating_sub(history.founded_unix_ms);
-    let paused_ms = history.paused_us / 1000;
-    let shares = [
-        ("work", "running", total_ms.saturating_sub(history.redone_ms + history.down_ms + paused_ms)),
-        ("redone", "done again", history.redone_ms),
-        ("down", "down or suspended", history.down_ms),
-        ("commit", "paused", paused_ms),
-    ];
-    html! {
-        section {
-            h2 { "Where " (span(total_ms)) " went" }
-            .bar { @for (class, _, ms) in shares { div class=(class) style={ "width:" (percent(ms, total_ms)) } {} } }
-            .legend { @for (class, name, ms) in shares { span { i class=(class) {} (name) " " b { (percent(ms, total_ms)) } " (" (span(ms)) ")" } } }
-            p { "Running includes the page faults that follow each snapshot, which " code { "cutline bench" } " measures." }
-        }
-    }
-}
-
-fn timeline(history: &History, end_ms: u64) -> Markup {
-    let is_whole = history.attempts.len() as u64 == history.commits + history.aborts;
-    let start_ms = history
-        .attempts
-        .front()
-        .filter(|_| !is_whole)
-        .map_or(history.founded_unix_ms, |first| first.started_unix_ms);
-    let length_ms = end_ms.saturating_sub(start_ms);
-    let mark = |class: &str, from_ms: u64, to_ms: u64, note: String| {
-        let (left, width) = (from_ms.saturating_sub(start_ms), to_ms.saturating_sub(from_ms.max(start_ms)));
-        html! { @if to_ms >= start_ms { div class=(class) title=(note) style={ "left:" (percent(left, length_ms)) ";width:" (percent(width, length_ms)) } {} } }
-    };
-    let snapshot = |Attempt { snapshot, started_unix_ms, duration_ms, outcome, .. }: &Attempt| {
-        let (class, note) = match outcome {
-            Ok(figures) => (
-                "commit",
-                format!("snapshot {snapshot}: {}, pause {:.1} ms", span(*duration_ms), figures.pause_ms()),
-            ),
-            Err(reason) => ("abort", format!("snapshot {snapshot} aborted: {reason}")),
-        };
-        mark(class, *started_unix_ms, started_unix_ms + duration_ms, note)
+fn table<const N: usize>(
+    title: &str,
+    headings: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Markup {
+    let rows = Vec::from_iter(rows);
+    let (first, rest) = rows.split_at(rows.len().min(ROWS_SHOWN));
+    let part = |rows: &[[String; N]]| {
+        html! { .scroll { table { tr { @for heading in headings { th { (heading) } } } @for row in rows { tr { @for cell in row { td { (cell) } } } } } } }
     };
     html! {
         section {
-            h2 { "Timeline" @if !is_whole { " of the last " (history.attempts.len()) " snapshots" } }
-            .lane.work {
-                @for outage in &history.outages {
-                    (mark("redone", outage.began_unix_ms.saturating_sub(outage.redone_ms), outage.began_unix_ms, format!("{} done again", span(outage.redone_ms))))
-                    (mark("down", outage.began_unix_ms, outage.ended_unix_ms.unwrap_or(end_ms), outage.reason.clone()))
-                }
-            }
-            .lane { @for attempt in &history.attempts { (snapshot(attempt)) } }
-            .axis { @for quarter in 0..=4 { span { (span(start_ms.saturating_sub(history.founded_unix_ms) + length_ms * quarter / 4)) } } }
-            .legend { span { i.commit {} "snapshot, from start to commit" } span { i.abort {} "aborted" } }
+            h2 { (title) }
+            @if rows.is_empty() { p { "None." } } @else { (part(first)) }
+            @if !rest.is_empty() { details { summary { (rest.len()) " more" } (part(rest)) } }
         }
     }
 }
 
-fn pauses(history: &History) -> Markup {
-    let most = history.pauses.iter().copied().max().unwrap_or(0);
-    html! {
-        section {
-            h2 { "Longest pause of each commit, ms" }
-            .histogram {
-                @for (class, &count) in history.pauses.iter().enumerate() {
-                    @let bound = PAUSE_CLASSES_MS.get(class).copied();
-                    div.limit[bound == Some(PAUSE_PROMISED_MS)] {
-                        b { @if count > 0 { (count) } }
-                        div class=(if bound.is_some_and(|ms| ms <= PAUSE_PROMISED_MS) { "commit" } else { "down" }) style={ "height:" (percent(count * 3, most * 4)) } {}
-                        span { @match bound { Some(ms) => { "≤" (ms) } None => "more" } }
-                    }
-                }
-            }
-            p { "The dashed line is the " (PAUSE_PROMISED_MS) " ms that is promised." }
-        }
-    }
+fn open_snapshot(status: &Status) -> Markup {
+    let Some(progress) = status.progress.as_ref().filter(|it| !it.pending.is_empty()) else {
+        return html! {};
+    };
+    let ranks = BTreeMap::from_iter(status.nodes.iter().map(|it| (it.node, &it.ranks)));
+    let rows = progress.pending.iter().map(|it| {
+        [
+            it.host.into(),
+            ranks.get(it.node).map_or(String::new(), |it| units::ranges(it).join(", ")),
+            word(it.task),
+        ]
+    });
+    table(&format!("Yet to finish snapshot {}", progress.snapshot), ["host", "ranks", "doing"], rows)
 }
 
-fn laggards(history: &History) -> Markup {
+fn laggards(status: &Status, history: &History) -> Markup {
     let mut delays = BTreeMap::<&str, (u64, u64)>::new();
     for attempt in history.attempts.iter().filter(|attempt| attempt.outcome.is_ok()) {
         if let Some(node) = &attempt.slowest_node {
-            let (count, worst_ms) = delays.entry(node).or_default();
+            let (count, worst_ms) = delays.entry(status.host_names.name(node)).or_default();
             (*count, *worst_ms) = (*count + 1, attempt.duration_ms.max(*worst_ms));
         }
     }
     let mut delays = Vec::from_iter(delays);
     delays.sort_by_key(|&(_, delay)| std::cmp::Reverse(delay));
-    html! {
-        section {
-            h2 { "Machines that commits waited for" }
-            table {
-                tr { th { "node" } th { "times last" } th { "slowest commit" } }
-                @for (node, (count, worst_ms)) in delays.iter().take(LAGGARDS_SHOWN) { tr { td { (node) } td { (count) } td { (span(*worst_ms)) } } }
-            }
-        }
-    }
+    let rows =
+        delays.into_iter().map(|(host, (count, worst_ms))| [host.into(), count.to_string(), span(worst_ms)]);
+    table("Machines that recent commits waited for", ["host", "times last", "slowest commit"], rows)
+}
+
+fn slow_machines(status: &Status) -> Markup {
+    let rows = status.slow_nodes.iter().map(|it| {
+        let fate = if it.replaced { "replaced" } else { "still at work" };
+        [units::date((it.since * 1e3) as u64), it.host.into(), word(it.cause), it.reason.into(), fate.into()]
+    });
+    table("Slow machines", ["since", "host", "cause", "evidence", "now"], rows)
 }
 
 fn outages(history: &History) -> Markup {
-    html! {
-        section {
-            h2 { "Failures and restores" }
-            @if history.outages.is_empty() { p { "None." } } @else {
-                table {
-                    tr { th { "after" } th { "why" } th { "down for" } th { "done again" } }
-                    @for outage in &history.outages {
-                        tr {
-                            td { (span(outage.began_unix_ms.saturating_sub(history.founded_unix_ms))) }
-                            td { (outage.reason) }
-                            td { (outage.ended_unix_ms.map_or("still".into(), |ended| span(ended.saturating_sub(outage.began_unix_ms)))) }
-                            td { (span(outage.redone_ms)) }
-                        }
-                    }
-                }
-            }
-        }
-    }
+    let row = |it: &Outage| {
+        let down =
+            |ended: u64| span(ended.saturating_sub(it.began_unix_ms).saturating_sub(it.between_runs_ms));
+        let queued = if it.between_runs_ms > 0 { span(it.between_runs_ms) } else { "-".into() };
+        [
+            units::date(it.began_unix_ms),
+            it.reason.clone(),
+            it.ended_unix_ms.map_or("still".into(), down),
+            queued,
+            span(it.redone_ms),
+        ]
+    };
+    let headings = ["when", "why", "down for", "between runs", "done again"];
+    table("Failures and restores, newest first", headings, history.outages.iter().rev().map(row))
+}
+
+/// Those that are kept come first.
+fn snapshot_table(status: &Status, record: &Record) -> Markup {
+    let mut attempts = snapshots::attempts(record);
+    attempts.sort_by_key(|it| std::cmp::Reverse((record.kept(it.snapshot).is_some(), it.snapshot)));
+    let row = |it: &Attempt| {
+        let figure = |show: fn(&SnapshotStats) -> String| it.outcome.as_ref().map_or("-".into(), show);
+        [
+            it.snapshot.to_string(),
+            units::date(it.started_unix_ms),
+            if it.duration_ms > 0 { span(it.duration_ms) } else { "-".into() },
+            figure(|it| format!("{:.1} ms", it.pause_ms())),
+            figure(|it| units::bytes(it.state_bytes)),
+            it.slowest_node.as_ref().map_or("-", |node| status.host_names.name(node)).into(),
+            snapshots::outcome(record, it),
+        ]
+    };
+    table(
+        "Kept and recent snapshots",
+        ["snapshot", "begun", "took", "pause", "size", "last host", "outcome"],
+        attempts.iter().map(row),
+    )
 }

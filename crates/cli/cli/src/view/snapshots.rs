@@ -15,8 +15,8 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
         answer!("{}", Value::from_iter(attempts.iter().map(|attempt| describe(&job, attempt))));
         return Ok(());
     }
-    answer!("{}", heading());
-    attempts.iter().for_each(|attempt| answer!("{}", row(&job.record, attempt)));
+    answer!("{}", heading(true));
+    attempts.iter().for_each(|attempt| answer!("{}", row(&job.record, attempt, true)));
     Ok(())
 }
 
@@ -34,15 +34,16 @@ pub(super) fn attempts(record: &Record) -> Vec<Attempt> {
     record.all_kept().filter(is_forgotten).map(recall).chain(recent.iter().cloned()).collect()
 }
 
-pub(super) fn heading() -> String {
+pub(super) fn heading(is_wide: bool) -> String {
     columns(
+        is_wide,
         ' ',
         ["snapshot", "age", "took", "pause", "of rank", "skew", "state", "in flight", "copies", "outcome"]
             .map(String::from),
     )
 }
 
-pub(super) fn row(record: &Record, attempt: &Attempt) -> String {
+pub(super) fn row(record: &Record, attempt: &Attempt, is_wide: bool) -> String {
     let Attempt { snapshot, started_unix_ms, duration_ms, outcome, .. } = attempt;
     let figure = |show: fn(&SnapshotStats) -> String| outcome.as_ref().map_or("-".into(), show);
     let copies =
@@ -57,18 +58,27 @@ pub(super) fn row(record: &Record, attempt: &Attempt) -> String {
         figure(|figures| units::bytes(figures.state_bytes)),
         figure(|figures| units::bytes(figures.channel_bytes)),
         copies.filter(|&copies| copies > 0).map_or("-".into(), |copies| copies.to_string()),
-        outcome.as_ref().map_or_else(|reason| format!("aborted: {reason}"), |_| fate(record, *snapshot)),
+        self::outcome(record, attempt),
     ];
-    columns(if *snapshot == record.restore_point() { '*' } else { ' ' }, cells)
+    columns(is_wide, if *snapshot == record.restore_point() { '*' } else { ' ' }, cells)
 }
 
-fn columns(star: char, cells: [String; 10]) -> String {
-    let cells =
-        cells.iter().zip([8, 9, 8, 8, 7, 8, 9, 9, 6, 0]).map(|(cell, width)| format!(" {cell:>width$}"));
+/// A narrow table does without the slowest rank and the skew.
+fn columns(is_wide: bool, star: char, cells: [String; 10]) -> String {
+    let cells = cells
+        .iter()
+        .zip([8, 9, 8, 8, 7, 8, 9, 9, 6, 0])
+        .enumerate()
+        .filter(|(index, _)| is_wide || ![4, 5].contains(index))
+        .map(|(_, (cell, width))| format!(" {cell:>width$}"));
     format!("{star}{}", String::from_iter(cells))
 }
 
-fn fate(record: &Record, snapshot: Epoch) -> String {
+pub(super) fn outcome(record: &Record, attempt: &Attempt) -> String {
+    let snapshot = match &attempt.outcome {
+        Ok(_) => attempt.snapshot,
+        Err(reason) => return format!("aborted: {reason}"),
+    };
     let fate = match record.kept(snapshot) {
         _ if record.exit_code == Some(0) => return "committed; no longer needed".into(),
         _ if snapshot == record.restore_point() => "committed; a restore would use this",

@@ -1,14 +1,19 @@
 //! `cutline status`: is my run safe, and how much would I lose right now?
 
+use super::goodput::TimeSpent;
+use super::hosts::HostNames;
 use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
 use cutline_agent::is_in_memory;
-use cutline_protocol::{Archived, Ending, Epoch, Member, Outage, Rank, Stage};
+use cutline_protocol::{Archived, Ending, Epoch, Member, Rank, SlowCause, SlowState, SnapshotTask, Stage};
 use serde::Serialize;
 use std::fmt;
 use std::time::Duration;
+
+/// Of the nodes that are slow, or that a snapshot waits for.
+const NAMED_MAX: usize = 3;
 
 #[derive(Serialize)]
 pub(super) struct Status<'a> {
@@ -45,7 +50,41 @@ pub(super) struct Status<'a> {
     last_stall: Option<LastStall<'a>>,
     /// Why the last `cutline run` that has ended did so, unless the job has succeeded.
     last_stop: Option<LastStop<'a>>,
+    pub(super) progress: Option<Progress<'a>>,
+    pub(super) slow_nodes: Vec<Slow<'a>>,
+    /// The share of work in the time for which the job has held its machines.
+    pub(super) goodput: f64,
+    pub(super) time_spent: TimeSpent,
     pub(super) nodes: Vec<NodeStatus<'a>>,
+    #[serde(skip)]
+    pub(super) host_names: HostNames<'a>,
+}
+
+/// Of the open snapshot.
+#[derive(Serialize)]
+pub(super) struct Progress<'a> {
+    pub(super) snapshot: Epoch,
+    pub(super) seconds: f64,
+    /// The nodes that have yet to finish its present step, those that are furthest behind first.
+    pub(super) pending: Vec<Pending<'a>>,
+}
+
+#[derive(Serialize)]
+pub(super) struct Pending<'a> {
+    pub(super) node: &'a str,
+    pub(super) host: &'a str,
+    pub(super) task: SnapshotTask,
+}
+
+#[derive(Serialize)]
+pub(super) struct Slow<'a> {
+    pub(super) node: &'a str,
+    pub(super) host: &'a str,
+    pub(super) cause: SlowCause,
+    pub(super) reason: &'a str,
+    pub(super) since: f64,
+    /// Its ranks have been moved away.
+    pub(super) replaced: bool,
 }
 
 #[derive(Serialize)]
@@ -83,7 +122,7 @@ pub(super) struct NodeStatus<'a> {
 
 /// Returns the exit code that the job has, or that of one which is yet to be resumed.
 pub(crate) fn show(about: &About) -> anyhow::Result<i32> {
-    let job = Job::find(about)?;
+    let job = Job::find_with_progress(about)?;
     let status = Status::of(&job);
     if about.json {
         answer!("{}", serde_json::to_string(&status)?);
@@ -120,6 +159,26 @@ impl<'a> Status<'a> {
                 .all_offered()
                 .filter(|it| it.snapshot < record.restore_point() && record.exit_code != Some(0)),
         );
+        let (host_names, time_spent) = (HostNames::of(job), TimeSpent::of(job));
+        let progress = job.progress.as_ref().map(|progress| {
+            let pending = progress.pending.iter().map(|(node, task)| Pending {
+                node,
+                host: host_names.name(node),
+                task: *task,
+            });
+            let mut pending = Vec::from_iter(pending);
+            pending.sort_by_key(|it| (it.task, it.host.len(), it.host));
+            Progress { snapshot: progress.snapshot, seconds: progress.elapsed.as_secs_f64(), pending }
+        });
+        let mut slow_nodes = Vec::from_iter(record.slow_nodes.iter().map(|it| Slow {
+            node: &it.node,
+            host: host_names.name(&it.node),
+            cause: it.cause,
+            reason: &it.reason,
+            since: it.since_unix_ms as f64 / 1e3,
+            replaced: matches!(it.state, SlowState::Replaced(_)),
+        }));
+        slow_nodes.sort_by_key(|it| (it.replaced, it.cause));
         let last_stop = match &history.last_stop {
             _ if record.exit_code == Some(0) => None,
             Some(stop) if has_command || !stop.is_resumed => Some((stop.unix_ms, &*stop.reason)),
@@ -151,7 +210,11 @@ impl<'a> Status<'a> {
                 .zip(record.commit.as_ref())
                 .map_or(0.0, |(oldest, newest)| newest.work_ms.saturating_sub(oldest.work_ms) as f64 / 1e3),
             older: older.iter().map(|commit| commit.snapshot).collect(),
-            unsaved_seconds: units::age(record.history.unsaved_since_unix_ms).as_secs_f64(),
+            unsaved_seconds: if record.may_be_running() {
+                units::age(history.unsaved_since_unix_ms).as_secs_f64()
+            } else {
+                0.0
+            },
             copies: live
                 .and(record.commit.as_ref())
                 .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
@@ -171,6 +234,11 @@ impl<'a> Status<'a> {
                 waits: &it.waits,
             }),
             nodes: roster.iter().map(node).collect(),
+            progress,
+            slow_nodes,
+            goodput: time_spent.share(time_spent.work_ms),
+            time_spent,
+            host_names,
         }
     }
 
@@ -218,6 +286,30 @@ impl fmt::Display for Status<'_> {
         if self.in_memory && self.exit_code != Some(0) {
             writeln!(f, "          in memory: a commit survives the loss of a machine, but NOT A POWER CUT")?;
         }
+        if let Some(Progress { snapshot, seconds, pending }) = &self.progress {
+            let ([working, ..], elapsed) =
+                (self.count_nodes(), units::span(Duration::from_secs_f64(*seconds)));
+            let describe = |same: &[Pending]| {
+                let hosts = Vec::from_iter(same.iter().map(|it| it.host));
+                format!("; {}: {}", word(same[0].task), units::some_of(&hosts, NAMED_MAX))
+            };
+            let tasks = String::from_iter(pending.chunk_by(|a, b| a.task == b.task).map(describe));
+            writeln!(
+                f,
+                "saving    snapshot {snapshot} for {elapsed}, {} of {working} nodes to go{tasks}",
+                pending.len()
+            )?;
+        }
+        for Slow { host, reason, since, replaced, .. } in self.slow_nodes.iter().take(NAMED_MAX) {
+            let (age, verdict) = (
+                units::span(units::age((since * 1e3) as u64)),
+                if *replaced { "was a slow machine, and is replaced" } else { "holds the others up" },
+            );
+            writeln!(f, "slow      {host} {verdict}: {reason} (named {age} ago)")?;
+        }
+        if let more @ 1.. = self.slow_nodes.len().saturating_sub(NAMED_MAX) {
+            writeln!(f, "          and {more} more, which --json and `cutline report` list")?;
+        }
         if let Some(SnapshotWaiting { snapshot, node, rank, reason }) = &self.snapshot_waiting {
             writeln!(f, "waiting   snapshot {snapshot} is waiting for rank {rank} on {node}: {reason}")?;
         }
@@ -248,22 +340,15 @@ impl fmt::Display for Status<'_> {
             "history   {} commits, {} aborts, {} restores",
             self.commits, self.aborts, self.restores
         )?;
-        let Some(coordinator) = self.coordinator else { return Ok(()) };
+        writeln!(f, "goodput   {}", self.time_spent)?;
+        let Some(coordinator) = self.coordinator.map(|it| self.host_names.name(it)) else { return Ok(()) };
         let [working, spares, drained] = self.count_nodes();
         let drained = if drained == 0 { String::new() } else { format!(", {drained} drained") };
         writeln!(f, "nodes     {working} working, {spares} spare{drained}; {coordinator} coordinates")
     }
 }
 
-pub(super) fn describe_outage(outage: &Outage) -> String {
-    let (ago, redone) =
-        (units::span(units::age(outage.began_unix_ms)), units::span(Duration::from_millis(outage.redone_ms)));
-    let down = |ended: u64| {
-        format!("down for {}", units::span(Duration::from_millis(ended.saturating_sub(outage.began_unix_ms))))
-    };
-    format!(
-        "{ago} ago: {}; {}, {redone} done again",
-        outage.reason,
-        outage.ended_unix_ms.map_or("still down".into(), down)
-    )
+/// As it is spelt in JSON.
+pub(super) fn word(variant: impl Serialize) -> String {
+    serde_json::to_value(variant).ok().and_then(|it| it.as_str().map(String::from)).unwrap_or_default()
 }

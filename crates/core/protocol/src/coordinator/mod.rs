@@ -18,6 +18,7 @@ mod patience;
 mod phase;
 mod placement;
 mod planner;
+mod progress;
 mod redundancy;
 mod restore;
 mod schedule;

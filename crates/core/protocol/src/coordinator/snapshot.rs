@@ -20,7 +20,7 @@ const STRAGGLER_MIN: Duration = Duration::from_secs(5);
 pub(super) struct OpenSnapshot {
     pub(super) epoch: Epoch,
     pub(super) step: Step,
-    started_at: Time,
+    pub(super) started_at: Time,
     /// How long the faster half of its pieces took to be copied, which tells a straggler from a big job.
     half_copied_after: Option<Duration>,
     /// The host that the commit was last seen to wait for.

@@ -106,6 +106,11 @@ impl Node {
         self.coordinator.as_ref().is_some_and(Coordinator::is_in_leadership)
     }
 
+    /// `None` unless this node coordinates, and a snapshot is open.
+    pub fn snapshot_progress(&self, now: Time) -> Option<crate::SnapshotProgress> {
+        self.coordinator.as_ref()?.snapshot_progress(now)
+    }
+
     /// True while a coordinator's heartbeat is coming through.
     pub fn is_led(&self, now: Time) -> bool {
         self.branch.uplink.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE / 2)
