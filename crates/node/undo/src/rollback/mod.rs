@@ -601,6 +601,8 @@ fn pin_again(
 
 /// An earlier epoch's copy of a file may hold bytes that only the records which are now void could put right.
 fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<FileId>) -> io::Result<()> {
+    // With a long history there is one in each of hundreds of epochs, and a sync after each would wait for the disk each time.
+    let mut directories = BTreeSet::new();
     for records in earlier {
         for copy in restored
             .iter()
@@ -609,11 +611,11 @@ fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<Fi
             .map(|file| records.copy_path(*file))
         {
             if disk::unless_absent(std::fs::remove_file(&copy))?.is_some() {
-                disk::sync(disk::parent(&copy))?;
+                directories.insert(disk::parent(&copy).to_owned());
             }
         }
     }
-    Ok(())
+    disk::sync_all(&directories, &mut disk::WholeDisks::default())
 }
 
 /// Completes the plans, and returns the verdicts on the files that are not simply the job's own.
