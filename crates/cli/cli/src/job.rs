@@ -64,7 +64,7 @@ impl Job {
         let ask = |live: &DesiredState| {
             let coordinator = live.orders.snapshot.and(live.member(live.record.coordinator.life))?;
             let mut client = Dialer::new(&job.layout, &job.record).call(coordinator).ok()?;
-            client.ask::<View>(&Request::Progress).ok()?.progress
+            client.ask::<View>(&Request::Progress).ok()?.progress.map(|it| *it)
         };
         Ok(Self { progress: job.live.as_ref().and_then(ask), ..job })
     }

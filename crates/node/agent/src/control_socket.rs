@@ -43,7 +43,7 @@ pub struct View {
     /// thawed works through old ones.
     pub last_snapshot: Option<cutline_protocol::Epoch>,
     pub stacks: Vec<crate::stacks::RankStack>,
-    pub progress: Option<cutline_protocol::SnapshotProgress>,
+    pub progress: Option<Box<cutline_protocol::SnapshotProgress>>,
 }
 
 /// A listening socket that takes its name away with it.

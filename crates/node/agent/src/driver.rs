@@ -247,7 +247,10 @@ impl Driver<'_> {
             }
             Input::Visit(Request::Progress, reply) => {
                 // The visitor may have gone.
-                drop(reply.send(View { progress: self.node.snapshot_progress(now), ..View::default() }));
+                drop(reply.send(View {
+                    progress: self.node.snapshot_progress(now).map(Box::new),
+                    ..View::default()
+                }));
             }
             Input::Visit(request, reply) => {
                 let asks_ledger = matches!(request, Request::LookAtLedger);

@@ -31,7 +31,7 @@ fn three_weeks() -> History {
         }
         let noise = xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes());
         let figures = SnapshotStats {
-            pause_us_max: 8000 + noise % 9000 + if noise % 900 == 0 { 60_000 } else { 0 },
+            pause_us_max: 8000 + noise % 9000 + if noise.is_multiple_of(900) { 60_000 } else { 0 },
             state_bytes: (7000 + number / 8) * 1_000_000_000,
             toll: SnapshotCost { lost_ms: (900 + noise % 600) as i64, ranks_timed: 1, written_bytes_max: 0 },
             ..SnapshotStats::default()
