@@ -11,6 +11,7 @@ use std::time::Duration;
 /// Shared storage is everybody's, so it is left alone this many times as long as it was used.
 const REST_FACTOR: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+const URGENT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A suspension does not wait for an archive that has failed this often since it was asked for.
 const FAILURES_MAX: u32 = 3;
 
@@ -24,6 +25,8 @@ pub(super) struct ArchiveScheduler {
     /// Its pieces are there, and its note is awaited.
     unannounced: Option<Epoch>,
     has_warned_of_room: bool,
+    /// A snapshot has been given up for its room. No courier may delete it until the note has been written.
+    freeing_until: Time,
     /// What was last warned of.
     trouble: Option<String>,
 }
@@ -45,7 +48,7 @@ impl Coordinator {
         self.events.extend(resumable.map(|snapshot| Event::SnapshotArchived { snapshot }));
         // The commit that the job is about to go back to may be the one that this would replace.
         let is_due = (now >= self.archivist.rest_until && self.wanted_retreat().is_none())
-            || self.is_suspension_wished();
+            || (self.is_suspension_wished() && now >= self.archivist.freeing_until);
         match self.archivist.order.clone() {
             Some(order) => self.follow_archiving(now, &order),
             None if is_due && archived < self.record.restore_point() => self.order_archiving(now),
@@ -118,7 +121,7 @@ impl Coordinator {
             match facts.archived.clone().filter(|(id, _)| *id == order.id) {
                 Some((_, Err(fault))) => {
                     if fault.is_full {
-                        self.give_up_oldest_archived();
+                        self.give_up_oldest_archived(now);
                     }
                     return self.archive_failed(now, fault.reason);
                 }
@@ -156,7 +159,7 @@ impl Coordinator {
     }
 
     /// The newest commit matters more than any history. The room is freed by the next try, once the note has changed.
-    fn give_up_oldest_archived(&mut self) {
+    fn give_up_oldest_archived(&mut self, now: Time) {
         let Some(archive) = self.record.archive.as_mut().filter(|archive| !archive.older.is_empty()) else {
             return;
         };
@@ -164,7 +167,7 @@ impl Coordinator {
         let oldest = archive.commits().next().map(|it| it.snapshot);
         archive.held = archive.held.and(archive.held.max(oldest));
         // A suspension tries on for as long as that helps.
-        self.archivist.urgent_failures = 0;
+        (self.archivist.urgent_failures, self.archivist.freeing_until) = (0, now + URGENT_RETRY_AFTER);
         if !std::mem::replace(&mut self.archivist.has_warned_of_room, true) {
             self.warn(format!("the archive is full, so it gives up older snapshots, beginning with {snapshot}; see --archive-keep"));
         }
@@ -174,7 +177,7 @@ impl Coordinator {
         let is_urgent = self.is_suspension_wished();
         self.archivist.order = None;
         self.archivist.urgent_failures += u32::from(is_urgent);
-        self.archivist.rest_until = now + if is_urgent { RETRY_AFTER / 10 } else { RETRY_AFTER };
+        self.archivist.rest_until = now + if is_urgent { URGENT_RETRY_AFTER } else { RETRY_AFTER };
         if self.archivist.trouble.replace(reason.clone()).as_ref() != Some(&reason) {
             self.warn(format!("the archive is not being brought up to date: {reason}"));
         }

@@ -601,7 +601,8 @@ fn pin_again(
 
 /// An earlier epoch's copy of a file may hold bytes that only the records which are now void could put right.
 fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<FileId>) -> io::Result<()> {
-    // With a long history there is one in each of hundreds of epochs, and a sync after each would wait for the disk each time.
+    // With a long history there is one in each of hundreds of epochs, and each sync waits for the disk.
+    const FEW: usize = 16;
     let mut directories = BTreeSet::new();
     for records in earlier {
         for copy in restored
@@ -615,7 +616,9 @@ fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<Fi
             }
         }
     }
-    disk::sync_all(&directories, &mut disk::WholeDisks::default())
+    let mut disks = disk::WholeDisks::default();
+    let is_few = directories.len() <= FEW;
+    directories.iter().try_for_each(|it| if is_few { disk::sync(it) } else { disks.sync_around(it) })
 }
 
 /// Completes the plans, and returns the verdicts on the files that are not simply the job's own.
