@@ -117,6 +117,25 @@ pub enum Step {
     Seal,
 }
 
+/// How far the open snapshot has got, as its coordinator knows. It is told only to whoever asks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    pub snapshot: Epoch,
+    pub elapsed: std::time::Duration,
+    /// The hosts that have yet to finish its present step.
+    pub pending: Vec<(NodeName, SnapshotTask)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SnapshotTask {
+    Preparing,
+    Cutting,
+    Writing,
+    /// Its piece is written, and is on its way to another node.
+    Copying,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyOrder {
     pub id: CopyId,
@@ -189,7 +208,7 @@ impl DesiredState {
             Then::Suspend | Then::ShutDown => true,
             Then::Vouch => (self.record.settled_point()..self.record.oldest_restore_point())
                 .contains(&user_request.after),
-            Then::Prune => lacks_commit || !self.record.older.is_empty(),
+            Then::Prune => lacks_commit || self.record.has_older(),
             // A drain that cannot be done now must not surprise anybody when a node is added.
             Then::Drain(name) => self.record.hosts.iter().any(|host| host.name == *name) && self.has_spare(),
         }

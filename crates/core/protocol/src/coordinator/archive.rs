@@ -5,12 +5,13 @@
 //! visible to a later allocation, so the commit before it stays usable until then.
 
 use super::Coordinator;
-use crate::{ArchiveOrder, Epoch, Event, Stamp, Time};
+use crate::{ArchiveOrder, Commit, Epoch, Event, Stamp, Time};
 use std::time::Duration;
 
 /// Shared storage is everybody's, so it is left alone this many times as long as it was used.
 const REST_FACTOR: u32 = 3;
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+const URGENT_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A suspension does not wait for an archive that has failed this often since it was asked for.
 const FAILURES_MAX: u32 = 3;
 
@@ -23,6 +24,9 @@ pub(super) struct ArchiveScheduler {
     urgent_failures: u32,
     /// Its pieces are there, and its note is awaited.
     unannounced: Option<Epoch>,
+    has_warned_of_room: bool,
+    /// A snapshot has been given up for its room. No courier may delete it until the note has been written.
+    freeing_until: Time,
     /// What was last warned of.
     trouble: Option<String>,
 }
@@ -36,12 +40,15 @@ impl Coordinator {
             Some(Err(reason)) if now >= self.archivist.rest_until => return self.archive_failed(now, reason),
             _ => return,
         }
-        self.record.archive.iter_mut().for_each(|archive| archive.noted = archived);
+        if let Some(archive) = self.record.archive.as_mut().filter(|archive| archive.noted != archived) {
+            archive.oldest_noted = archive.commits().map(|commit| commit.snapshot).min();
+            archive.noted = archived;
+        }
         let resumable = self.archivist.unannounced.take().filter(|snapshot| *snapshot == archived);
         self.events.extend(resumable.map(|snapshot| Event::SnapshotArchived { snapshot }));
         // The commit that the job is about to go back to may be the one that this would replace.
         let is_due = (now >= self.archivist.rest_until && self.wanted_retreat().is_none())
-            || self.is_suspension_wished();
+            || (self.is_suspension_wished() && now >= self.archivist.freeing_until);
         match self.archivist.order.clone() {
             Some(order) => self.follow_archiving(now, &order),
             None if is_due && archived < self.record.restore_point() => self.order_archiving(now),
@@ -112,23 +119,57 @@ impl Coordinator {
                 return self.archive_failed(now, "a node was lost while it wrote".into());
             };
             match facts.archived.clone().filter(|(id, _)| *id == order.id) {
-                Some((_, Err(reason))) => return self.archive_failed(now, reason),
+                Some((_, Err(fault))) => {
+                    if fault.is_full {
+                        self.give_up_oldest_archived(now);
+                    }
+                    return self.archive_failed(now, fault.reason);
+                }
                 outcome => is_done &= outcome.is_some(),
             }
         }
         if is_done {
-            let commit = self.record.kept(order.snapshot).cloned();
-            let fallback = self.record.stalls.fallback.map(|(snapshot, _)| snapshot);
-            let last_good = fallback.filter(|&snapshot| snapshot < order.snapshot);
-            if let Some(archive) = &mut self.record.archive {
-                let earlier = [std::mem::replace(&mut archive.commit, commit), archive.fallback.take()];
-                archive.fallback = earlier.into_iter().flatten().find(|it| Some(it.snapshot) <= last_good);
-            }
+            self.add_to_archive(order.snapshot);
             let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
             let (orders_given, unannounced) = (self.archivist.orders_given, Some(order.snapshot));
-            self.archivist =
-                ArchiveScheduler { rest_until, orders_given, unannounced, ..ArchiveScheduler::default() };
+            self.archivist = ArchiveScheduler {
+                rest_until,
+                orders_given,
+                unannounced,
+                has_warned_of_room: self.archivist.has_warned_of_room,
+                ..ArchiveScheduler::default()
+            };
             self.drop_old_commits(self.settings.keep);
+        }
+    }
+
+    /// Makes this commit the archive's newest, and thins the others.
+    fn add_to_archive(&mut self, snapshot: Epoch) {
+        let (commit, stalls) = (self.record.kept(snapshot).cloned(), &self.record.stalls);
+        let Some(archive) = &mut self.record.archive else { return };
+        archive.older.extend(std::mem::replace(&mut archive.commit, commit));
+        archive.older.retain(|commit| commit.snapshot >= stalls.vouched);
+        let (mut kept, held) = self.settings.retention.select(&Vec::from_iter(archive.commits()));
+        let last_good = stalls.fallback.map(|(good, _)| good).filter(|&good| good < snapshot);
+        kept.extend(archive.older.iter().map(|it| it.snapshot).rfind(|&it| Some(it) <= last_good));
+        archive.older.retain(|commit| kept.contains(&commit.snapshot));
+        archive.held = held;
+        // They would only make the record longer.
+        archive.older.iter_mut().for_each(Commit::forget_holders);
+    }
+
+    /// The newest commit matters more than any history. The room is freed by the next try, once the note has changed.
+    fn give_up_oldest_archived(&mut self, now: Time) {
+        let Some(archive) = self.record.archive.as_mut().filter(|archive| !archive.older.is_empty()) else {
+            return;
+        };
+        let snapshot = archive.older.remove(0).snapshot;
+        let oldest = archive.commits().next().map(|it| it.snapshot);
+        archive.held = archive.held.and(archive.held.max(oldest));
+        // A suspension tries on for as long as that helps.
+        (self.archivist.urgent_failures, self.archivist.freeing_until) = (0, now + URGENT_RETRY_AFTER);
+        if !std::mem::replace(&mut self.archivist.has_warned_of_room, true) {
+            self.warn(format!("the archive is full, so it gives up older snapshots, beginning with {snapshot}; see --archive-keep"));
         }
     }
 
@@ -136,7 +177,7 @@ impl Coordinator {
         let is_urgent = self.is_suspension_wished();
         self.archivist.order = None;
         self.archivist.urgent_failures += u32::from(is_urgent);
-        self.archivist.rest_until = now + if is_urgent { RETRY_AFTER / 10 } else { RETRY_AFTER };
+        self.archivist.rest_until = now + if is_urgent { URGENT_RETRY_AFTER } else { RETRY_AFTER };
         if self.archivist.trouble.replace(reason.clone()).as_ref() != Some(&reason) {
             self.warn(format!("the archive is not being brought up to date: {reason}"));
         }

@@ -20,7 +20,7 @@ const STRAGGLER_MIN: Duration = Duration::from_secs(5);
 pub(super) struct OpenSnapshot {
     pub(super) epoch: Epoch,
     pub(super) step: Step,
-    started_at: Time,
+    pub(super) started_at: Time,
     /// How long the faster half of its pieces took to be copied, which tells a straggler from a big job.
     half_copied_after: Option<Duration>,
     /// The host that the commit was last seen to wait for.
@@ -211,7 +211,8 @@ impl Coordinator {
             }
         };
         self.record.stalls.fallback = self.fallback_for(open.epoch);
-        self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, announced: false });
+        let work_ms = self.work_ms_at(open.started_at);
+        self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, work_ms, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total, self.record.shape.ranks));
         if std::mem::take(&mut self.is_degraded) {
@@ -231,13 +232,16 @@ impl Coordinator {
         let open = self.snapshot.take().expect("only an open snapshot closes");
         self.record.is_snapshot_open = false;
         self.schedule.handle_outcome(now, outcome.is_ok());
-        self.record.history.add(Attempt {
-            snapshot: open.epoch,
-            started_unix_ms: self.settings.unix_ms(open.started_at),
-            duration_ms: (now - open.started_at).as_millis() as u64,
-            outcome,
-            slowest_node: open.slowest_node,
-        });
+        self.record.history.add(
+            self.record.shape.ranks,
+            Attempt {
+                snapshot: open.epoch,
+                started_unix_ms: self.settings.unix_ms(open.started_at),
+                duration_ms: (now - open.started_at).as_millis() as u64,
+                outcome,
+                slowest_node: open.slowest_node,
+            },
+        );
     }
 
     /// Says what became of the last coordinator's last snapshot, in case that did not live to.
