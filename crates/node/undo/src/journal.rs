@@ -547,6 +547,13 @@ impl Journal {
 pub struct DirectoryLock(OwnedFd);
 
 impl DirectoryLock {
+    /// Two locks with the same reach exclude each other, whatever the file system and its options.
+    pub(crate) fn reach(&self) -> io::Result<u32> {
+        let file = rustix::fs::fstat(&self.0)?;
+        let place = format!("{} {} {}", crate::mounts::boot()?, file.st_dev, file.st_ino);
+        Ok(xxhash_rust::xxh3::xxh3_64(place.as_bytes()) as u32)
+    }
+
     fn set(file: &OwnedFd, (command, kind): (i32, i32), l_start: i64) -> io::Result<()> {
         let l_len = i64::from(kind != libc::F_UNLCK);
         let lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };

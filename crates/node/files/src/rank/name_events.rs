@@ -2,7 +2,7 @@
 
 use super::operation::Stall;
 use super::place::Place;
-use super::process::settings;
+use super::process::{hooks, settings};
 use super::recorders;
 use crate::places::{Domain, Role};
 use cutline_protocol::Incarnation;
@@ -95,6 +95,19 @@ fn end_awaiting(place: &Place, domain: Domain) -> io::Result<()> {
 pub(super) fn before_moving_directory(place: &Place) -> io::Result<()> {
     let note = |domain| recorders::journal(domain)?.note_directory_moved(settings().incarnation);
     restored_domain(place).map_or(Ok(()), note)
+}
+
+/// Comes after the job has made a directory at `place`, or has been given one that the rollback had left standing.
+pub(super) fn after_making_directory(place: &Place) {
+    let Some(domain) = restored_domain(place) else { return };
+    let note = || match place.occupant(false)?.filter(|it| it.glance.is_directory()) {
+        Some(made) => recorders::journal(domain)?.note_directory_made(settings().incarnation, made.id),
+        None => Ok(()),
+    };
+    // The call cannot be made again, and no snapshot may have it without the record.
+    if let Err(error) = note() {
+        (hooks().fail)(&format!("could not journal its making of {}: {error}", place.path.display()));
+    }
 }
 
 /// For a call that would have created `place` if that were free.

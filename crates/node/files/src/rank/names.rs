@@ -67,6 +67,9 @@ pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: im
         let result = create_at(&place, false, None, || {
             outcome(rustix::fs::mkdirat(&place.directory.fd, &place.spelling, mode))
         })?;
+        if result == 0 {
+            name_events::after_making_directory(&place);
+        }
         let is_restored = settings().incarnation > Incarnation(1);
         let Some(domain) = place.domain.filter(|_| result == -libc::EEXIST as isize && is_restored) else {
             return Ok(result);
@@ -77,7 +80,7 @@ pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: im
         };
         match recorders::with(domain, |recorder| recorder.take_over(&place.directory, &place.name, found.id))?
         {
-            true => noted(&[(&place, None, None)], Change::Nothing, || 0),
+            true => noted(&[(&place, None, None)], Change::Nothing, || 0).inspect(|_| name_events::after_making_directory(&place)),
             false => Ok(result),
         }
     })

@@ -236,6 +236,15 @@ impl Write<'_> {
             let end = position.unwrap_or(expected.start.saturating_add(count));
             ((end.saturating_sub(count)..end) != *expected).then_some((count, end))
         };
+        let settle = |recorder: &mut Recorder, expected: Range<u64>, result: &Result<isize, Stall>| {
+            match surprise(&expected, result) {
+                Some(actual) => self.amend(recorder, subject, expected, actual),
+                // The bytes may be in this client's cache alone.
+                None if subject.is_remote => {}
+                // The receipt has kept room for this.
+                None => drop(recorder.note_made(subject.file, expected)),
+            }
+        };
         let (expected, done) = recorders::with(subject.domain, |recorder| {
             let size_at_cut = contents::record(recorder, fd, subject)?;
             let offset = self.offset.map_or_else(|| rustix::fs::tell(fd), Ok)?;
@@ -254,19 +263,15 @@ impl Write<'_> {
             let kind = if is_rank() { WriteKind::ByRank } else { WriteKind::ByChild };
             let expected = self.log(recorder, subject, (offset, self.len), kind)?;
             let done = is_exclusive.then(|| leased(call));
-            if let Some(actual) = done.as_ref().and_then(|it| surprise(&expected, it)) {
-                self.amend(recorder, subject, expected.clone(), actual);
-            }
+            done.as_ref().inspect(|it| settle(recorder, expected.clone(), it));
             Ok::<_, Stall>((expected, done))
         })?;
         done.unwrap_or_else(|| {
             let result = leased(call);
-            if let Some(actual) = surprise(&expected, &result) {
-                let _ = recorders::with(subject.domain, |recorder| {
-                    self.amend(recorder, subject, expected, actual);
-                    io::Result::Ok(())
-                });
-            }
+            let _ = recorders::with(subject.domain, |recorder| {
+                settle(recorder, expected, &result);
+                io::Result::Ok(())
+            });
             result
         })
     }

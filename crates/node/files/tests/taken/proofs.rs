@@ -1,6 +1,7 @@
 //! Takings that the job's own calls, its death or an interrupted rollback could hide.
 
 use super::Scene;
+use crate::scripts::{FUSE, Mounted};
 use crate::stage::{self, Shelf, Stage};
 use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch};
@@ -174,5 +175,140 @@ fn a_redone_creation_that_meets_another_programs_file_lets_no_job_end() {
             scene.ranks.clear();
             assert!(matches!(scene.node.rewind(Epoch(1)), Err(RollbackError::Taken(_))), "{lost}");
         }
+    }
+}
+
+#[test]
+fn a_process_that_dies_in_a_call_on_a_name_excuses_no_later_taking() {
+    for order in ["remove out", "rename draft out"] {
+        for calls in 1.. {
+            let mut has_died = false;
+            for script in ["", "rm out"] {
+                let mut scene = Scene::new(Stage::sharing_node, "", "append out 1; remove out; append out 2; append draft 3");
+                let mut other = scene.node.start(2, Epoch(1)).remove(1);
+                has_died = other.stop_after_name_changes(order, calls);
+                drop(other);
+                scene.obey("remove out; append out 4");
+                scene.script(script);
+                if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
+            }
+            if !has_died {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_later_call_hide_the_taking_of_what_it_had_renamed_there() {
+    for calls in 1.. {
+        let mut scene = Scene::new(Stage::sharing_node, "", "append draft 1");
+        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        if !other.stop_after_name_changes("rename draft out", calls) {
+            break;
+        }
+        drop(other);
+        if scene.stage.path("out").exists() {
+            scene.script("rm out");
+            scene.obey("append out 2; remove out");
+            scene.stops_at("out");
+        }
+    }
+}
+
+#[test]
+fn the_last_write_to_an_open_file_is_missed_too() {
+    for script in [": >out", "truncate -s 2 out"] {
+        let scene = Scene::new(Stage::sharing_node, "", "edit out; put 0 1234");
+        scene.script(script);
+        scene.stops_at("out");
+    }
+}
+
+#[test]
+fn so_are_the_lines_of_a_log_that_others_have_filled_again() {
+    for lost in ["append out 12", "open out; write 12", "child append out 1; child append out 2"] {
+        for script in ["printf ab >out", "printf abcdef >out"] {
+            let scene = Scene::new(Stage::sharing_node, "", lost);
+            scene.script(script);
+            scene.stops_at("out");
+        }
+    }
+}
+
+#[test]
+fn a_directory_that_the_job_moves_hides_no_such_meeting() {
+    let moves = ["mkdir x; rename x y; mkdir new", "mkdir new; rename new jan"];
+    for (moves, name) in moves.into_iter().zip(["new/out", "jan/out"]) {
+        for is_committed in [false, true] {
+            for is_foreign in [false, true] {
+                let mut scene = Scene::new(Stage::sharing_node, "", &format!("{moves}; truncate {name}"));
+                scene.restore();
+                scene.obey(moves);
+                if is_committed {
+                    scene.commit();
+                    scene.restore();
+                }
+                match is_foreign {
+                    true => scene.script(&format!("echo answer >{name}")),
+                    false => scene.obey(&format!("truncate {name}")),
+                }
+                scene.obey(&format!("try create {name}"));
+                assert_eq!(scene.node.file_manager.finish(Block(0)).is_err(), is_foreign, "{moves}, {is_committed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_long_or_shared_log() {
+    let (append, edit) = ("printf - >>out", "printf X | dd of=out conv=notrunc status=none bs=1 seek");
+    // The scripts before the job starts, in the lost work and after the restore, and the offset of the edit.
+    for (first, lost, redone, offset) in
+        [("", "", append, 2), ("", append, "", 0), ("head -c 33M /dev/zero >>out", "", "", 0)]
+    {
+        for is_edited in [false, true] {
+            let mut scene = Scene::new(Stage::sharing_node, "append out 1", "");
+            scene.script(first);
+            scene.commit();
+            scene.obey("open out; write 2");
+            scene.script(lost);
+            scene.obey("write 3; write 4");
+            scene.restore();
+            scene.script(redone);
+            scene.obey("open out; write 2");
+            is_edited.then(|| scene.script(&format!("{edit}={offset}")));
+            scene.obey("write 3; write 4");
+            assert_eq!(scene.node.file_manager.finish(Block(0)).is_err(), is_edited, "{first}, {lost}, {redone}");
+        }
+    }
+}
+
+/// The first rank stands still in its call. The second has another file to lock, as if it were on another machine.
+#[test]
+fn a_call_waits_for_another_on_the_same_name_where_locks_do_not_reach() {
+    for calls in 1.. {
+        let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
+        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        assert!(other.stop_after_name_changes("remove out", calls));
+        let is_under_way = scene.stage.journal_files().iter().any(|it| it.ends_with(".changing"));
+        if is_under_way {
+            let locks = scene.stage.journal_paths().into_iter().find(|it| it.ends_with("name-locks"));
+            std::fs::remove_file(locks.unwrap()).unwrap();
+            scene.ranks[0].tell("remove out");
+            std::thread::sleep(Duration::from_millis(300));
+            return assert!(scene.stage.path("out").exists());
+        }
+    }
+}
+
+#[test]
+fn on_a_file_server_a_log_with_several_writers_is_missed_too() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    for script in ["", "truncate -s 1 out", "printf abcdef >out"] {
+        let stage = Stage::within(mounted.0.path(), 0);
+        let mut scene = Scene::on(stage, Stage::sharing_node, "", "append out 1; child append out 2");
+        scene.script(script);
+        if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
     }
 }

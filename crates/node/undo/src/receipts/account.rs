@@ -4,7 +4,7 @@ use super::checksum::{CELL_BYTES, Checksum, shares};
 use super::{Change, How};
 use cutline_protocol::Epoch;
 use rangemap::{RangeMap, RangeSet};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::ops::Range;
 
@@ -88,8 +88,7 @@ pub(crate) enum Rule<'a> {
     Open,
     /// The job's changes and no others. It may have bytes other than zeros in these ranges.
     OnlyTheJobs(&'a RangeSet<u64>),
-    /// The job's lines, up to the first that is somebody else's. Another job's rollback may move the rest. Appends from
-    /// several clients of a file server overwrite one another.
+    /// What the rollback has left, and the job's lines. Others may append.
     Log { is_remote: bool },
 }
 
@@ -106,6 +105,8 @@ pub(crate) struct Account {
     unsummed: RangeSet<u64>,
     /// The number of each process's last close.
     closes: BTreeMap<u64, u32>,
+    /// For each process, the number of the last receipt that says that it has written each range.
+    made: BTreeMap<u64, RangeMap<u64, u32>>,
     /// How often the receipts say what the whole file was. On FUSE, two files may have had one identity.
     origins: u32,
     count: u32,
@@ -122,7 +123,7 @@ impl Account {
                 let piece = |(range, (new, old))| Piece { range, new, old, by, how };
                 self.pieces.extend(shares(&range).zip(cells).map(piece));
             }
-            Change::Erase { range, .. } | Change::Unknown(range) if range.is_empty() => {}
+            Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range) if range.is_empty() => {}
             Change::Erase { range, is_summed, is_alone } => {
                 self.has_raced_erasure |= !is_alone;
                 let others =
@@ -134,6 +135,7 @@ impl Account {
                 contested.into_iter().for_each(|range| self.erased.insert(range, None));
             }
             Change::Unknown(range) => self.unknown.insert(range),
+            Change::Made(range) => self.made.entry(writer).or_default().insert(range, by.number),
             Change::Closed => drop(self.closes.insert(writer, by.number)),
             Change::Created | Change::Baseline { .. } => self.origins += 1,
         }
@@ -220,14 +222,10 @@ impl Account {
     /// Whether somebody else has cut off bytes that the job had written. The receipts must be all since some cut.
     /// If the file `is_closed`, no write was under way.
     pub(crate) fn was_cut_short(&self, bytes: &mut Bytes, is_closed: bool) -> io::Result<bool> {
-        let lasts = BTreeMap::from_iter(BTreeSet::from_iter(
-            self.pieces.iter().map(|it| (it.by.writer, it.by.number)),
-        ));
         // A receipt comes before its write, which a process may have died without making.
         let was_made = |it: &Piece| {
-            self.closes.get(&it.by.writer).is_some_and(|close| *close > it.by.number)
-                || (it.how.is_only_thread && lasts[&it.by.writer] > it.by.number)
-                || is_closed
+            let made = self.made.get(&it.by.writer).and_then(|made| made.get(&it.range.start));
+            is_closed || [made, self.closes.get(&it.by.writer)].iter().flatten().any(|then| **then > it.by.number)
         };
         let size_bytes = bytes.size_bytes;
         for pieces in self.cells().filter(|_| self.origins <= 1) {
@@ -235,6 +233,15 @@ impl Account {
             // Where the job has written further on since, the file has a hole.
             let is_gone = |it: &Piece| it.range.end > size_bytes || cell.sum(&it.range) == Checksum::OF_ZEROS;
             if self.lacks_write_in(pieces, cell, |it| !it.how.is_append && was_made(it) && is_gone(it)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(crate) fn has_any_write(&self, bytes: &mut Bytes) -> io::Result<bool> {
+        for piece in &self.pieces {
+            if bytes.cell(piece.range.start)?.holds(piece) {
                 return Ok(true);
             }
         }
@@ -309,21 +316,30 @@ impl Account {
                 .any(|group| group.iter().any(|it| it.by.writer != group[0].by.writer))
     }
 
-    /// The pieces that make up a log from its start, with nobody else's bytes between them.
-    fn own_lines(&self, is_remote: bool) -> impl Iterator<Item = &Piece> {
+    /// Appends from several clients of a file server overwrite one another.
+    fn may_collide(&self, is_remote: bool) -> bool {
         let mut writers = self.pieces.iter().filter(|it| !it.how.is_baseline).map(|it| it.by.writer);
-        let may_collide = is_remote && writers.next().is_some_and(|first| writers.any(|it| it != first));
+        is_remote && writers.next().is_some_and(|first| writers.any(|it| it != first))
+    }
+
+    /// The pieces of a log whose places are known.
+    fn own_lines(&self, is_remote: bool) -> impl Iterator<Item = &Piece> {
+        let may_collide = self.may_collide(is_remote);
         // The job may do more to it now than append, as the lost work had.
         let cells = self.cells().filter(|_| self.origins == 1 && self.erased.is_empty());
-        cells.flat_map(|it| overlapping(it.iter())).scan(0, move |end, group| {
+        cells.flat_map(|it| overlapping(it.iter())).filter_map(move |group| {
             let [piece] = group[..] else { return None };
             let is_doubtful = self.unknown.overlaps(&piece.range) || (may_collide && piece.how.is_append);
-            (piece.range.start == std::mem::replace(end, piece.range.end) && !is_doubtful).then_some(piece)
+            (!is_doubtful).then_some(piece)
         })
     }
 
-    pub(super) fn own_lines_end(&self, is_remote: bool) -> u64 {
-        self.own_lines(is_remote).last().map_or(0, |it| it.range.end)
+    /// How much of a log of `size_bytes` only an edit can change.
+    pub(super) fn lasting_bytes(&self, size_bytes: u64, is_remote: bool) -> u64 {
+        match self.origins == 1 && self.erased.is_empty() && !self.may_collide(is_remote) {
+            true => size_bytes,
+            false => self.own_lines(is_remote).last().map_or(0, |it| it.range.end),
+        }
     }
 
     pub(super) fn unknown(&self) -> &RangeSet<u64> {

@@ -22,8 +22,8 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-/// Zeros after the last receipt. They hold the room in which a write that has met a full disk is declared unknown.
-const RESERVE_BYTES: usize = 64;
+/// Zeros after the last receipt. They hold the room in which a write is declared made or unknown on a full disk.
+const RESERVE_BYTES: usize = 128;
 
 pub(crate) struct Log {
     file: Box<dyn AsFd + Send>,

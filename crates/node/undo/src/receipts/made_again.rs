@@ -141,7 +141,7 @@ fn draft_baseline(
         let mut bytes = it.bytes_at(&file, (journal, cut))?;
         let (size_bytes, mut unknown) = (bytes.size_bytes, account.unknown().clone());
         if it.is_log {
-            bytes.size_bytes = account.own_lines_end(Inode::new(&file)?.file_system.is_remote());
+            bytes.size_bytes = account.lasting_bytes(size_bytes, Inode::new(&file)?.file_system.is_remote());
             // After another loss it may no longer count as a log, and the rest must not pass for an edit then.
             unknown.extend((bytes.size_bytes < size_bytes).then_some(bytes.size_bytes..u64::MAX));
         }
@@ -229,15 +229,14 @@ pub(crate) fn find_edited(
     Ok(edited_at(journal, target, checked)?.pop().map(|it| it.path))
 }
 
-/// Comes after that. Logs that others append to are left out, since another job's rollback moves their lines.
+/// Comes after that.
 pub(crate) fn write_baseline(
     (journal, watch): (&Journal, &Watch),
     (incarnation, target): (Incarnation, Epoch),
-    is_shared: impl Fn(&Checked) -> bool,
     lease: Lease,
 ) -> io::Result<()> {
     let mut checked = watch.all_checked()?;
-    checked.retain(|it| it.is_unfinished && !is_shared(it));
+    checked.retain(|it| it.is_unfinished);
     if checked.is_empty() {
         return Ok(());
     }

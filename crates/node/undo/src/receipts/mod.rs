@@ -38,6 +38,8 @@ pub(crate) enum Change {
     Erase { range: Range<u64>, is_summed: bool, is_alone: bool },
     /// These bytes may become anything, as under a mapping or a call that has failed. It proves nothing.
     Unknown(Range<u64>),
+    /// The write of these bytes has returned.
+    Made(Range<u64>),
     /// The file is new and empty.
     Created,
     /// The process has closed the file, so others may edit what it has written.
@@ -55,8 +57,6 @@ pub(crate) struct How {
     pub is_alone: bool,
     /// Another thread may have changed the old bytes before this write came.
     pub may_race: bool,
-    /// No other thread of the process was in a file call, so the write is over before its next receipt.
-    pub is_only_thread: bool,
     /// It is no write of the job's, but a part of a baseline.
     pub is_baseline: bool,
 }

@@ -30,11 +30,13 @@ impl Recorder {
         if self.output.file_system.is_remote() {
             records.refresh(&Key::of_name(&name, PLACED))?;
         }
-        let found = occupant(directory, &name)?.map(|it| it.id);
-        self.output.check_lease()?;
+        let look = || {
+            let found = occupant(directory, &name)?.map(|it| it.id);
+            self.output.check_lease().map(|()| found)
+        };
         let call = first.map_or_else(crate::records::random, |it| Ok(it.call()))?;
         let is_ordered = self.is_ordered_with(directory);
-        Turn::begin((lock, records), (name, found), (call, self.output.records.epoch, intent), is_ordered)
+        Turn::begin((lock, records), (directory, name.clone(), &look), (call, self.output.records.epoch, intent), (is_ordered, &mut self.waiting))
     }
 
     /// Comes after that call, whose excuses are taken back if it has not succeeded.

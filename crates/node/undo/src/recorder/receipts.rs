@@ -88,6 +88,12 @@ impl Recorder {
         self.log_write((to, size_bytes), range, of_cells(offset, parts), kind)
     }
 
+    /// Comes after such a write. Bytes that are missing from then on have been taken. It uses room that the receipt has kept.
+    pub fn note_made(&mut self, file: FileId, range: Range<u64>) -> io::Result<()> {
+        let receipt = Receipt { file, change: Change::Made(range) };
+        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
+    }
+
     /// Comes before a truncation, or the punching of a hole. Returns the bytes that are unknown if the call does otherwise.
     pub fn expect_erasure(&mut self, to: Changing, range: &Range<u64>) -> io::Result<Range<u64>> {
         let (is_checked, is_alone) = self.check_of(to.file)?;
@@ -156,7 +162,6 @@ impl Recorder {
             // Another client may have written before, and this one still have older bytes in its cache.
             is_alone: is_alone && !to.is_remote,
             may_race: !is_checked && !to.is_only_thread,
-            is_only_thread: to.is_only_thread,
             is_baseline: false,
         };
         self.receipts.relied_on.extend(how.is_relied_on.then_some(to.file));

@@ -29,7 +29,7 @@ use crate::recorder::{Recorder, Writer, WriterState, pins};
 use crate::records::Records;
 use crate::search;
 use crate::tree::Occupant;
-use crate::watch::{Checked, Watch, gone_directory};
+use crate::watch::{Watch, gone_directory};
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use files::Plan;
 use names::{Names, Permit};
@@ -123,8 +123,7 @@ fn roll_back_held(
     if let Some(path) = made_again::find_edited((journal, &watch), target, &restored).map_err(&failed)? {
         return Err(RollbackError::Edited(path));
     }
-    let is_shared = |it: &Checked| it.is_log && notices.contains(&Notice::LinesKept(it.path.clone()));
-    made_again::write_baseline((journal, &watch), (incarnation, target), is_shared, &|| {
+    made_again::write_baseline((journal, &watch), (incarnation, target), &|| {
         permit().map_err(io::Error::other)
     })
     .map_err(|error| permit().err().unwrap_or(failed(error)))?;

@@ -3,19 +3,23 @@
 //! Another program's file that comes there first may be its answer to the lost work. The redone creation would fail on
 //! that file or go on in it, as no run without failures does.
 
-use super::{Survey, unless_full};
+use super::Survey;
 use crate::disk;
 use crate::identity::{FileId, Inode, RawPath, hash_path};
 use crate::journal::Journal;
 use crate::record::{Key, Name};
 use crate::records::Records;
 use cutline_protocol::Incarnation;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 
 const KIND: &str = "awaited";
+/// A directory that the job has made since the restore, and a name that it has filled although it is awaited anywhere.
+const MADE: &str = "made-anew";
+const FILLED: &str = "filled-anew";
 
 #[derive(Serialize, Deserialize)]
 enum Spot {
@@ -23,6 +27,8 @@ enum Spot {
     Name(Name),
     /// In one that the job has to make first. It counts until the job moves a directory.
     Path(RawPath),
+    /// The last part of such a path. After a move, it counts in every directory that the job has made since the restore.
+    Anywhere(RawPath),
 }
 
 impl Spot {
@@ -30,13 +36,17 @@ impl Spot {
         match self {
             Self::Name(name) => Key::of_name(name, KIND),
             Self::Path(path) => Key::of_file(FileId(hash_path(path)), KIND),
+            Self::Anywhere(name) => Key::of_name(&Name { directory: FileId(0), name: name.clone() }, KIND),
         }
     }
 
     fn both(directory: FileId, path: &Path) -> [Self; 2] {
-        let name = Path::new(path.file_name().unwrap_or_default()).into();
-        [Self::Name(Name { directory, name }), Self::Path(path.into())]
+        [Self::Name(Name { directory, name: last_part(path) }), Self::Path(path.into())]
     }
+}
+
+fn last_part(path: &Path) -> RawPath {
+    Path::new(path.file_name().unwrap_or_default()).into()
 }
 
 /// With the lost work's file. That stays if it is a directory with others' files, or a log with their lines.
@@ -46,14 +56,24 @@ fn moved_key() -> Key {
     Key::of_file(FileId(0), "moved")
 }
 
-fn add(own: &Records, mut all: impl Iterator<Item = Awaited>) -> io::Result<()> {
+/// It is there if any spot is awaited anywhere.
+fn any_key() -> Key {
+    Key::of_file(FileId(0), "awaits-anywhere")
+}
+
+fn add(own: &Records, all: impl Iterator<Item = Awaited>) -> io::Result<()> {
     let mut changed = BTreeSet::new();
-    unless_full(all.try_for_each(|it| {
-        if own.create(&it.0.key(), &it)? {
-            changed.extend([own.shard(&it.0.key()), own.directory.clone()]);
+    for it in all {
+        // An attempt that has run out of room has not synced what it had made.
+        own.create(&it.0.key(), &it)?;
+        changed.extend([own.shard(&it.0.key()), own.directory.clone()]);
+        if let Spot::Path(path) = &it.0 {
+            let anywhere = Spot::Anywhere(last_part(path));
+            changed.extend([own.shard(&anywhere.key()), own.shard(&any_key())]);
+            own.create(&anywhere.key(), &(anywhere, None::<FileId>))?;
+            own.create(&any_key(), &())?;
         }
-        Ok(())
-    }))?;
+    }
     disk::sync_all(&changed, &mut Default::default())
 }
 
@@ -82,15 +102,29 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
             let has_moved = earlier.read::<()>(&moved_key())?.is_some();
             // The snapshot may have a file at such a path, in a directory that the lost work went on to replace.
             for (spot, _) in earlier.all::<Awaited>(&[KIND])?.iter().filter(|_| number != last_restored) {
-                if matches!(spot, Spot::Path(path) if path.symlink_metadata().is_ok()) {
+                if matches!(spot, Spot::Path(path) if path.is_absolute() && path.symlink_metadata().is_ok()) {
                     end(&earlier, spot)?;
                 }
             }
-            let update = |(spot, file)| match spot {
-                Spot::Name(it) => Some((Spot::Name(Name { directory: successor(it.directory), ..it }), file)),
-                path => (!has_moved).then_some((path, file)),
-            };
-            add(&own, earlier.all::<Awaited>(&[KIND])?.into_iter().filter_map(update))?;
+            let (mut spots, mut adrift) = (Vec::new(), BTreeSet::new());
+            for (spot, file) in earlier.all::<Awaited>(&[KIND])? {
+                match spot {
+                    Spot::Name(it) => spots.push((Spot::Name(Name { directory: successor(it.directory), ..it }), file)),
+                    Spot::Path(path) if has_moved || path.is_relative() => drop(adrift.insert(last_part(&path))),
+                    Spot::Path(_) => spots.push((spot, file)),
+                    Spot::Anywhere(_) => {}
+                }
+            }
+            for directory in earlier.all::<FileId>(&[MADE])? {
+                for name in &adrift {
+                    if !is_filled(&earlier, &Name { directory, name: name.clone() })? {
+                        spots.push((Spot::Name(Name { directory: successor(directory), name: name.clone() }), None));
+                    }
+                }
+            }
+            // Their directories may not have been made yet. A relative path stands for its last part alone.
+            spots.extend(adrift.into_iter().map(|it| (Spot::Path(it), None)));
+            add(&own, spots.into_iter())?;
         }
     }
     // The job would not end these, and the next rollback would take them over.
@@ -104,18 +138,48 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
 
 /// A power cut must not bring it back once a commit has the job's file there.
 fn end(own: &Records, spot: &Spot) -> io::Result<()> {
+    if own.remove(&spot.key())? { sync_unless_ordered(own, &spot.key()) } else { Ok(()) }
+}
+
+fn sync_unless_ordered(own: &Records, key: &Key) -> io::Result<()> {
     let is_ordered = |it: Inode| it.file_system.orders_metadata() || it.file_system.is_remote();
-    if own.remove(&spot.key())? && !Inode::open(&own.directory)?.is_some_and(is_ordered) {
-        disk::sync(&own.shard(&spot.key()))?;
+    if Inode::open(&own.directory)?.is_some_and(is_ordered) {
+        return Ok(());
     }
-    Ok(())
+    disk::sync(&own.shard(key)).and_then(|()| disk::sync(&own.directory))
+}
+
+/// For a record that another client of the file server may just have made.
+fn has<T: DeserializeOwned>(own: &Records, key: &Key) -> io::Result<bool> {
+    own.refresh(key).and_then(|()| Ok(own.read::<T>(key)?.is_some()))
+}
+
+fn is_filled(own: &Records, name: &Name) -> io::Result<bool> {
+    has::<()>(own, &Key::of_name(name, FILLED))
+}
+
+fn is_awaited_anywhere(own: &Records, name: &Name) -> io::Result<bool> {
+    Ok(own.read::<Awaited>(&Spot::Anywhere(name.name.clone()).key())?.is_some())
 }
 
 impl Journal {
     /// Comes before the job puts anything at `path`, which is in `directory`.
     pub fn end_awaiting(&self, incarnation: Incarnation, directory: FileId, path: &Path) -> io::Result<()> {
         let own = self.rollback_records(incarnation);
+        let name = Name { directory, name: last_part(path) };
+        if is_awaited_anywhere(&own, &name)? && own.create(&Key::of_name(&name, FILLED), &())? {
+            sync_unless_ordered(&own, &Key::of_name(&name, FILLED))?;
+        }
         Spot::both(directory, path).iter().try_for_each(|it| end(&own, it))
+    }
+
+    /// Comes when the job has made `directory`, before the call returns.
+    pub fn note_directory_made(&self, incarnation: Incarnation, directory: FileId) -> io::Result<()> {
+        let (own, key) = (self.rollback_records(incarnation), Key::of_file(directory, MADE));
+        if own.read::<()>(&any_key())?.is_some() && own.create(&key, &directory)? {
+            sync_unless_ordered(&own, &key)?;
+        }
+        Ok(())
     }
 
     /// Comes before an agent puts the files of another state of the job there.
@@ -152,6 +216,36 @@ impl Journal {
                 }
             }
         }
-        Ok(())
+        // The job has put everything there that is its own.
+        let name = Name { directory, name: last_part(path) };
+        let is_foreign = is_awaited_anywhere(&own, &name)?
+            && !is_filled(&own, &name)?
+            && has::<FileId>(&own, &Key::of_file(directory, MADE))?
+            && (has::<()>(&own, &moved_key())? || has::<Awaited>(&own, &Spot::Path(name.name).key())?);
+        if is_foreign { self.note_taken(path) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::process::Command;
+
+    #[test]
+    fn a_name_is_never_left_out_for_want_of_room() {
+        let place = tempfile::tempdir().unwrap();
+        let journal = Journal::at(&place.path().join("journal"), cutline_protocol::Secret([1; 32]));
+        journal.begin(Incarnation(2)).unwrap();
+        let own = journal.rollback_records(Incarnation(2));
+        disk::make_directory(&own.directory).unwrap();
+        let run = |line| Command::new("sh").args(["-c", line]).arg(&own.directory).status().unwrap().success();
+        // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
+        if unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0
+            && run("mount --make-rprivate / && mount -t tmpfs -o nr_inodes=2,mode=700 none $0")
+        {
+            let result = add(&own, [(Spot::Path(Path::new("/new/out").into()), None)].into_iter());
+            assert!(run("umount $0"));
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
+        }
     }
 }

@@ -2,9 +2,10 @@
 
 use super::events::{Event, MISSED, PLACED};
 use super::survey::{Look, look};
-use super::turns::{CHANGING, Intent, LEFT, State, Step, Story};
+use super::turns::{CHANGING, INTERRUPTED, Intent, Interrupted, LEFT, State, Step, Story};
 use crate::disk;
 use crate::identity::{FileId, Inode};
+use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Key, Name};
 use crate::records::Records;
@@ -14,46 +15,56 @@ use std::io;
 use std::path::Path;
 
 /// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
-pub(crate) fn complete(past: &Past, tree: &Tree) -> io::Result<()> {
+pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<()> {
     if has_begun(past)? {
         return Ok(());
     }
-    let (stories, mut calls) = (Story::all(past)?, BTreeMap::<_, Vec<_>>::new());
-    for (name, story) in &stories {
-        if let Some(last @ (_, _, Step { call, state: State::Changing(intent, found), .. })) =
-            story.latest().last()
-            && let Look::In(_, now) = look(past, tree, name)?
-        {
-            calls.entry(call).or_default().push((*intent, *found, now, last));
+    // Each with what its name has led to afterwards, and whether it is the last call there.
+    let (mut interrupted, mut calls) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for records in &past.epochs {
+        let all = records.all::<Interrupted>(&[INTERRUPTED])?;
+        interrupted.extend(all.into_iter().map(|(name, step, next)| ((records, name, step), next, false)));
+    }
+    for (name, story) in Story::all(past)? {
+        let mut steps = story.latest().peekable();
+        while let Some(it) = steps.next() {
+            if !matches!(it.2.state, State::Changing(..)) {
+                continue;
+            } else if let Some(next) = steps.peek() {
+                let is_comparable = next.0.incarnation == it.0.incarnation;
+                interrupted.extend(is_comparable.then(|| (it.clone(), next.2.first_found, false)));
+            } else if let Look::In(_, now) = look(past, tree, &name)? {
+                interrupted.push((it.clone(), now, true));
+            }
+        }
+    }
+    for (it, now, is_last) in &interrupted {
+        if let State::Changing(intent, found) = it.2.state {
+            calls.entry(it.2.call).or_default().push((intent, found, *now, *is_last, it));
         }
     }
     for names in calls.values() {
         let of = |intent| names.iter().find(|it| it.0 == intent);
-        let Some(&(_, found, now, (records, name, step))) = of(Intent::Fill) else { continue };
+        let Some(&(_, found, now, is_last, (records, name, step))) = of(Intent::Fill) else { continue };
         // A file that is being renamed has one of its two names, whenever the process dies.
         let file = match of(Intent::Empty) {
-            Some(&(_, moved, at_source, _)) => moved.filter(|_| at_source != moved),
+            Some(&(_, moved, at_source, ..)) => moved.filter(|_| at_source != moved),
             None => now.filter(|_| now != found),
         };
-        if let Some(file) = file {
-            claim(
-                records,
-                name,
-                Event::Placed(Some(file)),
-                Step { state: State::Filled(Some(file)), ..*step },
-            )?;
+        let Some(file) = file else { continue };
+        if is_last {
+            claim(records, name, Event::Placed(Some(file)), Step { state: State::Filled(Some(file)), ..*step })?;
+        } else if now != Some(file) && tree.has(name.directory) {
+            journal.note_taken(&tree.path_of(name))?;
         }
     }
     Ok(())
 }
 
 fn claim(records: &Records, name: &Name, event: Event, step: Step) -> io::Result<()> {
-    let claim = || {
-        records.replace_step(name, step)?;
-        records.create(&event.key(name), &(name, event))?;
-        records.remove(&Key::of_name(name, CHANGING)).map(drop)
-    };
-    super::unless_full(claim())
+    records.replace_step(name, step)?;
+    records.create(&event.key(name), &(name, event))?;
+    records.remove(&Key::of_name(name, CHANGING)).map(drop)
 }
 
 fn begun_key() -> Key {
@@ -137,7 +148,7 @@ impl Claims {
             disk::sync(disk::parent(path))?;
         }
         let state = State::Filled(Some(file));
-        let step = Step { call: 0, epoch: last.epoch, first_found: None, missed: None, state };
+        let step = Step { call: 0, epoch: last.epoch, first_found: None, missed: None, state, reach: None, is_local: false };
         claim(last, recorded, Event::Restored(file), step)
     }
 }

@@ -22,15 +22,9 @@ pub(crate) mod turns;
 
 pub use redone::{Redone, RedoneList};
 use std::collections::BTreeSet;
+use std::fmt;
 use std::path::PathBuf;
-use std::{fmt, io};
 pub use survey::{Output, Survey};
-
-/// For what a rollback adds to the records. It may be all that can make room on their disk.
-fn unless_full(result: io::Result<()>) -> io::Result<()> {
-    use io::ErrorKind::{QuotaExceeded, StorageFull};
-    result.or_else(|it| if matches!(it.kind(), StorageFull | QuotaExceeded) { Ok(()) } else { Err(it) })
-}
 
 /// Why the job stops under `--if-taken stop`.
 #[derive(Debug)]

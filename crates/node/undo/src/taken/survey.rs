@@ -76,7 +76,7 @@ impl Survey {
 
     /// For a rollback. An earlier attempt has [withdrawn](super::claims) the claims to what it has changed.
     pub(crate) fn of_lost_work(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<Self> {
-        super::claims::complete(past, tree)?;
+        super::claims::complete(journal, past, tree)?;
         Self::take(journal, (past, tree), read(&past.epochs, &[PLACED, MISSED], past)?, None)
     }
 

@@ -2,9 +2,10 @@
 //!
 //! The calls on one name take turns under a lock. Each has a record `changing` while it is under way, and then replaces
 //! the record `left`. So without `changing`, the name leads to what `left` says, unless another program has been there.
-//! A call that meets another's `changing` has no working lock, or follows a death. It records `contested`, and then only
-//! the [events](super::events) speak of that name and epoch.
+//! A call that meets another's `changing` waits for it to go, since locks may not reach from one machine to another. If
+//! both calls use one kernel's locks, the other has died. Its record is then kept as `interrupted`, and replaced.
 
+use super::events::Event;
 use crate::disk;
 use crate::identity::{FileId, Inode, hash_path};
 use crate::journal::{DirectoryLock, Journal};
@@ -15,12 +16,13 @@ use cutline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
+use std::time::{Duration, Instant};
 
 pub(super) const LEFT: &str = "left";
 pub(super) const CHANGING: &str = "changing";
-const CONTESTED: &str = "contested";
+pub(super) const INTERRUPTED: &str = "interrupted";
 /// In the order in which they are read while the job runs.
-const KINDS: [&str; 3] = [CHANGING, LEFT, CONTESTED];
+const KINDS: [&str; 2] = [CHANGING, LEFT];
 
 /// What a call is about to do with a name.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +39,6 @@ pub(crate) enum State {
     Unclaimed,
     /// None if it is not known which file that is.
     Filled(Option<FileId>),
-    Contested,
 }
 
 /// One name's story in one epoch, up to the latest call.
@@ -52,11 +53,36 @@ pub(crate) struct Step {
     /// The first epoch whose file a later call has not found.
     pub missed: Option<Epoch>,
     pub state: State,
+    /// The caller's [reach](DirectoryLock::reach). None without a lock.
+    pub reach: Option<u32>,
+    /// Then a name that is being replaced is never empty. A file server's client first moves an open file out of the way.
+    pub is_local: bool,
 }
+
+/// The call on another machine that a process is waiting for, and since when.
+#[derive(Default)]
+pub(crate) struct Waiting(Option<(u64, Instant)>);
+
+impl Waiting {
+    /// A rank's death ends the wait with a restore. That of a child does not, so after this time the waiter asks for one.
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    fn check(&mut self, call: u64) -> io::Result<()> {
+        self.0.take_if(|it| it.0 != call);
+        match self.0.get_or_insert_with(|| (call, Instant::now())).1.elapsed() < Self::TIMEOUT {
+            true => Ok(()),
+            false => Err(io::Error::other("a process on another machine has not ended its call on that name")),
+        }
+    }
+}
+
+/// A call that has not recorded its end, and what the next call on its name has found there.
+pub(super) type Interrupted = (Name, Step, Option<FileId>);
 
 impl Step {
     fn lacks_its_file(self, found: Option<FileId>) -> bool {
         matches!(self.state, State::Filled(file) if found.is_none() || (file.is_some() && file != found))
+            || (self.is_local && matches!(self.state, State::Changing(Intent::Fill, Some(_))) && found.is_none())
     }
 }
 
@@ -83,22 +109,34 @@ impl Turn {
         journal.try_lock_name(records.incarnation, hash_path(&name.name) ^ name.directory.0)
     }
 
-    /// `found` is what the name has led to since the `lock` was taken.
+    /// `look` tells what the name leads to. It fails with `Interrupted` while a call on another machine has its turn.
     pub(crate) fn begin(
         (lock, records): (Option<DirectoryLock>, Records),
-        (name, found): (Name, Option<FileId>),
+        (directory, name, look): (&Inode, Name, &dyn Fn() -> io::Result<Option<FileId>>),
         (call, epoch, intent): (u64, Epoch, Intent),
-        is_ordered: bool,
+        (is_ordered, waiting): (bool, &mut Waiting),
     ) -> io::Result<Self> {
-        let last = records.step(&name, LEFT)?;
+        let reach = lock.as_ref().map(DirectoryLock::reach).transpose()?;
+        let (last, found) = (records.step(&name, LEFT)?, look()?);
         let missed = last.and_then(|it| it.missed.or(it.lacks_its_file(found).then_some(it.epoch)));
         let first_found = last.map_or(found, |it| it.first_found);
-        let step = Step { call, epoch, first_found, missed, state: State::Changing(intent, found) };
-        let has_record = records.put_step(&name, CHANGING, step)?;
-        let turn = Self { records, name, step, has_record, is_ordered, excuse: None, _lock: lock };
+        let (state, is_local) = (State::Changing(intent, found), !directory.file_system.is_remote());
+        let step = Step { call, epoch, first_found, missed, state, reach, is_local };
+        if !records.put_step(&name, CHANGING, step)? {
+            match records.step(&name, CHANGING)? {
+                Some(dead) if reach.is_some() && dead.reach == reach => {
+                    (is_local && !is_ordered).then(|| disk::sync(&directory.magic_link())).transpose()?;
+                    records.end_for_the_dead(&name, dead, (last, found))?
+                }
+                Some(other) => waiting.check(other.call)?,
+                None => {}
+            }
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        let turn = Self { records, name, step, has_record: true, is_ordered, excuse: None, _lock: lock };
         // Without a lock that works, a whole call may have come between the look and the record.
-        if !has_record || turn.records.step(&turn.name, LEFT)? != last {
-            turn.records.put_step(&turn.name, CONTESTED, Step { state: State::Contested, ..step })?;
+        if turn.records.step(&turn.name, LEFT)? != last {
+            return Err(io::ErrorKind::Interrupted.into());
         }
         found.map_or(Ok(()), |_| turn.sync()).map(|()| turn)
     }
@@ -157,7 +195,7 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         if self.has_record {
-            // If it stays, the name is contested.
+            // If it stays, the next call takes it for that of a dead process.
             let _ = self.records.remove(&Key::of_name(&self.name, CHANGING));
         }
     }
@@ -168,6 +206,27 @@ impl Records {
         let read = || Ok(self.read::<(Name, Step)>(&Key::of_name(name, kind))?.map(|it| it.1));
         // Another client of the file server may just have replaced it.
         read().or_else(|_: io::Error| self.refresh(&Key::of_name(name, kind)).and_then(|()| read()))
+    }
+
+    /// Records the end of a call whose process has died. The name has been `found` so since, and `last` is its `left`.
+    fn end_for_the_dead(&self, name: &Name, dead: Step, (last, found): (Option<Step>, Option<FileId>)) -> io::Result<()> {
+        if let State::Changing(intent, before) = dead.state
+            && last.is_none_or(|it| it.call != dead.call)
+        {
+            let key = Key::of_file(FileId(dead.call ^ intent as u64), INTERRUPTED);
+            self.create(&key, &(name, dead, found))?;
+            let missed = dead.missed.or(dead.lacks_its_file(found).then_some(dead.epoch));
+            let state = match (intent, found) {
+                _ if found == before => last.map_or(State::Unclaimed, |it| it.state),
+                (Intent::Fill, Some(_)) => {
+                    self.create(&Event::Placed(found).key(name), &(name, Event::Placed(found)))?;
+                    State::Filled(found)
+                }
+                _ => State::Unclaimed,
+            };
+            self.replace_step(name, Step { missed, state, ..dead })?;
+        }
+        self.remove(&Key::of_name(name, CHANGING)).map(drop)
     }
 
     /// Whether the job has put `file` at `name`, or has died in a call that was to put one there.
@@ -221,11 +280,7 @@ impl<'a> Story<'a> {
 
     /// The one that counts in each epoch.
     pub(super) fn latest(&self) -> impl Iterator<Item = &(&'a Records, Name, Step)> {
-        let precedence = |it: &&(_, _, Step)| match it.2.state {
-            State::Contested => 2,
-            State::Changing(..) => 1,
-            State::Unclaimed | State::Filled(_) => 0,
-        };
+        let precedence = |it: &&(_, _, Step)| matches!(it.2.state, State::Changing(..));
         let epochs = self.0.chunk_by(|one, other| one.0.directory == other.0.directory);
         epochs.filter_map(move |it| it.iter().max_by_key(precedence))
     }
@@ -234,18 +289,19 @@ impl<'a> Story<'a> {
     pub(super) fn taken_from(&self, past: &Past, now: Option<Option<FileId>>) -> Option<Epoch> {
         let (mut taken, mut before) = (Vec::new(), None::<(&Records, Step)>);
         for &(records, _, step) in self.latest() {
-            if step.state != State::Contested {
-                // An agent may have made the file anew from a snapshot.
-                let is_missed = |(earlier, it): &(&Records, Step)| {
-                    it.lacks_its_file(step.first_found)
-                        && (earlier.incarnation == records.incarnation || step.first_found.is_none())
-                };
-                taken.extend(before.filter(is_missed).map(|it| it.1.epoch).into_iter().chain(step.missed));
-            }
+            // An agent may have made the file anew from a snapshot.
+            let is_missed = |(earlier, it): &(&Records, Step)| {
+                it.lacks_its_file(step.first_found)
+                    && (earlier.incarnation == records.incarnation || step.first_found.is_none())
+            };
+            taken.extend(before.filter(is_missed).map(|it| it.1.epoch).into_iter().chain(step.missed));
             before = Some((records, step));
         }
-        if let (Some((records, step @ Step { state: State::Filled(file), .. })), Some(now)) = (before, now) {
-            let state = State::Filled(file.map(|it| past.successors.of(it, records.incarnation)));
+        if let (Some((records, step)), Some(now)) = (before, now) {
+            let state = match step.state {
+                State::Filled(file) => State::Filled(file.map(|it| past.successors.of(it, records.incarnation))),
+                other => other,
+            };
             taken.extend(Step { state, ..step }.lacks_its_file(now).then_some(step.epoch));
         }
         taken.into_iter().filter(|epoch| past.epochs.first().is_some_and(|it| it.epoch <= *epoch)).min()

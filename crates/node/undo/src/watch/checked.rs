@@ -30,7 +30,7 @@ impl Checked {
     /// Whether all its present bytes are compared, and not only those that the job writes again. Every output is open at
     /// a loss, and a restore cannot wait for them all to be read.
     pub(crate) fn needs_baseline(&self, size_bytes: u64) -> bool {
-        self.left_open_at.is_none_or(|lost| size_bytes < lost.min(OPEN_BYTES_MAX))
+        self.left_open_at.is_none_or(|lost| size_bytes < lost && (self.is_log || size_bytes < OPEN_BYTES_MAX))
     }
 }
 
@@ -39,7 +39,7 @@ impl Watch {
     /// the job has caught up there before the snapshot `floor`.
     fn describe(&self, Mark { hash, path, state, .. }: Mark, floor: Epoch) -> Option<Checked> {
         let is_redone = state.caught_up_at.is_none_or(|it| it >= floor);
-        let counts = state.minds_edits() || (is_redone && !state.has_other_writers);
+        let counts = state.minds_edits() || (is_redone && (state.is_log || !state.has_other_writers));
         let kept = state.kept.filter(|_| counts)?;
         Some(Checked {
             path,
