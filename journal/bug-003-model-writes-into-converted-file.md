@@ -34,6 +34,9 @@ The tests are `an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed
 
 An open log, and under `--if-taken redo` any file that the lost work had not closed, are compared too. The test is `so_does_one_of_a_file_or_a_log_that_the_lost_work_had_not_closed`.
 
+So are the job's lines beyond a colleague's, and a log of any size, also a shared one (`an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_long_or_shared_log`).
+A log that the lost work had not lengthened needs no comparison. The rollback leaves it as the script has seen it, so the edit is that of a slow script in a plain run.
+
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

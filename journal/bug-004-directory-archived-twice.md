@@ -37,12 +37,15 @@ In each pair below, both histories leave the same journal and the same directori
 | With no script | With one |
 |---|---|
 | A rank records that it will create `done`, and dies before the call. | It dies just after the call, and a script removes `done`. |
-| A rank or a rollback records that it will remove `out`, and dies just after the call. | It dies before the call, and a script removes `out`. |
+| A rank records that it will remove `out`, and dies just after the call. | It dies before the call, and a script removes `out`. |
 | A rank writes `out`, and the power is cut before the disk has the bytes. | The disk has them, a script takes them and empties `out`, and then the power is cut. |
+| A rank logs a receipt, and dies before the write. | It dies just after the write, and a script cuts those bytes off. |
+| An append from a client with an old size overwrites a line of a log. | A script removes the line, and the job's other processes fill the log again. |
 | A file server's client dies with the bytes of an open `out` in its cache. | It has sent them, and a script has taken them and emptied `out`. |
 
 No call changes a name and writes a record at once, so moving the record only moves the gap. Making each file under a hidden name and renaming it would close the first gap, but that is another call than the
 program's: a watcher sees a move, and NFS has no rename that fails if the name is taken. The directory's time moves with every other name in it. Likewise no call writes bytes and makes them durable before a
-script can read them. A sync at each close would shorten the last two gaps to the length of that sync, and leave them open.
+script can read them. A sync at each close would shorten the gaps of a power cut and of a dead client to the length of that sync, and leave them open.
+There is no such sync, so the emptying of a file that had been on the disk long before a power cut is a bug that is still open.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -36,15 +36,20 @@ So the job's calls on one name also **take turns**, under a lock on one byte of 
 there now, what the epoch's first call found, and whether any call has missed the file of the one before. The survey walks these through the epochs, and compares the last with the directory.
 A rank that has missed a snapshot records in the newest epoch, so the order holds. A call that fails takes its excuse back.
 
-If a call meets another's `changing`, the lock does not reach that machine or its holder has died. The name is then `contested`, and only the excuses speak of it in that epoch. So a lock that
-does not work makes the survey blind, and not wrong. The cost, counted, is a lock, two links and up to two removals for each name of each call, and up to four syncs where records are not ordered.
+A call that meets another's `changing` waits for it to go, so the record is the lock where locks do not reach. If both calls have used one kernel's lock on one file, the other process has died.
+The waiter then ends that call by what it finds, and keeps it as `interrupted`, so that the rollback can still pair the two names of a rename. A wait of 60 s for one call asks for a restore.
+At first such a name was marked `contested` and judged by the excuses alone, which was blind once the job had removed it. The cost, counted, is a lock, two links and up to two removals for each name of each call, and up to four syncs where records are not ordered.
 
 - **A rank that dies in its call** leaves `changing`. The rollback claims the name if a new file is there. A file that was being renamed has one of its two names, so if it has neither, it was taken.
 - **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one just before it changes that name or file, and claims what it has put back.
-- **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log has shrunk, and lacks one of the job's runs at any offset.
+  It deletes a file by renaming it to a hidden name first, which is the removal and its record at once. It used to skip its records on a full disk, and now waits for room.
+- **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log lacks one of the job's runs at any offset.
+  Processes that share a descriptor can note wrong runs, so where that is possible and the log has not shrunk, only the runs before the first gap count, or else the lack of all.
+  A write counts as made once a second receipt says so, which costs a `pwrite` and has not been timed.
   Whether the job has the file open no longer matters. Other bytes in the place of the job's are an edit, which is set aside.
 - **A redone creation that meets another program's file** went on with `EEXIST`, or in that file. That is a paused plain run only if the file is no answer to the lost work, which nobody knows.
   So the rollback lists the names that the lost work had created, the job's next creation ends each entry, and a creation that finds a file there first stops the run.
+  Paths mean nothing once the job has renamed a directory. From then on the last part of the path counts, in every directory that the job has made since the restore, unless the job has filled that name.
 
 ## Answers to a request that stays in place
 Nothing is taken then, so only the answers show. The first rule was: a name for which lost work had waited may bring one foreign file, and a second stops the run.

@@ -435,3 +435,31 @@ fn a_file_that_is_taken_between_two_attempts_at_a_rollback_stops_the_second() {
         }
     }
 }
+
+/// A directory in the place of its hidden name stops the first attempt just before it would empty the name.
+#[test]
+fn a_rollback_that_ends_as_it_deletes_a_file_leaves_a_trace_of_whether_it_has() {
+    for is_taken in [false, true] {
+        let mut job = Job::new();
+        job.journal = job.journal.stopping_if_taken(true);
+        let (mut recorder, name) = (job.recorder(0, &Troubles::default()), Path::new("done"));
+        let (directory, done) = (Inode::open(&job.work).unwrap().unwrap(), job.work.join(name));
+        recorder.record_name(&directory, name).unwrap();
+        std::os::unix::fs::symlink("log", &done).unwrap();
+        recorder.after_filling(&directory, name, None).unwrap();
+        drop(recorder);
+        let hidden =
+            job.work.join(format!(".cutline.leaving.{:016x}", cutline_undo::identity::hash_path(name)));
+        fs::create_dir(&hidden).unwrap();
+        job.roll_back(2, || true).unwrap_err();
+        fs::remove_dir(&hidden).unwrap();
+        if is_taken {
+            fs::remove_file(&done).unwrap();
+            assert!(matches!(job.roll_back(3, || true), Err(RollbackError::Taken(_))));
+        } else {
+            fs::rename(&done, &hidden).unwrap();
+            job.roll_back(3, || true).unwrap();
+            job.has_only_the_log("old\n");
+        }
+    }
+}

@@ -80,7 +80,8 @@ pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: im
         };
         match recorders::with(domain, |recorder| recorder.take_over(&place.directory, &place.name, found.id))?
         {
-            true => noted(&[(&place, None, None)], Change::Nothing, || 0).inspect(|_| name_events::after_making_directory(&place)),
+            true => noted(&[(&place, None, None)], Change::Nothing, || 0)
+                .inspect(|_| name_events::after_making_directory(&place)),
             false => Ok(result),
         }
     })

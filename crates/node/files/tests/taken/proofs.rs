@@ -184,7 +184,11 @@ fn a_process_that_dies_in_a_call_on_a_name_excuses_no_later_taking() {
         for calls in 1.. {
             let mut has_died = false;
             for script in ["", "rm out"] {
-                let mut scene = Scene::new(Stage::sharing_node, "", "append out 1; remove out; append out 2; append draft 3");
+                let mut scene = Scene::new(
+                    Stage::sharing_node,
+                    "",
+                    "append out 1; remove out; append out 2; append draft 3",
+                );
                 let mut other = scene.node.start(2, Epoch(1)).remove(1);
                 has_died = other.stop_after_name_changes(order, calls);
                 drop(other);
@@ -238,7 +242,7 @@ fn so_are_the_lines_of_a_log_that_others_have_filled_again() {
 
 #[test]
 fn a_directory_that_the_job_moves_hides_no_such_meeting() {
-    let moves = ["mkdir x; rename x y; mkdir new", "mkdir new; rename new jan"];
+    let moves = ["mkdir one; rename one two; mkdir new", "mkdir new; rename new jan"];
     for (moves, name) in moves.into_iter().zip(["new/out", "jan/out"]) {
         for is_committed in [false, true] {
             for is_foreign in [false, true] {
@@ -254,7 +258,11 @@ fn a_directory_that_the_job_moves_hides_no_such_meeting() {
                     false => scene.obey(&format!("truncate {name}")),
                 }
                 scene.obey(&format!("try create {name}"));
-                assert_eq!(scene.node.file_manager.finish(Block(0)).is_err(), is_foreign, "{moves}, {is_committed}");
+                assert_eq!(
+                    scene.node.file_manager.finish(Block(0)).is_err(),
+                    is_foreign,
+                    "{moves}, {is_committed}"
+                );
             }
         }
     }
@@ -279,7 +287,11 @@ fn an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_lon
             scene.obey("open out; write 2");
             is_edited.then(|| scene.script(&format!("{edit}={offset}")));
             scene.obey("write 3; write 4");
-            assert_eq!(scene.node.file_manager.finish(Block(0)).is_err(), is_edited, "{first}, {lost}, {redone}");
+            assert_eq!(
+                scene.node.file_manager.finish(Block(0)).is_err(),
+                is_edited,
+                "{first}, {lost}, {redone}"
+            );
         }
     }
 }
@@ -307,8 +319,15 @@ fn on_a_file_server_a_log_with_several_writers_is_missed_too() {
     let Some(mounted) = Mounted::by(FUSE) else { return };
     for script in ["", "truncate -s 1 out", "printf abcdef >out"] {
         let stage = Stage::within(mounted.0.path(), 0);
-        let mut scene = Scene::on(stage, Stage::sharing_node, "", "append out 1; child append out 2");
+        let node = stage.sharing_node();
+        let mut scene =
+            Scene { ranks: node.start(1, Epoch(0)), node, stage, piece: Vec::new(), commit: Epoch(0) };
+        scene.obey("append out 1; child append out 2");
         scene.script(script);
-        if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
+        scene.ranks.clear();
+        match scene.node.rewind(Epoch(0)) {
+            Err(RollbackError::Taken(_)) => assert!(!script.is_empty()),
+            result => assert!(script.is_empty() && result.is_ok(), "{script}"),
+        }
     }
 }

@@ -123,7 +123,8 @@ impl Account {
                 let piece = |(range, (new, old))| Piece { range, new, old, by, how };
                 self.pieces.extend(shares(&range).zip(cells).map(piece));
             }
-            Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range) if range.is_empty() => {}
+            Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range)
+                if range.is_empty() => {}
             Change::Erase { range, is_summed, is_alone } => {
                 self.has_raced_erasure |= !is_alone;
                 let others =
@@ -225,7 +226,8 @@ impl Account {
         // A receipt comes before its write, which a process may have died without making.
         let was_made = |it: &Piece| {
             let made = self.made.get(&it.by.writer).and_then(|made| made.get(&it.range.start));
-            is_closed || [made, self.closes.get(&it.by.writer)].iter().flatten().any(|then| **then > it.by.number)
+            is_closed
+                || [made, self.closes.get(&it.by.writer)].iter().flatten().any(|then| **then > it.by.number)
         };
         let size_bytes = bytes.size_bytes;
         for pieces in self.cells().filter(|_| self.origins <= 1) {

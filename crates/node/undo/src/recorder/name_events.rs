@@ -36,7 +36,12 @@ impl Recorder {
         };
         let call = first.map_or_else(crate::records::random, |it| Ok(it.call()))?;
         let is_ordered = self.is_ordered_with(directory);
-        Turn::begin((lock, records), (directory, name.clone(), &look), (call, self.output.records.epoch, intent), (is_ordered, &mut self.waiting))
+        Turn::begin(
+            (lock, records),
+            (directory, name.clone(), &look),
+            (call, self.output.records.epoch, intent),
+            (is_ordered, &mut self.waiting),
+        )
     }
 
     /// Comes after that call, whose excuses are taken back if it has not succeeded.

@@ -257,9 +257,8 @@ impl<'a> Names<'a> {
         let path = self.tree.path_of(name);
         let failed = RollbackError::at::<io::Error>(&path);
         let directory = self.tree.open(name.directory).map_err(&failed)?;
-        self.claims.withdraw(name).map_err(&failed)?;
-        let unlink = || rustix::fs::unlinkat(&directory.fd, &*name.name, rustix::fs::AtFlags::empty());
-        Tails::delete(self.tails.as_ref(), (file, &path), || Ok(unlink()?)).map_err(&failed)
+        Tails::delete(self.tails.as_ref(), (file, &path), || self.claims.unlink(&directory, name))
+            .map_err(&failed)
     }
 
     pub(super) fn aside_name(&self, name: &Name) -> Name {

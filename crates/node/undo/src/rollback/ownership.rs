@@ -322,7 +322,8 @@ impl Ownership {
         let start = self.sessions(file).map(|it| it.found.size_bytes).min().unwrap_or(0);
         // Appends from several clients of a file server overwrite one another, but never shorten the log.
         let may_collide = is_remote && has_several;
-        let has_shrunk = (!may_collide && size_bytes < start + runs.iter().map(|it| it.len_bytes()).sum::<u64>())
+        let has_shrunk = (!may_collide
+            && size_bytes < start + runs.iter().map(|it| it.len_bytes()).sum::<u64>())
             || runs.iter().any(|it| it.range.end > size_bytes)
             || self.accounts(file).any(|it| it.runs.windows(2).any(|it| it[1].range.start < it[0].range.end));
         // A process that shares its descriptor may be told too high an offset. That leaves a gap before its run, and the
@@ -333,7 +334,8 @@ impl Ownership {
         if has_shrunk || !(may_collide || may_be_wrong) {
             return logs::lacks_a_run(&reader, &runs, size_bytes);
         }
-        let follows = |end: &mut u64, it: &&Run| (std::mem::replace(end, it.range.end) == it.range.start).then_some(());
+        let follows =
+            |end: &mut u64, it: &&Run| (std::mem::replace(end, it.range.end) == it.range.start).then_some(());
         let gapless = if may_collide { 0 } else { runs.iter().scan(start, follows).count() };
         if gapless > 0 || runs.is_empty() {
             return logs::lacks_a_run(&reader, &runs[..gapless], size_bytes);

@@ -109,8 +109,12 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
             let (mut spots, mut adrift) = (Vec::new(), BTreeSet::new());
             for (spot, file) in earlier.all::<Awaited>(&[KIND])? {
                 match spot {
-                    Spot::Name(it) => spots.push((Spot::Name(Name { directory: successor(it.directory), ..it }), file)),
-                    Spot::Path(path) if has_moved || path.is_relative() => drop(adrift.insert(last_part(&path))),
+                    Spot::Name(it) => {
+                        spots.push((Spot::Name(Name { directory: successor(it.directory), ..it }), file))
+                    }
+                    Spot::Path(path) if has_moved || path.is_relative() => {
+                        drop(adrift.insert(last_part(&path)))
+                    }
                     Spot::Path(_) => spots.push((spot, file)),
                     Spot::Anywhere(_) => {}
                 }
@@ -118,7 +122,10 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
             for directory in earlier.all::<FileId>(&[MADE])? {
                 for name in &adrift {
                     if !is_filled(&earlier, &Name { directory, name: name.clone() })? {
-                        spots.push((Spot::Name(Name { directory: successor(directory), name: name.clone() }), None));
+                        spots.push((
+                            Spot::Name(Name { directory: successor(directory), name: name.clone() }),
+                            None,
+                        ));
                     }
                 }
             }
@@ -238,7 +245,8 @@ mod tests {
         journal.begin(Incarnation(2)).unwrap();
         let own = journal.rollback_records(Incarnation(2));
         disk::make_directory(&own.directory).unwrap();
-        let run = |line| Command::new("sh").args(["-c", line]).arg(&own.directory).status().unwrap().success();
+        let run =
+            |line| Command::new("sh").args(["-c", line]).arg(&own.directory).status().unwrap().success();
         // SAFETY: it touches no memory, and gives only this thread and its children mounts of their own.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } == 0
             && run("mount --make-rprivate / && mount -t tmpfs -o nr_inodes=2,mode=700 none $0")

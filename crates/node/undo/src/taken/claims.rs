@@ -4,20 +4,21 @@ use super::events::{Event, MISSED, PLACED};
 use super::survey::{Look, look};
 use super::turns::{CHANGING, INTERRUPTED, Intent, Interrupted, LEFT, State, Step, Story};
 use crate::disk;
-use crate::identity::{FileId, Inode};
+use crate::identity::{FileId, Inode, hash_path};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Key, Name};
 use crate::records::Records;
 use crate::tree::Tree;
+use rustix::fs::AtFlags;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
 pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<()> {
     if has_begun(past)? {
-        return Ok(());
+        return end_unlinks(past, tree);
     }
     // Each with what its name has led to afterwards, and whether it is the last call there.
     let (mut interrupted, mut calls) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -53,9 +54,30 @@ pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Resul
         };
         let Some(file) = file else { continue };
         if is_last {
-            claim(records, name, Event::Placed(Some(file)), Step { state: State::Filled(Some(file)), ..*step })?;
+            claim(
+                records,
+                name,
+                Event::Placed(Some(file)),
+                Step { state: State::Filled(Some(file)), ..*step },
+            )?;
         } else if now != Some(file) && tree.has(name.directory) {
             journal.note_taken(&tree.path_of(name))?;
+        }
+    }
+    Ok(())
+}
+
+fn leaving_name(name: &Name) -> PathBuf {
+    format!(".cutline.leaving.{:016x}", hash_path(&name.name)).into()
+}
+
+/// Completes each [`Claims::unlink`] in which an earlier attempt has been interrupted.
+fn end_unlinks(past: &Past, tree: &Tree) -> io::Result<()> {
+    let claims = Claims::read(past)?;
+    let names = past.all_names().map(|(name, _)| name).chain(claims.records.keys().cloned());
+    for name in names.filter(|it| tree.has(it.directory)) {
+        if tree.path(name.directory).join(leaving_name(&name)).symlink_metadata().is_ok() {
+            claims.end_unlink(&tree.open(name.directory)?, &name)?;
         }
     }
     Ok(())
@@ -85,12 +107,9 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
-    /// Comes before the rollback changes anything.
-    pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
-        let (mut this, mut changed, mut all_claimed) = (Self::default(), BTreeSet::new(), BTreeSet::new());
+    fn read(past: &Past) -> io::Result<Self> {
+        let (mut this, mut all_claimed) = (Self::default(), BTreeSet::new());
         for records in &past.epochs {
-            records.create(&begun_key(), &())?;
-            changed.extend([records.shard(&begun_key()), records.directory.clone()]);
             let claimed = records.all::<(Name, Event)>(&[PLACED, MISSED])?.into_iter().map(|it| it.0);
             let claimed = BTreeSet::from_iter(claimed);
             let steps = records.all::<(Name, Step)>(&[LEFT, CHANGING])?.into_iter().map(|it| it.0);
@@ -104,6 +123,16 @@ impl Claims {
             }
         }
         this.records.retain(|name, _| all_claimed.contains(name));
+        Ok(this)
+    }
+
+    /// Comes before the rollback changes anything.
+    pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
+        let (mut this, mut changed) = (Self::read(past)?, BTreeSet::new());
+        for records in &past.epochs {
+            records.create(&begun_key(), &())?;
+            changed.extend([records.shard(&begun_key()), records.directory.clone()]);
+        }
         let journal = Inode::open(&past.epochs[0].directory)?.ok_or(io::ErrorKind::NotFound)?;
         for name in this.records.keys() {
             let Look::In(directory, file) = look(past, tree, name)? else { continue };
@@ -131,6 +160,23 @@ impl Claims {
         Ok(())
     }
 
+    /// Removes `name`. A rename empties it and shows in the same step that the rollback has done so.
+    pub(crate) fn unlink(&self, directory: &Inode, name: &Name) -> io::Result<()> {
+        if !self.records.contains_key(name) {
+            return Ok(rustix::fs::unlinkat(&directory.fd, &*name.name, AtFlags::empty())?);
+        }
+        rustix::fs::renameat(&directory.fd, &*name.name, &directory.fd, leaving_name(name))?;
+        self.end_unlink(directory, name)
+    }
+
+    fn end_unlink(&self, directory: &Inode, name: &Name) -> io::Result<()> {
+        if !self.ordered.contains(name) && !directory.file_system.is_remote() {
+            disk::sync(&directory.magic_link())?;
+        }
+        self.withdraw(name)?;
+        Ok(rustix::fs::unlinkat(&directory.fd, leaving_name(name), AtFlags::empty())?)
+    }
+
     /// Likewise before it changes or rebuilds `file`.
     pub(crate) fn withdraw_file(&self, file: FileId) -> io::Result<()> {
         self.names.get(&file).into_iter().flatten().try_for_each(|name| self.withdraw(name))
@@ -148,7 +194,15 @@ impl Claims {
             disk::sync(disk::parent(path))?;
         }
         let state = State::Filled(Some(file));
-        let step = Step { call: 0, epoch: last.epoch, first_found: None, missed: None, state, reach: None, is_local: false };
+        let step = Step {
+            call: 0,
+            epoch: last.epoch,
+            first_found: None,
+            missed: None,
+            state,
+            reach: None,
+            is_local: false,
+        };
         claim(last, recorded, Event::Restored(file), step)
     }
 }

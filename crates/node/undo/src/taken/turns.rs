@@ -71,7 +71,9 @@ impl Waiting {
         self.0.take_if(|it| it.0 != call);
         match self.0.get_or_insert_with(|| (call, Instant::now())).1.elapsed() < Self::TIMEOUT {
             true => Ok(()),
-            false => Err(io::Error::other("a process on another machine has not ended its call on that name")),
+            false => {
+                Err(io::Error::other("a process on another machine has not ended its call on that name"))
+            }
         }
     }
 }
@@ -82,7 +84,9 @@ pub(super) type Interrupted = (Name, Step, Option<FileId>);
 impl Step {
     fn lacks_its_file(self, found: Option<FileId>) -> bool {
         matches!(self.state, State::Filled(file) if found.is_none() || (file.is_some() && file != found))
-            || (self.is_local && matches!(self.state, State::Changing(Intent::Fill, Some(_))) && found.is_none())
+            || (self.is_local
+                && matches!(self.state, State::Changing(Intent::Fill, Some(_)))
+                && found.is_none())
     }
 }
 
@@ -209,7 +213,12 @@ impl Records {
     }
 
     /// Records the end of a call whose process has died. The name has been `found` so since, and `last` is its `left`.
-    fn end_for_the_dead(&self, name: &Name, dead: Step, (last, found): (Option<Step>, Option<FileId>)) -> io::Result<()> {
+    fn end_for_the_dead(
+        &self,
+        name: &Name,
+        dead: Step,
+        (last, found): (Option<Step>, Option<FileId>),
+    ) -> io::Result<()> {
         if let State::Changing(intent, before) = dead.state
             && last.is_none_or(|it| it.call != dead.call)
         {
@@ -299,7 +308,9 @@ impl<'a> Story<'a> {
         }
         if let (Some((records, step)), Some(now)) = (before, now) {
             let state = match step.state {
-                State::Filled(file) => State::Filled(file.map(|it| past.successors.of(it, records.incarnation))),
+                State::Filled(file) => {
+                    State::Filled(file.map(|it| past.successors.of(it, records.incarnation)))
+                }
                 other => other,
             };
             taken.extend(Step { state, ..step }.lacks_its_file(now).then_some(step.epoch));
