@@ -98,10 +98,10 @@ pub(super) fn before_moving_directory(place: &Place) -> io::Result<()> {
 }
 
 /// Comes after the job has made a directory at `place`, or has been given one that the rollback had left standing.
-pub(super) fn after_making_directory(place: &Place) {
+pub(super) fn after_making_directory(place: &Place, made: io::Result<Option<FileId>>) {
     let Some(domain) = restored_domain(place) else { return };
-    let note = || match place.occupant(false)?.filter(|it| it.glance.is_directory()) {
-        Some(made) => recorders::journal(domain)?.note_directory_made(settings().incarnation, made.id),
+    let note = || match made? {
+        Some(made) => recorders::journal(domain)?.note_directory_made(settings().incarnation, made),
         None => Ok(()),
     };
     // The call cannot be made again, and no snapshot may have it without the record.

@@ -64,13 +64,16 @@ pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: im
             }
             Found::Error(errno) => return Ok(outcome(Err(errno))),
         };
+        let (is_restored, made) = (settings().incarnation > Incarnation(1), Cell::new(None));
         let result = create_at(&place, false, None, || {
-            outcome(rustix::fs::mkdirat(&place.directory.fd, &place.spelling, mode))
+            let result = outcome(rustix::fs::mkdirat(&place.directory.fd, &place.spelling, mode));
+            // While no other rank can change the name.
+            made.set(
+                (result == 0 && is_restored).then(|| place.occupant(false).map(|it| it.map(|it| it.id))),
+            );
+            result
         })?;
-        if result == 0 {
-            name_events::after_making_directory(&place);
-        }
-        let is_restored = settings().incarnation > Incarnation(1);
+        made.take().into_iter().for_each(|it| name_events::after_making_directory(&place, it));
         let Some(domain) = place.domain.filter(|_| result == -libc::EEXIST as isize && is_restored) else {
             return Ok(result);
         };
@@ -81,7 +84,7 @@ pub(super) fn make_directory((from, path): (RawFd, &CStr), mode: Mode, plain: im
         match recorders::with(domain, |recorder| recorder.take_over(&place.directory, &place.name, found.id))?
         {
             true => noted(&[(&place, None, None)], Change::Nothing, || 0)
-                .inspect(|_| name_events::after_making_directory(&place)),
+                .inspect(|_| name_events::after_making_directory(&place, Ok(Some(found.id)))),
             false => Ok(result),
         }
     })

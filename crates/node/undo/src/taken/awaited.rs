@@ -112,9 +112,7 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
                     Spot::Name(it) => {
                         spots.push((Spot::Name(Name { directory: successor(it.directory), ..it }), file))
                     }
-                    Spot::Path(path) if has_moved || path.is_relative() => {
-                        drop(adrift.insert(last_part(&path)))
-                    }
+                    Spot::Path(path) if has_moved || path.is_relative() => adrift.extend([last_part(&path)]),
                     Spot::Path(_) => spots.push((spot, file)),
                     Spot::Anywhere(_) => {}
                 }
