@@ -13,7 +13,7 @@ and now finds X with the same bytes for the second time". No script was running.
 **Fix.** The note of a changed name says which file or directory loses it. A file has been taken only if it is missing from a name that the job has left it, below directories that the job has not moved.
 And a file on a local disk that was born and last written before the restore is no answer to a request that was repeated after it. That also covers a power cut, which can lose a new file by itself.
 
-**Tests.** `a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_script` and `a_file_from_before_the_restore_is_no_answer_to_a_repeated_request`, in `redone_inputs`.
+**Tests.** `a_file_that_the_lost_work_has_itself_removed_or_moved_does_not_count_as_taken` and `a_file_from_before_the_restore_is_no_answer_to_a_repeated_request`, in `redone_inputs`.
 
 **Cost.** Up to ten bytes in a note. B138 goes unnoticed if the lost work has renamed the directory from which the script took its request.
 

@@ -762,12 +762,13 @@ fn a_steering_file_may_bring_the_same_command_twice_although_an_archiver_has_tak
     assert_eq!(result(job), "dump\ndump\n");
 }
 
-#[test]
-fn a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_script() {
+/// The lost work has removed and moved files of its own, and looked for `forcing` once. Two deliveries with the same bytes follow.
+fn deliver_twice_after_a_vain_look(plan: fn(&Workload) -> Plan) -> Job {
     let twins = "echo 1 >a; ln a b; mv b c; mkdir e; mv a e; mv e f; rm f/a; echo 2 >b; ln b twin; mv b c";
     let own = format!("mkdir d; echo 1 >d/a; mv d moved; mkdir d; {twins}; exec 6>open; rm open; echo 1 >&6");
     let steps = "for n in 1 2; do at s$n; cat forcing >&5; rm forcing; done";
-    let mut job = run_to_the_loss(&model(&format!("at saved; {own}; [ -e forcing ]; at lost; {steps}")));
+    let model = model(&format!("at saved; {own}; [ -e forcing ]; at lost; {steps}"));
+    let mut job = run_plan_to_the_loss(&plan(&model));
     lose(&mut job);
     job.cue("lost");
     for step in ["s1", "s2"] {
@@ -775,7 +776,21 @@ fn a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_scri
         shell(&job, &format!("echo same >../next; touch -d @{} ../next; mv ../next forcing", &step[1..]));
         job.cue(step);
     }
-    assert_eq!(result(job), "same\nsame\n");
+    job
+}
+
+/// B755. The stop for a taken file and the same bytes holds under `redo` too.
+#[test]
+fn a_file_that_the_lost_work_has_itself_removed_or_moved_does_not_count_as_taken() {
+    assert_eq!(result(deliver_twice_after_a_vain_look(redoing)), "same\nsame\n");
+}
+
+/// B138. By default too, the job's own removals let it get as far as the second delivery.
+#[test]
+fn a_second_answer_stops_the_run_although_the_lost_work_had_looked_only_once() {
+    let mut job = deliver_twice_after_a_vain_look(plan);
+    job.wait().exits_with(65).says("may be a second answer").says("work/forcing").says("--if-taken redo");
+    assert_eq!(job.sandbox.read("work/result"), "same\n");
 }
 
 #[test]
