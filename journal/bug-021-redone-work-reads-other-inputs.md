@@ -62,6 +62,9 @@ A size that was only looked at, a name that was only listed, and a flag that the
 **Where notes were lost, a name that the job had used excused every change.** Now a file that has come since the cut must be the job's by its identity, and one that the job has only named must have its old time.
 Anything else must be of the kind that the rollback has left, unless later work has a record of that name. The test is `a_change_is_not_the_jobs_own_because_the_job_has_used_that_name`.
 
+A link or a directory of the same kind still passed. Each one on the way to a path must now be the very one that the rollback has left, until the job changes that name again
+(`nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved`).
+
 **One thread ended the doubt for all.** Each thread now counts its own new paths (`one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another`).
 
 **Limits.**

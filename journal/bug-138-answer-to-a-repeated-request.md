@@ -27,14 +27,17 @@ a first answer born before the restore. It was reverted for false stops, whose c
 (`nor_is_a_file_that_the_job_has_made_while_its_directory_had_another_name`).
 
 The present rule asks for less, and needs no clock. A second answer needs a repeated request, and a name that the first answer has left. So if any rank has put a file of lost work in place again since the
-last snapshot, no other program's new file may come to a name that has been emptied since then. That is checked when a rank finds the file, and again before the next commit. A script that waits for `cutline confirm`
+last commit, no other program's new file may come to a name that has been emptied since then. That is checked when a rank finds the file, and again before the next commit. A script that waits for `cutline confirm`
 answers only after that. The tests are `so_it_does_if_the_lost_work_had_not_begun_to_wait_or_another_rank_has_asked` and the three after it, in `taken_output`.
 A failed `rename` leaves a record of its source too, so the first version took that file for its own successor.
 
-**Limits.** An answer that comes only after a later snapshot has the calls of a script that waits for `confirm`. One that replaces a file which is always there, or that the model does not wait for, has those of a steering file.
+**Limits.** An answer that comes only after the cut of a later commit has the calls of a script that waits for `confirm`. One that replaces a file which is always there, or that the model does not wait for, has those of a steering file.
 
-**Still open.** The rule spares a name at which the lost work had looked exactly once, in vain, if the first answer comes only after the redone look. The test
-`a_file_that_the_lost_work_has_itself_removed_or_moved_was_not_taken_by_a_script` makes those very calls with two plain deliveries, and must end with 0.
-Removing that clause from `is_spared` closes the case, and stops that test.
+**A single look.** The rule used to spare a name at which the lost work had looked exactly once, if the first answer came only after the redone look. A test of [B755](bug-755-own-removal-is-taken-for-a-scripts.md)
+made those very calls with two plain deliveries. They cannot be told from two answers, so they now stop (`a_second_answer_stops_the_run_although_the_lost_work_had_looked_only_once`).
+
+**An aborted snapshot** used to end the watch too, since a rank was not told how a snapshot had ended. Its agent now posts that. A script may hear of a commit first, so a rank that is about to stop
+waits for the outcome of a snapshot for which it has done its part. The tests are `nor_does_an_aborted_snapshot_end_the_watch_for_one` and `nor_is_the_answer_of_a_script_that_waits_for_confirm`.
+A script that has two requests confirmed at once, and answers both under one name while lost files are being made again, is stopped.
 
 **Found by:** not recorded.

@@ -157,6 +157,26 @@ fn a_change_is_not_the_jobs_own_because_the_job_has_used_that_name() {
 
 /// B21.
 #[test]
+fn nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved() {
+    let (retarget, exchange) = ("ln -sfn other first", "mv in aside; mv other in");
+    for (name, look, change, same) in [
+        ("first", "read('first/a')", retarget, "1"),
+        ("first", "os.readlink('first')", retarget, "in"),
+        ("first", "exists('first/b')", retarget, "True"),
+        ("in", "read('in/a')", exchange, "1"),
+        ("in", "read('first/a')", exchange, "1"),
+        ("in", "exists('in/b')", exchange, "True"),
+        ("in", "len(os.listdir('in'))", exchange, "2"),
+    ] {
+        let own = format!("os.rename('{name}', 'away'); os.rename('away', '{name}')");
+        let lost = format!("if not exists(os.environ['TEST_CUES'] + '/done'): {own}\nburst(); say({look})");
+        let lost = lost.replace("burst()", "[exists(f'absent{n}') for n in range(100)]");
+        stops_or_finds_the_same("", &lost, change, ("", same));
+    }
+}
+
+/// B21.
+#[test]
 fn one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another() {
     let lost = "def ahead(): burst('later', 2000)
 if exists(os.environ['TEST_CUES'] + '/done'): thread = threading.Thread(target=ahead); thread.start(); thread.join()
@@ -192,6 +212,62 @@ fn a_record_that_is_appended_in_answer_to_a_lost_step_is_not_seen_early() {
         job.next("restore_finished");
         finish(&mut job).exits_with(0);
         assert_eq!(job.sandbox.read("work/result"), "1 1 1 1 1 1\n2 2 2 2 2 2\n3 3 3 3 3 3\n");
+    }
+}
+
+/// B982.
+#[test]
+fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run() {
+    for count in [COUNTS[0], COUNTS[2], COUNTS[5], "len(os.pread(fd, 4, 0))"] {
+        for other in [9, 1] {
+            let model =
+                model(&format!("at('saved'); fd = os.open('in/a', 0); at('two'); say({count}); at('lost')"));
+            let mut job = save(&model, model.sandbox());
+            job.cue("saved");
+            job.prints("at two");
+            shell(&job.sandbox, "echo 2 >>in/a");
+            job.cue("two");
+            job.prints("at lost");
+            shell(&job.sandbox, &format!("echo {other} >in/next; mv in/next in/a"));
+            job.kill_rank(0);
+            finish(&mut job).exits_with(65).says("work/in/a");
+        }
+    }
+}
+
+/// B982.
+#[test]
+fn so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too() {
+    for (flags, write) in [("0", "os.pwrite(fd, b'7', 0)"), ("os.O_APPEND", "os.write(fd, b'7')")] {
+        for is_before_the_loss in [true, false] {
+            let model = model(&format!(
+                "fd = os.open('in/a', os.O_RDWR | {flags}); at('saved'); {write}; say(os.pread(fd, 99, 0)); at('lost')"
+            ));
+            let mut job = save(&model, model.sandbox());
+            run_to_the_loss(&mut job);
+            is_before_the_loss.then(|| shell(&job.sandbox, "echo 2 >>in/a"));
+            job.kill_rank(0);
+            job.next("restore_finished");
+            if !is_before_the_loss {
+                job.snapshot_now();
+                shell(&job.sandbox, "echo 2 >>in/a");
+            }
+            finish(&mut job).exits_with(65).says("work/in/a").says("has appended").says("--exclude");
+        }
+    }
+}
+
+/// B982.
+#[test]
+fn and_one_that_a_mapping_or_a_descriptors_path_would_show() {
+    let map = "import ctypes; page = ctypes.CDLL(None).mmap(0, 4096, 1, 1, fd, 0); os.close(fd)";
+    for (before, lost) in [(map, "pass"), ("pass", map), ("pass", "os.stat(f'/proc/self/fd/{fd}')")] {
+        let model = model(&format!("fd = os.open('in/a', 0); {before}; at('saved'); {lost}; at('lost')"));
+        let mut job = save(&model, model.sandbox());
+        run_to_the_loss(&mut job);
+        shell(&job.sandbox, "echo 2 >>in/a");
+        job.kill_rank(0);
+        finish(&mut job).exits_with(65).says("work/in/a").says("has grown");
     }
 }
 

@@ -124,6 +124,22 @@ fn a_snapshot_does_not_commit_over_a_second_answer_that_is_waiting() {
     job.wait().exits_with(65).says("work/answer");
 }
 
+/// B138. The second rank cannot be saved, and the first has cut by then.
+#[test]
+fn nor_does_an_aborted_snapshot_end_the_watch_for_one() {
+    let script = format!(
+        "if [ ${{PMI_RANK:-$PMIX_RANK}} = 1 ]; then until [ -e $TEST_CUES/next ]; do :; done; else {LATE}; fi"
+    );
+    let mut job = answered_once(2, &script, true);
+    let _injection = Injection::start(&[job.pid_of(1)], "clone:error=ENOMEM", &[]);
+    let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+    job.next("snapshot_aborted");
+    asking.wait().unwrap();
+    deliver(&job, "1 again");
+    job.cue("next");
+    job.wait().exits_with(65).says("work/answer");
+}
+
 #[test]
 fn a_delivery_that_follows_a_commit_is_no_second_answer() {
     let mut job = answered_once(1, LATE, true);
@@ -132,6 +148,27 @@ fn a_delivery_that_follows_a_commit_is_no_second_answer() {
     job.cue("next");
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
+}
+
+/// The model makes its next request before it takes an answer, and looks once for a stale one.
+#[test]
+fn nor_is_the_answer_of_a_script_that_waits_for_confirm() {
+    let script = "at saved; echo 1 >request.1; [ -e answer ]; at lost
+        for n in 2 3 4; do echo $n >request.$n; take; : >$TEST_CUES/taken.$((n - 1)); done";
+    let mut job = start(&plan(&format!("{TAKE}; {script}")));
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    for n in 1..=3 {
+        let request = format!("request.{n}");
+        job.wait_until("a request", |job| !job.sandbox.read(format!("work/{request}")).is_empty());
+        let confirm = ["confirm", "--dir", "../state", "--now", "cat", &request];
+        deliver(&job, job.sandbox.run(job.sandbox.cutline().args(confirm)).exits_with(0).stdout.trim());
+        job.wait_until("its use", |job| job.sandbox.path(format!("cues/taken.{n}")).exists());
+    }
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n2\n3\n");
 }
 
 #[test]

@@ -341,6 +341,7 @@ impl ActiveWork {
             Task::Witness(places) => self.watchdog.witness(places),
             Task::Collect(keep) => {
                 let undo_from = keep.undo_from;
+                job_context.file_manager.post_outcomes(keep.committed, keep.undecided_from);
                 job_context.forwarder.handle_commit(keep.committed, undo_from);
                 self.supervisors.iter().for_each(|supervisor| supervisor.handle_commit(keep.committed));
                 job_context.storage.collect(keep);

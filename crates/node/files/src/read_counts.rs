@@ -59,8 +59,13 @@ pub(crate) struct Reads {
     pub names: AtomicU64,
     /// When the rank was restored, by the clock that gives this machine's files their times.
     pub restored_ns: AtomicU64,
-    /// The last snapshot since the restore that has found no second answer waiting, or 0.
-    pub answers_checked: AtomicU64,
+    /// The snapshot that it was restored to.
+    pub restored_epoch: AtomicU64,
+    /// The last that its agent knows to be committed, and the last that it knows to be that or aborted.
+    pub newest_committed: AtomicU64,
+    pub newest_decided: AtomicU64,
+    /// How often it has looked for other people's appends to its files.
+    pub growth_checks: AtomicU64,
     /// Since the last cut.
     pub hashed_bytes: AtomicU64,
     pub copied_bytes: AtomicU64,
@@ -196,10 +201,10 @@ impl Counter {
         });
     }
 
-    /// For a counter of looks: whether the last one that found a file was made at the same `moment`, and found another.
-    pub(crate) fn follows_another(&self, file: FileId, moment: u32) -> bool {
+    /// For a counter of looks: the `moment` of the last one that found a file, if that was another.
+    pub(crate) fn follows_another(&self, file: FileId, moment: u32) -> Option<u32> {
         let (last, then) = (self.file.swap(file.0 as u32, SeqCst), self.time.swap(moment, SeqCst));
-        self.is_own() && then == moment && last != file.0 as u32
+        (self.is_own() && last != file.0 as u32).then_some(then)
     }
 
     /// Whether the path has led to other files than this one, and whether to other versions.

@@ -42,10 +42,13 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
         survey.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
     }
     let views = views::list(&mut MAPPED.lock())?;
+    let mut sizes = std::collections::BTreeMap::new();
     for (view, fd) in views {
+        sizes.insert(view.file, Status::cached(fd)?.size_bytes());
         let whereabouts = survey.whereabouts(&Inode::new(fd)?)?;
         survey.found.views.push((view, whereabouts));
     }
+    super::input_replay::note_mapped(sizes);
     let non_files = survey.found.descriptors.iter().filter(|it| matches!(it.object, Object::NonFile));
     survey.found.non_files =
         descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))))?;

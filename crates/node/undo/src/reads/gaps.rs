@@ -11,13 +11,13 @@
 //! ```
 
 use super::baselines::Baseline;
-use super::handled::Handled;
+use super::handled::{Handled, has_entry};
 use super::{Entry, Kept};
 use crate::disk::{self, entries, is_first, make_directory, unless_absent};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::{Journal, remove_tree};
 use crate::new_names::NewNames;
-use crate::record::Key;
+use crate::record::{Key, Name};
 use crate::records::Records;
 use cutline_private::Anchor;
 use cutline_protocol::{Epoch, Incarnation, Rank};
@@ -128,6 +128,26 @@ impl Gap {
 
     pub fn handled(&self) -> io::Result<Handled> {
         Handled::read(&self.lost)
+    }
+
+    /// Whether `path` is another directory or link than the rollback has left there, and the job has not touched that name
+    /// since. `known` is from any time since the restore.
+    pub fn is_exchanged(&self, path: &Path, known: &Handled) -> io::Result<bool> {
+        let look = || {
+            let (directory, name) = (Inode::open(&path.parent()?.join(".")).ok()??, path.file_name()?);
+            let found = Inode::open_in(&directory.fd, name.as_ref()).ok()??;
+            Some((Name { directory: directory.id, name: name.into() }, found))
+        };
+        let Some((name, found)) = look().filter(|it| !it.1.glance.is_regular()) else { return Ok(false) };
+        let Some(mut left) = known.left_at(&name).filter(|it| *it != found.id) else { return Ok(false) };
+        let mut seen = BTreeSet::new();
+        while let Some(next) = self.lost.read(&super::rebuilt_key(left))?.filter(|it| seen.insert(*it)) {
+            left = next;
+        }
+        // In this order, since a commit drops records only once the list has their names.
+        Ok(self.journal.successor_of(left)? != found.id
+            && !has_entry(&self.journal.epochs_from(Epoch(0))?, &name)?
+            && self.handled()?.left_at(&name).is_some())
     }
 
     /// Keeps it for as long as snapshot `epoch` may be restored.

@@ -44,6 +44,14 @@ impl Handled {
         })
     }
 
+    /// What a rollback has left under `name`, if that was anything.
+    pub(super) fn left_at(&self, name: &Name) -> Option<FileId> {
+        match self.left.get(&name_hash(name))? {
+            Entry::Absent => None,
+            Entry::File(id) | Entry::Directory(id) => Some(*id),
+        }
+    }
+
     /// For `epochs` that are about to be rolled back.
     pub(super) fn of(journal: &Journal, epochs: Vec<Records>) -> io::Result<Self> {
         let past = Past::read(journal, epochs, &Own::KINDS)?;
@@ -125,7 +133,7 @@ impl Journal {
     }
 }
 
-fn has_entry(epochs: &[Records], name: &Name) -> io::Result<bool> {
+pub(super) fn has_entry(epochs: &[Records], name: &Name) -> io::Result<bool> {
     for records in epochs {
         records.refresh(&Key::of_name(name, "name"))?;
         if records.entry(name)?.is_some() {

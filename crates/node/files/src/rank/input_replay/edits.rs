@@ -41,6 +41,10 @@ pub(in super::super) struct Watch {
     edited: BTreeSet<FileId>,
     /// Those for which the notes of [`super::ends`] may be lost, each with the size that it must keep.
     fixed_bytes: BTreeMap<FileId, u64>,
+    /// The size of each at the cut, or at the open that was redone. Nothing can hide more than that from a mapping.
+    first_bytes: BTreeMap<FileId, u64>,
+    /// Of the files that were mapped at the last cut.
+    mapped_bytes: BTreeMap<FileId, u64>,
 }
 
 impl Watch {
@@ -50,12 +54,23 @@ impl Watch {
             files: BTreeMap::new(),
             edited: BTreeSet::new(),
             fixed_bytes: BTreeMap::new(),
+            first_bytes: BTreeMap::new(),
+            mapped_bytes: BTreeMap::new(),
         }
     }
 
     pub(super) fn handle_restore(&mut self) {
-        *self = Self { fixed_bytes: std::mem::take(&mut self.fixed_bytes), ..Self::new() };
+        *self = Self {
+            fixed_bytes: std::mem::take(&mut self.fixed_bytes),
+            first_bytes: std::mem::take(&mut self.mapped_bytes),
+            ..Self::new()
+        };
     }
+}
+
+/// In the pause, with the size of each file that is mapped.
+pub(in super::super) fn note_mapped(sizes: BTreeMap<FileId, u64>) {
+    WATCH.lock().mapped_bytes = sizes;
 }
 
 /// Comes before `sendfile` and the like.
@@ -81,6 +96,7 @@ pub(super) fn handle_open(fd: BorrowedFd, status: Status, read: Option<&Read>) -
         Some(read) if owns_memory() => {
             let (file, mut watch) = (identify(fd)?, WATCH.lock());
             watch.edited.remove(&file);
+            watch.first_bytes.entry(file).or_insert(read.size_bytes);
             watch.files.insert(file, (read.clone(), stamp(status)));
             IS_WATCHING.store(true, SeqCst);
         }
@@ -91,7 +107,8 @@ pub(super) fn handle_open(fd: BorrowedFd, status: Status, read: Option<&Read>) -
 }
 
 fn forget(file: FileId) {
-    let Watch { files, fixed_bytes, .. } = &mut *WATCH.lock();
+    let Watch { files, fixed_bytes, first_bytes, .. } = &mut *WATCH.lock();
+    first_bytes.remove(&file);
     files.remove(&file);
     fixed_bytes.remove(&file);
     IS_WATCHING.store(!files.is_empty(), SeqCst);
@@ -124,6 +141,7 @@ pub(in super::super) fn watch_restored(
     if fits && !flags.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
     }
+    cut_bytes.map(|it| WATCH.lock().first_bytes.insert(read.file, it));
     if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
         WATCH.lock().fixed_bytes.entry(read.file).or_insert(cut_bytes);
     }
@@ -215,7 +233,7 @@ fn check<'a>(
             true => {
                 "that file has just been edited in place, or has grown where a failure may have taken the notes of its size"
             }
-            false => "that file has just been edited in place",
+            false => "that file has just been edited in place, or has grown while it is mapped",
         };
         stop(&name, why);
     }
@@ -234,7 +252,12 @@ fn find_edit<'a>(
         Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => return Ok(None),
         now => now?,
     };
-    let is_too_long = WATCH.lock().fixed_bytes.get(&file).is_some_and(|it| now.size_bytes() > *it);
+    let is_longer = |sizes: &BTreeMap<_, u64>| sizes.get(&file).is_some_and(|it| now.size_bytes() > *it);
+    let is_mapped = readers::is_kept(file, Reason::Mapped);
+    let is_too_long = {
+        let watch = WATCH.lock();
+        is_longer(&watch.fixed_bytes) || (is_mapped && is_longer(&watch.first_bytes))
+    };
     let changed =
         (stamp(now) != then || is_too_long).then(|| WATCH.lock().files.get(&file).cloned()).flatten();
     let Some((read, _)) = changed else { return Ok(None) };
@@ -259,6 +282,7 @@ fn find_edit<'a>(
     // A rank that had not cut yet may have gone on writing to it.
     if has_old_bytes && (!is_too_long || is_any_output(&journal, now)?) {
         WATCH.lock().fixed_bytes.entry(file).and_modify(|it| *it = now.size_bytes());
+        is_too_long.then(|| WATCH.lock().first_bytes.insert(file, now.size_bytes()));
         WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));
     // A file that the job has made has no record, and a child hears of no commit.
     } else if Own::so_far(&journal, settings().incarnation)?.has_written(file)

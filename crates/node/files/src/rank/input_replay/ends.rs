@@ -11,7 +11,7 @@ use super::super::known::{self, Subject};
 use super::super::operation;
 use super::super::process::{page, settings};
 use super::{
-    Answer, InputReplay, domain_of_input, edits, is_input, may_have_lost, stamp, stop, syncing, with,
+    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, stamp, stop, syncing, with,
 };
 use crate::agent::is_any_output;
 use crate::read_counts::ENDS;
@@ -105,6 +105,13 @@ pub(in super::super) fn handle_size(
     }
 }
 
+/// The ranks need not be in the same order as they were. A commit lists a file before it drops its records.
+fn is_own(lost: &Lost, file: FileId, now: Status) -> io::Result<bool> {
+    Ok(edits::is_being_written(&lost.journal, file)?
+        || Own::so_far(&lost.journal, settings().incarnation)?.has_written(file)
+        || is_any_output(&lost.journal, now)?)
+}
+
 fn has_grown(fd: RawFd) -> io::Error {
     match kernel_name(borrow(fd)) {
         Ok(name) => io::Error::from_raw_os_error(-stop(&name, "that file has grown since") as i32),
@@ -170,10 +177,7 @@ impl InputReplay {
         if let Some((.., answer)) = self.answers.get(&*read.path).filter(|it| (it.0, it.1) == version) {
             return Ok(end.filter(|_| *answer == Answer::Grown));
         }
-        // The ranks need not be in the same order as they were. A commit lists a file before it drops its records.
-        let is_own = edits::is_being_written(&lost.journal, subject.file)?
-            || Own::so_far(&lost.journal, settings().incarnation)?.has_written(subject.file)
-            || is_any_output(&lost.journal, now)?;
+        let is_own = is_own(&lost, subject.file, now)?;
         let answer = if is_own { Answer::AsItIs } else { Answer::Grown };
         self.answers.insert(read.path.to_path_buf(), (version.0, version.1, answer));
         Ok(end.filter(|_| !is_own))
@@ -181,7 +185,12 @@ impl InputReplay {
 
     fn note_end(&mut self, fd: RawFd, Subject { file, .. }: Subject, size_bytes: u64) -> io::Result<()> {
         if let Some(lost) = self.next_sighting(fd, file)? {
-            self.count_redone(&lost.entry.read.path);
+            let read = &lost.entry.read;
+            let now = Status::cached(borrow(fd))?;
+            if now.size_bytes() < read.size_bytes && !is_own(&lost, file, now)? {
+                stop(&read.real, "that file was longer then");
+            }
+            self.count_redone(&read.path);
             return Ok(());
         }
         self.follow_cut();
@@ -190,7 +199,16 @@ impl InputReplay {
             let domain = domain_of_input(&real, Medium::of(borrow(fd))?).filter(|_| is_input(&real));
             new.insert(domain.map(|it| (it, real)));
         }
-        let Some((domain, real)) = self.end_keys[&file].clone() else { return Ok(()) };
+        let Some((domain, real)) = self.end_keys[&file].clone() else {
+            if settings().incarnation.0 > 1 && !growth::may_see_end(Status::cached(borrow(fd))?) {
+                let original = growth::original_of(Status::cached(borrow(fd))?)?;
+                stop(
+                    &original.map_or_else(|| kernel_name(borrow(fd)), Ok)?,
+                    "may have found more in it before it was replaced",
+                );
+            }
+            return Ok(());
+        };
         let (key, status) = (real.join(ENDS), Status::cached(borrow(fd))?);
         // A read may have begun beyond the end.
         let size_bytes = size_bytes.min(status.size_bytes());
@@ -203,13 +221,14 @@ impl InputReplay {
         })
     }
 
-    /// Passes over the next sightings at `real` for as long as they are obsolete.
-    pub(super) fn skip_ends(&mut self, real: &Path, is_obsolete: impl Fn(&Read) -> bool) -> io::Result<()> {
-        let key = real.join(ENDS);
+    /// Passes over the next sightings at `real` for as long as they are obsolete. Returns their number.
+    pub(super) fn skip_ends(&mut self, real: &Path, is_obsolete: impl Fn(&Read) -> bool) -> io::Result<u64> {
+        let (key, mut skipped) = (real.join(ENDS), 0);
         while let Some(lost) = self.covering(&key)?.filter(|it| is_obsolete(&it.entry.read)) {
-            page().reads.counter(&key).count.fetch_max(lost.entry.numbers.end, SeqCst);
+            let first = page().reads.counter(&key).count.fetch_max(lost.entry.numbers.end, SeqCst);
+            skipped += lost.entry.numbers.end.saturating_sub(first);
             self.pass(&key, lost.entry.numbers.end - 1);
         }
-        Ok(())
+        Ok(skipped)
     }
 }

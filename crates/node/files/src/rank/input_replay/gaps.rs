@@ -187,6 +187,15 @@ impl InputReplay {
         if read.first >= counter.unsure_end.load(SeqCst) || counter.outcome() == outcome(read) {
             return Ok(());
         }
+        // That the job has moved a name excuses only what the job has put there.
+        for step in ways_to(name_in_key(&read.path)) {
+            if let Some(oldest) = gaps.first().filter(|_| read.is_file() || !settings().is_begun_anew)
+                && oldest.gap.is_exchanged(&step, &oldest.handled)?
+                && !settings().layout.excludes(&step)
+            {
+                stop(&step);
+            }
+        }
         // A new command that begins the work anew is meant to find the files that have come since.
         let (mut changed, last) = (BTreeSet::new(), counter.outcome());
         for gap in gaps.iter_mut().filter(|_| read.is_file() || !settings().is_begun_anew) {
@@ -363,6 +372,20 @@ impl OpenGap {
             || journal.is_successor(file)?
             || is_listed()?)
     }
+}
+
+/// Each name through which the kernel goes to resolve `path`. Links that go round in a circle end it.
+fn ways_to(path: &Path) -> BTreeSet<PathBuf> {
+    let (mut all, mut pending) = (BTreeSet::new(), vec![path.to_path_buf()]);
+    while let Some(path) = pending.pop() {
+        for step in path.ancestors() {
+            let real = || Some(step.parent()?.canonicalize().ok()?.join(step.file_name()?));
+            if let Some(real) = real().filter(|it| all.insert(it.clone())) {
+                pending.extend(real.read_link().map(|target| disk::parent(&real).join(target)));
+            }
+        }
+    }
+    all
 }
 
 fn is_output(journal: &Journal, path: &Path, is_file: bool) -> io::Result<bool> {

@@ -7,7 +7,7 @@
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
 //! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
-//! [`ends`] hides what has been appended to an open file. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//! [`ends`] hides what has been appended to an open file, and [`growth`] stops where it cannot. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
@@ -16,6 +16,7 @@ mod clashes;
 mod edits;
 mod ends;
 mod gaps;
+mod growth;
 mod listed;
 mod names;
 mod noting;
@@ -26,7 +27,7 @@ mod tasks;
 
 pub(super) use clashes::handle_creation;
 pub(super) use edits::{
-    WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, watch_restored,
+    WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, note_mapped, watch_restored,
     watch_restored_mappings,
 };
 pub(super) use ends::{End, Reading, handle_size, read_within};
@@ -323,6 +324,7 @@ pub(super) fn handle_restore() -> io::Result<()> {
     page().reads.set_counts(&state.counts);
     page().reads.has_begun.store(true, SeqCst);
     page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
+    page().reads.restored_epoch.store(page().epoch().0, SeqCst);
     gaps::load(&state.counts, state.cut_in)?;
     WATCH.lock().handle_restore();
     *state = InputReplay {
@@ -340,6 +342,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
+    growth::check_outputs(Some((epoch, &counts)))?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }
@@ -631,8 +634,16 @@ impl InputReplay {
                     edits::handle_open(borrow(fd as RawFd), now, is_input.then_some(&lost.entry.read))?;
                     let then = &lost.entry.read;
                     if !matches!(answer, Answer::Same(_) | Answer::Grown) {
-                        let version = |it: &Read| (it.file, it.modified_ns);
-                        self.skip_ends(&then.real, |it| version(it) == version(then))?;
+                        let is_copy = matches!(answer, Answer::Instead(_)) && then.kept == Kept::Copy;
+                        let version = |it: &Read| (it.file, it.modified_ns, is_copy.then_some(it.size_bytes));
+                        let times = self.skip_ends(&then.real, |it| version(it) == version(then))?;
+                        // If the job has gone on to write the file, it had closed it unchanged.
+                        if is_copy
+                            && !lost.own.has_written(then.file)
+                            && !growth::allow_ends_of_copy(then, times)
+                        {
+                            return Ok(stop(name, "that file has been changed or removed since") < 0);
+                        }
                     } else if gaps::has_come_after(lost.incarnation) {
                         edits::forbid_growth(identify(borrow(fd as RawFd))?, then.size_bytes);
                     }

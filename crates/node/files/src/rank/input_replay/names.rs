@@ -51,7 +51,11 @@ pub(in super::super) fn look(
     follows: bool,
     call: impl Fn(&CStr) -> isize,
 ) -> isize {
-    let Some(name) = name_of(from, path) else { return call(path) };
+    let Some(name) = name_of(from, path) else {
+        let result = call(path);
+        let fd = descriptor_in(path).filter(|_| follows);
+        return fd.map_or(result, |fd| super::handle_size((fd, result), None, |_| None));
+    };
     counted(&name, Call::Look(&call), || {
         loop {
             return match if follows { ask(&name).map(|it| it.1) } else { Ok(None) } {
@@ -66,6 +70,20 @@ pub(in super::super) fn look(
             };
         }
     })
+}
+
+/// The descriptor of this process that a path such as `/proc/self/fd/3` stands for.
+fn descriptor_in(path: &CStr) -> Option<RawFd> {
+    let (directory, last) = path.to_str().ok()?.rsplit_once('/')?;
+    let process = directory.strip_prefix("/proc/").and_then(|it| it.strip_suffix("/fd"));
+    let is_own = |it: &str| {
+        ["self", "thread-self"].contains(&it) || it.parse() == Ok(rustix::process::getpid().as_raw_nonzero())
+    };
+    match (directory, last) {
+        ("/dev", "stdin") => Some(0),
+        _ if directory == "/dev/fd" || process.is_some_and(is_own) => last.parse().ok().filter(|it| *it >= 0),
+        _ => None,
+    }
 }
 
 /// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there.

@@ -1,14 +1,15 @@
 //! Under `--if-taken stop`, stops a rank that may be about to take a second answer to a request that it has repeated.
 //!
 //! A script that leaves the request where it is gives itself away only by its answers. If another program's file has come
-//! to a name for which the lost work was waiting, with no snapshot since the rank last put a file in place, that may have
+//! to a name for which the lost work was waiting, with no commit since the rank last put a file in place, that may have
 //! been a request. The script then meets it twice, and no file call tells which request a further file there answers.
 //!
-//! The rank need not have waited, or have made the request. So between two snapshots in which any rank has put a file of lost
+//! The rank need not have waited, or have made the request. So between two commits in which any rank has put a file of lost
 //! work in place again, another program's file must not come to a name that has just been emptied. That is checked when
-//! a rank finds the file, and at the second snapshot.
+//! a rank finds the file, and at each snapshot.
 
 use super::super::process::{hooks, page, settings};
+use super::answers::is_steering;
 use super::{domain_of_input, is_due};
 use crate::agent::{has_handled, is_name_of_output};
 use crate::places::Domain;
@@ -55,6 +56,22 @@ fn moment() -> u64 {
 
 fn is_since_restore(then: u64) -> bool {
     then >> 32 == moment() >> 32
+}
+
+/// The last commit since the restore that the rank has heard of, or 0.
+fn last_commit() -> Epoch {
+    let committed = page().reads.newest_committed.load(SeqCst);
+    Epoch(if committed > page().reads.restored_epoch.load(SeqCst) { committed } else { 0 })
+}
+
+/// A script may hear of a commit before the rank does. So this waits until each snapshot that the rank has done its part
+/// for has been committed or aborted.
+fn true_last_commit() -> Epoch {
+    let sealed = page().all_have_cut.load(SeqCst);
+    while sealed > page().reads.newest_decided.load(SeqCst) && page().has_job_ended.load(SeqCst) == 0 {
+        super::super::kernel::nap_ns(1_000_000);
+    }
+    last_commit()
 }
 
 fn is_active() -> bool {
@@ -125,9 +142,11 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     };
     let Some((directory, file)) = open() else { return Ok(()) };
     let (key, asked_at) = (name.join(STAGE), value(&name.join(ASKED_AT)));
-    // A script that waits for `cutline confirm` answers only after a snapshot, and so never a request that is lost.
+    // A script that waits for `cutline confirm` answers only after a commit, and so never a request that is lost.
     let is_awaited = is_due(&name.join(LOOKS)) || value(&name.join(VAIN_LOOKS)) > 1;
-    if (is_awaited && asked_at == moment()) || (is_redone && is_since_restore(asked_at)) {
+    let is_after = |commit: Epoch| u64::from(asked_at as u32) >= commit.0;
+    let is_unconfirmed = || value(&key) == 0 && is_after(last_commit()) && is_after(true_last_commit());
+    if is_since_restore(asked_at) && (is_redone || (is_awaited && is_unconfirmed())) {
         counter(&key)
             .map(|it| it.fetch_max(if is_redone { WAS_RECEIVED_BY_LOST_WORK } else { HAS_COME }, SeqCst));
     }
@@ -146,17 +165,25 @@ pub(super) fn check_arrival(domain: Domain, read: &Read) -> io::Result<()> {
     if !is_active() || !is_file || !matches!(read.kept, Kept::Presence | Kept::Source) {
         return Ok(());
     }
-    let (name, first) = (name_in_key(&read.path), page().reads.answers_checked.load(SeqCst));
-    let looks = page().reads.counter(&read.path);
-    let is_another = looks.follows_another(read.file, (settings().incarnation.0 << 20 ^ first) as u32);
-    if is_due(&read.path) || is_due(name) || is_spared(name) {
+    let (name, looks) = (name_in_key(&read.path), page().reads.counter(&read.path));
+    let number = |epoch: Epoch| (settings().incarnation.0 << 20).wrapping_add(epoch.0) as u32;
+    let (now, another_at) = (page().epoch(), looks.follows_another(read.file, number(page().epoch())));
+    if is_due(&read.path) || is_due(name) || is_steering(name) {
         return Ok(());
     }
     let journal = settings().layout.nearest(domain).1;
-    let work = journal.work(settings().incarnation, Epoch(first)..Epoch(u64::MAX))?;
-    let has_been_empty = (is_another && looks.outcome().is_absence())
-        || name_at(&read.real).map_or(Ok(false), |it| work.has_emptied(&it, read.file))?;
-    if has_been_empty { check_delivery(&read.real, Epoch(first)..Epoch(u64::MAX)) } else { Ok(()) }
+    let find_since = |first: Epoch| {
+        let range = first..Epoch(u64::MAX);
+        let work = journal.work(settings().incarnation, range.clone())?;
+        let is_another = another_at.is_some_and(|it| (number(first)..=number(now)).contains(&it));
+        let has_been_empty = (is_another && looks.outcome().is_absence())
+            || name_at(&read.real).map_or(Ok(false), |it| work.has_emptied(&it, read.file))?;
+        if has_been_empty { find_delivery(&read.real, range) } else { Ok(None) }
+    };
+    if find_since(last_commit())?.is_some() {
+        find_since(true_last_commit())?.map_or(Ok(()), stop)?;
+    }
+    Ok(())
 }
 
 /// Before the commit of `epoch`. A second answer may have come that the rank has not asked for yet.
@@ -164,30 +191,23 @@ pub(super) fn check_waiting(epoch: Epoch) -> io::Result<()> {
     if !is_active() {
         return Ok(());
     }
-    let range = Epoch(page().reads.answers_checked.load(SeqCst))..epoch;
+    let range = last_commit()..epoch;
     for (_, journal) in settings().layout.journals() {
         for path in journal.work(settings().incarnation, range.clone())?.emptied_by(settings().block)? {
-            if page().reads.has_counter(&path.join(LOOKS)) && !is_due(&path) && !is_spared(&path) {
-                check_delivery(&path, range.clone())?;
+            if page().reads.has_counter(&path.join(LOOKS)) && !is_due(&path) && !is_steering(&path) {
+                find_delivery(&path, range.clone())?.map_or(Ok(()), stop)?;
             }
         }
     }
-    page().reads.answers_checked.store(epoch.0, SeqCst);
     Ok(())
 }
 
-/// Whether `name` is a steering file, or the rank has looked for it just once and nothing had come by then.
-fn is_spared(name: &Path) -> bool {
-    super::answers::is_steering(name)
-        || (is_watched(name) && value(&name.join(STAGE)) == 0 && value(&name.join(VAIN_LOOKS)) == 1)
-}
-
 /// For a name that has been emptied in the epochs of `range`.
-fn check_delivery(name: &Path, range: Range<Epoch>) -> io::Result<()> {
+fn find_delivery(name: &Path, range: Range<Epoch>) -> io::Result<Option<(Journal, PathBuf)>> {
     let Some(file) = Inode::open(name).ok().flatten().filter(|it| it.glance.is_regular()) else {
-        return Ok(());
+        return Ok(None);
     };
-    let Some((journal, path)) = foreign_place(name, &file)? else { return Ok(()) };
+    let Some((journal, path)) = foreign_place(name, &file)? else { return Ok(None) };
     // A rollback or a replay has brought it back.
     let status = file.status()?;
     let is_old = |it: &Entry| {
@@ -195,18 +215,19 @@ fn check_delivery(name: &Path, range: Range<Epoch>) -> io::Result<()> {
             == (&*path, status.size_bytes(), status.modified_ns())
     };
     if !journal.lost_reads(settings().rank, is_old)?.is_empty() {
-        return Ok(());
+        return Ok(None);
     }
     for (_, any) in settings().layout.journals() {
         if any.work(settings().incarnation, range.clone())?.may_have_repeated_a_request()? {
-            return stop_unless_output(&journal, path, &file);
+            return unless_output(journal, path, &file);
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 fn stop_if_foreign(name: &Path, file: &Inode) -> io::Result<()> {
-    foreign_place(name, file)?.map_or(Ok(()), |(journal, path)| stop_unless_output(&journal, path, file))
+    let Some((journal, path)) = foreign_place(name, file)? else { return Ok(()) };
+    unless_output(journal, path, file)?.map_or(Ok(()), stop)
 }
 
 /// The journal and the real path of `name`, unless the job may have put `file` there since its last commit.
@@ -224,10 +245,13 @@ fn foreign_place(name: &Path, file: &Inode) -> io::Result<Option<(Journal, PathB
 }
 
 /// Comes after [`foreign_place`], since a name is listed before the commit that removes its records.
-fn stop_unless_output(journal: &Journal, path: PathBuf, file: &Inode) -> io::Result<()> {
-    if !is_name_of_output(journal, &path)? && !has_handled(journal, file.id)? {
-        journal.note_taken(&path)?;
-        (hooks().doubt)(&format!("finds what may be a second answer, so {}", TakenFiles([path].into())));
-    }
+fn unless_output(journal: Journal, path: PathBuf, file: &Inode) -> io::Result<Option<(Journal, PathBuf)>> {
+    let is_output = is_name_of_output(&journal, &path)? || has_handled(&journal, file.id)?;
+    Ok((!is_output).then_some((journal, path)))
+}
+
+fn stop((journal, path): (Journal, PathBuf)) -> io::Result<()> {
+    journal.note_taken(&path)?;
+    (hooks().doubt)(&format!("finds what may be a second answer, so {}", TakenFiles([path].into())));
     Ok(())
 }
