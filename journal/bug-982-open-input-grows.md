@@ -1,4 +1,4 @@
-# B982: Redone work reads what was appended to an open input
+# B982: Redone work reads what was appended to an open input (open)
 
 **How it showed.** A model keeps an input open, and at each step takes all that is there, by reading to the end, `fstat` or `SEEK_END`.
 A script appends record 3 once it has seen step 2. That step is lost and redone. The output is `1 3 3` for `1 2 3`, with exit code 0.
@@ -30,3 +30,4 @@ and the exit (`so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_
 
 **Still open.** That proof needs all receipts, and the note of a sighting. A power cut can take both, and another client of a file server may not have sent its receipts. Stopping there regardless would stop
 every job that reads its own output, with no script beside it.
+Nothing is noted of a read that gets new bytes without meeting the end. So that goes unnoticed if somebody then puts the file's first version back.

@@ -134,7 +134,7 @@ fn nor_does_an_aborted_snapshot_end_the_watch_for_one() {
     let _injection = Injection::start(&[job.pid_of(1)], "clone:error=ENOMEM", &[]);
     let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
     job.next("snapshot_aborted");
-    asking.wait().unwrap();
+    asking.kill().and_then(|()| asking.wait()).unwrap();
     deliver(&job, "1 again");
     job.cue("next");
     job.wait().exits_with(65).says("work/answer");
