@@ -28,6 +28,6 @@ and the exit (`so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_
 
 **A wrong guess.** The check after the restore first began at the least size that the lost work had seen. If that work had emptied the file, the bytes that the rollback had put back passed for somebody else's.
 
-**Still open.** That proof needs all receipts, and the note of a sighting. A power cut can take both, and another client of a file server may not have sent its receipts. Stopping there regardless would stop
+**Still open.** That proof needs all receipts, and the note of a sighting. A power cut can take both, and another client of a file server may not have sent its receipts. Machines may also share a disk that each takes for its own, with a journal each, which gave a false stop in `files_at_random`. Stopping there regardless would stop
 every job that reads its own output, with no script beside it.
 Nothing is noted of a read that gets new bytes without meeting the end. So that goes unnoticed if somebody then puts the file's first version back.

@@ -20,7 +20,10 @@ pub(super) fn check_outputs(cut: Option<(Epoch, &Counts)>) -> io::Result<()> {
     let number = reads.growth_checks.fetch_add(1, SeqCst) as u16;
     let is_due =
         |it: &Entry| cut.map_or_else(|| is_to_come(it), |cut| it.numbers.end > cut.1.count(&it.read.path));
-    for (_, journal) in settings().layout.journals().filter(|_| incarnation > Incarnation(1)) {
+    // Machines may share a disk that each takes for its own. No one journal has all the receipts then.
+    for (_, journal) in
+        settings().layout.journals().filter(|it| incarnation > Incarnation(1) && !it.0.travels())
+    {
         let (mut all, mut names) = (Vec::new(), Vec::new());
         for (path, seen) in journal.seen_ends(settings().rank, cut.map_or(Epoch(0), |it| it.0), is_due)? {
             if settings().layout.excludes(&path) {
