@@ -20,14 +20,10 @@ Cutting reads short at the snapshot's length, without notes, hides bytes that th
 **A file that grew and was then replaced.** The redone open got a copy of the first version, and met its end early. The end of a copy may now be met only as often as the lost work had met that very end.
 Any other file that is shorter than at its sighting stops the run too (`an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run`).
 
-**A file that the job writes too.** Its sizes cannot be replayed, since ranks come in any order. A rollback had either kept a script's record, which was then seen early, or set it aside, so that it was never seen.
-If lost work has seen the end of such a file, bytes beyond its size at the cut that no receipt accounts for now stop the run. The rollback looks for them, and so does each snapshot until the work is redone,
-and the exit (`so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too`). Each rank that has seen that end then reads all ranks' receipts, which has not been timed.
-
 **Mappings, and `/proc/self/fd/N`,** showed the new bytes too. Both now stop the run (`and_one_that_a_mapping_or_a_descriptors_path_would_show`).
 
-**A wrong guess.** The check after the restore first began at the least size that the lost work had seen. If that work had emptied the file, the bytes that the rollback had put back passed for somebody else's.
+**Still open: a file that the job writes too.** Its sizes cannot be replayed, since ranks come in any order. A rollback either keeps a script's record, which is then seen early, or sets it aside, so that it is never seen.
+Commit 49aa2154 stopped at bytes beyond the size at the cut that no receipt accounts for, and has a test. It was taken out for false stops in `files_at_random`, with no script there. The first went when the check began
+at the cut's size and not at the least size seen. The second, on a disk that machines share unawares, went when such disks were left out. The third came in `through_power_cuts`, and its cause has not been found.
 
-**Still open.** That proof needs all receipts, and the note of a sighting. A power cut can take both, and another client of a file server may not have sent its receipts. Machines may also share a disk that each takes for its own, with a journal each, which gave a false stop in `files_at_random`. Stopping there regardless would stop
-every job that reads its own output, with no script beside it.
-Nothing is noted of a read that gets new bytes without meeting the end. So that goes unnoticed if somebody then puts the file's first version back.
+**Also open.** Nothing is noted of a read that gets new bytes without meeting the end. So that goes unnoticed if somebody then puts the file's first version back.

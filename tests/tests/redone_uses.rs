@@ -238,28 +238,6 @@ fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run()
 
 /// B982.
 #[test]
-fn so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too() {
-    for (flags, write) in [("0", "os.pwrite(fd, b'7', 0)"), ("os.O_APPEND", "os.write(fd, b'7')")] {
-        for is_before_the_loss in [true, false] {
-            let model = model(&format!(
-                "fd = os.open('in/a', os.O_RDWR | {flags}); at('saved'); {write}; say(os.pread(fd, 99, 0)); at('lost')"
-            ));
-            let mut job = save(&model, model.sandbox());
-            run_to_the_loss(&mut job);
-            is_before_the_loss.then(|| shell(&job.sandbox, "echo 2 >>in/a"));
-            job.kill_rank(0);
-            job.next("restore_finished");
-            if !is_before_the_loss {
-                job.snapshot_now();
-                shell(&job.sandbox, "echo 2 >>in/a");
-            }
-            finish(&mut job).exits_with(65).says("work/in/a").says("has appended").says("--exclude");
-        }
-    }
-}
-
-/// B982.
-#[test]
 fn and_one_that_a_mapping_or_a_descriptors_path_would_show() {
     let map = "import ctypes; page = ctypes.CDLL(None).mmap(0, 4096, 1, 1, fd, 0); os.close(fd)";
     for (before, lost) in [(map, "pass"), ("pass", map), ("pass", "os.stat(f'/proc/self/fd/{fd}')")] {

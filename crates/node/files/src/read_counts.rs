@@ -64,8 +64,6 @@ pub(crate) struct Reads {
     /// The last that its agent knows to be committed, and the last that it knows to be that or aborted.
     pub newest_committed: AtomicU64,
     pub newest_decided: AtomicU64,
-    /// How often it has looked for other people's appends to its files.
-    pub growth_checks: AtomicU64,
     /// Since the last cut.
     pub hashed_bytes: AtomicU64,
     pub copied_bytes: AtomicU64,

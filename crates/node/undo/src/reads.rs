@@ -18,13 +18,11 @@
 
 mod baselines;
 mod gaps;
-mod growth;
 mod handled;
 mod pin_times;
 
 pub use baselines::Baseline;
 pub use gaps::{Burst, Gap, RankLogs};
-pub use growth::{Growth, SeenEnd};
 pub use handled::Handled;
 
 use crate::codec::{decode, encode};
@@ -347,9 +345,6 @@ pub struct Own {
     perhaps_waiting: BTreeSet<KeyHash>,
     /// Somebody else has removed or renamed a file that the job had made. Only known of work that has been lost.
     has_lost_a_file: bool,
-    /// Likewise, of the files that it has both written and read to their end: the size at the cut, and whether others have appended.
-    cut_bytes: BTreeMap<FileId, u64>,
-    grown_by_others: BTreeSet<FileId>,
 }
 
 impl Own {
@@ -529,13 +524,6 @@ fn was_taken(file: FileId, paths: &BTreeSet<RawPath>, vacated: &BTreeMap<RawPath
     left.peek().is_some()
         && left.all(is_in_reach)
         && paths.iter().all(|path| Inode::open(path).is_ok_and(|it| it.is_none_or(|it| it.id != file)))
-}
-
-fn hold(directory: &Path, epoch: Epoch) -> io::Result<()> {
-    match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
-        true => disk::sync(directory),
-        false => Ok(()),
-    }
 }
 
 fn own_key() -> Key {
@@ -778,7 +766,11 @@ impl Lost {
 
     /// Keeps this log for as long as snapshot `epoch` may be restored.
     pub fn hold(&self, epoch: Epoch) -> io::Result<()> {
-        hold(disk::parent(&self.log), epoch)
+        let directory = disk::parent(&self.log);
+        match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
+            true => disk::sync(directory),
+            false => Ok(()),
+        }
     }
 
     /// A path at which the bytes can still be opened.
@@ -922,9 +914,7 @@ impl Journal {
                 Some(findings) => findings,
                 none => {
                     let past = Past::read(self, epochs.to_vec(), &Own::KINDS)?;
-                    let mut own = Own::of(self, &past, true)?;
-                    own.note_growth(self, &past)?;
-                    none.insert((own, PutBack::by_rollback_of(&past)?))
+                    none.insert((Own::of(self, &past, true)?, PutBack::by_rollback_of(&past)?))
                 }
             };
             let lost = self.lost_records(records);

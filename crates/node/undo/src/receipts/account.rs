@@ -164,16 +164,6 @@ impl Account {
         self.pieces.chunk_by(|one, other| one.range.start / CELL_BYTES == other.range.start / CELL_BYTES)
     }
 
-    pub(crate) fn is_of_new_file(&self) -> bool {
-        self.origins > 0
-    }
-
-    /// Where the job may have written, other than by appending, and how many bytes it may have appended beyond `offset`.
-    pub(crate) fn written_beyond(&self, offset: u64) -> (RangeSet<u64>, u64) {
-        let appends = self.pieces.iter().filter(|it| it.how.is_append && it.range.end > offset);
-        (&self.written(false) | &self.unknown, appends.map(|it| it.range.end - it.range.start).sum())
-    }
-
     /// Where the job has written, or was about to.
     pub(crate) fn written(&self, counts_appends: bool) -> RangeSet<u64> {
         let pieces = self

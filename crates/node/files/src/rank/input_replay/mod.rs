@@ -7,7 +7,7 @@
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
 //! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
-//! [`ends`] hides what has been appended to an open file, and [`growth`] stops where it cannot. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
@@ -342,7 +342,6 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
-    growth::check_outputs(Some((epoch, &counts)))?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }

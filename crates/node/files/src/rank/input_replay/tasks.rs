@@ -24,9 +24,6 @@ pub(super) fn context() -> u64 {
 /// For a rank that is about to exit with 0.
 pub fn check_all_redone() {
     check_edits();
-    if super::settings().incarnation.0 > 1 {
-        operation::change(&[], || Ok::<_, Stall>(super::growth::check_outputs(None).map(|()| 0)?));
-    }
     if may_have_lost() || page().reads.may_have_any_astray() {
         operation::change(&[], || Ok::<_, Stall>(check_tasks(true).map(|()| 0)?));
     }
