@@ -18,11 +18,12 @@ mod programs;
 mod reporter;
 mod rerun;
 mod resume;
+pub(crate) mod retention;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
-mod topology;
 mod time_limit;
+mod topology;
 mod volatile;
 
 use crate::arguments::Run;
