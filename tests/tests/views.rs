@@ -125,7 +125,10 @@ fn doctor_restores_a_real_job_and_reaches_the_nodes_of_a_running_one() {
     let found = |check: &str| {
         findings.as_array().unwrap().iter().find(|finding| finding["check"] == check).unwrap().clone()
     };
-    assert_eq!(found("trial")["verdict"], "ok");
+    for check in ["C library", "kernel", "files", "MPI", "trial"] {
+        assert_eq!(found(check)["verdict"], "ok", "{}", found(check));
+    }
+    assert!(found("network")["found"].is_string());
     assert!(found("links")["found"].as_str().unwrap().starts_with("3 of 3 nodes answer"));
 }
 

@@ -42,7 +42,10 @@ pub(crate) fn prepare(
     static SAID: Once = Once::new();
     let Some(mpi) = inspect(program, arguments, folder, environment)? else { return Ok(None) };
     let Some((_, swap)) = &mpi.swap else { return Ok(None) };
-    SAID.call_once(|| say!("cutline: {}", describe(&mpi)));
+    // Every task of a Slurm step comes here.
+    if std::env::var_os("SLURM_NODEID").is_none_or(|node| node == "0") {
+        SAID.call_once(|| say!("cutline: {}", describe(&mpi)));
+    }
     let files = Vec::from_iter([&swap.bundle].into_iter().chain(&swap.checked).map(|it| it.as_os_str()));
     Ok(Some(MpiSwap { preload: swap.preload(), description: files.join(":".as_ref()) }))
 }

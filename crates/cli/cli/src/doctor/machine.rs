@@ -24,6 +24,7 @@ pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
         huge_pages(),
         limits(),
         etcd(),
+        network(),
         disk(folder, state_bytes),
         memory(state_bytes),
     ];
@@ -116,6 +117,27 @@ fn etcd() -> Finding {
         }
         Some(Err(error)) => Finding::new("etcd", "of no use to a cluster").warns_if(true, error),
         None => Finding::new("etcd", "not on PATH").warns_if(true, cure),
+    }
+}
+
+fn network() -> Finding {
+    let networks = match crate::run::network::describe_all() {
+        Ok(networks) if networks.is_empty() => Err("only one machine can take part; bring a network up".into()),
+        networks => networks.map_err(|error| format!("{error:#}; name this machine's address with --listen")),
+    };
+    let count = |folder| std::fs::read_dir(folder).map_or(0, Iterator::count);
+    let adapters = ["/sys/class/infiniband", "/sys/class/cxi"].map(count);
+    let has_address_on_one = std::fs::read_dir("/sys/class/net").into_iter().flatten().flatten().any(|it| {
+        let is_fabric = ["device/infiniband", "device/cxi"].iter().any(|part| it.path().join(part).exists());
+        let name = format!("{} (", it.file_name().display());
+        is_fabric && networks.iter().flatten().any(|network| network.starts_with(&name))
+    });
+    match networks {
+        Err(cure) => Finding::new("network", "none but loopback was found").warns_if(true, cure),
+        Ok(networks) => Finding::new("network", networks.join(", ")).warns_if(
+            adapters != [0, 0] && !has_address_on_one,
+            "this machine's fast adapter has no IP address, so TCP takes a slower way; ask for IP over it, as ib0",
+        ),
     }
 }
 

@@ -80,6 +80,17 @@ pub(crate) fn print() -> anyhow::Result<i32> {
     Ok(0)
 }
 
+/// This machine's networks, the fastest first, as `ib0 (10.1.0.5/16, 100 Gb/s)`.
+pub(crate) fn describe_all() -> anyhow::Result<Vec<String>> {
+    let mut all = candidates()?;
+    all.sort_by_key(|it| std::cmp::Reverse(it.megabits));
+    let describe = |it: &Interface| match it.megabits {
+        0 => format!("{} ({})", it.name, it.address),
+        megabits => format!("{} ({}, {} Gb/s)", it.name, it.address, f64::from(megabits) / 1000.0),
+    };
+    Ok(all.iter().map(describe).collect())
+}
+
 fn candidates() -> anyhow::Result<Vec<Interface>> {
     Ok(Vec::from_iter(interfaces()?.into_iter().filter(|it| !it.address.addr().is_loopback())))
 }
