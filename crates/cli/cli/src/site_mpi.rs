@@ -1,10 +1,9 @@
 //! The MPI that a program was built with, and the bundled one that takes its place if cutline cannot sit beneath it.
 
-use cutline_agent::{MpiSwap, say};
+use cutline_agent::{Config, MpiSwap, say};
 use cutline_inspect::{Launch, Mpi, Unsuitable};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::sync::Once;
 
 /// Names the program or library that loads the MPI, where the launch line does not show it.
 const LOADER_VARIABLE: &str = "CUTLINE_SWAP_MPI_FOR";
@@ -32,22 +31,31 @@ pub(crate) fn inspect(
     })
 }
 
-/// Checks the program, and says so once if its MPI is swapped.
+/// Checks the program, and returns what takes the place of its MPI.
 pub(crate) fn prepare(
     program: &Path,
     arguments: &[OsString],
     folder: &Path,
     environment: &[(OsString, OsString)],
 ) -> Result<Option<MpiSwap>, Unsuitable> {
-    static SAID: Once = Once::new();
     let Some(mpi) = inspect(program, arguments, folder, environment)? else { return Ok(None) };
     let Some((_, swap)) = &mpi.swap else { return Ok(None) };
-    // Every task of a Slurm step comes here.
-    if std::env::var_os("SLURM_NODEID").is_none_or(|node| node == "0") {
-        SAID.call_once(|| say!("cutline: {}", describe(&mpi)));
-    }
     let files = Vec::from_iter([&swap.bundle].into_iter().chain(&swap.checked).map(|it| it.as_os_str()));
-    Ok(Some(MpiSwap { preload: swap.preload(), description: files.join(":".as_ref()) }))
+    Ok(Some(MpiSwap {
+        preload: swap.preload(),
+        description: files.join(":".as_ref()),
+        notice: describe(&mpi),
+    }))
+}
+
+/// One line for the job, however many programs and Slurm tasks it has.
+pub(crate) fn announce(config: &Config) {
+    let swap = config.programs.iter().find_map(|program| program.mpi_swap.as_ref());
+    let is_first =
+        !config.is_started_together || std::env::var_os("SLURM_NODEID").is_none_or(|node| node == "0");
+    if let Some(swap) = swap.filter(|_| is_first) {
+        say!("cutline: {}", swap.notice);
+    }
 }
 
 pub(crate) fn describe(mpi: &Mpi) -> String {

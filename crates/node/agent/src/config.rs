@@ -92,6 +92,8 @@ pub struct MpiSwap {
     pub preload: OsString,
     /// The bundle's folder, and then the files that were found to fit it, with colons between.
     pub description: OsString,
+    /// For the user.
+    pub notice: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

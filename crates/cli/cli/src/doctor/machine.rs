@@ -122,7 +122,9 @@ fn etcd() -> Finding {
 
 fn network() -> Finding {
     let networks = match crate::run::network::describe_all() {
-        Ok(networks) if networks.is_empty() => Err("only one machine can take part; bring a network up".into()),
+        Ok(networks) if networks.is_empty() => {
+            Err("only one machine can take part; bring a network up".into())
+        }
         networks => networks.map_err(|error| format!("{error:#}; name this machine's address with --listen")),
     };
     let count = |folder| std::fs::read_dir(folder).map_or(0, Iterator::count);

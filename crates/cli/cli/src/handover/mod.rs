@@ -43,11 +43,6 @@ pub(crate) unsafe fn load_runtime(starts_ranks: bool) {
     });
 }
 
-/// The command that the user ran, also where that has handed over to a job's own build.
-pub(crate) fn installed_command() -> &'static Path {
-    &origin().installed_command
-}
-
 fn origin() -> &'static Origin {
     ORIGIN.get().expect("the runtime is loaded first")
 }

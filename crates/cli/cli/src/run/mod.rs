@@ -21,8 +21,8 @@ mod resume;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod ssh;
-mod topology;
 mod time_limit;
+mod topology;
 mod volatile;
 
 use crate::arguments::Run;
@@ -103,6 +103,7 @@ fn run_here(
     config.is_started_together = is_step;
     config.do_signals_reach_ranks = is_step;
     configure::warn_of_lone_spare(&config, run);
+    crate::site_mpi::announce(&config);
     limits::check(&config, run.cluster.nodes.is_none())?;
     config.check_file_systems()?;
     let place = run.cluster.nodes.map(|_| meeting::Place::find(run)).transpose()?;

@@ -60,6 +60,7 @@ pub(crate) fn run(
     ensure!(nodes > 0, "--spares {spares} leaves none of the {} hosts to work", hosts.len());
     run.cluster.nodes = Some(nodes);
     let mut config = configure::job(&run)?;
+    crate::site_mpi::announce(&config);
     configure::warn_of_lone_spare(&config, &run);
     limits::raise(rustix::process::Resource::Nofile);
     // This command alone decides whether the job runs again. Its hosts run with `--once`.
