@@ -22,7 +22,11 @@ pub(crate) fn while_still<T: Send>(pid: u32, look: impl Fn(Registers) -> T + Syn
     if let Some((call, registers)) = asleep(pid)
         && WRITES.contains(&call)
     {
-        return Ok(look(registers));
+        let seen = look(registers);
+        // Otherwise its stack has changed meanwhile.
+        if asleep(pid) == Some((call, registers)) {
+            return Ok(seen);
+        }
     }
     // The end of the tracing thread lets go of one that has not stopped in time.
     let traced = std::thread::scope(|scope| scope.spawn(|| trace(pid as pid_t, &look)).join());

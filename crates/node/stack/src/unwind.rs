@@ -20,9 +20,9 @@ pub(crate) fn walk(
     mut registers: Registers,
 ) -> Result<Vec<u64>, Vec<u64>> {
     let (mut addresses, mut was_interrupted) = (Vec::new(), true);
-    while let Some(next @ 1..) = registers[RETURN_ADDRESS].filter(|_| addresses.len() < FRAMES_MAX) {
+    while let Some(next) = registers[RETURN_ADDRESS].filter(|_| addresses.len() < FRAMES_MAX) {
         // A return address may already belong to the next line, or the next function.
-        let address = if was_interrupted { next } else { next - 1 };
+        let address = if was_interrupted { next } else { next.wrapping_sub(1) };
         addresses.push(address);
         let module = modules.iter().find(|it| it.holds(address));
         let by_table = || step(memory, module?, address, &registers);
