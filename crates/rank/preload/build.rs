@@ -2,11 +2,16 @@
 
 use std::{env, fs, io};
 
+include!("../../../packaging/sysroot.rs");
+
 /// An MPI names the version that it was linked against, and the loader warns if a library lacks it.
 const VERSIONS: std::ops::RangeInclusive<u32> = 0..=20;
 
 /// Linked callers accept a symbol without a version, but Intel MPI looks these up by hand.
-const VERSIONED_SYMBOLS: [(&str, &str); 7] = [
+const VERSIONED_SYMBOLS: [(&str, &str); 10] = [
+    ("fi_dupinfo", "1.3"),
+    ("fi_freeinfo", "1.3"),
+    ("fi_getinfo", "1.3"),
     ("fi_dupinfo", "1.1"),
     ("fi_fabric", "1.1"),
     ("fi_freeinfo", "1.1"),
@@ -26,5 +31,6 @@ fn main() -> io::Result<()> {
     for (name, version) in VERSIONED_SYMBOLS {
         println!("cargo::rustc-link-arg-cdylib=-Wl,--defsym=\"{name}@FABRIC_{version}\"={name}");
     }
+    link_for_oldest_glibc();
     Ok(())
 }

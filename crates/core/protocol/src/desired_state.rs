@@ -36,6 +36,8 @@ pub struct Member {
     pub channel_address: String,
     /// Nodes of one domain are expected to fail together.
     pub domain: String,
+    /// The batch system has named it, and not the user. Such a domain may hold a single node of a thousand.
+    pub is_domain_inferred: bool,
     pub store: String,
     /// A power cut would empty it.
     pub is_store_in_memory: bool,
@@ -74,6 +76,8 @@ pub struct Orders {
     pub avoided: Vec<AgentInstance>,
     /// Nodes that are being shut down, and that the job no longer needs.
     pub released: Vec<AgentInstance>,
+    /// Hosts whose disks are too slow for their pieces. They hand them to peers, as when a disk is full.
+    pub relaying: Vec<AgentInstance>,
     pub witnesses: Option<Witnesses>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,

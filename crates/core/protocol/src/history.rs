@@ -92,6 +92,9 @@ pub struct SnapshotStats {
     pub toll: SnapshotCost,
 }
 
+/// The cost assumed, for each byte of a rank, where none could be measured.
+const PRIOR_COST_S_PER_BYTE: f64 = 0.7e-9;
+
 /// What a snapshot took from the ranks and the disks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SnapshotCost {
@@ -137,9 +140,11 @@ impl SnapshotStats {
         self.pause_us_max as f64 / 1e3
     }
 
-    /// What the snapshot before this one took from the average rank; or, where no rank could be timed, the pause.
-    pub fn cost_ms(self) -> f64 {
-        self.toll.lost_seconds().map_or(self.pause_ms(), |seconds| seconds * 1e3)
+    /// The compute that the average one of so many ranks has lost. Ranks that could not be timed are judged by their
+    /// size. Noise may hide a small cost, but not the pause.
+    pub fn cost_ms(self, ranks: u32) -> f64 {
+        let assumed = self.state_bytes as f64 / f64::from(ranks.max(1)) * PRIOR_COST_S_PER_BYTE;
+        (self.toll.lost_seconds().unwrap_or(assumed) * 1e3).round().max(self.pause_ms())
     }
 
     /// Includes the error of the machines' clocks.
@@ -173,7 +178,9 @@ impl History {
                 duration_ms_max: attempt.duration_ms,
                 pause_us_max: figures.pause_us_max,
                 state_bytes_max: figures.state_bytes,
-                cost_ms: figures.cost_ms() as i64,
+                // As measured, so that noise cancels out in the sum and nothing is assumed.
+                cost_ms: figures.toll.lost_seconds().map_or(figures.pause_ms(), |seconds| seconds * 1e3)
+                    as i64,
                 ..Period::default()
             });
         self.trends.add(attempt.started_unix_ms.saturating_sub(self.founded_unix_ms), news);

@@ -59,7 +59,14 @@ pub struct Config {
     pub input_file: Option<PathBuf>,
     /// Likewise, the file that its standard output goes to.
     pub output_file: Option<PathBuf>,
-    pub binds_to_cores: bool,
+    pub binding: crate::binding::Binding,
+    /// Slurm sends a signal to every process of a step, so the node does not pass it on.
+    pub do_signals_reach_ranks: bool,
+    /// False with `--local-nodes`, where `SLURM_PROCID` may tell the members of an ensemble apart.
+    pub are_ranks_slurm_tasks: bool,
+    /// `--ignore-env`.
+    pub ignored_variables: Vec<String>,
+    pub rank_files: Option<crate::output::RankFiles>,
     #[serde(default)]
     pub output: OutputMode,
 }
@@ -76,6 +83,15 @@ pub struct Program {
     pub real_folder: Option<PathBuf>,
     /// If set, `%t` in an argument stands for the rank, and `%o` for its distance from this one.
     pub range_start: Option<u32>,
+    pub mpi_swap: Option<MpiSwap>,
+}
+
+/// A bundled MPI in the place of the program's own. These paths are this machine's, and no part of the job's identity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MpiSwap {
+    pub preload: OsString,
+    /// The bundle's folder, and then the files that were found to fit it, with colons between.
+    pub description: OsString,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -95,6 +111,8 @@ pub enum LedgerChoice {
 pub struct Identity {
     pub name: NodeName,
     pub domain: String,
+    /// See [`cutline_protocol::Member::is_domain_inferred`].
+    pub is_domain_inferred: bool,
     pub address: String,
     pub listener: std::net::TcpListener,
 }

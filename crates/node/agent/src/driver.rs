@@ -5,6 +5,7 @@ use crate::control_socket::{self, ControlSocket, Request, View};
 use crate::inputs::{Input, Inputs};
 use crate::links::Links;
 use crate::output::Printer;
+use crate::rates::Meters;
 use crate::records::{self, LedgerClient, Memory};
 use crate::rejoin::{Rejoin, Successor};
 use crate::startup::{describe, open_ledger};
@@ -26,8 +27,6 @@ use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
 
 const HEAD_COUNT_GAP_PER_NODE: Duration = Duration::from_micros(250);
-/// A node that was told to suspend stops without a snapshot once it has been this long without a coordinator.
-const ELECTION_PATIENCE: Duration = SILENCE.saturating_mul(3);
 
 #[derive(Debug, thiserror::Error)]
 #[error("cannot start {node}")]
@@ -78,6 +77,7 @@ struct Driver<'a> {
     ledger_client: Arc<LedgerClient>,
     etcd_supervisor: Option<EtcdSupervisor>,
     worker: Worker,
+    meters: Meters,
     memory: Memory,
     /// Written only as coordinator.
     archive_notes: Option<Memory>,
@@ -90,7 +90,8 @@ struct Driver<'a> {
     count_heads_at: Time,
     /// Local nodes are told everything by their command.
     rejoin: Option<Rejoin>,
-    /// Both as in [`worker::Site`].
+    /// These as in [`worker::Site`].
+    is_relaying: Arc<AtomicBool>,
     has_notice: Arc<AtomicBool>,
     shortfall: Arc<OnceLock<String>>,
 }
@@ -111,6 +112,7 @@ async fn serve(
     identity: Identity,
     console: Console<'_>,
 ) -> Result<Departure, Box<dyn Error + Send + Sync>> {
+    let mut forwarded = crate::signals::Forwarded::listen()?;
     Layout::create_private(&config.layout.node(&identity.name))?;
     let key = Key::load(&config.key_file)?;
     let network = Network::new(&key);
@@ -125,9 +127,12 @@ async fn serve(
     let on_sigterm = if config.is_local() { Then::Suspend } else { Then::ShutDown };
     let (inputs, mut inbox) = Inputs::open();
     let link_broker = cutline_link_broker::LinkBroker::start(channel_listener, key.derive("channels"))?;
+    let signals = Arc::new(crate::signals::Relay::default());
     let site = worker::Site {
+        signals: signals.clone(),
         is_clearing_up: Arc::default(),
         on_clearing_up: console.on_clearing_up,
+        is_relaying: Arc::default(),
         has_notice: Arc::default(),
         shortfall: Arc::default(),
         config: config.clone(),
@@ -149,12 +154,14 @@ async fn serve(
     };
     let (now, unix_origin) = (clock::now(), clock::unix_origin());
     let new_secret = Secret(key.derive(&format!("secret of job {}", JobId(me.life.nonce))));
+    let timeouts = config.settings.timeouts.stretched(crowd::slack());
     let operator_key = Secret(key.for_operators());
-    let settings =
-        Settings { new_secret, operator_key, unix_origin, slack: crowd::slack(), ..config.settings.clone() };
+    let settings = Settings { new_secret, operator_key, unix_origin, timeouts, ..config.settings.clone() };
     let mut driver = Driver {
         node: Node::new(now, settings, me.clone(), remembered.map(|record| record.knowledge())),
         links: Links::new(network.clone(), inputs.clone()),
+        meters: Meters::start(&config, &me.name, network.clone(), inputs.clone()),
+        is_relaying: site.is_relaying.clone(),
         has_notice: site.has_notice.clone(),
         shortfall: site.shortfall.clone(),
         worker: Worker::start(site)?,
@@ -197,6 +204,11 @@ async fn serve(
             (purpose, connection) = listener.accept() => driver.handle_connection(purpose, connection).map(Exit::Own),
             _ = usr1.recv() => driver.handle_notice(Then::Suspend).map(Exit::Own),
             _ = term.recv() => driver.handle_notice(on_sigterm.clone()).map(Exit::Own),
+            signal = forwarded.next() => {
+                let last_snapshot = driver.node.desired_state().map(|it| it.record.last_snapshot);
+                signals.send(&driver.config, signal, last_snapshot.unwrap_or(cutline_protocol::Epoch(u64::MAX)));
+                None
+            }
             () = &mut control_socket => None,
         };
         if let Some(exit) = outcome.or_else(|| driver.carry_out_actions().map(Exit::Own)) {
@@ -294,10 +306,11 @@ impl Driver<'_> {
         }
         let unled_for = self.wait_reporter.unled_for(now);
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.handle_tick(now, &self.node, unled_for));
-        if self.has_notice.load(SeqCst) && unled_for > ELECTION_PATIENCE {
+        // It was told to suspend, and no coordinator will take a snapshot for that.
+        if self.has_notice.load(SeqCst) && unled_for > self.config.settings.timeouts.abandonment() {
             return Some(Ending::Suspended);
         }
-        self.wait_reporter.gives_up(now, self.config.settings.wait)
+        self.wait_reporter.gives_up(now, &self.config.settings)
     }
 
     /// On one machine a death can be seen, which saves waiting for silence.
@@ -329,6 +342,7 @@ impl Driver<'_> {
             (Purpose::Control, ..) => self.links.accept(connection),
             (Purpose::Copy, ..) => self.worker.serve_copy(connection),
             (Purpose::Operator, ..) => control_socket::serve_operator(connection, self.inputs.clone()),
+            (Purpose::Echo, ..) => drop(tokio::spawn(crate::rates::echo(connection))),
             (Purpose::Ledger, Some(etcd_supervisor), _) => etcd_supervisor.answer(connection),
             (Purpose::Output, _, Some(printer)) if self.node.is_coordinator() => {
                 self.route_output();
@@ -370,6 +384,10 @@ impl Driver<'_> {
         }
         if let Some((rejoin, desired_state)) = self.rejoin.as_mut().zip(self.node.desired_state()) {
             rejoin.handle_desired_state(clock::now(), desired_state);
+        }
+        if let Some(desired_state) = self.node.desired_state() {
+            self.meters.handle_roster(&desired_state.roster, &self.me);
+            self.is_relaying.store(desired_state.orders.relaying.contains(&self.me.life), SeqCst);
         }
         // Events come first. A disk that hangs under the log holds this thread, perhaps until they are no longer true.
         let actions = Vec::from_iter(std::iter::from_fn(|| self.node.poll_action()));

@@ -23,8 +23,6 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
 
-/// Longer than any cut that must pass without a rollback, and than it takes to find a dead node.
-const UNREACHABLE_AFTER: Duration = Duration::from_secs(10);
 /// After a restore all ranks call their peers at once, which a large network takes a while to get over.
 const UNREACHABLE_AFTER_EACH: Duration = Duration::from_millis(15);
 /// How long a node that is leaving waits for a printer that takes nothing.
@@ -46,8 +44,11 @@ pub(crate) struct Site {
     /// Set while the worker removes what the job has left among its files.
     pub(crate) is_clearing_up: Arc<AtomicBool>,
     pub(crate) on_clearing_up: fn(),
+    /// Set while this node is among [`cutline_protocol::Orders::relaying`].
+    pub(crate) is_relaying: Arc<AtomicBool>,
     /// Set once the node has been told to stop by a signal.
     pub(crate) has_notice: Arc<AtomicBool>,
+    pub(crate) signals: Arc<crate::signals::Relay>,
     /// Why this node must not return the job's exit code 0.
     pub(crate) shortfall: Arc<OnceLock<String>>,
 }
@@ -60,8 +61,7 @@ pub(crate) struct JobContext {
     pub(crate) storage: Arc<Storage>,
     pub(crate) file_manager: FileManager,
     pub(crate) forwarder: Forwarder,
-    /// `None` unless ranks are to be bound.
-    pub(crate) cores: Option<crate::supervisor::Cores>,
+    pub(crate) slots: crate::binding::Slots,
     /// Set while the worker waits for all work on ranks to end.
     pub(crate) is_stopping: AtomicBool,
     /// The newest commit's floor, until a thread takes it up.
@@ -232,7 +232,6 @@ impl JobContext {
             .unprotected(config.settings.interval == Interval::Off);
         let storage = Storage::open(&layout.pieces(&site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
-        let cores = config.binds_to_cores.then(crate::supervisor::Cores::find);
         Ok(Self {
             site,
             job,
@@ -240,7 +239,7 @@ impl JobContext {
             storage,
             file_manager,
             forwarder,
-            cores,
+            slots: crate::binding::Slots::new(),
             is_stopping: false.into(),
             next_trim: None.into(),
             unsynced_blocks: 0.into(),
@@ -532,9 +531,10 @@ impl ActiveWork {
     }
 
     fn report_unreachable(&self) {
+        let config = &self.job_context.site.config;
         let peers = self.job_context.site.link_broker.unreachable().into_iter();
         let patience =
-            UNREACHABLE_AFTER.max(UNREACHABLE_AFTER_EACH * self.job_context.site.config.working_nodes);
+            config.settings.timeouts.unreachable().max(UNREACHABLE_AFTER_EACH * config.working_nodes);
         let lost = peers.filter(|(_, since)| *since > patience && !self.supervisors.is_empty());
         self.job_context.report(Report::Unreachable(lost.map(|(address, _)| address.to_string()).collect()));
     }

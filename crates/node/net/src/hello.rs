@@ -19,6 +19,8 @@ pub enum Purpose {
     Ledger = 3,
     /// A command such as `cutline status`, which has only the [operator's key](crate::Key::for_operators).
     Operator = 4,
+    /// Whatever is sent comes back, so that the caller can measure its link.
+    Echo = 5,
 }
 
 /// Why something that answered cannot be talked to. Trying again will not help.
@@ -73,7 +75,8 @@ pub(crate) async fn answer(
     }
     require_our_version(version)?;
     require_our_build(connection).await?;
-    let purposes = [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger, Purpose::Operator];
+    let purposes =
+        [Purpose::Control, Purpose::Copy, Purpose::Output, Purpose::Ledger, Purpose::Operator, Purpose::Echo];
     purposes
         .into_iter()
         .find(|purpose| *purpose as u8 == code)

@@ -53,6 +53,7 @@ impl Agent {
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
             hang: None,
+            rates: Default::default(),
             user_requests: Vec::new(),
             archived: None,
             noted: None,
@@ -118,6 +119,10 @@ impl Agent {
             }
             Report::Hang(hang) => {
                 facts.hang = hang;
+                return ReportPriority::WithNextHeartbeat;
+            }
+            Report::Rates(rates) => {
+                facts.rates = rates;
                 return ReportPriority::WithNextHeartbeat;
             }
             Report::UserRequest(user_request) => {
@@ -229,6 +234,7 @@ impl Agent {
             Report::Holdings(holdings) => self.facts.has_listed_holdings && *holdings == self.facts.holdings,
             Report::UserRequest(user_request) => self.facts.user_requests.contains(user_request),
             Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
+            Report::Rates(rates) => rates.resemble(&self.facts.rates),
             _ => false,
         }
     }
@@ -365,6 +371,14 @@ fn update(block: &mut BlockReport, news: BlockNews) -> ReportPriority {
         }
         BlockNews::WaitAtCut(epoch, wait) => {
             block.wait_at_cut = Some((epoch, wait));
+            return ReportPriority::WithNextHeartbeat;
+        }
+        BlockNews::Cost(epoch, cost) => {
+            if let Some((of, Saving::Saved(_, figures))) = &mut block.saving
+                && *of == epoch
+            {
+                figures.toll = cost;
+            }
             return ReportPriority::WithNextHeartbeat;
         }
         BlockNews::Printed(snapshot) => block.printed = block.printed.max(snapshot),

@@ -258,6 +258,7 @@ impl World {
         let me = Member {
             host_name: String::new(),
             is_store_in_memory: false,
+            is_domain_inferred: false,
             directories: Default::default(),
             paths: Default::default(),
             name: machine.to_string(),
