@@ -1,4 +1,4 @@
-# B982: Redone work reads what was appended to an open input
+# B982: Redone work reads what was appended to an open input (open)
 
 **How it showed.** A model keeps an input open, and at each step takes all that is there, by reading to the end, `fstat` or `SEEK_END`.
 A script appends record 3 once it has seen step 2. That step is lost and redone. The output is `1 3 3` for `1 2 3`, with exit code 0.
@@ -16,3 +16,14 @@ Cutting reads short at the snapshot's length, without notes, hides bytes that th
 **Cost, counted and not timed.** Each sighting takes one write to the rank's log, four to six other calls, and no sync. A full read takes none, unless work is being redone.
 
 **What went wrong on the way.** A read far beyond the end was noted with its offset as the size, and the next sighting was chosen by size. That skipped sightings.
+
+**A file that grew and was then replaced.** The redone open got a copy of the first version, and met its end early. The end of a copy may now be met only as often as the lost work had met that very end.
+Any other file that is shorter than at its sighting stops the run too (`an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run`).
+
+**Mappings, and `/proc/self/fd/N`,** showed the new bytes too. Both now stop the run (`and_one_that_a_mapping_or_a_descriptors_path_would_show`).
+
+**Still open: a file that the job writes too.** Its sizes cannot be replayed, since ranks come in any order. A rollback either keeps a script's record, which is then seen early, or sets it aside, so that it is never seen.
+Commit 49aa2154 stopped at bytes beyond the size at the cut that no receipt accounts for, and has a test. It was taken out for false stops in `files_at_random`, with no script there. The first went when the check began
+at the cut's size and not at the least size seen. The second, on a disk that machines share unawares, went when such disks were left out. The third came in `through_power_cuts`, and its cause has not been found.
+
+**Also open.** Nothing is noted of a read that gets new bytes without meeting the end. So that goes unnoticed if somebody then puts the file's first version back.

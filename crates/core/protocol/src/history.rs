@@ -171,16 +171,14 @@ impl History {
         self.attempts.iter().rev().find_map(|attempt| Some((attempt, *attempt.outcome.as_ref().ok()?)))
     }
 
-    pub fn add(&mut self, attempt: Attempt) {
+    pub fn add(&mut self, ranks: u32, attempt: Attempt) {
         let news =
             attempt.outcome.as_ref().map_or(Period { aborts: 1, ..Period::default() }, |figures| Period {
                 commits: 1,
                 duration_ms_max: attempt.duration_ms,
                 pause_us_max: figures.pause_us_max,
                 state_bytes_max: figures.state_bytes,
-                // As measured, so that noise cancels out in the sum and nothing is assumed.
-                cost_ms: figures.toll.lost_seconds().map_or(figures.pause_ms(), |seconds| seconds * 1e3)
-                    as i64,
+                cost_ms: figures.cost_ms(ranks) as i64,
                 ..Period::default()
             });
         self.trends.add(attempt.started_unix_ms.saturating_sub(self.founded_unix_ms), news);

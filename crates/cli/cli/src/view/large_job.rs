@@ -38,13 +38,10 @@ fn three_weeks() -> History {
         };
         let duration_ms = 20_000 + noise % 5000 + if (3000..3200).contains(&number) { 50_000 } else { 0 };
         let (snapshot, slowest_node) = (Epoch(number), Some(node(noise % 30)));
-        history.add(Attempt {
-            snapshot,
-            started_unix_ms: at_ms,
-            duration_ms,
-            outcome: Ok(figures),
-            slowest_node,
-        });
+        history.add(
+            4000,
+            Attempt { snapshot, started_unix_ms: at_ms, duration_ms, outcome: Ok(figures), slowest_node },
+        );
         if number % 90 == 0 {
             at_ms += 2 * MINUTE_MS;
             (history.seen_unix_ms, history.restores) = (at_ms, history.restores + 1);
@@ -68,6 +65,7 @@ fn three_weeks() -> History {
 fn job() -> Job {
     let life = |number: u64| AgentInstance { pid: 1, nonce: number };
     let member = |number| Member {
+        is_domain_inferred: false,
         name: node(number),
         host_name: format!("node{number:04}"),
         life: life(number),

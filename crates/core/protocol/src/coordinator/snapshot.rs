@@ -232,13 +232,16 @@ impl Coordinator {
         let open = self.snapshot.take().expect("only an open snapshot closes");
         self.record.is_snapshot_open = false;
         self.schedule.handle_outcome(now, outcome.is_ok());
-        self.record.history.add(Attempt {
-            snapshot: open.epoch,
-            started_unix_ms: self.settings.unix_ms(open.started_at),
-            duration_ms: (now - open.started_at).as_millis() as u64,
-            outcome,
-            slowest_node: open.slowest_node,
-        });
+        self.record.history.add(
+            self.record.shape.ranks,
+            Attempt {
+                snapshot: open.epoch,
+                started_unix_ms: self.settings.unix_ms(open.started_at),
+                duration_ms: (now - open.started_at).as_millis() as u64,
+                outcome,
+                slowest_node: open.slowest_node,
+            },
+        );
     }
 
     /// Says what became of the last coordinator's last snapshot, in case that did not live to.
