@@ -65,8 +65,9 @@ fn an_archive_without_room_for_its_history_gives_that_up_for_the_newest_commit()
     let sandbox = workload().sandbox();
     let disk = Disk::at(sandbox.make_folder("archive"));
     let mut job = archived(workload()).options("--archive-keep 10").start_in(sandbox);
-    job.ranks_start(4);
-    (0..4).for_each(|_| _ = archive_now(&mut job));
+    // What is written once stays in use, so only the snapshots after the first have room to give.
+    job.prints("step 10:");
+    (0..8).for_each(|_| _ = archive_now(&mut job));
     // Room for notes, and for less than a snapshot.
     job.sandbox.write("archive/room", vec![1; 1 << 20]);
     disk.fill();
