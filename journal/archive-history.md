@@ -30,7 +30,7 @@ snapshots are tried, until the job has run twice as far as it had to redo, and a
 
 ## What went wrong
 - **A restore took 20 s instead of 1 s** with 307 epochs in the journal (two ranks that append to a log and close it, on a loaded machine). The rollback synced after each outdated copy
-  that it dropped. Syncing each directory once afterwards still took 7 s for 229. It now syncs the disk once.
+  that it dropped. Syncing each directory once afterwards still took 7 s for 229. With one sync of the disk it takes 2.7 s for 245, beside 1.2 s with no history.
 - **The journal is larger than guessed**: 88 MB against 1.5 MB in that trial. Each epoch has its own copy of a file that was closed in it. Only the earliest after each kept snapshot is
   needed, so epochs could be merged. That is not done.
 - **A suspension on a full archive gave up all history in vain.** It tried again before the note had changed, and no courier deletes what the note offers.

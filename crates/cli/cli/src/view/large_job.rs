@@ -72,7 +72,6 @@ fn job() -> Job {
         address: node(number),
         channel_address: String::new(),
         domain: String::new(),
-        is_domain_inferred: false,
         store: String::new(),
         is_store_in_memory: false,
         directories: Default::default(),
