@@ -150,18 +150,21 @@ fn threads_that_are_pinned_stay_so_in_a_rank_that_has_moved_to_other_cores() {
 }
 
 #[test]
-fn a_signal_reaches_each_rank_once_and_one_that_a_restore_undoes_is_named() {
+fn a_signal_reaches_each_rank_once_and_one_that_a_restore_would_undo_stops_the_run() {
     let mut job = Workload::new(3, program("launch/signalled")).protected().interval("off").start();
     job.prints("ready");
     job.snapshot_now();
     job.signal_command(Signal::USR2);
     job.prints("signalled");
     job.kill_rank(1);
-    job.wait_until("the warning", |job| job.stderr().contains("from before signal 12"));
+    job.wait().exits_with(65).says("from before signal 12");
+    job.run_again();
+    job.next("restore_finished");
     job.signal_command(Signal::USR2);
     job.snapshot_now();
     job.cue("hurry");
-    assert_eq!(job.wait().exits_with(0).stdout, "ready\nsignalled\n3 signals\n");
+    job.wait().exits_with(0);
+    assert!(job.stdout().ends_with("signalled\n3 signals\n"), "{}", job.stdout());
 }
 
 #[test]

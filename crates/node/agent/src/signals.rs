@@ -58,9 +58,13 @@ impl Relay {
         self.sender.subscribe()
     }
 
-    /// A warning, if ranks that start from `snapshot` may not have had the last signal.
+    /// A reason to stop, if ranks that start from `snapshot` may not have had the last signal.
     pub(crate) fn missed_by(&self, snapshot: Epoch) -> Option<String> {
         let (signal, _) = self.last.lock().unwrap().take_if(|(_, begun)| snapshot <= *begun)?;
-        Some(format!("the ranks go on from before signal {}; send it again if they need it", signal.as_raw()))
+        Some(format!(
+            "the ranks would go on from before signal {}; the last commit is intact; run the same command, and send \
+             the signal again if they need it",
+            signal.as_raw()
+        ))
     }
 }

@@ -232,8 +232,8 @@ impl SupervisorTask {
         let (site, inbox) = (&self.job_context.site, self.inbox.clone());
         let mut signals = site.signals.subscribe();
         let snapshot = self.launch.piece.map_or(Epoch(0), |(piece, _)| piece.snapshot);
-        if let Some(warning) = site.signals.missed_by(snapshot).filter(|_| self.launch.block.0 == 0) {
-            site.inputs.send(crate::inputs::Input::Warning(warning));
+        if let Some(reason) = site.signals.missed_by(snapshot) {
+            self.report_run_failure(RunFailure::InDoubt(reason));
         }
         self.tasks.spawn(async move {
             loop {
