@@ -45,8 +45,11 @@ one's memory was still being packed, and its figure came a commit late. Now:
 |---|---|---|
 | One run | 1.61 to 1.69 | 0.99, 1.00, 1.02 |
 | Another | 1.72 to 2.26 | 0.90, 1.00, 1.03 |
+| A third, with three snapshots | 1.33 to 1.56; 6.67 for the job's first | 0.91, 1.03; 0.95 |
 
-The outside meter counts that program's messages too, so this is the gauge's best case. I meant to subtract spinning from user time as well. But with
+The outside meter counts that program's messages too, so this is the gauge's best case. Three more runs were cut off by their
+time limit of about 100 s; in the two whose events were kept, first snapshots took 24 and 56 s. 8 x 2 GB, and a program with bursts, were not measured.
+I meant to subtract spinning from user time as well. But with
 sockets most of a spin is system time already, and the share that is not cannot be had cheaply. Not built.
 
 **Failures** are the job's restores over the time in which it ran, so a week in a batch queue does not make the machines

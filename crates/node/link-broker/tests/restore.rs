@@ -123,5 +123,5 @@ fn wherever_the_cut_falls_the_restored_ranks_and_the_originals_get_every_message
     assert!(recorded_bytes > 100_000, "too little was in flight to prove anything");
     // These send with credit and acceptances that their restored peers have never given.
     let recorded_bytes: usize = (0..20).map(|seed| cut_and_restore(seed, 300)).sum();
-    assert!(recorded_bytes > 10_000_000, "only {recorded_bytes} bytes were sent late");
+    assert!(recorded_bytes > 30_000_000, "only {recorded_bytes} bytes were sent late");
 }
