@@ -85,7 +85,7 @@ fn cut_and_restore(seed: u64, lateness_max: usize) -> usize {
     // Some snapshots fall before the links are up. A rank that is asked late cuts on a marker.
     let (first_request, mut step) = (random.usize(..[40, 2000][seed as usize % 2]), 0);
     let requests = [0; 4].map(|_| first_request + random.usize(..200));
-    let mut lateness = [0; 4].map(|_| random.usize(..=lateness_max));
+    let mut lateness = [0; 4].map(|_| if lateness_max == 0 { 0 } else { random.usize(..=lateness_max) });
     until(|| {
         let rank = random.usize(..4);
         let (endpoint, share) = (&cluster.ranks[rank], &mut shares[rank]);
