@@ -446,7 +446,7 @@ fn a_rollback_that_ends_as_it_deletes_a_file_leaves_a_trace_of_whether_it_has() 
         let (directory, done) = (Inode::open(&job.work).unwrap().unwrap(), job.work.join(name));
         recorder.record_name(&directory, name).unwrap();
         std::os::unix::fs::symlink("log", &done).unwrap();
-        recorder.after_filling(&directory, name, None).unwrap();
+        recorder.after_filling(&directory, name, &mut None).unwrap();
         drop(recorder);
         let hidden =
             job.work.join(format!(".cutline.leaving.{:016x}", cutline_undo::identity::hash_path(name)));

@@ -7,6 +7,7 @@
 use super::conflicts::Target;
 use super::kernel::{borrow, is_writable, open_descriptors, raw};
 use super::operation::{self, Stall, Standstill, leased};
+use super::outcome::record_outcome;
 use super::place::{Found, Place};
 use super::process::{has_descendants, is_rank, settings};
 use super::{contents, known, readers, recorders, virtual_stat};
@@ -126,8 +127,11 @@ fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
         if noted.is_err() || !is_alone()? || leased(rename)? != 0 {
             return Ok(unless_absent(fs::remove_file(&blank)).map(|_| 0)?);
         }
-        // If this fails, the call counts as under way for the rest of the epoch.
-        let _ = recorder.end_turn(&place.directory, turn, true);
+        record_outcome(
+            || place.path.display().to_string(),
+            || recorder.end_turn(&place.directory, &mut turn, true),
+        );
+        drop(turn);
         drop(lease);
         // The swap has been made. If these notes fail, both files only count as open for longer.
         let _ = recorder.end_change(old.id, fd);

@@ -34,6 +34,7 @@ mod names;
 mod open_files;
 mod opening;
 mod operation;
+mod outcome;
 mod own_disk;
 mod place;
 mod process;

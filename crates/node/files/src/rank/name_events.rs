@@ -1,6 +1,7 @@
 //! Lets the journal tell the job's own removals and renames from those of other programs.
 
 use super::operation::Stall;
+use super::outcome::record_outcome;
 use super::place::Place;
 use super::process::{hooks, settings};
 use super::recorders;
@@ -30,6 +31,8 @@ pub(super) fn changing(
 ) -> Result<isize, Stall> {
     let mut turns = Vec::<(&Place, Domain, Turn)>::new();
     let attempt = || {
+        // The call may take a descriptor, and the records after it need as many as those before.
+        let spare = to.map(|it| it.0.directory.fd.try_clone()).transpose()?;
         for (place, intent) in [(from, Intent::Empty), (to.map(|it| it.0), Intent::Fill)] {
             let Some((place, domain)) = place.and_then(|it| Some((it, tracked_domain(it)?))) else {
                 continue;
@@ -56,26 +59,24 @@ pub(super) fn changing(
             })?;
             lock = Some((*place, *domain, refill));
         }
+        drop(spare);
         let result = call()?;
-        if let Some((place, domain, lock)) = lock.filter(|_| result >= 0) {
-            // The call cannot be made again. Without the record, the file counts as one that the job may have removed.
-            let _ = recorders::with(domain, |it| it.after_filling(&place.directory, &place.name, lock));
+        if let Some((place, domain, mut lock)) = lock.filter(|_| result >= 0) {
+            record_outcome(
+                || place.path.display().to_string(),
+                || recorders::with(domain, |it| it.after_filling(&place.directory, &place.name, &mut lock)),
+            );
         }
         Ok(result)
     };
     let result = { attempt }();
     // The new name first, so that a renamed file is claimed at every instant.
-    for (place, domain, turn) in turns.into_iter().rev() {
+    for (place, domain, mut turn) in turns.into_iter().rev() {
         let has_succeeded = matches!(result, Ok(0..));
-        let mut turn = Some(turn);
-        // If this fails, the call counts as under way for the rest of the epoch.
-        let _ = recorders::with(domain, |it| {
-            turn.take().map_or(Ok(()), |turn| it.end_turn(&place.directory, turn, has_succeeded))
-        });
-        if let Some(turn) = turn.filter(|_| has_succeeded) {
-            // Likewise.
-            let _ = turn.end_unseen(&place.directory);
-        }
+        record_outcome(
+            || place.path.display().to_string(),
+            || recorders::with(domain, |it| it.end_turn(&place.directory, &mut turn, has_succeeded)),
+        );
     }
     result
 }

@@ -5,6 +5,7 @@ use super::contents;
 use super::kernel::{borrow, nap_ns};
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
+use super::outcome::record_outcome;
 use super::process::{is_rank, owns_memory, settings, spoil};
 use super::{readers, receipts, recorders};
 use crate::page::now_ns;
@@ -197,30 +198,86 @@ impl Write<'_> {
             recorder.claim_end(subject.file)?;
             // A call with an offset of its own appends too, but does not tell where.
             recorder.begin_change(subject.file, fd, self.offset.is_none())?;
-            let size_now = || Status::cached(fd).map(|it| it.size_bytes());
-            let expected = self.log(recorder, subject, (size_now()?, self.len), WriteKind::Append)?;
-            let noted = recorder.expect_append(subject.file, self.len as u64);
-            noted.inspect_err(|_| self.amend(recorder, subject, expected.clone(), (0, 0)))?;
-            let result = leased(call);
-            let (count, position) = (count_of(&result), rustix::fs::tell(fd));
-            let end =
-                if self.offset.is_some() { size_now().ok() } else { position.ok() }.unwrap_or(expected.end);
-            if (end.saturating_sub(count)..end) != expected {
-                self.amend(recorder, subject, expected, (count, end));
+            if subject.is_remote {
+                return self.append_in_turn(recorder, subject, call);
             }
-            let byte = |piece: libc::iovec| {
-                // SAFETY: only the first `count` bytes are looked at, and the kernel has just read those.
-                (0..piece.iov_len).map(move |at| unsafe { &*piece.iov_base.cast::<u8>().add(at) })
-            };
-            let bytes = self.memory.iter().copied().flat_map(byte);
-            // The bytes have been written. If this fails, they count as a write under way until the next append.
-            let _ = position.map(|end| recorder.note_append(subject.file, (end, count), bytes));
-            if count > 0 && subject.is_remote && owns_memory() {
-                // If this fails, a rollback only cannot tell whose the log's last lines are.
-                let _ = recorder.finish_append(subject.file, || contents::send(fd, "after an append"));
-            }
+            recorder.begin_append_turn(subject.file)?;
+            let result = self.append_in_turn(recorder, subject, call);
+            record_outcome(|| describe(&[Target::Fd(self.fd)]), || recorder.end_append_turn(subject.file));
             result
         })
+    }
+
+    /// On a local disk, no other process of the job appends meanwhile, so none moves the offset of a shared descriptor.
+    fn append_in_turn(
+        self,
+        recorder: &mut Recorder,
+        subject: Subject,
+        call: &impl Fn() -> isize,
+    ) -> Result<isize, Stall> {
+        let (fd, name) = (borrow(self.fd), || describe(&[Target::Fd(self.fd)]));
+        let size_now = || Status::cached(fd).map(|it| it.size_bytes());
+        let expected = self.log(recorder, subject, (size_now()?, self.len), WriteKind::Append)?;
+        let result = recorder.expect_append(subject.file, self.len as u64).map_err(Stall::from);
+        let result = result.and_then(|()| leased(call));
+        let (count, position) =
+            (count_of(&result), self.offset.is_none().then(|| rustix::fs::tell(fd).ok()).flatten());
+        // Whoever shares the descriptor may seek with it. But if the file has grown by just so much, the bytes are there.
+        let unraced = expected.start + count;
+        let end = if position == Some(unraced)
+            || (!subject.is_remote && (count == 0 || size_now().ok() == Some(unraced)))
+        {
+            Some(unraced)
+        } else {
+            position
+        };
+        match end.filter(|_| !subject.is_remote) {
+            Some(end) => self.confirm_append(recorder, subject, &expected, end.saturating_sub(count)..end),
+            None => {
+                let end = end.or_else(|| size_now().ok()).unwrap_or(expected.end);
+                if (end.saturating_sub(count)..end) != expected {
+                    self.amend(recorder, subject, expected, (count, end));
+                }
+            }
+        }
+        let byte = |piece: libc::iovec| {
+            // SAFETY: only the first `count` bytes are looked at, and the kernel has just read those.
+            (0..piece.iov_len).map(move |at| unsafe { &*piece.iov_base.cast::<u8>().add(at) })
+        };
+        let mut note = || {
+            let bytes = self.memory.iter().copied().flat_map(byte);
+            end.map_or(Ok(()), |end| recorder.note_append(subject.file, (end, count), bytes))
+        };
+        if count > 0 && !subject.is_remote {
+            record_outcome(name, note);
+        } else {
+            // No bytes are known to have reached the disk. If this fails, the write counts as under way until the next.
+            let _ = note();
+        }
+        if count > 0 && subject.is_remote && owns_memory() {
+            // If this fails, a rollback only cannot tell whose the log's last lines are.
+            let _ = recorder.finish_append(subject.file, || contents::send(fd, "after an append"));
+        }
+        result
+    }
+
+    /// For an append whose bytes are known to have `landed` there. Another program may have appended just before it.
+    fn confirm_append(
+        self,
+        recorder: &mut Recorder,
+        subject: Subject,
+        expected: &Range<u64>,
+        landed: Range<u64>,
+    ) {
+        let name = || describe(&[Target::Fd(self.fd)]);
+        if landed != *expected {
+            record_outcome(name, || recorder.withdraw_append(subject.file));
+            let place = (landed.start, (landed.end - landed.start) as usize);
+            record_outcome(name, || self.log(recorder, subject, place, WriteKind::Append).map(drop));
+        }
+        if !landed.is_empty() {
+            record_outcome(name, || recorder.note_made(subject.file, landed.clone()));
+        }
     }
 
     fn overwrite(

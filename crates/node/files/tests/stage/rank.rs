@@ -81,9 +81,14 @@ impl Rank {
         // None of the journal's own writes is of one byte.
         self.stop_with(order, (call, Some(count)), false);
         meanwhile();
+        self.release();
+        self.answer()
+    }
+
+    /// Lets it go on after it has been stopped.
+    pub(crate) fn release(&self) {
         // SAFETY: this request takes no pointer.
         assert_eq!(unsafe { libc::ptrace(libc::PTRACE_DETACH, self.process.id(), 0_i64, 0_i64) }, 0);
-        self.answer()
     }
 
     /// Likewise, when that call has been made.

@@ -331,3 +331,25 @@ fn on_a_file_server_a_log_with_several_writers_is_missed_too() {
         }
     }
 }
+
+#[test]
+fn a_rank_waits_for_room_to_record_what_its_call_has_left() {
+    let Some(small) = Mounted::by("mount -t tmpfs -o nr_inodes=400 none $0") else { return };
+    for calls in 1.. {
+        let stage = Stage::within(small.0.path(), 0);
+        let node = stage.lone_node();
+        let mut scene =
+            Scene { ranks: node.start(1, Epoch(0)), node, stage, piece: Vec::new(), commit: Epoch(0) };
+        scene.commit();
+        assert!(scene.ranks[0].stop_after_name_changes("truncate out", calls));
+        if scene.stage.path("out").exists() {
+            assert!(small.run("cd $0; seq -f hog%g 400 | xargs touch 2>/dev/null; ! touch hog 2>/dev/null"));
+            scene.ranks[0].release();
+            std::thread::sleep(Duration::from_millis(300));
+            assert!(small.run("rm $0/hog*"));
+            scene.ranks[0].answer();
+            scene.script("rm out");
+            return scene.stops_at("out");
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! All receipts for one file, and what they say of its bytes.
 
+mod lines;
+
 use super::checksum::{CELL_BYTES, Checksum, shares};
 use super::{Change, How};
 use cutline_protocol::Epoch;
@@ -72,6 +74,8 @@ struct Piece {
     old: Option<Checksum>,
     by: Turn,
     how: How,
+    /// It is the write of zeros that accounts for an erasure.
+    is_erasure: bool,
 }
 
 /// A process, and a number that orders its own receipts.
@@ -110,23 +114,28 @@ pub(crate) struct Account {
     /// How often the receipts say what the whole file was. On FUSE, two files may have had one identity.
     origins: u32,
     count: u32,
+    /// What cells of a log held before the job cut them, by their offsets.
+    found: BTreeMap<u64, Vec<Vec<u8>>>,
     /// A process has erased bytes while others may have been writing.
     has_raced_erasure: bool,
 }
 
 impl Account {
     pub(super) fn add(&mut self, writer: u64, change: Change) {
+        let previous = Turn { writer, number: self.count };
         self.count += 1;
         let by = Turn { writer, number: self.count };
         match change {
             Change::Write { range, cells, how } => {
-                let piece = |(range, (new, old))| Piece { range, new, old, by, how };
+                let piece = |(range, (new, old))| Piece { range, new, old, by, how, is_erasure: false };
                 self.pieces.extend(shares(&range).zip(cells).map(piece));
             }
             Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range)
                 if range.is_empty() => {}
             Change::Erase { range, is_summed, is_alone } => {
                 self.has_raced_erasure |= !is_alone;
+                let last = self.pieces.iter_mut().rev().take_while(|it| it.by == previous);
+                last.for_each(|it| it.is_erasure = range.contains(&it.range.start));
                 let others =
                     self.erased.overlapping(&range).filter(|(_, it)| it.is_none_or(|it| it.writer != writer));
                 let contested =
@@ -137,6 +146,10 @@ impl Account {
             }
             Change::Unknown(range) => self.unknown.insert(range),
             Change::Made(range) => self.made.entry(writer).or_default().insert(range, by.number),
+            Change::Withdrawn => {
+                while self.pieces.pop_if(|it| it.by == previous && it.how.is_append).is_some() {}
+            }
+            Change::Found { start, bytes } => self.found.entry(start).or_default().push(bytes),
             Change::Closed => drop(self.closes.insert(writer, by.number)),
             Change::Created | Change::Baseline { .. } => self.origins += 1,
         }
@@ -225,9 +238,9 @@ impl Account {
     pub(crate) fn was_cut_short(&self, bytes: &mut Bytes, is_closed: bool) -> io::Result<bool> {
         // A receipt comes before its write, which a process may have died without making.
         let was_made = |it: &Piece| {
-            let made = self.made.get(&it.by.writer).and_then(|made| made.get(&it.range.start));
             is_closed
-                || [made, self.closes.get(&it.by.writer)].iter().flatten().any(|then| **then > it.by.number)
+                || self.has_returned(it)
+                || self.closes.get(&it.by.writer).is_some_and(|then| *then > it.by.number)
         };
         let size_bytes = bytes.size_bytes;
         for pieces in self.cells().filter(|_| self.origins <= 1) {
@@ -239,6 +252,11 @@ impl Account {
             }
         }
         Ok(false)
+    }
+
+    fn has_returned(&self, piece: &Piece) -> bool {
+        let made = self.made.get(&piece.by.writer).and_then(|made| made.get(&piece.range.start));
+        made.is_some_and(|then| *then > piece.by.number)
     }
 
     pub(crate) fn has_any_write(&self, bytes: &mut Bytes) -> io::Result<bool> {
@@ -318,43 +336,8 @@ impl Account {
                 .any(|group| group.iter().any(|it| it.by.writer != group[0].by.writer))
     }
 
-    /// Appends from several clients of a file server overwrite one another.
-    fn may_collide(&self, is_remote: bool) -> bool {
-        let mut writers = self.pieces.iter().filter(|it| !it.how.is_baseline).map(|it| it.by.writer);
-        is_remote && writers.next().is_some_and(|first| writers.any(|it| it != first))
-    }
-
-    /// The pieces of a log whose places are known.
-    fn own_lines(&self, is_remote: bool) -> impl Iterator<Item = &Piece> {
-        let may_collide = self.may_collide(is_remote);
-        // The job may do more to it now than append, as the lost work had.
-        let cells = self.cells().filter(|_| self.origins == 1 && self.erased.is_empty());
-        cells.flat_map(|it| overlapping(it.iter())).filter_map(move |group| {
-            let [piece] = group[..] else { return None };
-            let is_doubtful = self.unknown.overlaps(&piece.range) || (may_collide && piece.how.is_append);
-            (!is_doubtful).then_some(piece)
-        })
-    }
-
-    /// How much of a log of `size_bytes` only an edit can change.
-    pub(super) fn lasting_bytes(&self, size_bytes: u64, is_remote: bool) -> u64 {
-        match self.origins == 1 && self.erased.is_empty() && !self.may_collide(is_remote) {
-            true => size_bytes,
-            false => self.own_lines(is_remote).last().map_or(0, |it| it.range.end),
-        }
-    }
-
     pub(super) fn unknown(&self) -> &RangeSet<u64> {
         &self.unknown
-    }
-
-    fn lacks_lines(&self, bytes: &mut Bytes, is_remote: bool) -> io::Result<bool> {
-        for piece in self.own_lines(is_remote) {
-            if !bytes.cell(piece.range.start)?.holds(piece) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

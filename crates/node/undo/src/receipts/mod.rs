@@ -8,6 +8,7 @@
 //! - `checksum` is the hash.
 //! - `log` stores receipts, and syncs and trims them.
 //! - `account` compares a file's receipts with its bytes.
+//! - `account::lines` does that for a log.
 //! - `made_again` does that for the files that the job makes again after a rollback, starting from a `baseline`.
 
 mod account;
@@ -46,6 +47,10 @@ pub(crate) enum Change {
     Closed,
     /// The writes before this one describe the whole file, as a rollback has left it or as a check has found it.
     Baseline { is_by_rollback: bool },
+    /// The append of the receipt before this one was not made there.
+    Withdrawn,
+    /// A log's cell at `start`, just before the job cuts it in two. The lines that straddle the cut are compared with this.
+    Found { start: u64, bytes: Vec<u8> },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What one process of the job records with. Each method comes before the change that it makes safe, unless it says
 //! otherwise. An error of the kind `Interrupted` means that the method should be called again, once there is a lease.
 
+mod append_turns;
 mod name_events;
 mod old_bytes;
 mod output;

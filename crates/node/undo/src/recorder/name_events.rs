@@ -44,8 +44,8 @@ impl Recorder {
         )
     }
 
-    /// Comes after that call, whose excuses are taken back if it has not succeeded.
-    pub fn end_turn(&mut self, directory: &Inode, turn: Turn, has_succeeded: bool) -> io::Result<()> {
+    /// Comes after that call, whose excuses are taken back if it has not succeeded. It can be repeated if it fails.
+    pub fn end_turn(&mut self, directory: &Inode, turn: &mut Turn, has_succeeded: bool) -> io::Result<()> {
         let name = turn.name().clone();
         let look = || Ok(occupant(directory, &name)?.map(|it| it.id));
         if has_succeeded && turn.intent() == Some(Intent::Fill) {
@@ -124,7 +124,7 @@ impl Recorder {
         &mut self,
         directory: &Inode,
         name: &Path,
-        lock: Option<RefillLock>,
+        lock: &mut Option<RefillLock>,
     ) -> io::Result<()> {
         let name = Name { directory: directory.id, name: name.into() };
         if !self.name_events.contains(&Key::of_name(&name, PLACED).name) {
@@ -134,7 +134,7 @@ impl Recorder {
             }
             self.note_placed(&name, file)?;
         }
-        lock.map_or(Ok(()), RefillLock::remove_emptied)
+        lock.take().map_or(Ok(()), RefillLock::remove_emptied)
     }
 
     /// For a recorded file that the process is writing. An input that is merely open for writing is not the job's.
@@ -159,7 +159,9 @@ impl Recorder {
         let directory = Inode::open(disk::parent(&kernel_name(fd)?))?;
         let Some(directory) = directory.filter(|it| it.id == home.directory) else { return Ok(()) };
         match self.begin_turn((&directory, &home.name), Intent::Fill, None) {
-            Ok(turn) if turn.found() == Some(file) => turn.end(&directory, || Ok(State::Filled(Some(file)))),
+            Ok(mut turn) if turn.found() == Some(file) => {
+                turn.end(&directory, || Ok(State::Filled(Some(file))))
+            }
             // The call that has the turn records what it leaves.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.output.check_lease(),
             turn => turn.map(drop),

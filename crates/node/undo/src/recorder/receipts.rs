@@ -45,6 +45,7 @@ pub enum WriteKind {
 pub(super) struct Receipts {
     block: Block,
     log: Option<Log>,
+    pub(super) append_locks: Option<Box<dyn AsFd + Send>>,
     unsent_bytes: u64,
     /// The files that the process has changed in this epoch.
     files: BTreeMap<FileId, FileUse>,
@@ -62,7 +63,14 @@ struct FileUse {
 
 impl Receipts {
     pub(super) fn new(block: Block) -> Self {
-        Self { block, log: None, unsent_bytes: 0, files: BTreeMap::new(), relied_on: BTreeSet::new() }
+        Self {
+            block,
+            log: None,
+            append_locks: None,
+            unsent_bytes: 0,
+            files: BTreeMap::new(),
+            relied_on: BTreeSet::new(),
+        }
     }
 
     pub(super) fn begin_epoch(&mut self) {
@@ -94,6 +102,12 @@ impl Recorder {
         self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
     }
 
+    /// Takes back the receipt of an append that has failed, or landed elsewhere. It uses the same room.
+    pub fn withdraw_append(&mut self, file: FileId) -> io::Result<()> {
+        let receipt = Receipt { file, change: Change::Withdrawn };
+        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
+    }
+
     /// Comes before a truncation, or the punching of a hole. Returns the bytes that are unknown if the call does otherwise.
     pub fn expect_erasure(&mut self, to: Changing, range: &Range<u64>) -> io::Result<Range<u64>> {
         let (is_checked, is_alone) = self.check_of(to.file)?;
@@ -103,6 +117,14 @@ impl Recorder {
         let end =
             if is_checked { erased.end } else { shares(&erased).next().map_or(erased.end, |it| it.end) };
         if range.start < end {
+            let start = range.start / CELL_BYTES * CELL_BYTES;
+            if start < range.start && self.watch.is_checked_log(to.file)? {
+                let mut bytes = vec![0; CELL_BYTES as usize];
+                // A file that the job cannot read is not compared.
+                if (to.reader)().is_ok_and(|it| read_or_zeros(it.as_fd(), &mut bytes, start).is_ok()) {
+                    self.log(to.file, Change::Found { start, bytes })?;
+                }
+            }
             let zeros = Vec::from_iter(shares(&(range.start..end)).map(|_| Checksum::OF_ZEROS));
             self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
         }

@@ -315,30 +315,15 @@ impl Ownership {
         if !self.is_log(file) {
             return receipts.was_cut_short(&mut Bytes::of(&reader, now.size_bytes()), !is_open);
         }
-        let all_runs = self.accounts(file).flat_map(|it| &it.runs);
-        let mut runs = Vec::from_iter(all_runs.clone().filter(|it| !it.range.is_empty()));
-        runs.sort_by_key(|it| it.range.start);
-        let (size_bytes, has_several) = (now.size_bytes(), self.accounts(file).count() > 1);
-        let start = self.sessions(file).map(|it| it.found.size_bytes).min().unwrap_or(0);
+        let mut runs = Vec::from_iter(self.accounts(file).flat_map(|it| &it.runs));
+        runs.retain(|it| !it.range.is_empty());
+        let size_bytes = now.size_bytes();
         // Appends from several clients of a file server overwrite one another, but never shorten the log.
-        let may_collide = is_remote && has_several;
-        let has_shrunk = (!may_collide
-            && size_bytes < start + runs.iter().map(|it| it.len_bytes()).sum::<u64>())
-            || runs.iter().any(|it| it.range.end > size_bytes)
+        let may_collide = is_remote && self.accounts(file).count() > 1;
+        let has_shrunk = runs.iter().any(|it| it.range.end > size_bytes)
             || self.accounts(file).any(|it| it.runs.windows(2).any(|it| it[1].range.start < it[0].range.end));
-        // A process that shares its descriptor may be told too high an offset. That leaves a gap before its run, and the
-        // runs overlap unless another's append was under way.
-        let may_be_wrong = has_several
-            && (all_runs.clone().any(|it| it.pending_bytes > 0)
-                || runs.windows(2).any(|it| it[1].range.start < it[0].range.end));
-        if has_shrunk || !(may_collide || may_be_wrong) {
+        if has_shrunk || !may_collide || runs.is_empty() {
             return logs::lacks_a_run(&reader, &runs, size_bytes);
-        }
-        let follows =
-            |end: &mut u64, it: &&Run| (std::mem::replace(end, it.range.end) == it.range.start).then_some(());
-        let gapless = if may_collide { 0 } else { runs.iter().scan(start, follows).count() };
-        if gapless > 0 || runs.is_empty() {
-            return logs::lacks_a_run(&reader, &runs[..gapless], size_bytes);
         }
         // Whichever append came last is there.
         for run in &runs {

@@ -97,6 +97,10 @@ pub struct Turn {
     step: Step,
     /// Whether `changing` is this turn's to remove.
     has_record: bool,
+    /// What the call has left, once that is known.
+    left: Option<State>,
+    /// The records may be another call's by now.
+    has_ended: bool,
     is_ordered: bool,
     /// An [event](super::events) that was recorded for this call alone.
     pub(crate) excuse: Option<(Records, Key)>,
@@ -137,7 +141,17 @@ impl Turn {
             }
             return Err(io::ErrorKind::Interrupted.into());
         }
-        let turn = Self { records, name, step, has_record: true, is_ordered, excuse: None, _lock: lock };
+        let turn = Self {
+            records,
+            name,
+            step,
+            has_record: true,
+            left: None,
+            has_ended: false,
+            is_ordered,
+            excuse: None,
+            _lock: lock,
+        };
         // Without a lock that works, a whole call may have come between the look and the record.
         if turn.records.step(&turn.name, LEFT)? != last {
             return Err(io::ErrorKind::Interrupted.into());
@@ -161,27 +175,23 @@ impl Turn {
         if let State::Changing(_, found) = self.step.state { found } else { None }
     }
 
-    /// For a call that has succeeded in a process that may record nothing else at the moment.
-    pub fn end_unseen(self, directory: &Inode) -> io::Result<()> {
-        let state = if self.intent() == Some(Intent::Fill) { State::Filled(None) } else { State::Unclaimed };
-        self.end(directory, || Ok(state))
-    }
-
-    /// If this fails, `changing` stays.
+    /// If this fails, `changing` stays, and it can be called again. `state` counts only the first time that it is known.
     pub(crate) fn end(
-        mut self,
+        &mut self,
         directory: &Inode,
         state: impl FnOnce() -> io::Result<State>,
     ) -> io::Result<()> {
-        let had_record = std::mem::take(&mut self.has_record);
-        let state = state()?;
+        self.has_record = false;
+        let state = self.left.map_or_else(state, Ok)?;
+        self.left = Some(state);
         if state != State::Unclaimed && !self.is_ordered && !directory.file_system.is_remote() {
             disk::sync(&directory.magic_link())?;
         }
-        self.records.replace_step(&self.name, Step { state, ..self.step })?;
-        self.found().map_or(Ok(()), |_| self.sync())?;
-        if had_record {
+        if !self.has_ended {
+            self.records.replace_step(&self.name, Step { state, ..self.step })?;
+            self.found().map_or(Ok(()), |_| self.sync())?;
             self.records.remove(&Key::of_name(&self.name, CHANGING))?;
+            self.has_ended = true;
         }
         if state == State::Unclaimed { Ok(()) } else { self.sync() }
     }

@@ -67,6 +67,11 @@ impl Watch {
         Ok(checked.filter(|it| it.file == file && it.left_open_at.is_none_or(|lost| lost < OPEN_BYTES_MAX)))
     }
 
+    pub(crate) fn is_checked_log(&self, file: FileId) -> io::Result<bool> {
+        let Some(hash) = (if self.is_empty() { None } else { self.hash_of(file)? }) else { return Ok(false) };
+        Ok(self.peek(hash)?.is_some_and(|it| it.state.is_log))
+    }
+
     /// The error that asks for a restore, since somebody has edited the file. None if its watch has just ended.
     pub(crate) fn report_edit(&self, edited: &Checked, lease: Lease) -> io::Result<Option<io::Error>> {
         Ok(self.lock(edited.hash, lease)?.map(|mut mark| self.give_up(&mut mark)))
