@@ -37,6 +37,12 @@ An open log, and under `--if-taken redo` any file that the lost work had not clo
 So are the job's lines beyond a colleague's, and a log of any size, also a shared one (`an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_long_or_shared_log`).
 A log that the lost work had not lengthened needs no comparison. The rollback leaves it as the script has seen it, so the edit is that of a slow script in a plain run.
 
+Lines that were appended in a race are compared too, since [appends take turns](taken-output.md#appends-take-turns).
+
+**If the redone job truncates the log**, what is left is still compared. A receipt that straddles the new end is held against a copy of that 4 KiB from just before the call.
+An edit of the bytes that go is destroyed in a plain run too. The lost work had only appended, so the script had seen the log before the truncation, and a plain run that is paused there lets the edit come first.
+An edit after the truncation is that of a slow script, since the job is then beyond all that was lost. The tests are in `crates/node/files/tests/taken/logs.rs`.
+
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -41,15 +41,31 @@ The waiter then ends that call by what it finds, and keeps it as `interrupted`, 
 At first such a name was marked `contested` and judged by the excuses alone, which was blind once the job had removed it. The cost, counted, is a lock, two links and up to two removals for each name of each call, and up to four syncs where records are not ordered.
 
 - **A rank that dies in its call** leaves `changing`. The rollback claims the name if a new file is there. A file that was being renamed has one of its two names, so if it has neither, it was taken.
+- **A record that fails after its call** used to leave `changing` for the epoch, while the rank went on. Now the rank waits for room, for 50 s as a rollback does, and then fails.
+  It cannot wait for ever: no snapshot is cut in the middle of a call, and it may take a commit or a restore to make room.
 - **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one just before it changes that name or file, and claims what it has put back.
   It deletes a file by renaming it to a hidden name first, which is the removal and its record at once. It used to skip its records on a full disk, and now waits for room.
 - **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log lacks one of the job's runs at any offset.
-  Processes that share a descriptor can note wrong runs, so where that is possible and the log has not shrunk, only the runs before the first gap count, or else the lack of all.
+  The runs are exact, since [appends take turns](#appends-take-turns).
   A write counts as made once a second receipt says so, which costs a `pwrite` and has not been timed.
   Whether the job has the file open no longer matters. Other bytes in the place of the job's are an edit, which is set aside.
 - **A redone creation that meets another program's file** went on with `EEXIST`, or in that file. That is a paused plain run only if the file is no answer to the lost work, which nobody knows.
   So the rollback lists the names that the lost work had created, the job's next creation ends each entry, and a creation that finds a file there first stops the run.
   Paths mean nothing once the job has renamed a directory. From then on the last part of the path counts, in every directory that the job has made since the restore, unless the job has filled that name.
+
+## Appends take turns
+A receipt comes before its append, at the size that the file has then. If another append came first, the receipt was wrong, and all bytes from there to the real end were marked as unknown.
+Processes that share a descriptor could also be told one another's offsets. So an edit of raced lines was missed, and of a log with several writers only the runs before the first gap were looked for.
+
+| Option | Result |
+|---|---|
+| Search the log for each append's length and checksum | Two processes that write the same line both find the first copy, and the second goes unchecked. Not built. |
+| A lock on the log | It would meet the program's own locks. Not built. |
+| **A lock on one byte of a file in the journal** | Chosen. It is held from reading the size until the run is noted. The kernel makes appends to one file wait for one another anyway. |
+
+A colleague's append can still come first. The descriptor's offset is exact then, so the receipt is withdrawn and logged again at the right place. That also serves for an append that has failed or come out short.
+An append counts once a second receipt says that it has returned, so one in which a process has died hides no other. The cost, counted and not timed, is two `fcntl` calls and one `pwrite` for each local append.
+A process that is stopped in its turn holds up the job's other appends to that file until it goes on or dies.
 
 ## Answers to a request that stays in place
 Nothing is taken then, so only the answers show. The first rule was: a name for which lost work had waited may bring one foreign file, and a second stops the run.
