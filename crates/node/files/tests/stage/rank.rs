@@ -62,6 +62,11 @@ impl Rank {
         self.stop_at(order, call, false);
     }
 
+    /// Likewise for a `write` of one byte, which cannot be that of its last answer.
+    pub(crate) fn kill_at_byte(mut self, order: &str) {
+        self.stop_with(order, (libc::SYS_write, Some(libc::RDX)), false);
+    }
+
     /// Holds it up for as long as `meanwhile` takes, when it has just made that system `call` for `order`.
     pub(crate) fn hold_after(&mut self, order: &str, call: libc::c_long, meanwhile: impl FnOnce()) -> String {
         self.hold(order, (call, libc::RAX), meanwhile)

@@ -30,7 +30,7 @@ fn lines_beyond_a_gap_are_missed_although_an_append_was_under_way() {
         scene.obey("child append out 34");
         let mut other = scene.node.start(2, Epoch(1)).remove(1);
         other.ask("open out");
-        other.kill_at("write 5", libc::SYS_write);
+        other.kill_at_byte("write 5");
         scene.script(script);
         if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
     }
@@ -67,7 +67,7 @@ fn and_in_one_that_has_taken_the_place_of_an_interrupted_one() {
         let mut scene = redoing_a_log();
         let mut other = scene.node.start(2, Epoch(1)).remove(1);
         other.ask("open out");
-        other.kill_at("write never", libc::SYS_write);
+        other.kill_at_byte("write 9");
         scene.obey("write 3");
         assert_eq!(finds_edit(scene, offset, "write 456"), offset.is_some());
     }
