@@ -43,6 +43,9 @@ Lines that were appended in a race are compared too, since [appends take turns](
 An edit of the bytes that go is destroyed in a plain run too. The lost work had only appended, so the script had seen the log before the truncation, and a plain run that is paused there lets the edit come first.
 An edit after the truncation is that of a slow script, since the job is then beyond all that was lost. The tests are in `crates/node/files/tests/taken/logs.rs`.
 
+**Still open.** If the redone job overwrites part of a log that the lost work had only appended to, the rest of the receipts that it overlaps, 4 KiB at most each, is not compared.
+Nor is an append by `pwrite` that races with another program's, since that call does not tell where its bytes have landed.
+
 A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.
