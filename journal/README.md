@@ -144,7 +144,7 @@ when it was written, at the commits that it names, and a design that lost can be
 
 ## Bugs
 One page for each bug that has been found since 493d1ef. What is open, or left of one that is partly fixed, is among the
-[known issues](../README.md#known-issues). [open-bugs.md](open-bugs.md) says for each of those whether a fix has been shown impossible, was tried and failed, or was not reached.
+[known issues](../docs/known-issues.md). [open-bugs.md](open-bugs.md) says for each of those whether a fix has been shown impossible, was tried and failed, or was not reached.
 A figure on a bug's page is of the code as it was when that bug was found or fixed, unless the page says otherwise.
 
 | | | |

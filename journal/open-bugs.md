@@ -1,6 +1,6 @@
 # The open bugs, and how far a fix has got
 
-This table has every bug of the README's [known issues](../README.md#known-issues), which say what goes wrong. Many are partly fixed, and the row is then about what is left.
+This table has every bug of the [known issues](../docs/known-issues.md), which say what goes wrong. Many are partly fixed, and the row is then about what is left.
 It goes strictly by what the bug's page shows:
 
 - **Shown impossible:** the page has an argument that no fix can exist, and it should convince a sceptic.
