@@ -470,8 +470,6 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B978](bug-978-disk-replaced-under-a-live-node.md) | A test could not remove a disk on which its first node was still writing | fixed |
 | [B979](bug-979-listing-of-a-deleted-directory.md) | Listing a directory that has just been deleted costs a rollback | fixed |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | open |
-| [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | open |
-| [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
