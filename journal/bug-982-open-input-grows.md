@@ -22,19 +22,13 @@ Any other file that is shorter than at its sighting stops the run too (`an_input
 
 **Mappings, and `/proc/self/fd/N`,** showed the new bytes too. Both now stop the run (`and_one_that_a_mapping_or_a_descriptors_path_would_show`).
 
-**A file that the job writes too.** Its sizes cannot be replayed, since ranks come in any order. A rollback either keeps a script's record, which is then seen early, or sets it aside, so that it is never seen.
-So under `--if-taken stop` the rollback stops, before it changes anything, if the lost work has opened such a file for reading or seen its end, and another's append is proved. The proof is the verdict on a log,
-a closed file that is longer than the job has left it, or bytes beyond the size at the cut that have no receipt. If no read is noted, a restored rank that gets the file back for reading stops instead.
-The script may also be slower than the rollback. So the rollback lists the files whose end was seen, with their sizes, and the agent looks for bytes without a receipt before each commit and at the end, until the lost work's logs go.
-The tests are `so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too` and the two after it. Near a power cut the job's own receipts are lost too, which is B18's limit.
-
-**What failed.** Commit 49aa2154 had each rank make that check, from sizes that it worked out of the lost work's notes. It gave three false stops in `files_at_random`, with no script there. The first went when the check began
+**Still open: a file that the job writes too.** Its sizes cannot be replayed, since ranks come in any order. A rollback either keeps a script's record, which is then seen early, or sets it aside, so that it is never seen.
+Commit 49aa2154 stopped at bytes beyond the size at the cut that no receipt accounts for, and has a test. It was taken out for false stops in `files_at_random`, with no script there. The first went when the check began
 at the cut's size and not at the least size seen. The second, on a disk that machines share unawares, went when such disks were left out. The third came in `through_power_cuts`, and its cause has not been found.
-The first form of the agent's check gave one too, in `in_a_shared_folder`. Reading the code showed two ways in which it could begin before bytes whose receipts a commit had removed:
-at a size that older lost work had seen, and in a file that had been under another name meanwhile. Both are closed.
 
-**Still open: where receipts prove nothing.** A running client of a file server may not have sent its receipts, and machines that share a disk unawares have a journal each. There only the rollback's verdict counts.
-It misses an append that comes after the rollback, and one to a file that the job had open without `O_APPEND`.
+Commit 5774f1da went by the rollback's verdicts, which alone miss two cases: a file that is open without `O_APPEND`, and an append that comes after the rollback. For those it used receipts, in the rollback and before each commit.
+It stopped the reproducers, and has tests, but gave two false stops in `in_a_shared_folder`. The first came before a commit. That check could begin before bytes whose receipts had been removed: at a size that older lost work
+had seen, or in a file that had been under another name meanwhile. With both mended, the second came in a rollback, and its cause has not been found. The verdicts have not been tried without the receipts.
 
 **Also open: a first version that is put back.** Nothing is noted of a read that gets new bytes without meeting the end. That looks like a plain run which is paused until the first version is back, but it is none
 if the script puts it back *because* it has seen the record used. A script that appends record 2, finds it in the model's output and then truncates the input gets `1` for `2`, with exit code 0.

@@ -236,59 +236,6 @@ fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run()
     }
 }
 
-/// What the model does before the cut, and in the lost work, with `in/c` as its own file.
-const READ_BACK: [(&str, &str); 3] = [
-    ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT | os.O_APPEND); os.write(fd, b'1')", "os.write(fd, b'7')"),
-    ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.write(fd, b'1')", "os.pwrite(fd, b'7', 0)"),
-    ("pass", "open('in/c', 'w').write('7'); fd = os.open('in/c', 0)"),
-];
-
-/// B982. The last read does not meet the end.
-#[test]
-fn so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too() {
-    for (before, lost) in READ_BACK {
-        for len in [99, 1] {
-            let model =
-                model(&format!("{before}; at('saved'); {lost}; say(os.pread(fd, {len}, 0)); at('lost')"));
-            let mut job = save(&model, model.sandbox());
-            run_to_the_loss(&mut job);
-            shell(&job.sandbox, "echo 2 >>in/c");
-            job.kill_rank(0);
-            finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
-            job.run_again();
-            job.wait().exits_with(65).says("work/in/c");
-        }
-    }
-}
-
-/// B982.
-#[test]
-fn also_if_it_comes_after_the_rollback_and_a_commit() {
-    for (before, lost) in READ_BACK {
-        let mut job = restore(&format!(
-            "{before}; at('saved'); {lost}; job = os.environ['TEST_CUES']\nwhile exists(job + '/hold'): open(job + '/held', 'w'); time.sleep(0.02)\nsay(os.pread(fd, 99, 0)); at('lost')"
-        ));
-        shell(&job.sandbox, "touch ../cues/hold ../cues/saved");
-        job.wait_until("the redone write", |job| job.sandbox.path("cues/held").exists());
-        (0..2).for_each(|_| _ = job.snapshot_now());
-        shell(&job.sandbox, "echo 2 >>in/c; rm ../cues/hold");
-        finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
-    }
-}
-
-#[test]
-fn but_not_one_in_a_log_that_the_job_only_writes() {
-    let model = model("say(1); at('saved'); say(2); at('lost')");
-    let mut job = save(&model, model.sandbox());
-    run_to_the_loss(&mut job);
-    shell(&job.sandbox, "echo a >>result");
-    job.kill_rank(0);
-    job.next("restore_finished");
-    shell(&job.sandbox, "echo b >>result");
-    finish(&mut job).exits_with(0);
-    assert_eq!(job.sandbox.read("work/result"), "1\na\nb\n2\n");
-}
-
 /// B982.
 #[test]
 fn and_one_that_a_mapping_or_a_descriptors_path_would_show() {

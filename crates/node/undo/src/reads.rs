@@ -20,7 +20,6 @@ mod baselines;
 mod gaps;
 mod handled;
 mod pin_times;
-mod uses;
 
 pub use baselines::Baseline;
 pub use gaps::{Burst, Gap, RankLogs};
@@ -527,13 +526,6 @@ fn was_taken(file: FileId, paths: &BTreeSet<RawPath>, vacated: &BTreeMap<RawPath
         && paths.iter().all(|path| Inode::open(path).is_ok_and(|it| it.is_none_or(|it| it.id != file)))
 }
 
-fn hold(directory: &Path, epoch: Epoch) -> io::Result<()> {
-    match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
-        true => disk::sync(directory),
-        false => Ok(()),
-    }
-}
-
 fn own_key() -> Key {
     Key::of_file(FileId(0), "own")
 }
@@ -774,7 +766,11 @@ impl Lost {
 
     /// Keeps this log for as long as snapshot `epoch` may be restored.
     pub fn hold(&self, epoch: Epoch) -> io::Result<()> {
-        hold(disk::parent(&self.log), epoch)
+        let directory = disk::parent(&self.log);
+        match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
+            true => disk::sync(directory),
+            false => Ok(()),
+        }
     }
 
     /// A path at which the bytes can still be opened.
@@ -883,7 +879,7 @@ impl Journal {
     }
 
     /// The oldest loss first.
-    pub(crate) fn all_lost(&self) -> io::Result<Vec<Records>> {
+    fn all_lost(&self) -> io::Result<Vec<Records>> {
         let describe = |it: disk::Entry| {
             let (epoch, incarnation) = it.name().split_once('.')?;
             Some(self.lost_records(

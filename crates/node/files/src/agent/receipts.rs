@@ -29,18 +29,6 @@ impl FileManager {
                 Some(_) if domain == Domain::Shared && block != Block(0) => continue,
                 Some(cut) => receipts::check_at_cut(&journal, incarnation, cut, &lease)?,
             }
-            if domain == Domain::Shared {
-                let appended = receipts::find_appended(&journal, (incarnation, cut), (block, &all), &|it| {
-                    self.layout.excludes(it)
-                })?;
-                for path in &appended {
-                    // Without a lease, it may have seen the work of the next rollback.
-                    lease().and_then(|()| journal.note_taken(path))?;
-                }
-                if !appended.is_empty() {
-                    super::taken::check(&journal, true, (&Default::default(), &Default::default()))?;
-                }
-            }
             // If this fails, needless copies stay.
             let _ = unproved::remove_redone(&journal);
         }

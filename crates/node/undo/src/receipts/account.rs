@@ -109,34 +109,15 @@ pub(crate) struct Account {
     made: BTreeMap<u64, RangeMap<u64, u32>>,
     /// How often the receipts say what the whole file was. On FUSE, two files may have had one identity.
     origins: u32,
-    lasts: BTreeMap<u64, Last>,
     count: u32,
     /// A process has erased bytes while others may have been writing.
     has_raced_erasure: bool,
-}
-
-/// A process's last receipt for a file.
-enum Last {
-    Write(Range<u64>),
-    Unknown(Range<u64>),
 }
 
 impl Account {
     pub(super) fn add(&mut self, writer: u64, change: Change) {
         self.count += 1;
         let by = Turn { writer, number: self.count };
-        let last = match (&change, self.lasts.remove(&writer)) {
-            // That is how a receipt is put right.
-            (Change::Write { range, .. }, Some(Last::Unknown(it)))
-                if it.start < range.start && range.end == it.end =>
-            {
-                None
-            }
-            (Change::Write { range, .. }, _) => Some(Last::Write(range.clone())),
-            (Change::Unknown(range), _) => Some(Last::Unknown(range.clone())),
-            _ => None,
-        };
-        self.lasts.extend(last.map(|it| (writer, it)));
         match change {
             Change::Write { range, cells, how } => {
                 let piece = |(range, (new, old))| Piece { range, new, old, by, how };
@@ -184,31 +165,6 @@ impl Account {
 
     fn cells(&self) -> impl Iterator<Item = &[Piece]> {
         self.pieces.chunk_by(|one, other| one.range.start / CELL_BYTES == other.range.start / CELL_BYTES)
-    }
-
-    pub(crate) fn is_of_new_file(&self) -> bool {
-        self.origins > 0
-    }
-
-    /// Says that no write is under way of which it has a receipt so far.
-    pub(crate) fn settle(&mut self) {
-        self.lasts.clear();
-    }
-
-    /// Where the job may have written, and how many more bytes may be its own. Those are of writes that another process
-    /// has come before, and whose receipts may not have been put right yet.
-    pub(crate) fn written_and_pending(&self) -> (RangeSet<u64>, u64) {
-        let is_contested = |writer: u64, range: &Range<u64>| {
-            self.unknown.overlaps(range)
-                || self.pieces.iter().any(|it| {
-                    it.by.writer != writer && it.range.start < range.end && range.start < it.range.end
-                })
-        };
-        let pending = self.lasts.iter().filter_map(|(writer, last)| match last {
-            Last::Write(range) if is_contested(*writer, range) => Some(range.end - range.start),
-            _ => None,
-        });
-        (&self.written(true) | &self.unknown, pending.sum())
     }
 
     /// Where the job has written, or was about to.

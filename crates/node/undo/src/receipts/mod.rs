@@ -9,10 +9,8 @@
 //! - `log` stores receipts, and syncs and trims them.
 //! - `account` compares a file's receipts with its bytes.
 //! - `made_again` does that for the files that the job makes again after a rollback, starting from a `baseline`.
-//! - `appended` finds bytes without a receipt at the end of a file that lost work has read.
 
 mod account;
-pub(crate) mod appended;
 pub(crate) mod baseline;
 pub(crate) mod checksum;
 pub(crate) mod log;
@@ -20,7 +18,6 @@ pub(crate) mod made_again;
 
 use crate::identity::FileId;
 pub(crate) use account::{Account, Bytes, Rule};
-pub use appended::find_appended;
 use checksum::Checksum;
 pub use log::sync;
 pub use made_again::{check_at_cut, check_at_end};

@@ -11,7 +11,6 @@ mod names;
 mod notice;
 mod other_names;
 pub(crate) mod ownership;
-mod read_back;
 mod seen;
 mod tails;
 mod taken;
@@ -670,19 +669,9 @@ fn decide(
     let (newest, key) =
         (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
     let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
-    let (verdicts, from_copy, findings) = match first.transpose().map_err(&failed)? {
+    let (verdicts, from_copy) = match first.transpose().map_err(&failed)? {
         Some(first) => first,
-        None => {
-            let from_copy = check::check(journal, (names, ownership), plans, &mut judged)?;
-            let examined =
-                read_back::examine(journal, (names, ownership), &judged, missing == Missing::IsAnError);
-            let (appended, findings) =
-                examined.map_err(|error| (names.permit)().err().unwrap_or(failed(error)))?;
-            if !appended.is_empty() {
-                return Err(RollbackError::Taken(crate::TakenFiles(appended)));
-            }
-            (judged, from_copy, findings)
-        }
+        None => check::check(journal, (names, ownership), plans, &mut judged).map(|it| (judged, it))?,
     };
     names.past.extents.retain(|id, _| !from_copy.contains(id));
     for mut plan in std::mem::take(plans) {
@@ -716,8 +705,7 @@ fn decide(
     }
     (names.permit)()?;
     names.tails = tails::keep(journal, (names, ownership), &verdicts).map_err(&failed)?;
-    newest.create(&key, &(&verdicts, from_copy, &findings)).map_err(&failed)?;
-    findings.hand_over(journal, names.own.incarnation).map_err(&failed)?;
+    newest.create(&key, &(&verdicts, from_copy)).map_err(&failed)?;
     disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;
     Ok(verdicts)
 }

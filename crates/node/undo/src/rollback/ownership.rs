@@ -375,24 +375,6 @@ impl Ownership {
         Ok(verdict)
     }
 
-    /// Whether a verdict on the file proves another writer, and whether none of its notes, receipts and bytes can be lost.
-    pub(super) fn trust(&self, path: &Path, now: Status) -> io::Result<(bool, bool)> {
-        let power_cut_ns = self.power_cut_ns_of(path, now)?;
-        let is_in_doubt = power_cut_ns.is_some_and(|it| is_near_power_cut(now, it));
-        Ok((!is_in_doubt, power_cut_ns.is_none() && !self.has_lost_power()))
-    }
-
-    /// Whether the file has been found longer than the job had left it.
-    pub(super) fn was_lengthened(&self, file: FileId, now: Status) -> bool {
-        let has_grown =
-            |pair: &[Session]| pair[0].left.is_some_and(|it| it.size_bytes < pair[1].found.size_bytes);
-        let last =
-            self.sessions(file).filter_map(|it| it.left).max_by_key(|it| (it.changed_ns, it.size_bytes));
-        (!self.was_left_open(file) && last.is_some_and(|it| it.size_bytes < now.size_bytes()))
-            || (self.accounts(file).count() == 1
-                && self.accounts(file).any(|it| it.sessions.windows(2).any(has_grown)))
-    }
-
     /// When the power was cut, if the journal's disk or that of the file at `path` may have lost something by that.
     fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
         for (mounts, last_alive_ns) in self.mounts.values().filter(|_| self.power_cut_ns.is_none()) {

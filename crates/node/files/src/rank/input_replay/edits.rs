@@ -131,7 +131,6 @@ pub(in super::super) fn watch_restored(
     if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
         return Ok(());
     }
-    super::growth::check_restored_reader(path)?;
     let mut read = Read::of_file(path, path, identify(fd)?, status);
     let fits = {
         let used = &mut WATCH.lock().hashed_bytes;

@@ -1,36 +1,11 @@
-//! Stops redone work if somebody has appended to a file whose former ends [`super::ends`] cannot show it.
-//!
-//! That is a file which the job writes too, or a copy that stands in for one which has been replaced.
+//! Stops redone work at the end of a copy that stands in for a replaced file, if the original may have grown.
 
-use super::super::process::{hooks, page, settings};
-use crate::read_counts::Counts;
-use cutline_protocol::Epoch;
-use cutline_undo::TakenFiles;
+use super::super::process::{page, settings};
 use cutline_undo::identity::Status;
 use cutline_undo::reads::{Entry, Read};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
-
-/// Before a commit. The agent looks for appends to the job's own files for as long as the logs of lost work are kept.
-pub(super) fn hold(counts: &Counts, epoch: Epoch) -> io::Result<()> {
-    let is_due = |it: &Entry| it.numbers.end > counts.count(&it.read.path);
-    let mut journals = settings().layout.journals().filter(|_| settings().incarnation.0 > 1);
-    journals.try_for_each(|(_, journal)| journal.hold_own_ends(settings().rank, epoch, is_due))
-}
-
-/// For a file that a restored rank can read without another open. Reads short of its end have left no note.
-pub(in super::super) fn check_restored_reader(path: &Path) -> io::Result<()> {
-    for (_, journal) in settings().layout.journals().filter(|_| !settings().layout.excludes(path)) {
-        if journal.refuses_reader(settings().incarnation, path)? {
-            (hooks().doubt)(&format!(
-                "cannot redo its lost work, since {}",
-                TakenFiles([path.into()].into())
-            ));
-        }
-    }
-    Ok(())
-}
 
 /// Of a counter: one more than the number of times for which the end of such a copy may still be seen.
 fn copy_key(size_bytes: u64, modified_ns: u64) -> PathBuf {

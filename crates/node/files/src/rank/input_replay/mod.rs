@@ -7,7 +7,7 @@
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
 //! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
-//! [`ends`] hides what has been appended to an open file, and [`growth`] stops where it cannot. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
@@ -69,8 +69,6 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
-
-pub(super) use growth::check_restored_reader;
 
 pub(super) static INPUT_REPLAY: Part<InputReplay> = Part::new(InputReplay::new());
 /// Spares most calls of `close` the lock.
@@ -344,7 +342,6 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
-    growth::hold(&counts, epoch)?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }
