@@ -62,6 +62,11 @@ impl Rank {
         self.stop_at(order, call, false);
     }
 
+    /// Likewise for a `write` of one byte, which cannot be that of its last answer.
+    pub(crate) fn kill_at_byte(mut self, order: &str) {
+        self.stop_with(order, (libc::SYS_write, Some(libc::RDX)), false);
+    }
+
     /// Holds it up for as long as `meanwhile` takes, when it has just made that system `call` for `order`.
     pub(crate) fn hold_after(&mut self, order: &str, call: libc::c_long, meanwhile: impl FnOnce()) -> String {
         self.hold(order, (call, libc::RAX), meanwhile)
@@ -81,9 +86,14 @@ impl Rank {
         // None of the journal's own writes is of one byte.
         self.stop_with(order, (call, Some(count)), false);
         meanwhile();
+        self.release();
+        self.answer()
+    }
+
+    /// Lets it go on after it has been stopped.
+    pub(crate) fn release(&self) {
         // SAFETY: this request takes no pointer.
         assert_eq!(unsafe { libc::ptrace(libc::PTRACE_DETACH, self.process.id(), 0_i64, 0_i64) }, 0);
-        self.answer()
     }
 
     /// Likewise, when that call has been made.
