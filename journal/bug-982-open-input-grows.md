@@ -26,4 +26,10 @@ Any other file that is shorter than at its sighting stops the run too (`an_input
 Commit 49aa2154 stopped at bytes beyond the size at the cut that no receipt accounts for, and has a test. It was taken out for false stops in `files_at_random`, with no script there. The first went when the check began
 at the cut's size and not at the least size seen. The second, on a disk that machines share unawares, went when such disks were left out. The third came in `through_power_cuts`, and its cause has not been found.
 
-**Also open.** Nothing is noted of a read that gets new bytes without meeting the end. So that goes unnoticed if somebody then puts the file's first version back.
+Commit 5774f1da went by the rollback's verdicts, which alone miss two cases: a file that is open without `O_APPEND`, and an append that comes after the rollback. For those it used receipts, in the rollback and before each commit.
+It stopped the reproducers, and has tests, but gave two false stops in `in_a_shared_folder`. The first came before a commit. That check could begin before bytes whose receipts had been removed: at a size that older lost work
+had seen, or in a file that had been under another name meanwhile. With both mended, the second came in a rollback, and its cause has not been found. The verdicts have not been tried without the receipts.
+
+**Also open: a first version that is put back.** Nothing is noted of a read that gets new bytes without meeting the end. That looks like a plain run which is paused until the first version is back, but it is none
+if the script puts it back *because* it has seen the record used. A script that appends record 2, finds it in the model's output and then truncates the input gets `1` for `2`, with exit code 0.
+It takes no file, so the rules on taken output do not apply. Afterwards the input looks merely touched. A cure would note the size at full reads too, for one `fstat` each. It has not been built.
