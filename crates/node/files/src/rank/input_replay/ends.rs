@@ -155,8 +155,10 @@ impl InputReplay {
             self.lost.as_ref()?.get(key)?.iter().filter(is_to_come).min_by_key(|it| it.entry.numbers.start)
         };
         let Some(next) = keys.filter_map(first_of).min_by_key(|it| it.entry.read.size_bytes).cloned() else {
-            // A spare's own disk has a copy, and a rollback may have had to make one.
-            return match self.lost_ends.as_ref().is_some_and(BTreeMap::is_empty) {
+            // A spare's own disk has a copy, and a rollback may have had to make one. What the kernel calls a file with no
+            // name says nothing about which file that is.
+            let is_nameless = || Status::cached(borrow(fd)).map(|it| it.links() == 0);
+            return match self.lost_ends.as_ref().is_some_and(BTreeMap::is_empty) || is_nameless()? {
                 true => Ok(None),
                 false => self.covering(&kernel_name(borrow(fd))?.join(ENDS)),
             };
@@ -187,7 +189,9 @@ impl InputReplay {
         if let Some(lost) = self.next_sighting(fd, file)? {
             let read = &lost.entry.read;
             let now = Status::cached(borrow(fd))?;
-            if now.size_bytes() < read.size_bytes && !is_own(&lost, file, now)? {
+            // The rank that had written to it may not have got so far yet.
+            let was_own = lost.own.has_written(read.file);
+            if now.size_bytes() < read.size_bytes && !was_own && !is_own(&lost, file, now)? {
                 stop(&read.real, "that file was longer then");
             }
             self.count_redone(&read.path);
