@@ -13,3 +13,6 @@
 **Found by** an independent tester.
 
 **Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).
+
+**It came back with the archive's history.** Where the working directory is a machine's own, the stop had rested on its journal's floor, which history now holds back.
+A resume therefore compares the incarnations: the journal of shared files must know every one in which a block has run in an own directory. That also covers a lost run that never committed.

@@ -155,6 +155,10 @@ impl Config {
         self.places(job, "").find_shared_journal()
     }
 
+    pub fn find_stale_shared_journal(&self, job: JobId) -> std::io::Result<Option<PathBuf>> {
+        cutline_private::with_retries(|| cutline_files::find_stale_shared_journal(&self.places(job, "")))
+    }
+
     pub fn fence(&self) -> crate::fence::Fence {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }

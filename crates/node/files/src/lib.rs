@@ -18,7 +18,7 @@ mod reserved;
 
 pub use agent::{
     ChangedPaths, ChildPolls, ChunkHash, DELIVERED, DiskError, FileManager, InputPin,
-    KEPT_FILES_ROOM_TIMEOUT, Sink, Unfinished, read_earlier_runs, settled_files,
+    KEPT_FILES_ROOM_TIMEOUT, Sink, Unfinished, find_stale_shared_journal, read_earlier_runs, settled_files,
 };
 pub use cutline_undo::RollbackError;
 pub use cutline_undo::changes::Handling;

@@ -195,6 +195,16 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
              work done since; it resumes from its newest commit"
         );
     }
+    if let Some(journal) =
+        config.find_stale_shared_journal(known.job).context("cannot read the undo journal")?
+    {
+        return Err(NotIntact(format!(
+            "the undo journal {} is older than the job's files; if it or the archive has come from a backup, put back \
+             the newest, and otherwise start again with --fresh",
+            journal.display()
+        ))
+        .into());
+    }
     let journaled = config.places_with_key(known.job, &known.secret, "").newest_incarnation();
     config.settings.rerun.journaled =
         journaled.context("cannot read the undo journal")?.map(|it| (known.job, it));

@@ -94,6 +94,11 @@ impl Disk {
         self.blocks("runs", incarnation.0)
     }
 
+    /// The last incarnation that has brought a block here.
+    pub(super) fn last_run(&self) -> io::Result<Option<Incarnation>> {
+        Ok(self.notes("runs")?.iter().map(|it| Incarnation(it.number)).max())
+    }
+
     /// The blocks whose files of snapshot `epoch` are here.
     pub(super) fn held(&self, epoch: Epoch) -> io::Result<BTreeSet<Block>> {
         self.blocks("holds", epoch.0)

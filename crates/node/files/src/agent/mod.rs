@@ -46,6 +46,7 @@ mod room;
 mod roster;
 mod saving;
 mod sharing;
+mod stale_journal;
 mod taken;
 mod temporary;
 mod tree;
@@ -65,4 +66,5 @@ pub(crate) use outputs::{
     all_in as outputs_in, handling_of, has_handled, is_any_output, is_as_written, is_name_of_output,
 };
 pub use queries::ChangedPaths;
+pub use stale_journal::find_stale_shared_journal;
 pub use unfinished::Unfinished;
