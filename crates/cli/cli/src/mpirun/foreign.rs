@@ -59,7 +59,7 @@ pub(super) fn translate(
         "wd" | "chdir" | "D" => part.add("wdir", values.next()?),
 
         // ---- Which ranks there are, and where ----
-        "app" | "configfile" => read_app_file(values)?,
+        "app" | "configfile" => read_app_file(values, part)?,
         "c" => part.c = Some(values.next()?),
         "N" | "ppn" | "perhost" => {
             part.has_capital_n |= name == "N";
@@ -127,13 +127,27 @@ fn pass_on(pattern: &str, part: &mut Part) {
 }
 
 /// Puts the file's lines, with colons between them, in the place of the option.
-fn read_app_file(values: &mut Values) -> Result<(), String> {
+fn read_app_file(values: &mut Values, part: &Part) -> Result<(), String> {
     let (flag, file) = (values.flag, std::path::PathBuf::from(values.next()?));
     let unusable = |why: &dyn std::fmt::Display| format!("cannot use {flag} {}: {why}", file.display());
     let text = std::fs::read_to_string(&file).map_err(|error| unusable(&error))?;
-    let lines = text.trim_start_matches('\u{feff}').lines().map(shlex::split).collect::<Option<Vec<_>>>();
-    let mut lines = lines.ok_or_else(|| unusable(&"a quote is not closed"))?;
+    let words_of = |line: &str| {
+        Vec::from_iter(line.split_whitespace().take_while(|it| !it.starts_with('#')).map(String::from))
+    };
+    let mut lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(words_of));
     lines.retain(|words| !words.is_empty());
+    let is_ambiguous = |word: &&String| word.contains(['\'', '"', '\\', '#']) || word.contains("//");
+    if let Some(word) = lines.iter().flatten().find(is_ambiguous) {
+        return Err(unusable(&format!(
+            "launchers differ on quotes, backslashes, # and //, as in {word}; put the programs on the command line, \
+             with colons between them"
+        )));
+    }
+    if part.options.iter().any(|it| super::is_for_one_program(it)) {
+        return Err(unusable(
+            &"launchers differ on a count, a variable or a directory before it; put that on its lines",
+        ));
+    }
     if lines
         .iter()
         .flatten()
