@@ -59,10 +59,21 @@ fn is_compiled_python(path: &Path) -> bool {
 /// Removes a directory unless it holds somebody's files, and says whether it is gone. A cache that outlived its
 /// modules would keep the directory, and a program that finds it takes its work for done.
 pub fn remove_unless_used(directory: &Path) -> io::Result<bool> {
-    let is_removed = || match unless_absent(std::fs::remove_dir(directory)) {
+    remove_unless_used_by(directory, || remove_if_empty(directory))
+}
+
+pub(crate) fn remove_if_empty(directory: &Path) -> io::Result<bool> {
+    match unless_absent(std::fs::remove_dir(directory)) {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
         result => result.map(|_| true),
-    };
+    }
+}
+
+/// Likewise, with `is_removed` in the place of [`remove_if_empty`].
+pub(crate) fn remove_unless_used_by(
+    directory: &Path,
+    is_removed: impl Fn() -> io::Result<bool>,
+) -> io::Result<bool> {
     if is_removed()? {
         return Ok(true);
     }

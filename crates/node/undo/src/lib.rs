@@ -12,6 +12,7 @@
 //! - [`changes`] lists and syncs what a group of ranks has written.
 //! - [`copies`] lets the agent put a copy of a large file in the place of its pin.
 //! - [`Survey`] proves that another program has taken a file of work that is not committed.
+//! - [`synced`] lets it tell an emptied file from one that a power cut has shortened.
 //! - [`gate`] keeps a rollback from beginning while a call of an earlier incarnation may be in flight.
 //! - [`Watch`] keeps the files that the job makes again from scripts that have seen them finished.
 //!
@@ -40,6 +41,7 @@ mod records;
 mod removal;
 mod rollback;
 pub mod search;
+pub mod synced;
 mod taken;
 pub mod times;
 mod tree;

@@ -39,6 +39,8 @@ pub(crate) struct Tree {
     pub occupants: BTreeMap<Name, Occupant>,
     /// The present identity of each directory that stands for another in `places`.
     pub stand_ins: BTreeMap<FileId, FileId>,
+    /// The names that an interrupted rollback has taken away, each with where its file is now.
+    pub hidden: BTreeMap<Name, (PathBuf, FileId)>,
     /// Whether directories that the job has closed to their owner are opened up. Only a rollback may do that.
     opens_up: bool,
 }

@@ -69,7 +69,7 @@ impl Copier {
     /// Copies `parts` of the file at `path` into one file. It is named after its bytes, so another attempt makes no second.
     pub(crate) fn copy(
         &self,
-        (path, file): (&Path, &File),
+        (path, read): (&Path, &dyn Fn(&mut [u8], u64) -> io::Result<()>),
         parts: &[Range<u64>],
         is_log: bool,
     ) -> io::Result<()> {
@@ -81,7 +81,8 @@ impl Copier {
             let (mut target, mut hash) =
                 (cutline_private::create_file(&draft)?, Xxh3::with_seed(hash_path(path) ^ first.start));
             for step in steps(parts) {
-                let bytes = read(file, &step)?;
+                let mut bytes = vec![0; (step.end - step.start) as usize];
+                read(&mut bytes, step.start)?;
                 hash.update(&bytes);
                 io::Write::write_all(&mut target, &bytes)?;
             }

@@ -423,14 +423,97 @@ fn a_file_that_is_taken_between_two_attempts_at_a_rollback_stops_the_second() {
                 break;
             }
             let log = job.work.join("log");
-            // While the rollback is at work on this very file, its own doing looks the same.
-            let mut find = std::process::Command::new("find");
-            let claims = find.arg(&job.journal.directory).args(["-name", "*.placed"]).output().unwrap();
-            let is_taken = is_taken && !claims.stdout.is_empty();
             is_taken.then(|| fs::remove_file(&log).unwrap());
             match job.roll_back(3, || true) {
                 Err(RollbackError::Taken(taken)) => assert!(is_taken && taken.0.contains(&log), "{step}"),
                 result => assert!(!is_taken && result.is_ok(), "step {step}: {result:?}"),
+            }
+        }
+    }
+}
+
+/// B4 and B101. The first attempt ends at any step. An edit has come at the step before, or a script takes the file after.
+#[test]
+fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
+    use std::os::unix::fs::FileExt;
+    for (is_apart, outsider) in
+        [false, true].into_iter().flat_map(|it| ["none", "edit", "take"].map(|by| (it, by)))
+    {
+        for step in 2.. {
+            let (mut job, apart) = (Job::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+            job.journal = job.journal.stopping_if_taken(true);
+            if is_apart {
+                job.work = apart.path().canonicalize().unwrap();
+                fs::write(job.work.join("log"), "old\n").unwrap();
+            }
+            let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("done"));
+            let directory = Inode::open(&job.work).unwrap().unwrap();
+            recorder.record_name(&directory, "done".as_ref()).unwrap();
+            let done = File::create(&path).unwrap();
+            let file = Inode::new(done.as_fd()).unwrap();
+            recorder.note_created(file.id, file.fd, false).unwrap();
+            recorder.begin_change(file.id, file.fd, false).unwrap();
+            recorder.after_filling(&directory, "done".as_ref(), None).unwrap();
+            (&done).write_all(b"the model's").unwrap();
+            drop((recorder, done));
+
+            let (count, is_edited) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let first = job.roll_back(2, || {
+                count.set(count.get() + 1);
+                if outsider == "edit"
+                    && count.get() + 1 == step
+                    && let Ok(file) = File::options().write(true).open(&path)
+                {
+                    is_edited.set(file.write_all_at(b"!", 1).is_ok());
+                }
+                count.get() < step
+            });
+            if first.is_ok() {
+                break;
+            }
+            let is_taken = outsider == "take" && fs::remove_file(&path).is_ok();
+            match job.roll_back(3, || true) {
+                Err(RollbackError::Taken(taken)) => assert!(is_taken && taken.0.contains(&path), "{step}"),
+                result if is_edited.get() => {
+                    let places = [job.work.clone(), job.journal.doubtful_directory()];
+                    let mut files = places.iter().filter_map(|it| fs::read_dir(it).ok()).flatten();
+                    let is_kept = files.any(|it| fs::read(it.unwrap().path()).unwrap().contains(&b'!'));
+                    assert!(is_kept && result.is_ok(), "{is_apart}, step {step}: {result:?}");
+                }
+                result => {
+                    assert!(!is_taken && result.is_ok(), "{is_apart} {outsider}, step {step}: {result:?}");
+                    job.has_only_the_log("old\n");
+                }
+            }
+        }
+    }
+}
+
+/// B4. The rollback removes the directory, or moves it out of the way of a file of the snapshot.
+#[test]
+fn nor_does_the_interrupted_removal_of_a_directory() {
+    for (name, has_script) in [("done", false), ("done", true), ("log", false), ("log", true)] {
+        for step in 0.. {
+            let mut job = Job::new();
+            job.journal = job.journal.stopping_if_taken(true);
+            let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join(name));
+            let directory = Inode::open(&job.work).unwrap().unwrap();
+            recorder.record_name(&directory, name.as_ref()).unwrap();
+            (name == "log").then(|| fs::remove_file(&path).unwrap());
+            fs::create_dir(&path).unwrap();
+            recorder.after_filling(&directory, name.as_ref(), None).unwrap();
+            drop(recorder);
+            let steps = std::cell::Cell::new(0);
+            if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {
+                break;
+            }
+            let is_taken = has_script && fs::remove_dir(&path).is_ok();
+            match job.roll_back(3, || true) {
+                Err(RollbackError::Taken(_)) => assert!(is_taken, "{name}, step {step}"),
+                result => {
+                    assert!(!is_taken && result.is_ok(), "{name}, step {step}: {result:?}");
+                    job.has_only_the_log("old\n");
+                }
             }
         }
     }

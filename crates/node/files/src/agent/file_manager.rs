@@ -62,6 +62,10 @@ impl FileManager {
         let (command_marker, roster) = (CommandMarker::of(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         std::thread::spawn(|| send_heartbeats(watched, journals));
+        if places.stops_if_taken {
+            let journals = super::outputs::journals(&layout).map(|(_, it)| it);
+            super::closed_files::start(Arc::downgrade(&roster), journals.collect());
+        }
         super::copier::start(Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         Self {
             read_logs: ReadLogs::start(&layout),

@@ -89,7 +89,8 @@ pub(super) fn sync(
     block: Block,
     epochs: Range<Epoch>,
 ) -> io::Result<()> {
-    cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?.sync()
+    cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?.sync()?;
+    cutline_undo::synced::check_failures(journal, incarnation)
 }
 
 /// What was at a path.

@@ -457,3 +457,30 @@ fn a_waiting_delivery_is_not_skipped_under_a_name_that_has_been_an_outputs() {
         assert!(!node.start(1, Epoch(1))[0].survives("consult x/item"), "{own:?}");
     }
 }
+
+/// B4. The job's own truncation may last while its note is lost.
+#[test]
+fn a_file_that_is_emptied_after_the_agent_has_synced_it_stops_the_restore_after_a_power_cut() {
+    for emptier in ["nobody", "the job", "a script"] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.sharing_node();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        rank.ask("patch output 0 result");
+        let deadline = std::time::Instant::now() + Duration::from_secs(60);
+        while !stage.journal_paths().iter().any(|it| it.extension().is_some_and(|it| it == "done")) {
+            assert!(std::time::Instant::now() < deadline, "the agent has noted nothing");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        match emptier {
+            "the job" => drop(rank.ask("truncate output")),
+            "a script" => fs::write(stage.path("output"), "").unwrap(),
+            _ => {}
+        }
+        drop(rank);
+        stage.lose_power(Duration::from_secs(30), true);
+        match node.rewind(Epoch(0)) {
+            Err(RollbackError::Taken(_)) => assert_eq!(emptier, "a script"),
+            outcome => assert!(outcome.is_ok() && emptier != "a script", "{emptier}: {outcome:?}"),
+        }
+    }
+}

@@ -157,7 +157,7 @@ pub fn sync(
 }
 
 /// Each child process has a log. Once all are on their way to the disk, one commit of the file system serves them all.
-fn start_writing(path: &Path) {
+pub(crate) fn start_writing(path: &Path) {
     if let Ok(file) = std::fs::File::open(path) {
         // SAFETY: the call takes only numbers.
         unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };

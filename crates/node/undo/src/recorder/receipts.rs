@@ -4,8 +4,9 @@
 //! log one waits, as it does for an undo record.
 
 use super::Recorder;
+use super::output::Due;
 use crate::disk::read_or_zeros;
-use crate::identity::{FileId, Status};
+use crate::identity::{FileId, Inode, Status};
 use crate::receipts::checksum::{CELL_BYTES, Checksum, of_cells, shares};
 use crate::receipts::log::Log;
 use crate::receipts::{Bytes, Change, How, Receipt, baseline};
@@ -90,6 +91,15 @@ impl Recorder {
 
     /// Comes before a truncation, or the punching of a hole. Returns the bytes that are unknown if the call does otherwise.
     pub fn expect_erasure(&mut self, to: Changing, range: &Range<u64>) -> io::Result<Range<u64>> {
+        if !self.output.file_system.is_remote() {
+            let is_ordered = self.output.due_for(&Inode::new(to.fd)?) == Due::Never;
+            crate::synced::take_back(
+                &self.output.journal,
+                self.output.records.incarnation,
+                to.file,
+                is_ordered,
+            )?;
+        }
         let (is_checked, is_alone) = self.check_of(to.file)?;
         let size_bytes = if is_checked { Status::of(to.fd) } else { Status::cached(to.fd) }?.size_bytes();
         let erased = range.start..range.end.min(size_bytes).max(range.start);

@@ -163,12 +163,16 @@ fn is_refused(file: &File, lease: i32) -> bool {
     result != 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)
 }
 
-pub(super) fn read_ranges(inode: &Inode, ranges: &[Range<u64>]) -> io::Result<Vec<u8>> {
+pub(super) fn read_ranges(
+    tails: Option<&Tails>,
+    inode: &Inode,
+    ranges: &[Range<u64>],
+) -> io::Result<Vec<u8>> {
     let (file, mut bytes) = (File::open(inode.magic_link())?, Vec::new());
     for range in ranges {
         let start = bytes.len();
         bytes.resize(start + (range.end - range.start) as usize, 0);
-        read_or_zeros(&file, &mut bytes[start..], range.start)?;
+        Tails::read(tails, (inode.id, &file), &mut bytes[start..], range.start)?;
     }
     Ok(bytes)
 }
@@ -210,7 +214,7 @@ pub(super) fn keep_theirs(
         return Ok(());
     }
     let at = Anchor::private(saved)?;
-    write_once((&at, saved), inode, || read_ranges(inode, theirs))?;
+    write_once((&at, saved), inode, || read_ranges(tails, inode, theirs))?;
     let (mut bytes, mut log) = (fs::read(&*at)?, open_to_write(inode, OFlags::APPEND)?);
     io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
     // The latest lines are nowhere else between the two calls.

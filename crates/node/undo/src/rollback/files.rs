@@ -7,6 +7,7 @@ use super::contents;
 use super::names::Names;
 use super::notice::Notice;
 use super::ownership::Ownership;
+use super::tails::Tails;
 use super::verdict::Verdict;
 use crate::RollbackError;
 use crate::attributes::grant_to_owner;
@@ -297,7 +298,7 @@ impl Plan {
     ) -> Result<PathBuf, RollbackError> {
         (names.permit)()?;
         let path = self.path(names);
-        names.claims.withdraw_file(self.id).map_err(RollbackError::at(&path))?;
+        names.claims.begin_repair(self.id).map_err(RollbackError::at(&path))?;
         let (source, id) = match self.wanted.first().filter(|_| self.is_rebuilt) {
             Some(name) => {
                 let temporary = names.temporary(name.directory, "new", self.id)?;
@@ -367,13 +368,16 @@ impl Plan {
             None => self.open_copy(names)?,
         };
         if let Some((base, len_bytes)) = base.as_ref().filter(|_| !self.uses_copy) {
-            super::tails::Tails::watch(names.tails.as_ref(), (self.id, base), *len_bytes)?;
+            Tails::watch(names.tails.as_ref(), (self.id, base), *len_bytes)?;
         }
         let (at, path) = (names.tree.anchor(name)?, &names.tree.path_of(name));
         unless_absent(fs::remove_file(&*at))?;
         let made = self.original.attributes.create(&at)?;
         if let Some((base, len_bytes)) = base {
             contents::copy_from(&base, len_bytes.min(self.size_bytes()), &made)?;
+            if !self.uses_copy {
+                Tails::check_copy(names.tails.as_ref(), (self.id, &base), &open_regardless(&made)?)?;
+            }
         }
         self.restore(names, &made)?;
         let id = made.id;
@@ -401,7 +405,7 @@ pub(super) fn keep_theirs(
     verdict: &Verdict,
 ) -> Result<(), RollbackError> {
     let Verdict::Shared { theirs, doubtful, judged } = verdict else { return Ok(()) };
-    names.claims.withdraw_file(id).map_err(RollbackError::at(path))?;
+    names.claims.begin_repair(id).map_err(RollbackError::at(path))?;
     let saved = theirs_path(&names.past, id);
     let log = Inode::expect(path, id).map_err(RollbackError::at(path))?;
     let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
@@ -410,7 +414,9 @@ pub(super) fn keep_theirs(
         let aside = names.tree.path_of(&names.aside_name(name));
         (names.tree.anchor(&names.aside_name(name)))
             .and_then(|at| {
-                contents::write_once((&at, &aside), &log, || contents::read_ranges(&log, doubtful))
+                contents::write_once((&at, &aside), &log, || {
+                    contents::read_ranges(names.tails.as_ref(), &log, doubtful)
+                })
             })
             .map_err(RollbackError::at(&aside))?;
         names.notices.push(Notice::SetAside { path: shown.clone(), now: aside });

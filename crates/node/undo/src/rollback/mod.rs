@@ -5,6 +5,7 @@
 
 mod check;
 mod contents;
+mod deletion;
 mod files;
 mod logs;
 mod names;
@@ -90,6 +91,7 @@ fn roll_back_held(
     epochs.retain(|records| records.incarnation < incarnation);
     permit()?;
     taken::check_first(journal, &epochs)?;
+    deletion::finish(journal, &epochs, permit).map_err(|error| permit().err().unwrap_or(failed(error)))?;
     journal.keep_reads(&epochs, target).map_err(&failed)?;
     let (mut notices, restored) = match epochs.is_empty() {
         true => Default::default(),
@@ -662,8 +664,7 @@ fn decide(
     judged.retain(|_, verdict| *verdict != Verdict::Own);
 
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
-    let (newest, key) =
-        (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
+    let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), verdicts_key());
     let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
     let (verdicts, from_copy) = match first.transpose().map_err(&failed)? {
         Some(first) => first,
@@ -704,6 +705,10 @@ fn decide(
     newest.create(&key, &(&verdicts, from_copy)).map_err(&failed)?;
     disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;
     Ok(verdicts)
+}
+
+fn verdicts_key() -> Key {
+    Key::of_file(FileId(0), "verdicts")
 }
 
 fn make_durable(paths: &BTreeSet<PathBuf>) -> io::Result<()> {

@@ -15,8 +15,8 @@ use crate::watch::Watch;
 use rustix::fd::AsFd;
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::PathBuf;
-use std::{fs, io};
 
 pub(super) type Permit<'a> = &'a dyn Fn() -> Result<(), RollbackError>;
 
@@ -36,7 +36,7 @@ pub(super) struct Names<'a> {
     /// The names that had files of the lost work when the rollback began, and the paths of those that have gone since.
     pub expected: BTreeSet<Name>,
     pub missed: BTreeSet<PathBuf>,
-    /// The lost work's claims to names, each of which is withdrawn before the name or its file is changed.
+    /// The lost work's claims to names, each of which is withdrawn once the rollback has taken the name away.
     pub claims: Claims,
     /// Nothing is to be changed or recorded.
     pub is_rehearsal: bool,
@@ -222,9 +222,7 @@ impl<'a> Names<'a> {
     fn rename(&mut self, from: &Name, to: &Name) -> Result<(), RollbackError> {
         self.open_up(from.directory).and_then(|()| self.open_up(to.directory))?;
         let target = self.tree.path_of(to);
-        self.claims.withdraw(from).map_err(RollbackError::at(&target))?;
-        let rename = || fs::rename(&*self.tree.anchor(from)?, &*self.tree.anchor(to)?);
-        rename().map_err(RollbackError::at(&target))?;
+        super::deletion::rename(self, from, to).map_err(RollbackError::at(&target))?;
         if let Some(place) =
             self.tree.places.values_mut().find(|it| matches!(it, Location::In(at) if at == from))
         {
@@ -255,11 +253,7 @@ impl<'a> Names<'a> {
     fn delete(&mut self, name: &Name, file: FileId) -> Result<(), RollbackError> {
         self.open_up(name.directory)?;
         let path = self.tree.path_of(name);
-        let failed = RollbackError::at::<io::Error>(&path);
-        let directory = self.tree.open(name.directory).map_err(&failed)?;
-        self.claims.withdraw(name).map_err(&failed)?;
-        let unlink = || rustix::fs::unlinkat(&directory.fd, &*name.name, rustix::fs::AtFlags::empty());
-        Tails::delete(self.tails.as_ref(), (file, &path), || Ok(unlink()?)).map_err(&failed)
+        super::deletion::delete(self, name, file).map(drop).map_err(RollbackError::at(&path))
     }
 
     pub(super) fn aside_name(&self, name: &Name) -> Name {
@@ -340,8 +334,7 @@ impl<'a> Names<'a> {
             self.open_up(name.directory)?;
             let path = self.tree.path_of(&name);
             let id = self.occupant(&name)?.map(|it| it.id);
-            self.claims.withdraw(&name).map_err(RollbackError::at(&path))?;
-            let removed = self.tree.anchor(&name).and_then(|it| disk::remove_unless_used(&it));
+            let removed = super::deletion::remove_directory(self, &name, id);
             if removed.map_err(RollbackError::at(&path))? {
                 id.inspect(|id| drop(self.tree.places.remove(id)));
             } else if !is_last {

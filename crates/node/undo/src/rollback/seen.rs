@@ -1,8 +1,12 @@
 //! Remembers the bytes that a rollback has judged, so that it can tell an edit that has come since.
+//!
+//! An edit may come and go between two readings. So whatever is judged or copied is read through [`Seen::read`], and a
+//! cell keeps its hash only if all those readings have found the same bytes.
 
 use crate::disk::{self, read_or_zeros};
 use crate::receipts::checksum::{CELL_BYTES, shares};
 use rangemap::RangeSet;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -17,7 +21,7 @@ pub(super) struct Seen {
     /// What the rollback has yet to destroy.
     pub watched: RangeSet<u64>,
     /// A hash of the watched bytes of each cell in which they are not all zeros.
-    hashes: BTreeMap<u64, u64>,
+    hashes: RefCell<BTreeMap<u64, u64>>,
 }
 
 impl Seen {
@@ -28,12 +32,47 @@ impl Seen {
         for step in steps(&(parts & &disk::data_ranges(file, end)?)) {
             let window = Window::read(file, &step)?;
             for (start, cell) in window.cells() {
-                if hash(&before, start, cell).is_none_or(|it| self.hashes.get(&start) == Some(&it)) {
+                if hash(&before, start, cell).is_none_or(|it| self.hashes.borrow().get(&start) == Some(&it)) {
                     self.note(start, cell);
                 }
             }
         }
         Ok(())
+    }
+
+    /// The cells that have a hash.
+    pub(super) fn data(&self) -> RangeSet<u64> {
+        self.hashes.borrow().keys().map(|it| *it..it + CELL_BYTES).collect()
+    }
+
+    /// Fills `buffer` from `offset`. A cell that is not as it was seen counts as edited from now on.
+    pub(super) fn read(&self, file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let window = Window::read(file, &(offset..offset + buffer.len() as u64))?;
+        self.forget_changed(&window);
+        buffer.copy_from_slice(&window.1[(offset - window.0) as usize..][..buffer.len()]);
+        Ok(())
+    }
+
+    /// Likewise for a `copy` that has been made of the start of `file`.
+    pub(super) fn check_copy(&self, file: &File, copy: &File) -> io::Result<()> {
+        let len_bytes = copy.metadata()?.len();
+        for step in steps(&(&self.data() & &crate::bytes::ranges(0..len_bytes))) {
+            let mut window = Window::read(copy, &step)?;
+            if let Some(beyond) = window.1.get_mut((len_bytes - window.0) as usize..) {
+                read_or_zeros(file, beyond, len_bytes)?;
+            }
+            self.forget_changed(&window);
+        }
+        Ok(())
+    }
+
+    fn forget_changed(&self, window: &Window) {
+        let mut hashes = self.hashes.borrow_mut();
+        for (start, cell) in window.cells() {
+            if hashes.get(&start).is_some_and(|it| hash(&self.watched, start, cell) != Some(*it)) {
+                hashes.remove(&start);
+            }
+        }
     }
 
     /// Hands `keep` the watched parts of `range` that have been edited, until they hold still. Then forgets `range`, if
@@ -42,7 +81,7 @@ impl Seen {
         &mut self,
         file: &File,
         (range, is_destroyed): (&Range<u64>, bool),
-        mut keep: impl FnMut(&[Range<u64>]) -> io::Result<()>,
+        mut keep: impl FnMut(&Self, &[Range<u64>]) -> io::Result<()>,
     ) -> io::Result<()> {
         // An editor that never stops would hold the restore up for ever, and nothing would say why.
         const ROUNDS_MAX: usize = 100;
@@ -53,14 +92,15 @@ impl Seen {
             for _ in 0..ROUNDS_MAX {
                 let (window, mut edited) = (Window::read(file, &step)?, RangeSet::new());
                 for (start, cell) in window.cells() {
-                    if hash(&self.watched, start, cell).is_some_and(|it| self.hashes.get(&start) != Some(&it))
+                    if hash(&self.watched, start, cell)
+                        .is_some_and(|it| self.hashes.borrow().get(&start) != Some(&it))
                     {
                         edited.extend(within(&self.watched, start));
                         self.note(start, cell);
                     }
                 }
                 if !edited.is_empty() {
-                    keep(&Vec::from_iter(edited))?;
+                    keep(self, &Vec::from_iter(edited))?;
                     continue;
                 }
                 if is_destroyed {
@@ -77,8 +117,8 @@ impl Seen {
 
     fn note(&mut self, start: u64, cell: &[u8]) {
         match hash(&self.watched, start, cell) {
-            Some(hash) => self.hashes.insert(start, hash),
-            None => self.hashes.remove(&start),
+            Some(hash) => self.hashes.get_mut().insert(start, hash),
+            None => self.hashes.get_mut().remove(&start),
         };
     }
 }
@@ -117,4 +157,38 @@ fn hash(parts: &RangeSet<u64>, start: u64, cell: &[u8]) -> Option<u64> {
         masked[part.clone()].copy_from_slice(&cell[part]);
     }
     (masked != [0; CELL_BYTES as usize]).then(|| xxh3_64(&masked))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    /// B101. The edit is there whenever the file is hashed, and gone while it is judged, copied, or first kept.
+    #[test]
+    fn an_edit_that_is_taken_back_and_made_again_is_kept() {
+        for reading in ["judged", "copied", "kept"] {
+            let (file, mut seen, mut kept) = (tempfile::tempfile().unwrap(), Seen::default(), Vec::new());
+            let write = |text: &[u8; 4]| file.write_all_at(text, 0).unwrap();
+            write(if reading == "kept" { b"ours" } else { b"edit" });
+            seen.watch(&file, &crate::bytes::ranges(0..4)).unwrap();
+            write(b"ours");
+            if reading == "copied" {
+                let copy = tempfile::tempfile().unwrap();
+                disk::copy_keeping_holes(&file, &copy, 3)
+                    .and_then(|()| seen.check_copy(&file, &copy))
+                    .unwrap();
+            } else {
+                seen.read(&file, &mut [0; 4], 0).unwrap();
+            }
+            write(b"edit");
+            let keep = |seen: &Seen, _: &[Range<u64>]| {
+                let mut bytes = [0; 4];
+                (reading == "kept" && kept.is_empty()).then(|| write(b"ours"));
+                seen.read(&file, &mut bytes, 0).inspect(|()| write(b"edit")).map(|()| kept.push(bytes))
+            };
+            seen.keep_edits(&file, (&(0..4), true), keep).unwrap();
+            assert_eq!(kept.last(), Some(b"edit"), "{reading}");
+        }
+    }
 }

@@ -12,15 +12,15 @@ use super::verdict::Verdict;
 use crate::RollbackError;
 use crate::bytes::ranges;
 use crate::disk::{self, read_or_zeros};
-use crate::identity::{FileId, Inode, Status, magic_link};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
+use crate::tree::Tree;
 use crate::unproved::Copier;
 use rangemap::RangeSet;
-use rustix::fd::AsFd;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::fs::{Mode, OFlags};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -38,8 +38,6 @@ const SYNCED_ROUNDS: usize = 4;
 pub(super) struct Tails {
     pub copier: Copier,
     files: BTreeMap<FileId, Examined>,
-    /// The name in the journal that a file on a file server has while it is being deleted.
-    held: PathBuf,
 }
 
 struct Examined {
@@ -65,10 +63,20 @@ impl Examined {
         })
     }
 
-    fn copy_unproved(&self, file: &File, past: &Past, copier: &Copier) -> io::Result<()> {
-        let mut saved = contents::Saved::of(past, self.id);
+    /// With the saved bytes laid over it, `base` is what the file was at the cut. None for the file itself.
+    fn copy_unproved(
+        &self,
+        (file, base): (&File, Option<&File>),
+        past: &Past,
+        copier: &Copier,
+    ) -> io::Result<()> {
+        let (mut saved, seen) = (contents::Saved::of(past, self.id), self.seen.borrow());
+        let read = |buffer: &mut [u8], offset| seen.read(file, buffer, offset);
         let at_cut = Bytes::new(self.restored_bytes, |offset, buffer| {
-            read_or_zeros(file, buffer, offset)?;
+            match base {
+                Some(base) => read_or_zeros(base, buffer, offset)?,
+                None => read(buffer, offset)?,
+            }
             match saved.lay_over(offset, buffer) {
                 // Bytes that no rollback needs may not have been synced. Those that this one needs, it has checked.
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => buffer.fill(0),
@@ -76,33 +84,31 @@ impl Examined {
             }
             Ok(())
         });
-        let destroyed = &self.destroyed & &disk::data_ranges(file, self.end)?;
-        let parts = unproved(&self.account, destroyed, Bytes::of(file, self.end), at_cut)?;
+        let destroyed = &self.destroyed & &seen.data();
+        let now = Bytes::new(self.end, |offset, buffer| read(buffer, offset));
+        let parts = unproved(&self.account, destroyed, now, at_cut)?;
         match self.is_log {
-            true => copier.copy((&self.path, file), &Vec::from_iter(parts), true),
+            true => copier.copy((&self.path, &read), &Vec::from_iter(parts), true),
             false => {
-                joined(&parts).into_iter().try_for_each(|it| copier.copy((&self.path, file), &[it], false))
+                joined(&parts).into_iter().try_for_each(|it| copier.copy((&self.path, &read), &[it], false))
             }
         }
     }
 }
 
 impl Tails {
-    /// Calls `unlink`, which deletes the file at `path`, and keeps what has been written to it since [`keep`].
-    pub(super) fn delete(
+    /// Calls `hide`, which takes the name `path` from a file, and keeps what has been written to it since [`keep`].
+    pub(super) fn keep_edits_around<T>(
         tails: Option<&Self>,
         file: (FileId, &Path),
-        unlink: impl FnOnce() -> io::Result<()>,
-    ) -> io::Result<()> {
-        let Some(mut rest) = Rest::open(tails, file)? else { return unlink() };
+        hide: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let Some(mut rest) = Rest::open(tails, file)? else { return hide() };
         let whole = 0..rest.end;
         rest.keep_edits(&whole, false).and_then(|()| rest.catch_up())?;
-        // A deleted file can still be read, but a network client would give one that is open a name of its own.
-        let held = if Inode::new(&rest.log)?.file_system.is_remote() { rest.hold()? } else { None };
-        unlink()?;
+        let hidden = hide()?;
         rest.keep_edits(&whole, false).and_then(|()| rest.copy_more()).and_then(|_| rest.copier.sync())?;
-        drop(rest);
-        held.map_or(Ok(()), std::fs::remove_file)
+        Ok(hidden)
     }
 
     /// Likewise for `rewrite`, which puts a log's new lines back durably. So their copies stay only if it is interrupted.
@@ -122,13 +128,34 @@ impl Tails {
         let examined = tails.and_then(|it| it.files.get(&id));
         examined.map_or(Ok(()), |it| it.seen.borrow_mut().watch(file, &ranges(0..len_bytes)))
     }
+
+    /// Comes after that.
+    pub(super) fn check_copy(
+        tails: Option<&Self>,
+        (id, file): (FileId, &File),
+        copy: &File,
+    ) -> io::Result<()> {
+        tails.and_then(|it| it.files.get(&id)).map_or(Ok(()), |it| it.seen.borrow().check_copy(file, copy))
+    }
+
+    /// Reads bytes that are to outlast the rollback.
+    pub(super) fn read(
+        tails: Option<&Self>,
+        (id, file): (FileId, &File),
+        buffer: &mut [u8],
+        offset: u64,
+    ) -> io::Result<()> {
+        match tails.and_then(|it| it.files.get(&id)) {
+            Some(examined) => examined.seen.borrow().read(file, buffer, offset),
+            None => read_or_zeros(file, buffer, offset),
+        }
+    }
 }
 
 /// A file that others may be writing to, and how far it has been looked at.
 pub(super) struct Rest<'a> {
     copier: &'a Copier,
     file: &'a Examined,
-    held: &'a Path,
     log: File,
     end: u64,
 }
@@ -152,15 +179,15 @@ impl<'a> Rest<'a> {
             }
             log => log?,
         };
-        Ok(Some(Self { copier: &tails.copier, file, held: &tails.held, log, end: file.end }))
+        Ok(Some(Self { copier: &tails.copier, file, log, end: file.end }))
     }
 
     /// Comes right before `range` is destroyed.
     pub(super) fn keep_edits(&self, range: &Range<u64>, is_destroyed: bool) -> io::Result<()> {
-        self.file.seen.borrow_mut().keep_edits(&self.log, (range, is_destroyed), |parts| {
-            let copy = |it: &Range<u64>| {
-                self.copier.copy((&self.file.path, &self.log), std::slice::from_ref(it), false)
-            };
+        self.file.seen.borrow_mut().keep_edits(&self.log, (range, is_destroyed), |seen, parts| {
+            let read = |buffer: &mut [u8], offset| seen.read(&self.log, buffer, offset);
+            let copy =
+                |it: &Range<u64>| self.copier.copy((&self.file.path, &read), std::slice::from_ref(it), false);
             parts.iter().try_for_each(copy).and_then(|()| self.copier.sync())
         })
     }
@@ -186,18 +213,6 @@ impl<'a> Rest<'a> {
         }
     }
 
-    /// Gives the file a name in the journal, and reads it through that from now on. None if it can have none.
-    fn hold(&mut self) -> io::Result<Option<&'a Path>> {
-        match rustix::fs::linkat(CWD, magic_link(self.log.as_fd()), CWD, self.held, AtFlags::SYMLINK_FOLLOW) {
-            // It stays open, and the client removes its own name for it at the close.
-            Err(_) => Ok(None),
-            Ok(()) => {
-                self.log = open_regardless(&Inode::open(self.held)?.ok_or(io::ErrorKind::NotFound)?)?;
-                Ok(Some(self.held))
-            }
-        }
-    }
-
     /// False if the file has not grown.
     fn copy_more(&mut self) -> io::Result<bool> {
         let size_bytes = Status::of(&self.log)?.size_bytes();
@@ -205,7 +220,8 @@ impl<'a> Rest<'a> {
             return Ok(false);
         }
         let more = std::mem::replace(&mut self.end, size_bytes)..size_bytes;
-        self.copier.copy((&self.file.path, &self.log), &[more], true).map(|()| true)
+        let read = |buffer: &mut [u8], offset| read_or_zeros(&self.log, buffer, offset);
+        self.copier.copy((&self.file.path, &read), &[more], true).map(|()| true)
     }
 
     /// A busy colleague adds a line during every sync. So the last few are only copied, and the caller syncs them.
@@ -228,9 +244,7 @@ pub(super) fn keep(
     verdicts: &BTreeMap<FileId, Verdict>,
 ) -> io::Result<Option<Tails>> {
     let Some(copier) = Copier::of(journal) else { return Ok(None) };
-    let held = journal.directory.join("being-deleted");
-    disk::unless_absent(std::fs::remove_file(&held))?;
-    let (mut tails, past) = (Tails { copier, files: BTreeMap::new(), held }, &names.past);
+    let (mut tails, past) = (Tails { copier, files: BTreeMap::new() }, &names.past);
     // An interrupted attempt may have built a file's successor, under which its records are then found.
     let latest = |id| past.successors.of(id, past.epochs[0].incarnation);
     let verdict = |id| verdicts.get(&id).unwrap_or(&Verdict::Own);
@@ -287,11 +301,47 @@ pub(super) fn keep(
             let rewritten =
                 if let Verdict::Shared { judged, .. } = verdict(it.id) { judged.clone() } else { 0..0 };
             file.seen.get_mut().watch(&opened, &(&file.destroyed | &ranges(rewritten)))?;
-            file.copy_unproved(&opened, past, &tails.copier)?;
+            file.copy_unproved((&opened, None), past, &tails.copier)?;
         }
         tails.files.insert(it.id, file);
     }
     tails.copier.sync().map(|()| Some(tails))
+}
+
+/// Likewise for a file that an interrupted attempt has taken from `path`, and may not have looked at since.
+pub(super) fn keep_from_hidden(
+    journal: &Journal,
+    (past, tree, ownership): (&Past, &Tree, &Ownership),
+    inode: Inode,
+    path: PathBuf,
+) -> io::Result<()> {
+    let (id, now) = (past.successors.of(inode.id, past.epochs[0].incarnation), inode.status()?);
+    let Some(copier) = Copier::of(journal).filter(|_| now.is_regular()) else { return Ok(()) };
+    let mut accounts = BTreeMap::from([(id, Account::default())]);
+    log::read_into(&mut accounts, &log::epochs(journal)?, &past.successors)?;
+    let size_at_cut =
+        past.original(id).filter(|_| !ownership.is_created(id)).map_or(0, |it| it.attributes.size_bytes);
+    // Its successor lacks any edit that has come since it was built.
+    let successor = tree.occupants.iter().find(|(_, it)| it.id == id && id != inode.id);
+    let base =
+        successor.map(|(name, _)| open_regardless(&Inode::expect(&tree.path_of(name), id)?)).transpose()?;
+    let mut file = Examined {
+        path,
+        id,
+        account: accounts.remove(&id).unwrap_or_default(),
+        is_log: ownership.is_log(id),
+        destroyed: ranges(if id == inode.id { size_at_cut } else { 0 }..now.size_bytes()),
+        restored_bytes: if id == inode.id || base.is_some() { size_at_cut } else { 0 },
+        end: now.size_bytes().max(size_at_cut),
+        seen: RefCell::default(),
+    };
+    file.destroyed.extend(past.extents.get(&id).into_iter().flatten().map(|(_, it)| it.range.clone()));
+    if file.destroyed.is_empty() {
+        return Ok(());
+    }
+    let opened = file.open(&inode).inspect(|it| _ = disk::hide_reads(it))?;
+    file.seen.get_mut().watch(&opened, &file.destroyed)?;
+    file.copy_unproved((&opened, base.as_ref()), past, &copier).and_then(|()| copier.sync())
 }
 
 /// The parts of `destroyed` that are not proved to be the job's, are not what they were at the cut, and are not all zeros.

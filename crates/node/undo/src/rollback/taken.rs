@@ -12,7 +12,7 @@ use crate::record::Entry;
 use crate::records::Records;
 use crate::taken::claims::Claims;
 use crate::taken::{Redone, Survey, TakenFiles, awaited};
-use crate::tree::Tree;
+use crate::tree::Occupant;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{
     self,
@@ -27,8 +27,8 @@ pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), R
             return Ok(BTreeSet::new());
         }
         let past = Past::read(journal, epochs.to_vec(), &["name", "location", "inode"])?;
-        let survey = Survey::of_lost_work(journal, &past, &Tree::find(&past, true)?)?;
-        Ok(&survey.taken() | &drained(&past, &survey, &Ownership::read(journal, &past)?)?)
+        let survey = Survey::of_lost_work(journal, &past, &super::deletion::find(&past)?)?;
+        Ok(&survey.taken() | &drained(journal, &past, &survey, &Ownership::read(journal, &past)?)?)
     };
     // A missing record could be an excuse, and has a message of its own.
     check(journal, &survey().map_err(RollbackError::at::<io::Error>(&journal.directory))?)
@@ -36,17 +36,33 @@ pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), R
 }
 
 /// The names from which another program has taken the bytes, and left the file.
-fn drained(past: &Past, survey: &Survey, ownership: &Ownership) -> io::Result<BTreeSet<PathBuf>> {
+fn drained(
+    journal: &Journal,
+    past: &Past,
+    survey: &Survey,
+    ownership: &Ownership,
+) -> io::Result<BTreeSet<PathBuf>> {
     let files = survey.0.values().filter_map(|it| it.occupant);
     let mut receipts = BTreeMap::from_iter(files.map(|it| (it, Account::default())));
     log::read_into(&mut receipts, &past.epochs, &past.successors)?;
     let mut paths = BTreeSet::new();
+    let (repaired, synced) = (Claims::being_repaired(past)?, crate::synced::sizes(journal, past)?);
     for output in survey.0.values().filter(|it| !it.is_restored) {
+        if output.occupant.is_some_and(|it| repaired.contains(&it)) {
+            continue;
+        }
         for file in output.files.iter().chain(output.occupant.iter().filter(|it| !output.files.contains(it)))
         {
             paths.extend(ownership.was_drained(*file, &output.path)?.then(|| output.path.clone()));
         }
         let Some(file) = output.occupant else { continue };
+        if let Some(size_bytes) = synced.get(&file)
+            && let Ok(Some(now)) = Occupant::at(&output.path)
+            && now.id == file
+            && now.status.size_bytes() < *size_bytes
+        {
+            paths.insert(output.path.clone());
+        }
         match ownership.was_cut_short(file, &output.path, &receipts[&file]) {
             // The job has made it unreadable, or it has just gone, which the rollback will find.
             Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {}
@@ -103,7 +119,7 @@ pub(super) fn list_lost_work(
     if journal.stops_if_taken {
         note_missed(
             journal,
-            &(&survey.taken() | &drained(&names.past, &survey, ownership).map_err(&failed)?),
+            &(&survey.taken() | &drained(journal, &names.past, &survey, ownership).map_err(&failed)?),
         )?;
     }
     let mut counts = BTreeMap::<PathBuf, usize>::new();

@@ -56,6 +56,8 @@ fn claim(records: &Records, name: &Name, event: Event, step: Step) -> io::Result
     super::unless_full(claim())
 }
 
+const REPAIRING: &str = "repairing";
+
 fn begun_key() -> Key {
     Key::of_file(FileId(0), "surveyed")
 }
@@ -76,10 +78,17 @@ pub(crate) struct Claims {
 impl Claims {
     /// Comes before the rollback changes anything.
     pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
-        let (mut this, mut changed, mut all_claimed) = (Self::default(), BTreeSet::new(), BTreeSet::new());
+        let mut changed = BTreeSet::new();
         for records in &past.epochs {
             records.create(&begun_key(), &())?;
             changed.extend([records.shard(&begun_key()), records.directory.clone()]);
+        }
+        disk::sync_all(&changed, &mut Default::default()).and_then(|()| Self::read(past, tree))
+    }
+
+    pub(crate) fn read(past: &Past, tree: &Tree) -> io::Result<Self> {
+        let (mut this, mut all_claimed) = (Self::default(), BTreeSet::new());
+        for records in &past.epochs {
             let claimed = records.all::<(Name, Event)>(&[PLACED, MISSED])?.into_iter().map(|it| it.0);
             let claimed = BTreeSet::from_iter(claimed);
             let steps = records.all::<(Name, Step)>(&[LEFT, CHANGING])?.into_iter().map(|it| it.0);
@@ -102,7 +111,37 @@ impl Claims {
                 this.ordered.insert(name.clone());
             }
         }
-        disk::sync_all(&changed, &mut Default::default()).map(|()| this)
+        Ok(this)
+    }
+
+    pub(crate) fn has(&self, name: &Name) -> bool {
+        self.records.contains_key(name)
+    }
+
+    /// Whether a power cut could keep the withdrawal of a claim to `name`, and lose an earlier change of that name.
+    pub(crate) fn needs_sync(&self, name: &Name) -> bool {
+        self.has(name) && !self.ordered.contains(name)
+    }
+
+    /// Comes before the rollback changes the bytes of `file`. Its names stay claimed.
+    pub(crate) fn begin_repair(&self, file: FileId) -> io::Result<()> {
+        let Some(name) = self.names.get(&file).and_then(|it| it.first()) else { return Ok(()) };
+        let (records, key) = (&self.records[name][0].0, Key::of_file(file, REPAIRING));
+        records.create(&key, &file)?;
+        if self.needs_sync(name) {
+            disk::sync(&records.shard(&key)).and_then(|()| disk::sync(&records.directory))?;
+        }
+        Ok(())
+    }
+
+    /// The files that an interrupted attempt may have shortened.
+    pub(crate) fn being_repaired(past: &Past) -> io::Result<BTreeSet<FileId>> {
+        let mut files = BTreeSet::new();
+        for records in &past.epochs {
+            let all = records.all::<FileId>(&[REPAIRING])?.into_iter();
+            files.extend(all.map(|it| past.successors.of(it, records.incarnation)));
+        }
+        Ok(files)
     }
 
     /// Comes before the rollback takes away what is at `name`, which would pass for another program's doing.
@@ -120,7 +159,7 @@ impl Claims {
         Ok(())
     }
 
-    /// Likewise before it changes or rebuilds `file`.
+    /// Likewise before it moves `file` from any of its names.
     pub(crate) fn withdraw_file(&self, file: FileId) -> io::Result<()> {
         self.names.get(&file).into_iter().flatten().try_for_each(|name| self.withdraw(name))
     }

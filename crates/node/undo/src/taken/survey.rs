@@ -237,10 +237,13 @@ pub(super) fn look(past: &Past, tree: &Tree, name: &Name) -> io::Result<Look> {
         let Some(directory) = Inode::open(&tree.path(name.directory))?.filter(|it| it.id == id) else {
             return Ok(Look::NoDirectory);
         };
-        io::Result::Ok(Look::In(
-            directory.status()?.into(),
-            Inode::open_in(&directory.fd, &name.name)?.map(|it| it.id),
-        ))
+        // An interrupted rollback may have hidden the file, or have built its successor.
+        let file = match tree.hidden.get(name) {
+            Some((_, file)) => Some(*file),
+            None => Inode::open_in(&directory.fd, &name.name)?.map(|it| it.id),
+        };
+        let latest = |id| past.epochs.first().map_or(id, |it| past.successors.of(id, it.incarnation));
+        io::Result::Ok(Look::In(directory.status()?.into(), file.map(latest)))
     };
     attempt().or_else(|error| if is_out_of_reach(&error) { Ok(Look::Impossible) } else { Err(error) })
 }
