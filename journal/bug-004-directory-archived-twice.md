@@ -37,12 +37,28 @@ In each pair below, both histories leave the same journal and the same directori
 | With no script | With one |
 |---|---|
 | A rank records that it will create `done`, and dies before the call. | It dies just after the call, and a script removes `done`. |
-| A rank or a rollback records that it will remove `out`, and dies just after the call. | It dies before the call, and a script removes `out`. |
+| A rank records that it will remove `out`, and dies just after the call. | It dies before the call, and a script removes `out`. |
 | A rank writes `out`, and the power is cut before the disk has the bytes. | The disk has them, a script takes them and empties `out`, and then the power is cut. |
+| A rank logs a receipt, and dies before the write. | It dies just after the write, and a script cuts those bytes off. |
+| An append from a client with an old size overwrites a line of a log. | A script removes the line, and the job's other processes fill the log again. |
 | A file server's client dies with the bytes of an open `out` in its cache. | It has sent them, and a script has taken them and emptied `out`. |
 
 No call changes a name and writes a record at once, so moving the record only moves the gap. Making each file under a hidden name and renaming it would close the first gap, but that is another call than the
 program's: a watcher sees a move, and NFS has no rename that fails if the name is taken. The directory's time moves with every other name in it. Likewise no call writes bytes and makes them durable before a
-script can read them. A sync at each close would shorten the last two gaps to the length of that sync, and leave them open.
+script can read them. A sync at each close would shorten the gaps of a power cut and of a dead client to the length of that sync, and leave them open.
+
+## A rollback's own removals
+A rollback used to withdraw its claim to a name and then remove the name, and this page called the gap a limit. It is none, since a rollback may choose its calls. `rollback/deletion.rs` renames
+the file or the empty directory into the journal, or else to `.cutline.deleted.HASH` beside it, and withdraws the claim while that name exists. Before any other rename it records where the file goes.
+A file that is being repaired keeps its claim, and a record says that it may be short. On a disk so full that the rename fails, the rollback stops and says so.
+The tests are `an_interrupted_deletion_hides_neither_an_edit_nor_a_taking` and its neighbours in `interruptions.rs`.
+
+## Emptied before a power cut
+Once a second at most, the agent syncs the files of uncommitted work that the job has closed, and notes their sizes durably (`synced.rs`). After a power cut, a noted file that is shorter has been emptied by somebody.
+Of a log only an emptying counts, since another job's rollback may shorten it. The job takes a note back before it shortens the file itself. That needs a sync only if the journal's disk does not keep the two in order.
+No rank waits at a close. The cost of the earlier writing was not timed. The test is `a_file_that_is_emptied_after_the_agent_has_synced_it_stops_the_restore_after_a_power_cut`.
+
+Between the close and the note, the third pair above remains. Not even a sync before every close would end it: the script's own truncation or removal is unsynced too, and a power cut can take that
+while its archive on another disk lasts. The job's disk is then as if no script had come.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

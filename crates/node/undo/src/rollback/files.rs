@@ -441,11 +441,13 @@ pub(super) fn open_regardless(inode: &Inode) -> io::Result<File> {
 
 /// Where no link can be made, as to a colleague's file, the name is moved instead.
 fn link((from, file): (&Path, FileId), names: &Names, to: &Name) -> io::Result<()> {
+    let is_source = |it: &&Name| names.tree.has(it.directory) && names.tree.path_of(it) == from;
+    let (claimed, name) = (names.claims.names_of(file).find(is_source), to);
     let (from, to) = (&*Anchor::unchecked(from)?, &*names.tree.anchor(to)?);
     Inode::expect(from, file)?;
     match fs::hard_link(from, to) {
         Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => {
-            names.claims.withdraw_file(file).and_then(|()| fs::rename(from, to))
+            claimed.map_or_else(|| fs::rename(from, to), |it| super::deletion::rename(names, it, name))
         }
         result => result,
     }

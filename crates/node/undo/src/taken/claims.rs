@@ -2,9 +2,10 @@
 
 use super::events::{Event, MISSED, PLACED};
 use super::survey::{Look, look};
-use super::turns::{CHANGING, Intent, LEFT, State, Step, Story};
+use super::turns::{CHANGING, INTERRUPTED, Intent, Interrupted, LEFT, State, Step, Story};
 use crate::disk;
 use crate::identity::{FileId, Inode};
+use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Key, Name};
 use crate::records::Records;
@@ -14,46 +15,61 @@ use std::io;
 use std::path::Path;
 
 /// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
-pub(crate) fn complete(past: &Past, tree: &Tree) -> io::Result<()> {
+pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<()> {
     if has_begun(past)? {
         return Ok(());
     }
-    let (stories, mut calls) = (Story::all(past)?, BTreeMap::<_, Vec<_>>::new());
-    for (name, story) in &stories {
-        if let Some(last @ (_, _, Step { call, state: State::Changing(intent, found), .. })) =
-            story.latest().last()
-            && let Look::In(_, now) = look(past, tree, name)?
-        {
-            calls.entry(call).or_default().push((*intent, *found, now, last));
+    // Each with what its name has led to afterwards, and whether it is the last call there.
+    let (mut interrupted, mut calls) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for records in &past.epochs {
+        let all = records.all::<Interrupted>(&[INTERRUPTED])?;
+        interrupted.extend(all.into_iter().map(|(name, step, next)| ((records, name, step), next, false)));
+    }
+    for (name, story) in Story::all(past)? {
+        let mut steps = story.latest().peekable();
+        while let Some(it) = steps.next() {
+            if !matches!(it.2.state, State::Changing(..)) {
+                continue;
+            } else if let Some(next) = steps.peek() {
+                let is_comparable = next.0.incarnation == it.0.incarnation;
+                interrupted.extend(is_comparable.then(|| (it.clone(), next.2.first_found, false)));
+            } else if let Look::In(_, now) = look(past, tree, &name)? {
+                interrupted.push((it.clone(), now, true));
+            }
+        }
+    }
+    for (it, now, is_last) in &interrupted {
+        if let State::Changing(intent, found) = it.2.state {
+            calls.entry(it.2.call).or_default().push((intent, found, *now, *is_last, it));
         }
     }
     for names in calls.values() {
         let of = |intent| names.iter().find(|it| it.0 == intent);
-        let Some(&(_, found, now, (records, name, step))) = of(Intent::Fill) else { continue };
+        let Some(&(_, found, now, is_last, (records, name, step))) = of(Intent::Fill) else { continue };
         // A file that is being renamed has one of its two names, whenever the process dies.
         let file = match of(Intent::Empty) {
-            Some(&(_, moved, at_source, _)) => moved.filter(|_| at_source != moved),
+            Some(&(_, moved, at_source, ..)) => moved.filter(|_| at_source != moved),
             None => now.filter(|_| now != found),
         };
-        if let Some(file) = file {
+        let Some(file) = file else { continue };
+        if is_last {
             claim(
                 records,
                 name,
                 Event::Placed(Some(file)),
                 Step { state: State::Filled(Some(file)), ..*step },
             )?;
+        } else if now != Some(file) && tree.has(name.directory) {
+            journal.note_taken(&tree.path_of(name))?;
         }
     }
     Ok(())
 }
 
 fn claim(records: &Records, name: &Name, event: Event, step: Step) -> io::Result<()> {
-    let claim = || {
-        records.replace_step(name, step)?;
-        records.create(&event.key(name), &(name, event))?;
-        records.remove(&Key::of_name(name, CHANGING)).map(drop)
-    };
-    super::unless_full(claim())
+    records.replace_step(name, step)?;
+    records.create(&event.key(name), &(name, event))?;
+    records.remove(&Key::of_name(name, CHANGING)).map(drop)
 }
 
 const REPAIRING: &str = "repairing";
@@ -125,7 +141,7 @@ impl Claims {
 
     /// Comes before the rollback changes the bytes of `file`. Its names stay claimed.
     pub(crate) fn begin_repair(&self, file: FileId) -> io::Result<()> {
-        let Some(name) = self.names.get(&file).and_then(|it| it.first()) else { return Ok(()) };
+        let Some(name) = self.names_of(file).next() else { return Ok(()) };
         let (records, key) = (&self.records[name][0].0, Key::of_file(file, REPAIRING));
         records.create(&key, &file)?;
         if self.needs_sync(name) {
@@ -144,7 +160,7 @@ impl Claims {
         Ok(files)
     }
 
-    /// Comes before the rollback takes away what is at `name`, which would pass for another program's doing.
+    /// Comes while a hidden name or a record still shows that it is the rollback that has emptied `name`.
     pub(crate) fn withdraw(&self, name: &Name) -> io::Result<()> {
         // The steps count only while there is a claim.
         for kinds in [&[MISSED, PLACED][..], &[LEFT, CHANGING]] {
@@ -159,9 +175,9 @@ impl Claims {
         Ok(())
     }
 
-    /// Likewise before it moves `file` from any of its names.
-    pub(crate) fn withdraw_file(&self, file: FileId) -> io::Result<()> {
-        self.names.get(&file).into_iter().flatten().try_for_each(|name| self.withdraw(name))
+    /// The claimed names that led to `file` when the rollback began.
+    pub(crate) fn names_of(&self, file: FileId) -> impl Iterator<Item = &Name> {
+        self.names.get(&file).into_iter().flatten()
     }
 
     /// Comes after the rollback has put the snapshot's `file` at `name`, where the lost work had left one.
@@ -176,7 +192,15 @@ impl Claims {
             disk::sync(disk::parent(path))?;
         }
         let state = State::Filled(Some(file));
-        let step = Step { call: 0, epoch: last.epoch, first_found: None, missed: None, state };
+        let step = Step {
+            call: 0,
+            epoch: last.epoch,
+            first_found: None,
+            missed: None,
+            state,
+            reach: None,
+            is_local: false,
+        };
         claim(last, recorded, Event::Restored(file), step)
     }
 }
