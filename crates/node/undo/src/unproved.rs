@@ -69,7 +69,7 @@ impl Copier {
     /// Copies `parts` of the file at `path` into one file. It is named after its bytes, so another attempt makes no second.
     pub(crate) fn copy(
         &self,
-        (path, read): (&Path, &dyn Fn(&mut [u8], u64) -> io::Result<()>),
+        (path, read): (&Path, &impl Fn(&mut [u8], u64) -> io::Result<()>),
         parts: &[Range<u64>],
         is_log: bool,
     ) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! Deletes a file by way of a hidden name. The rename takes the name away and shows who has done so, in one call. It
 //! also keeps the bytes for a last look, which the next attempt makes if this one is interrupted.
 
-use super::names::{Names, Permit};
+use super::names::{Names, Permit, is_temporary};
 use super::ownership::Ownership;
 use super::tails::{self, Tails};
 use crate::disk::{self, unless_absent};
@@ -114,6 +114,10 @@ pub(super) fn delete(names: &Names, name: &Name, file: FileId) -> io::Result<boo
         Status::fresh(&to.1).and_then(|_| permit()).map(|()| to)
     };
     let (at, hidden) = Tails::keep_edits_around(names.tails.as_ref(), (file, &path), hide)?;
+    // Another program has put it there since the rollback began.
+    if !is_temporary(name) && names.tree.occupants.get(name).is_none_or(|it| it.id != file) {
+        names.tails.iter().try_for_each(|it| it.keep_unexamined(&Inode::expect(&at, file)?, &path))?;
+    }
     withdraw(&names.claims, name, &hidden).and_then(|()| unlink(&at, || names.tree.anchor(name)))
 }
 

@@ -111,7 +111,18 @@ impl Tails {
         Ok(hidden)
     }
 
-    /// Likewise for `rewrite`, which puts a log's new lines back durably. So their copies stay only if it is interrupted.
+    /// Copies all of a file that has been at `path`, unless [`keep`] has seen it.
+    pub(super) fn keep_unexamined(&self, inode: &Inode, path: &Path) -> io::Result<()> {
+        let now = inode.status()?;
+        if self.files.contains_key(&inode.id) || !now.is_regular() || now.size_bytes() == 0 {
+            return Ok(());
+        }
+        let (file, whole) = (open_regardless(inode)?, 0..now.size_bytes());
+        let read = |buffer: &mut [u8], offset| read_or_zeros(&file, buffer, offset);
+        self.copier.copy((path, &read), &[whole], true).and_then(|()| self.copier.sync())
+    }
+
+    /// Keeps what has been written since [`keep`], and calls `rewrite`, which puts a log's new lines back durably. So their copies stay only if it is interrupted.
     pub(super) fn keep_rest_during(
         tails: Option<&Self>,
         file: (FileId, &Path),
