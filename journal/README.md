@@ -15,6 +15,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [restoring-sooner](restoring-sooner.md) | Using the seconds in which a dead node is waited for |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
+| [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
+| [far-copies](far-copies.md) | Keeping copies, and etcd's members, away from their neighbours |
 | [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |
 
 ## Messages
@@ -22,8 +24,10 @@ when it was written, at the commits that it names, and a design that lost can be
 | | |
 |---|---|
 | [mpi-standing-in](mpi-standing-in.md) | Getting beneath four MPIs with nothing outside the image |
+| [sites-software](sites-software.md) | Old C libraries, and MPIs that cannot use libfabric |
 | [mpi-open-mpi-errata](mpi-open-mpi-errata.md) | The bugs that Open MPI has only over libfabric |
 | [channel-flow-control](channel-flow-control.md) | Bounded memory, without hanging programs that count on buffering |
+| [channel-late-cut](channel-late-cut.md) | A rank that is late for its cut goes on sending |
 | [channel-waiting](channel-waiting.md) | When a rank spins, yields and sleeps |
 | [channel-lost-bytes](channel-lost-bytes.md) | Bytes that vanish inside a connection |
 | [channel-speed](channel-speed.md), [channel-overhead](channel-overhead.md) | Two rounds of catching up with stock MPI |
@@ -100,6 +104,7 @@ when it was written, at the commits that it names, and a design that lost can be
 |---|---|
 | [running-again](running-again.md) | Passing from a finished job to the next, on machines that are not in step |
 | [changed-inputs](changed-inputs.md) | Telling a user's edit from the job's own write |
+| [binding](binding.md) | Which cores a rank gets, and why not from hwloc |
 | [starting-by-ssh](starting-by-ssh.md) | One command for many hosts |
 | [notice-to-every-process](notice-to-every-process.md) | A last snapshot when a batch system signals everything at once |
 

@@ -42,7 +42,7 @@ impl Obedient {
             heritage: None,
             last_claim: Default::default(),
             unix_origin: Duration::ZERO,
-            slack: Duration::ZERO,
+            timeouts: Default::default(),
             new_secret: Default::default(),
             operator_key: Default::default(),
         };
@@ -57,6 +57,7 @@ impl Obedient {
             domain,
             store,
             is_store_in_memory: false,
+            is_domain_inferred: false,
             directories: Default::default(),
             paths: Default::default(),
             memory_bytes,

@@ -8,6 +8,7 @@
 
 mod archive;
 pub mod archive_io;
+pub mod binding;
 pub mod calls_in_flight;
 mod claim;
 mod clock;
@@ -32,6 +33,7 @@ pub mod orphans;
 mod outage;
 pub mod output;
 mod overflow;
+mod rates;
 pub mod records;
 mod rejoin;
 mod room;
@@ -39,6 +41,7 @@ pub mod runtime;
 mod say;
 pub mod seal;
 pub mod settled;
+pub mod signals;
 pub mod stacks;
 mod startup;
 mod storage;
@@ -51,7 +54,7 @@ mod yielding;
 
 pub use archive::{Archive, ArchiveError};
 pub use claim::has_gone_on;
-pub use config::{Config, Identity, LedgerChoice, Program};
+pub use config::{Config, Identity, LedgerChoice, MpiSwap, Program};
 pub use driver::{Console, Departure, StartError, run};
 pub use event_loop::event_loop;
 pub use fence::Fence;

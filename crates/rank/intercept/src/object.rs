@@ -24,9 +24,13 @@ pub(crate) struct Object {
 }
 
 impl Object {
-    pub(crate) fn c_library() -> Result<Self, PatchError> {
-        let inside = cutline_guest::detour::find(c"write").ok_or(PatchError::Missing(c"write"))?;
-        Self::around(inside as usize).filter(|it| !it.functions.is_empty()).ok_or(PatchError::NoFunctionTable)
+    /// Each part of the C library, `libc.so.6` first.
+    pub(crate) fn c_library() -> Result<Vec<Self>, PatchError> {
+        let part = |(name, inside): (_, Option<*mut u8>)| {
+            let part = Self::around(inside.ok_or(PatchError::MissingPart(name))? as usize);
+            part.filter(|it| !it.functions.is_empty()).ok_or(PatchError::NoFunctionTable)
+        };
+        cutline_guest::c_library::landmarks().map(part).collect()
     }
 
     /// The object that has code at `address`. It must stay loaded while the result is used.
@@ -87,6 +91,15 @@ impl Object {
         let start = start_of(self.functions.get(next.checked_sub(1)?)?);
         let end = self.functions.get(next).map_or(usize::MAX, start_of).min(self.code.end);
         (self.code.contains(&start) && address < end).then_some(start..end)
+    }
+
+    /// Up to the end of the last function. Older linkers put constants after that, into the same segment.
+    pub(crate) fn listed_code(&self) -> Range<usize> {
+        let Some(&[start, description]) = self.functions.last() else { return self.code.clone() };
+        let at = |distance: i32| self.table_origin.wrapping_add_signed(distance as isize);
+        // SAFETY: the table points to the function's description, in which its length is the fourth word.
+        let len_bytes = unsafe { (at(description) as *const u32).add(3).read_unaligned() };
+        self.code.start..(at(start) + len_bytes as usize).min(self.code.end)
     }
 
     /// Runs `work` with the object's code writable. The code stays executable throughout.
