@@ -52,11 +52,6 @@ fn origin() -> &'static Origin {
     ORIGIN.get().expect("the runtime is loaded first")
 }
 
-/// What other machines are to run. It hands over there in its turn.
-pub(crate) fn installed_command() -> &'static Path {
-    &origin().installed_command
-}
-
 /// For a command about the job in `dir`, which may be an archive. Returns only if this build is to answer.
 pub(crate) fn before_using(dir: &Path) -> anyhow::Result<()> {
     hand_over_if(dir, |label| label.job.exit_code.is_none())
