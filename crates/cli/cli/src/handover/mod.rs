@@ -43,7 +43,7 @@ pub(crate) unsafe fn load_runtime(starts_ranks: bool) {
     });
 }
 
-/// The command that the user ran, also where that has handed over to a job's own build.
+/// The command that the user ran, also where that has handed over to a job's own build. Other machines are to run this one.
 pub(crate) fn installed_command() -> &'static Path {
     &origin().installed_command
 }

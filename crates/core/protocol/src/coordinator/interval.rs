@@ -91,13 +91,16 @@ mod tests {
             let (lost_ms, ranks_timed) = lost_ms.map_or((0, 0), |ms| (ms * i64::from(RANKS), RANKS));
             let toll = SnapshotCost { lost_ms, ranks_timed, written_bytes_max: 32 * GB };
             let outcome = Ok(SnapshotStats { state_bytes: 16 * GB, toll, ..SnapshotStats::default() });
-            history.add(Attempt {
-                snapshot: Epoch(1),
-                started_unix_ms: 0,
-                duration_ms: 0,
-                outcome,
-                slowest_node: None,
-            });
+            history.add(
+                1,
+                Attempt {
+                    snapshot: Epoch(1),
+                    started_unix_ms: 0,
+                    duration_ms: 0,
+                    outcome,
+                    slowest_node: None,
+                },
+            );
         }
         history
     }
