@@ -50,15 +50,21 @@ script can read them. A sync at each close would shorten the gaps of a power cut
 ## A rollback's own removals
 A rollback used to withdraw its claim to a name and then remove the name, and this page called the gap a limit. It is none, since a rollback may choose its calls. `rollback/deletion.rs` renames
 the file or the empty directory into the journal, or else to `.cutline.deleted.HASH` beside it, and withdraws the claim while that name exists. Before any other rename it records where the file goes.
-A file that is being repaired keeps its claim, and a record says that it may be short. On a disk so full that the rename fails, the rollback stops and says so.
+A file that is being repaired keeps its claim, and a record says that it may be short. On a disk so full that the rename fails, the file is unlinked first and the claim withdrawn afterwards, so an interruption in between stops the run.
+After the rename the file is judged again: it was taken if it is another than the survey's, is shorter, or is a log with other lines (`a_file_that_is_emptied_or_replaced_during_a_rollback_stops_the_run`).
 The tests are `an_interrupted_deletion_hides_neither_an_edit_nor_a_taking` and its neighbours in `interruptions.rs`.
 
 ## Emptied before a power cut
-Once a second at most, the agent syncs the files of uncommitted work that the job has closed, and notes their sizes durably (`synced.rs`). After a power cut, a noted file that is shorter has been emptied by somebody.
-Of a log only an emptying counts, since another job's rollback may shorten it. The job takes a note back before it shortens the file itself. That needs a sync only if the journal's disk does not keep the two in order.
+Once a second at most, the agent syncs the files of uncommitted work, open or closed, and notes durably what they hold (`synced.rs`): the size and the first and last block, or a log's first and last run of lines.
+A power cut takes none of that. The job takes a note back before it shortens the file or may write over a log. A shared lock, held during a truncation, keeps the agent from noting what is about to go.
+
+Holding the synced receipts against the file was rejected. The job's later write of zeros can outlast its receipt, and would stop a run that no script has touched. A hole is never the result of a write.
+So two cases are open: a file that is no log and has regrown without such a hole, and one that the job has truncated itself after the script. Both need the ranks to read the note before they write.
+
+The kernel reports a lost write to one sync alone. So a mark is made before each background sync and removed after its success, and every commit on that disk waits for the mark to go (`a_commit_waits_for_another_agents_sync_and_shares_its_error`).
 No rank waits at a close. The cost of the earlier writing was not timed. The test is `a_file_that_is_emptied_after_the_agent_has_synced_it_stops_the_restore_after_a_power_cut`.
 
-Between the close and the note, the third pair above remains. Not even a sync before every close would end it: the script's own truncation or removal is unsynced too, and a power cut can take that
+Between the write and the note, the third pair above remains. Not even a sync before every close would end it: the script's own truncation or removal is unsynced too, and a power cut can take that
 while its archive on another disk lasts. The job's disk is then as if no script had come.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -1,44 +1,142 @@
-//! Notes which closed files of uncommitted work have reached a local disk. No power cut can shorten those, so one that
-//! is short afterwards has been emptied by another program.
+//! Notes what the files of uncommitted work have on a local disk. No power cut can take that, so if it is gone
+//! afterwards, another program has taken it.
 //!
 //! ```text
-//! incarnation.3/synced/FILE.pending   the agent is syncing the file
-//! incarnation.3/synced/FILE.done      so many of its bytes are durable
+//! incarnation.3/synced/FILE.pending   the agent is about to sync the file
+//! incarnation.3/synced/FILE.done      this much of it is durable
 //! incarnation.3/synced/FILE.void      a process is taking that back
+//! incarnation.3/synced/syncing        a sync is under way, or has failed if nobody holds the directory's lock
 //! ```
 //!
-//! A process of the job opens a session, takes both notes back, and only then shortens the file. The agent makes
-//! `pending` before it looks for open sessions. So it either sees the session, or fails to rename its note.
+//! A process of the job opens a session, takes a shared lock on the incarnation's directory, takes both notes back, and
+//! only then shortens the file. The agent makes `pending` before it looks for that lock or for open sessions, and then
+//! at the file. So it sees the one or the other or their result, or it fails to rename its note.
 
 use crate::codec::{decode, encode};
-use crate::disk::{self, entries, make_directory, unless_absent};
+use crate::disk::{self, entries, make_directory, read_or_zeros, unless_absent};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
-use crate::notes::{Note, Stamp};
+use crate::notes::{Note, Run, Stamp};
 use crate::past::Past;
+use crate::receipts::checksum::CELL_BYTES;
 use cutline_private::Anchor;
 use cutline_protocol::{Epoch, Incarnation, SyncFailed};
-use rustix::fs::FlockOperation;
+use rustix::fd::OwnedFd;
+use rustix::fs::{FlockOperation, Mode, OFlags, SeekFrom};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
-/// The kernel reports a failed write to one sync alone, and the next commit has to know. By each incarnation's directory.
-static FAILURES: Mutex<BTreeMap<PathBuf, i32>> = Mutex::new(BTreeMap::new());
+const SYNCING: &str = "syncing";
+/// The agent that is syncing may be frozen. A snapshot then fails, so that this node is free for the restore.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What a file has had on its disk, and the job cannot take away without taking this note back.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Durable {
+    file: FileId,
+    epoch: Epoch,
+    size_bytes: u64,
+    /// Offsets of blocks. No write makes a hole of one, but a truncation and a write further on do.
+    blocks: Vec<u64>,
+    /// The job's first and last lines in a log.
+    runs: Vec<Run>,
+}
+
+impl Durable {
+    pub(crate) fn is_gone_from(&self, inode: &Inode) -> io::Result<bool> {
+        let size_bytes = inode.status()?.size_bytes();
+        if size_bytes < self.size_bytes {
+            return Ok(true);
+        }
+        let file = disk::open_unseen(&inode.magic_link())?;
+        for block in &self.blocks {
+            match rustix::fs::seek(&file, SeekFrom::Data(*block)) {
+                Ok(data) if data == *block => {}
+                Ok(_) | Err(Errno::NXIO) => return Ok(true),
+                Err(errno) => return Err(errno.into()),
+            }
+        }
+        crate::rollback::lacks_a_run(&file, &Vec::from_iter(&self.runs), size_bytes)
+    }
+
+    fn read(journal: &Journal, path: &Path) -> io::Result<Option<Self>> {
+        let target = unless_absent(rustix::fs::readlink(path, Vec::new()))?;
+        Ok(target.and_then(|it| decode(&journal.key, "synced", &cobs::decode_vec(it.as_bytes()).ok()?).ok()))
+    }
+
+    fn encode(&self, journal: &Journal) -> Vec<u8> {
+        cobs::encode_vec(&encode(&journal.key, "synced", self))
+    }
+}
 
 fn directory(journal: &Journal, incarnation: Incarnation) -> PathBuf {
     journal.incarnation_directory(incarnation).join("synced")
 }
 
-/// Comes after a commit's own syncs.
+/// Whether an agent of this machine has failed in a sync, or died in one. The kernel reports a lost write only once.
+pub fn has_failed(journal: &Journal, incarnation: Incarnation) -> io::Result<bool> {
+    let directory = directory(journal, incarnation);
+    let is_marked = || unless_absent(Status::at(&directory.join(SYNCING))).map(|it| it.is_some());
+    if !is_marked()? {
+        return Ok(false);
+    }
+    let lock = File::open(&directory)?;
+    match rustix::fs::flock(&lock, FlockOperation::NonBlockingLockShared) {
+        Err(Errno::WOULDBLOCK) => Ok(false),
+        result => result.map_err(Into::into).and_then(|()| is_marked()),
+    }
+}
+
+/// Comes after a commit's own syncs, and waits for the one in the background that may have been told of their error.
 pub fn check_failures(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
-    let failures = FAILURES.lock().unwrap_or_else(PoisonError::into_inner);
-    let failure = failures.get(&directory(journal, incarnation));
-    failure.map_or(Ok(()), |it| Err(SyncFailed(io::Error::from_raw_os_error(*it)).into()))
+    let current = || unless_absent(fs::read_link(directory(journal, incarnation).join(SYNCING)));
+    let (first, began) = (current()?, Instant::now());
+    while first.is_some() && current()? == first {
+        if has_failed(journal, incarnation)? {
+            return Err(SyncFailed(io::Error::from_raw_os_error(libc::EIO)).into());
+        } else if began.elapsed() > SYNC_TIMEOUT {
+            return Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                "an earlier sync of an output has not ended",
+            ));
+        }
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    Ok(())
+}
+
+/// No open file gets a note while this is kept.
+pub struct Erasing(#[expect(dead_code, reason = "it holds the lock")] OwnedFd);
+
+impl Erasing {
+    pub(crate) fn begin(journal: &Journal, incarnation: Incarnation) -> io::Result<Self> {
+        Self::lock(journal, incarnation, FlockOperation::LockShared)
+    }
+
+    fn lock(journal: &Journal, incarnation: Incarnation, how: FlockOperation) -> io::Result<Self> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let fd = rustix::fs::open(journal.incarnation_directory(incarnation), flags, Mode::empty())?;
+        rustix::io::retry_on_intr(|| rustix::fs::flock(&fd, how))?;
+        Ok(Self(fd))
+    }
+}
+
+/// Comes after the job has opened a session in which it may write over the lines of a log.
+pub(crate) fn take_back_lines(journal: &Journal, incarnation: Incarnation, file: FileId) -> io::Result<()> {
+    for kind in ["pending", "done", "void"] {
+        let path = directory(journal, incarnation).join(format!("{file}.{kind}"));
+        if Durable::read(journal, &path)?.is_some_and(|it| !it.runs.is_empty()) {
+            return take_back(journal, incarnation, file, false);
+        }
+    }
+    Ok(())
 }
 
 /// Comes before the job shortens `file`. If that `is_ordered` with changes in the journal, nothing is synced.
@@ -62,36 +160,37 @@ pub(crate) fn take_back(
     Ok(())
 }
 
-fn read_note(journal: &Journal, note: &disk::Entry) -> Option<(FileId, Epoch, u64)> {
-    let target = fs::read_link(&note.path).ok()?;
-    decode(&journal.key, "synced", &cobs::decode_vec(target.as_os_str().as_bytes()).ok()?).ok()
-}
-
-/// The size that each file of the lost work is known to have had on its disk.
-pub(crate) fn sizes(journal: &Journal, past: &Past) -> io::Result<BTreeMap<FileId, u64>> {
-    let mut sizes = BTreeMap::new();
+/// What each file of the lost work is known to have had on its disk.
+pub(crate) fn notes(journal: &Journal, past: &Past) -> io::Result<BTreeMap<FileId, Durable>> {
+    let mut notes = BTreeMap::new();
     for incarnation in BTreeSet::from_iter(past.epochs.iter().map(|it| it.incarnation)) {
-        let notes = entries(&directory(journal, incarnation))?;
-        let notes =
-            notes.iter().filter(|it| it.name().ends_with(".done")).filter_map(|it| read_note(journal, it));
         let is_lost = |epoch| past.epochs.iter().any(|it| (it.incarnation, it.epoch) == (incarnation, epoch));
-        sizes.extend(notes.filter(|it| is_lost(it.1)).map(|(file, _, size_bytes)| (file, size_bytes)));
+        for entry in
+            entries(&directory(journal, incarnation))?.iter().filter(|it| it.name().ends_with(".done"))
+        {
+            notes.extend(
+                Durable::read(journal, &entry.path)?.filter(|it| is_lost(it.epoch)).map(|it| (it.file, it)),
+            );
+        }
     }
-    Ok(sizes)
+    Ok(notes)
 }
 
-/// A file that the job has written, and that none of its processes has open.
-struct Closed {
+/// A file that the job has written.
+#[derive(Default)]
+struct Written {
     epoch: Epoch,
-    /// As each process has left it in that epoch.
+    /// As each process has left it in that epoch, and what they have appended then.
     left: Vec<Stamp>,
+    runs: Vec<Run>,
     paths: BTreeSet<PathBuf>,
-    is_log: bool,
+    is_overwritten: bool,
+    is_open: bool,
 }
 
-impl Closed {
+impl Written {
     fn all(journal: &Journal, incarnation: Incarnation) -> io::Result<BTreeMap<FileId, Self>> {
-        let (mut files, mut is_open) = (BTreeMap::<_, Self>::new(), BTreeMap::new());
+        let (mut files, mut last_sessions) = (BTreeMap::<_, Self>::new(), BTreeMap::new());
         let mut paths = BTreeMap::<_, BTreeSet<_>>::new();
         for records in
             journal.epochs_from(journal.floor()?)?.iter().filter(|it| it.incarnation == incarnation)
@@ -100,20 +199,21 @@ impl Closed {
                 for note in notes {
                     match note {
                         Note::Session(it) => {
-                            is_open.insert((it.file, writer), it.left.is_none());
-                            let Some(left) = it.left.filter(|_| !it.is_unwritten) else { continue };
-                            let new = || Self {
-                                epoch: records.epoch,
-                                left: Vec::new(),
-                                paths: BTreeSet::new(),
-                                is_log: true,
-                            };
+                            last_sessions.insert((it.file, writer), it);
+                            if it.is_unwritten {
+                                continue;
+                            }
+                            let new = || Self { epoch: records.epoch, ..Self::default() };
                             let file = files.entry(it.file).or_insert_with(new);
                             if file.epoch < records.epoch {
                                 *file = new();
                             }
-                            file.left.push(left);
-                            file.is_log &= it.only_appends;
+                            file.left.extend(it.left);
+                            file.is_overwritten |= !it.only_appends;
+                        }
+                        Note::Run(run) if !run.range.is_empty() => {
+                            let file = files.get_mut(&run.file).filter(|it| it.epoch == records.epoch);
+                            file.into_iter().for_each(|it| it.runs.push(run.clone()));
                         }
                         Note::Touched { path, file: Some(file), .. } => {
                             paths.entry(file).or_default().insert(path.to_path_buf());
@@ -123,75 +223,132 @@ impl Closed {
                 }
             }
         }
-        is_open.iter().filter(|it| *it.1).for_each(|((file, _), _)| drop(files.remove(file)));
+        for session in last_sessions.values().filter(|it| it.left.is_none()) {
+            let Some(file) = files.get_mut(&session.file) else { continue };
+            (file.is_open, file.is_overwritten) = (true, file.is_overwritten || !session.only_appends);
+        }
         files.iter_mut().for_each(|(id, it)| it.paths = paths.remove(id).unwrap_or_default());
         Ok(files)
     }
 
-    /// With the size that it has to keep. None unless it is on a local disk, as the job has left it.
-    fn find(&self, file: FileId) -> Option<(Inode, u64)> {
+    /// None unless it is on a local disk, and open or as the job has left it.
+    fn find(&self, file: FileId) -> Option<(Inode, Status)> {
         let inode = self.paths.iter().find_map(|path| Inode::open(path).ok()?.filter(|it| it.id == file))?;
         let now = inode.status().ok().filter(|it| it.is_regular() && it.size_bytes() > 0)?;
-        let is_due = !inode.file_system.is_remote() && self.left.iter().any(|it| it.matches(now.into()));
+        let is_the_jobs = match self.is_open {
+            true => self.is_overwritten || !self.runs.is_empty(),
+            false => self.left.iter().any(|it| it.matches(now.into())),
+        };
+        (is_the_jobs && !inode.file_system.is_remote()).then_some((inode, now))
+    }
+
+    /// What a sync would make durable.
+    fn describe(&self, inode: &Inode, size_bytes: u64) -> io::Result<Durable> {
         // Another job's rollback takes its own lines out of a log.
-        is_due.then(|| (inode, if self.is_log { 1 } else { now.size_bytes() }))
+        let mut note = Durable {
+            file: inode.id,
+            epoch: self.epoch,
+            size_bytes: 1,
+            blocks: Vec::new(),
+            runs: Vec::new(),
+        };
+        let file = disk::open_unseen(&inode.magic_link())?;
+        if !self.is_overwritten {
+            let first = self.runs.iter().min_by_key(|it| it.range.start);
+            let last = self.runs.iter().max_by_key(|it| it.range.start);
+            note.runs.extend(first.into_iter().chain(last).cloned());
+            note.runs.dedup_by(|later, earlier| later.range.start < earlier.range.end);
+            note.runs.iter_mut().for_each(|it| it.pending_bytes = 0);
+            // Processes that share a descriptor can note wrong runs.
+            if note.is_gone_from(inode)? {
+                note.runs.clear();
+            }
+            return Ok(note);
+        }
+        note.size_bytes = size_bytes;
+        let last = (size_bytes / CELL_BYTES).saturating_sub(1) * CELL_BYTES;
+        // Other file systems may store zeros as a hole. On these, zeros that have only been read can pass for data.
+        for block in BTreeSet::from([0, last]).into_iter().filter(|_| inode.file_system.orders_metadata()) {
+            let mut start = [0; 512];
+            read_or_zeros(&file, &mut start, block)?;
+            note.blocks.extend((start != [0; 512]).then_some(block));
+        }
+        Ok(note)
     }
 }
 
-/// Syncs and notes the files that have been closed since the last call. `permit` is asked before each.
-pub fn note_closed(
+/// Syncs and notes the files that have grown since the last call. `permit` is asked before each.
+pub fn note_written(
     journal: &Journal,
     incarnation: Incarnation,
     permit: &dyn Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     let directory = directory(journal, incarnation);
-    let closed = if journal.is_remote()? { return Ok(()) } else { Closed::all(journal, incarnation)? };
-    if !closed.is_empty() {
+    let written = if journal.is_remote()? { return Ok(()) } else { Written::all(journal, incarnation)? };
+    if !written.is_empty() {
         permit().and_then(|()| make_directory(&directory))?;
     }
     // Several nodes of one machine share a journal.
     let Some(lock) = unless_absent(File::open(&directory))? else { return Ok(()) };
     rustix::fs::flock(&lock, FlockOperation::NonBlockingLockExclusive)?;
+    if unless_absent(Status::at(&directory.join(SYNCING)))?.is_some() {
+        return Err(io::Error::from_raw_os_error(libc::EIO));
+    }
     let anchor = |file: FileId, kind| Anchor::private(&directory.join(format!("{file}.{kind}")));
-    let (floor, mut noted) = (journal.floor()?, BTreeSet::new());
+    let (floor, mut noted) = (journal.floor()?, BTreeMap::new());
     for entry in entries(&directory)? {
-        match read_note(journal, &entry).filter(|it| entry.name().ends_with(".done") && it.1 >= floor) {
-            Some(note) => _ = noted.insert(note),
+        let note = Durable::read(journal, &entry.path)?;
+        match note.filter(|it| entry.name().ends_with(".done") && it.epoch >= floor) {
+            Some(note) => _ = noted.insert(note.file, note),
             None => remove(&entry.path, &lock)?,
         }
     }
-    let mut pending = BTreeMap::new();
-    for (file, it) in &closed {
-        let note = it.find(*file).map(|(_, size_bytes)| (*file, it.epoch, size_bytes));
-        if let Some(note) = note.filter(|it| !noted.contains(it)) {
-            let target = cobs::encode_vec(&encode(&journal.key, "synced", &note));
-            permit().and_then(|()| {
-                Ok(rustix::fs::symlink(OsStr::from_bytes(&target), &*anchor(*file, "pending")?)?)
-            })?;
-            pending.insert(*file, note.2);
+    let mut pending = Vec::new();
+    for (file, it) in &written {
+        let Some((inode, now)) = it.find(*file) else { continue };
+        let old = noted.get(file).filter(|old| old.epoch == it.epoch);
+        if old
+            .is_some_and(|old| it.is_overwritten && old.runs.is_empty() && old.size_bytes == now.size_bytes())
+        {
+            continue;
+        }
+        // The job may have made it unreadable.
+        let Ok(note) = it.describe(&inode, now.size_bytes()) else { continue };
+        let target = note.encode(journal);
+        let is_same = old.is_some_and(|old| old.encode(journal) == target);
+        // A note that no longer holds is the evidence.
+        if !is_same && noted.get(file).is_none_or(|old| matches!(old.is_gone_from(&inode), Ok(false))) {
+            permit()?;
+            rustix::fs::symlink(OsStr::from_bytes(&target), &*anchor(*file, "pending")?)?;
+            pending.push(note);
         }
     }
     if pending.is_empty() {
         return Ok(());
     }
-    let closed = Closed::all(journal, incarnation)?;
-    let open = |(file, size_bytes): (&FileId, &u64)| {
-        let (inode, _) = closed.get(file)?.find(*file).filter(|it| it.1 == *size_bytes)?;
-        Some((*file, inode))
+    let is_quiet = Erasing::lock(journal, incarnation, FlockOperation::NonBlockingLockExclusive).is_ok();
+    let written = Written::all(journal, incarnation)?;
+    let open = |note: &Durable| {
+        let it = written.get(&note.file).filter(|it| is_quiet || !it.is_open)?;
+        let (inode, _) = it.find(note.file).filter(|_| note.runs.is_empty() || !it.is_overwritten)?;
+        matches!(note.is_gone_from(&inode), Ok(false)).then_some(inode)
     };
     // Then one commit of the file system serves them all.
-    pending.iter().filter_map(open).for_each(|(_, it)| crate::receipts::log::start_writing(&it.magic_link()));
-    for (file, inode) in pending.iter().filter_map(open) {
-        let Ok(opened) = File::open(inode.magic_link()) else { continue };
+    pending.iter().filter_map(open).for_each(|it| crate::receipts::log::start_writing(&it.magic_link()));
+    for inode in pending.iter().filter_map(open) {
+        let Ok(opened) = disk::open_unseen(&inode.magic_link()) else { continue };
         permit()?;
-        let mut failures = FAILURES.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Err(error) = opened.sync_data() {
-            failures.insert(directory, error.raw_os_error().unwrap_or(libc::EIO));
-            return Err(error);
-        }
-        unless_absent(fs::rename(&*anchor(file, "pending")?, &*anchor(file, "done")?))?;
+        sync_marked(&directory, inode.id, || opened.sync_data())?;
+        unless_absent(fs::rename(&*anchor(inode.id, "pending")?, &*anchor(inode.id, "done")?))?;
     }
     disk::sync(&directory).and_then(|()| disk::sync(disk::parent(&directory)))
+}
+
+/// The mark comes first, since a disk that has failed may take none.
+fn sync_marked(directory: &Path, file: FileId, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let mark = Anchor::private(&directory.join(SYNCING))?;
+    rustix::fs::symlink(file.to_string(), &*mark)?;
+    sync().and_then(|()| fs::remove_file(&*mark))
 }
 
 /// A `void` stays until the rename that has made it is durable.
@@ -200,4 +357,31 @@ fn remove(note: &Path, directory: &File) -> io::Result<()> {
         directory.sync_all()?;
     }
     unless_absent(fs::remove_file(&*Anchor::private(note)?)).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commit_waits_for_another_agents_sync_and_shares_its_error() {
+        for fails in [false, true] {
+            let place = tempfile::tempdir().unwrap();
+            let journal = Journal::at(&place.path().join("journal"), cutline_protocol::Secret([1; 32]));
+            let directory = directory(&journal, Incarnation(1));
+            journal.begin(Incarnation(1)).and_then(|()| make_directory(&directory)).unwrap();
+            let lock = File::open(&directory).unwrap();
+            lock.lock().unwrap();
+            std::thread::scope(|scope| {
+                let mut commit = None;
+                let outcome = sync_marked(&directory, FileId(1), || {
+                    assert!(!has_failed(&journal, Incarnation(1)).unwrap());
+                    commit = Some(scope.spawn(|| check_failures(&journal, Incarnation(1))));
+                    if fails { Err(Errno::IO.into()) } else { Ok(()) }
+                });
+                drop(lock);
+                assert_eq!((outcome.is_err(), commit.unwrap().join().unwrap().is_err()), (fails, fails));
+            });
+        }
+    }
 }

@@ -489,6 +489,48 @@ fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
     }
 }
 
+/// B4. The script comes at any step at which the file still has its name, and the attempt goes on or ends at the next.
+#[test]
+fn a_file_that_is_emptied_or_replaced_during_a_rollback_stops_the_run() {
+    for (is_replaced, later_steps) in [false, true].into_iter().flat_map(|it| [1, 2, 1000].map(|by| (it, by)))
+    {
+        for step in 0.. {
+            let mut job = Job::new();
+            job.journal = job.journal.stopping_if_taken(true);
+            let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("done"));
+            let directory = Inode::open(&job.work).unwrap().unwrap();
+            recorder.record_name(&directory, "done".as_ref()).unwrap();
+            let done = File::create(&path).unwrap();
+            let file = Inode::new(done.as_fd()).unwrap();
+            recorder.note_created(file.id, file.fd, false).unwrap();
+            recorder.begin_change(file.id, file.fd, false).unwrap();
+            recorder.after_filling(&directory, "done".as_ref(), None).unwrap();
+            (&done).write_all(b"the model's").unwrap();
+            recorder.end_change(file.id, file.fd).unwrap();
+            drop(recorder);
+
+            let (count, is_taken) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let first = job.roll_back(2, || {
+                if count.replace(count.get() + 1) == step && path.exists() {
+                    is_replaced.then(|| fs::remove_file(&path).unwrap());
+                    is_taken.set(fs::write(&path, "").is_ok());
+                }
+                count.get() <= step + later_steps
+            });
+            if !is_taken.get() {
+                assert!(step > 0);
+                break;
+            }
+            assert!(first.is_err(), "{is_replaced}, step {step}");
+            let second = job.roll_back(3, || true);
+            assert!(
+                matches!(second, Err(RollbackError::Taken(_))),
+                "{is_replaced} {later_steps} {step}: {second:?}"
+            );
+        }
+    }
+}
+
 /// B4. The rollback removes the directory, or moves it out of the way of a file of the snapshot.
 #[test]
 fn nor_does_the_interrupted_removal_of_a_directory() {

@@ -1,4 +1,4 @@
-//! The thread that syncs the files that the job has closed, so that no rank waits for that: see [`synced`].
+//! The thread that syncs the files that the job writes, so that no rank waits for that: see [`synced`].
 
 use super::roster::Roster;
 use cutline_protocol::RunFailure;
@@ -7,7 +7,7 @@ use std::io;
 use std::sync::{Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
-/// It decides nothing. It gathers the closes into groups, and most scratch files are gone by then.
+/// It decides nothing. It gathers the writes into groups, and most scratch files are gone by then.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 /// The disk is the job's for nine parts in ten of the time, but the kernel would write the files by then anyway.
 const PAUSE_MAX: Duration = Duration::from_secs(30);
@@ -34,12 +34,14 @@ pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
             };
             for journal in journals.iter().filter(|_| has_ranks) {
                 // After any error but that of a sync, the next round tries again.
-                let outcome = synced::note_closed(journal, incarnation, &permit);
-                if let Err(error) = outcome.or_else(|_| synced::check_failures(journal, incarnation)) {
+                if let Err(error) = synced::note_written(journal, incarnation, &permit)
+                    && synced::has_failed(journal, incarnation).is_ok_and(|it| it)
+                {
+                    let error = format!("an output could not be written to its disk: {error}");
                     with_roster(&mut |it| {
                         let is_current = it.incarnation == incarnation;
                         is_current
-                            .then(|| it.objection = Some(RunFailure::Interrupted(error.to_string())))
+                            .then(|| it.objection = Some(RunFailure::Interrupted(error.clone())))
                             .is_some()
                     });
                 }

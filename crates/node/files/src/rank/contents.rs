@@ -135,7 +135,7 @@ fn erase(
     range: &Range<u64>,
     call: &impl Fn() -> isize,
 ) -> Result<isize, Stall> {
-    let erased = receipts::changing(subject, fd, |file| recorder.expect_erasure(file, range))?;
+    let (erased, _erasing) = receipts::changing(subject, fd, |file| recorder.expect_erasure(file, range))?;
     let result = super::gates::change_inode(fd, subject, call);
     let has_filled =
         || range.end == u64::MAX && !Status::cached(fd).is_ok_and(|it| it.size_bytes() <= range.start);

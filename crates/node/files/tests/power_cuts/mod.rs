@@ -484,3 +484,37 @@ fn a_file_that_is_emptied_after_the_agent_has_synced_it_stops_the_restore_after_
         }
     }
 }
+
+/// B4. The file is still open, has grown again, or is a log that keeps some of its lines.
+#[test]
+fn so_does_one_that_the_job_goes_on_writing() {
+    let block = "x".repeat(600);
+    for (writes, left_bytes, then) in [
+        (vec!["open output".to_owned(), "write result".into()], 0, "write more-than-before".to_owned()),
+        (vec!["open output".into(), "write result".into()], 3, String::new()),
+        (vec![format!("patch output 0 {block}")], 0, format!("patch output 8192 {block}")),
+    ] {
+        for has_script in [false, true] {
+            let stage = Stage::with_inputs(0);
+            let mut node = stage.sharing_node();
+            let mut rank = node.start(1, Epoch(0)).remove(0);
+            writes.iter().for_each(|it| drop(rank.ask(it)));
+            let deadline = std::time::Instant::now() + Duration::from_secs(60);
+            while !stage.journal_paths().iter().any(|it| it.extension().is_some_and(|it| it == "done")) {
+                assert!(std::time::Instant::now() < deadline, "the agent has noted nothing");
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            if has_script {
+                let file = fs::File::options().write(true).open(stage.path("output")).unwrap();
+                file.set_len(left_bytes).unwrap();
+            }
+            (!then.is_empty()).then(|| rank.ask(&then));
+            drop(rank);
+            stage.lose_power(Duration::from_secs(30), true);
+            match node.rewind(Epoch(0)) {
+                Err(RollbackError::Taken(_)) => assert!(has_script, "{then}"),
+                outcome => assert!(outcome.is_ok() && !has_script, "{left_bytes} {then}: {outcome:?}"),
+            }
+        }
+    }
+}

@@ -585,6 +585,10 @@ impl Recorder {
         {
             self.output.writer.confirm_gate()?;
         }
+        if !is_append && self.open_outputs.get(&file) != Some(&false) && !self.output.file_system.is_remote()
+        {
+            crate::synced::take_back_lines(&self.output.journal, self.output.records.incarnation, file)?;
+        }
         *self.open_outputs.entry(file).or_insert(is_append) &= is_append;
         self.note_records()?;
         self.output.settle()

@@ -10,6 +10,7 @@ use crate::identity::{FileId, Inode, Status};
 use crate::receipts::checksum::{CELL_BYTES, Checksum, of_cells, shares};
 use crate::receipts::log::Log;
 use crate::receipts::{Bytes, Change, How, Receipt, baseline};
+use crate::synced::Erasing;
 use cutline_protocol::Block;
 use rangemap::RangeSet;
 use rustix::fd::{AsFd, BorrowedFd};
@@ -96,15 +97,17 @@ impl Recorder {
     }
 
     /// Comes before a truncation, or the punching of a hole. Returns the bytes that are unknown if the call does otherwise.
-    pub fn expect_erasure(&mut self, to: Changing, range: &Range<u64>) -> io::Result<Range<u64>> {
+    /// Keep the second value until the call has returned.
+    pub fn expect_erasure(
+        &mut self,
+        to: Changing,
+        range: &Range<u64>,
+    ) -> io::Result<(Range<u64>, Option<Erasing>)> {
+        let (incarnation, mut erasing) = (self.output.records.incarnation, None);
         if !self.output.file_system.is_remote() {
             let is_ordered = self.output.due_for(&Inode::new(to.fd)?) == Due::Never;
-            crate::synced::take_back(
-                &self.output.journal,
-                self.output.records.incarnation,
-                to.file,
-                is_ordered,
-            )?;
+            erasing = Some(Erasing::begin(&self.output.journal, incarnation)?);
+            crate::synced::take_back(&self.output.journal, incarnation, to.file, is_ordered)?;
         }
         let (is_checked, is_alone) = self.check_of(to.file)?;
         let size_bytes = if is_checked { Status::of(to.fd) } else { Status::cached(to.fd) }?.size_bytes();
@@ -117,7 +120,8 @@ impl Recorder {
             self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
         }
         let is_summed = is_checked || (end == erased.end && to.is_only_thread);
-        self.log(to.file, Change::Erase { range: range.clone(), is_summed, is_alone }).map(|()| erased)
+        self.log(to.file, Change::Erase { range: range.clone(), is_summed, is_alone })
+            .map(|()| (erased, erasing))
     }
 
     /// For bytes that no checksum can be had of: before they are mapped, or after a call has not done as expected.

@@ -97,12 +97,20 @@ pub(super) fn delete(names: &Names, name: &Name, file: FileId) -> io::Result<boo
     }
     let permit = || (names.permit)().map_err(io::Error::other);
     let (inside, beside) = hidden(&names.past, name);
+    let (inode, surveyed) =
+        (Inode::expect(&from, file)?, names.tree.occupants.get(name).filter(|it| it.id == file));
     let hide = || {
         permit()?;
         let mut to = (Anchor::private(&inside)?, inside);
         if fs::rename(&*from, &*to.0).is_err() {
             to = (names.tree.anchor(&beside)?, names.tree.path_of(&beside));
-            fs::rename(&*from, &*to.0)?;
+            match fs::rename(&*from, &*to.0) {
+                // This may be what makes room. If the attempt ends before the claim is withdrawn, the next one stops.
+                Err(error) if is_full(&error) && !inode.glance.is_directory() => {
+                    return Inode::expect(&from, file).and_then(|_| fs::remove_file(&*from)).map(|()| None);
+                }
+                result => result?,
+            }
         }
         if Inode::open(&to.0)?.is_none_or(|it| it.id != file) {
             if unless_absent(Status::at(&from))?.is_none() {
@@ -111,14 +119,31 @@ pub(super) fn delete(names: &Names, name: &Name, file: FileId) -> io::Result<boo
             return Err(io::Error::other("another program has just replaced it"));
         }
         // A network client may have older bytes in its cache.
-        Status::fresh(&to.1).and_then(|_| permit()).map(|()| to)
+        Status::fresh(&to.1).and_then(|_| permit()).map(|()| Some(to))
     };
-    let (at, hidden) = Tails::keep_edits_around(names.tails.as_ref(), (file, &path), hide)?;
-    // Another program has put it there since the rollback began.
-    if !is_temporary(name) && names.tree.occupants.get(name).is_none_or(|it| it.id != file) {
-        names.tails.iter().try_for_each(|it| it.keep_unexamined(&Inode::expect(&at, file)?, &path))?;
+    let hidden = Tails::keep_edits_around(names.tails.as_ref(), (file, &path), hide)?;
+    match surveyed {
+        // Another program has put it there since the rollback began.
+        None if !is_temporary(name) => {
+            names.tails.iter().try_for_each(|it| it.keep_unexamined(&inode, &path))?
+        }
+        Some(then) if then.status.is_regular() => {
+            let is_cut = inode.status()?.size_bytes() < then.status.size_bytes()
+                || names.tails.as_ref().is_some_and(|it| it.has_other_lines(file));
+            if is_cut && !Claims::being_repaired(&names.past)?.contains(&file) {
+                names.claims.note_taken(name, &path)?;
+            }
+        }
+        _ => {}
     }
+    // A network client would give a file that is still open yet another name.
+    drop(inode);
+    let Some((at, hidden)) = hidden else { return withdraw(&names.claims, name, &path).map(|()| true) };
     withdraw(&names.claims, name, &hidden).and_then(|()| unlink(&at, || names.tree.anchor(name)))
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The file that had `name` is at `now`.

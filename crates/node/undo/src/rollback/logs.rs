@@ -92,7 +92,7 @@ pub(super) fn judge_by_contents(
 }
 
 /// Whether one of `runs` is nowhere in the log. Other jobs' rollbacks move them only towards its start.
-pub(super) fn lacks_a_run(log: &File, runs: &[&Run], size_bytes: u64) -> io::Result<bool> {
+pub(crate) fn lacks_a_run(log: &File, runs: &[&Run], size_bytes: u64) -> io::Result<bool> {
     let mut free = crate::bytes::ranges(0..size_bytes);
     let mut latest_first = runs.to_vec();
     latest_first.sort_by_key(|it| std::cmp::Reverse(it.range.start));

@@ -43,6 +43,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use verdict::Verdict;
 
+pub(crate) use logs::lacks_a_run;
+
 /// What it means if a file of the snapshot has disappeared from the disk, and the journal cannot bring it back.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Missing {

@@ -213,8 +213,11 @@ impl<'a> Names<'a> {
     /// Likewise for a name that is about to be cleared.
     pub(super) fn expected_occupant(&mut self, name: &Name) -> Result<Option<Occupant>, RollbackError> {
         let occupant = self.occupant(name)?;
-        if self.expected.remove(name) && occupant.is_none() {
-            self.missed.insert(self.tree.path_of(name));
+        let surveyed = self.tree.occupants.get(name).map(|it| it.id);
+        if self.expected.remove(name) && occupant.is_none_or(|it| Some(it.id) != surveyed) {
+            let path = self.tree.path_of(name);
+            self.claims.note_taken(name, &path).map_err(RollbackError::at(&path))?;
+            self.missed.insert(path);
         }
         Ok(occupant)
     }

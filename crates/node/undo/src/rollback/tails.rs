@@ -21,7 +21,7 @@ use crate::tree::Tree;
 use crate::unproved::Copier;
 use rangemap::RangeSet;
 use rustix::fs::{Mode, OFlags};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
@@ -52,6 +52,7 @@ struct Examined {
     /// Its size when it was looked at.
     end: u64,
     seen: RefCell<Seen>,
+    is_edited: Cell<bool>,
 }
 
 impl Examined {
@@ -109,6 +110,11 @@ impl Tails {
         let hidden = hide()?;
         rest.keep_edits(&whole, false).and_then(|()| rest.copy_more()).and_then(|_| rest.copier.sync())?;
         Ok(hidden)
+    }
+
+    /// Whether other lines have been found in the place of those that a log had. No append does that.
+    pub(super) fn has_other_lines(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|it| it.is_log && it.is_edited.get())
     }
 
     /// Copies all of a file that has been at `path`, unless [`keep`] has seen it.
@@ -196,6 +202,7 @@ impl<'a> Rest<'a> {
     /// Comes right before `range` is destroyed.
     pub(super) fn keep_edits(&self, range: &Range<u64>, is_destroyed: bool) -> io::Result<()> {
         self.file.seen.borrow_mut().keep_edits(&self.log, (range, is_destroyed), |seen, parts| {
+            self.file.is_edited.set(true);
             let read = |buffer: &mut [u8], offset| seen.read(&self.log, buffer, offset);
             let copy =
                 |it: &Range<u64>| self.copier.copy((&self.file.path, &read), std::slice::from_ref(it), false);
@@ -292,6 +299,7 @@ pub(super) fn keep(
             restored_bytes: size_at_cut,
             end: now.size_bytes().max(size_at_cut),
             seen: RefCell::default(),
+            is_edited: Cell::default(),
         };
         if let Verdict::Shared { theirs, doubtful, judged } = verdict(it.id) {
             let saved = super::files::theirs_path(past, id);
@@ -345,6 +353,7 @@ pub(super) fn keep_from_hidden(
         restored_bytes: if id == inode.id || base.is_some() { size_at_cut } else { 0 },
         end: now.size_bytes().max(size_at_cut),
         seen: RefCell::default(),
+        is_edited: Cell::default(),
     };
     file.destroyed.extend(past.extents.get(&id).into_iter().flatten().map(|(_, it)| it.range.clone()));
     if file.destroyed.is_empty() {

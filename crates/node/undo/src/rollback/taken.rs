@@ -5,6 +5,7 @@ use super::notice::Notice;
 use super::ownership::Ownership;
 use crate::RollbackError;
 use crate::disk::parent;
+use crate::identity::Inode;
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::receipts::{Account, log};
@@ -12,7 +13,7 @@ use crate::record::Entry;
 use crate::records::Records;
 use crate::taken::claims::Claims;
 use crate::taken::{Redone, Survey, TakenFiles, awaited};
-use crate::tree::Occupant;
+use crate::tree::Tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{
     self,
@@ -27,8 +28,9 @@ pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), R
             return Ok(BTreeSet::new());
         }
         let past = Past::read(journal, epochs.to_vec(), &["name", "location", "inode"])?;
-        let survey = Survey::of_lost_work(journal, &past, &super::deletion::find(&past)?)?;
-        Ok(&survey.taken() | &drained(journal, &past, &survey, &Ownership::read(journal, &past)?)?)
+        let tree = super::deletion::find(&past)?;
+        let survey = Survey::of_lost_work(journal, &past, &tree)?;
+        Ok(&survey.taken() | &drained(journal, (&past, &tree), &survey, &Ownership::read(journal, &past)?)?)
     };
     // A missing record could be an excuse, and has a message of its own.
     check(journal, &survey().map_err(RollbackError::at::<io::Error>(&journal.directory))?)
@@ -38,7 +40,7 @@ pub(super) fn check_first(journal: &Journal, epochs: &[Records]) -> Result<(), R
 /// The names from which another program has taken the bytes, and left the file.
 fn drained(
     journal: &Journal,
-    past: &Past,
+    (past, tree): (&Past, &Tree),
     survey: &Survey,
     ownership: &Ownership,
 ) -> io::Result<BTreeSet<PathBuf>> {
@@ -46,24 +48,25 @@ fn drained(
     let mut receipts = BTreeMap::from_iter(files.map(|it| (it, Account::default())));
     log::read_into(&mut receipts, &past.epochs, &past.successors)?;
     let mut paths = BTreeSet::new();
-    let (repaired, synced) = (Claims::being_repaired(past)?, crate::synced::sizes(journal, past)?);
-    for output in survey.0.values().filter(|it| !it.is_restored) {
+    let (repaired, synced) = (Claims::being_repaired(past)?, crate::synced::notes(journal, past)?);
+    for (name, output) in survey.0.iter().filter(|it| !it.1.is_restored) {
+        let path = tree.hidden.get(name).map_or(&output.path, |it| &it.0);
         if output.occupant.is_some_and(|it| repaired.contains(&it)) {
             continue;
         }
         for file in output.files.iter().chain(output.occupant.iter().filter(|it| !output.files.contains(it)))
         {
-            paths.extend(ownership.was_drained(*file, &output.path)?.then(|| output.path.clone()));
+            paths.extend(ownership.was_drained(*file, path)?.then(|| output.path.clone()));
         }
         let Some(file) = output.occupant else { continue };
-        if let Some(size_bytes) = synced.get(&file)
-            && let Ok(Some(now)) = Occupant::at(&output.path)
-            && now.id == file
-            && now.status.size_bytes() < *size_bytes
-        {
-            paths.insert(output.path.clone());
-        }
-        match ownership.was_cut_short(file, &output.path, &receipts[&file]) {
+        let is_short = || {
+            let lacks_synced = match (synced.get(&file), Inode::open(path)) {
+                (Some(note), Ok(Some(inode))) if inode.id == file => note.is_gone_from(&inode)?,
+                _ => false,
+            };
+            io::Result::Ok(lacks_synced || ownership.was_cut_short(file, path, &receipts[&file])?)
+        };
+        match is_short() {
             // The job has made it unreadable, or it has just gone, which the rollback will find.
             Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {}
             is_short => paths.extend(is_short?.then(|| output.path.clone())),
@@ -119,7 +122,8 @@ pub(super) fn list_lost_work(
     if journal.stops_if_taken {
         note_missed(
             journal,
-            &(&survey.taken() | &drained(journal, &names.past, &survey, ownership).map_err(&failed)?),
+            &(&survey.taken()
+                | &drained(journal, (&names.past, &names.tree), &survey, ownership).map_err(&failed)?),
         )?;
     }
     let mut counts = BTreeMap::<PathBuf, usize>::new();
@@ -140,7 +144,7 @@ pub(super) fn list_lost_work(
     let is_old = |directory| names.is_wanted(directory);
     awaited::list(&names.own, &survey, |name| names.past.entry(name) == Some(Entry::Absent), is_old)
         .map_err(&failed)?;
-    names.claims = Claims::begin(&names.past, &names.tree).map_err(failed)?;
+    names.claims = Claims::begin(journal, &names.past, &names.tree).map_err(failed)?;
     Ok(())
 }
 

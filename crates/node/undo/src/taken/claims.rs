@@ -89,17 +89,25 @@ pub(crate) struct Claims {
     names: BTreeMap<FileId, Vec<Name>>,
     /// The names whose changes become durable in order with those of the journal.
     ordered: BTreeSet<Name>,
+    /// None unless a taken file stops the run.
+    journal: Option<Journal>,
 }
 
 impl Claims {
     /// Comes before the rollback changes anything.
-    pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
+    pub(crate) fn begin(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<Self> {
         let mut changed = BTreeSet::new();
         for records in &past.epochs {
             records.create(&begun_key(), &())?;
             changed.extend([records.shard(&begun_key()), records.directory.clone()]);
         }
-        disk::sync_all(&changed, &mut Default::default()).and_then(|()| Self::read(past, tree))
+        disk::sync_all(&changed, &mut Default::default())?;
+        Ok(Self { journal: journal.stops_if_taken.then(|| journal.clone()), ..Self::read(past, tree)? })
+    }
+
+    /// For a file that has been taken from `name` since the survey. It comes before the claim is withdrawn.
+    pub(crate) fn note_taken(&self, name: &Name, path: &Path) -> io::Result<()> {
+        self.journal.iter().filter(|_| self.has(name)).try_for_each(|it| it.note_taken(path))
     }
 
     pub(crate) fn read(past: &Past, tree: &Tree) -> io::Result<Self> {
