@@ -64,7 +64,7 @@ impl FileManager {
         std::thread::spawn(|| send_heartbeats(watched, journals));
         if places.stops_if_taken {
             let journals = super::outputs::journals(&layout).map(|(_, it)| it);
-            super::closed_files::start(Arc::downgrade(&roster), journals.collect());
+            super::output_syncer::start(Arc::downgrade(&roster), journals.collect());
         }
         super::copier::start(Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         Self {

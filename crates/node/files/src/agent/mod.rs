@@ -15,14 +15,13 @@
 //! - `input_pins` keeps open inputs reachable when somebody replaces them, and `copier` copies large outputs
 //!   so that they need no pins. `watch_poller` looks after the files that the job makes again after a rollback.
 //! - `made_again` keeps a copy of each of those, and `taken` looks for files that scripts have taken too early.
-//! - `closed_files` syncs outputs in the background, so that a power cut hides no script that empties them.
+//! - `output_syncer` syncs outputs in the background, so that a power cut hides no script that empties them.
 //! - `lease_timer` stops a rollback, a poller or a copy whose lease has ended, and `gate_pass` makes later rollbacks wait
 //!   for it. `fencing` does that waiting, for the agents and the ranks of earlier incarnations.
 
 mod backups;
 mod carried;
 mod chunks;
-mod closed_files;
 mod copier;
 mod disk;
 mod earlier_runs;
@@ -38,6 +37,7 @@ mod lease_timer;
 mod made_again;
 mod manifest;
 mod originals;
+mod output_syncer;
 mod outputs;
 mod placing;
 mod queries;
