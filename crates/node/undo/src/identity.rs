@@ -151,6 +151,11 @@ impl FileSystem {
         [EXT4, XFS, OVERLAY].contains(&self.magic)
     }
 
+    /// Whether zeros that have been written stay data. Others may store them as a hole.
+    pub(crate) fn stores_zeros(self) -> bool {
+        self.orders_metadata() || self.magic == libc::TMPFS_MAGIC as u32
+    }
+
     /// Whether a client that was cut off sends its cached writes when it returns. Lustre and GPFS evict it instead.
     pub(crate) fn accepts_stale_writes(self) -> bool {
         self.is_remote() && ![LUSTRE, GPFS].contains(&self.magic)

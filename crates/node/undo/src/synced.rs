@@ -267,8 +267,8 @@ impl Written {
         }
         note.size_bytes = size_bytes;
         let last = (size_bytes / CELL_BYTES).saturating_sub(1) * CELL_BYTES;
-        // Other file systems may store zeros as a hole. On these, zeros that have only been read can pass for data.
-        for block in BTreeSet::from([0, last]).into_iter().filter(|_| inode.file_system.orders_metadata()) {
+        // Zeros that have only been read can pass for data.
+        for block in BTreeSet::from([0, last]).into_iter().filter(|_| inode.file_system.stores_zeros()) {
             let mut start = [0; 512];
             read_or_zeros(&file, &mut start, block)?;
             note.blocks.extend((start != [0; 512]).then_some(block));
