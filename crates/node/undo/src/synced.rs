@@ -5,6 +5,7 @@
 //! incarnation.3/synced/FILE.pending   the agent is about to sync the file
 //! incarnation.3/synced/FILE.done      this much of it is durable
 //! incarnation.3/synced/FILE.void      a process is taking that back
+//! incarnation.3/synced/FILE.gone      a process that came to do so has found the file shorter already
 //! incarnation.3/synced/syncing        a sync is under way, or has failed if nobody holds the directory's lock
 //! ```
 //!
@@ -21,7 +22,7 @@ use crate::past::Past;
 use crate::receipts::checksum::CELL_BYTES;
 use cutline_private::Anchor;
 use cutline_protocol::{Epoch, Incarnation, SyncFailed};
-use rustix::fd::OwnedFd;
+use rustix::fd::{BorrowedFd, OwnedFd};
 use rustix::fs::{FlockOperation, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -128,6 +129,24 @@ impl Erasing {
     }
 }
 
+/// Comes before [`take_back`], whose truncation would hide another program's. If a process of the job has shortened the
+/// file meanwhile, it has taken the note first.
+pub(crate) fn keep_if_short(
+    journal: &Journal,
+    incarnation: Incarnation,
+    (file, fd): (FileId, BorrowedFd),
+) -> io::Result<()> {
+    let directory = directory(journal, incarnation);
+    let [done, gone] = ["done", "gone"].map(|it| directory.join(format!("{file}.{it}")));
+    if let Some(note) = Durable::read(journal, &done)?
+        && Status::of(fd)?.size_bytes() < note.size_bytes
+        && unless_absent(rustix::fs::rename(&done, &gone))?.is_some()
+    {
+        disk::sync(&directory)?;
+    }
+    Ok(())
+}
+
 /// Comes after the job has opened a session in which it may write over the lines of a log.
 pub(crate) fn take_back_lines(journal: &Journal, incarnation: Incarnation, file: FileId) -> io::Result<()> {
     for kind in ["pending", "done", "void"] {
@@ -165,12 +184,15 @@ pub(crate) fn notes(journal: &Journal, past: &Past) -> io::Result<BTreeMap<FileI
     let mut notes = BTreeMap::new();
     for incarnation in BTreeSet::from_iter(past.epochs.iter().map(|it| it.incarnation)) {
         let is_lost = |epoch| past.epochs.iter().any(|it| (it.incarnation, it.epoch) == (incarnation, epoch));
-        for entry in
-            entries(&directory(journal, incarnation))?.iter().filter(|it| it.name().ends_with(".done"))
-        {
-            notes.extend(
-                Durable::read(journal, &entry.path)?.filter(|it| is_lost(it.epoch)).map(|it| (it.file, it)),
-            );
+        for entry in entries(&directory(journal, incarnation))? {
+            let Some(note) = Durable::read(journal, &entry.path)?.filter(|it| is_lost(it.epoch)) else {
+                continue;
+            };
+            if entry.name().ends_with(".gone") {
+                notes.insert(note.file, Durable { size_bytes: u64::MAX, ..note });
+            } else if entry.name().ends_with(".done") {
+                notes.entry(note.file).or_insert(note);
+            }
         }
     }
     Ok(notes)
@@ -298,9 +320,10 @@ pub fn note_written(
     let (floor, mut noted) = (journal.floor()?, BTreeMap::new());
     for entry in entries(&directory)? {
         let note = Durable::read(journal, &entry.path)?;
-        match note.filter(|it| entry.name().ends_with(".done") && it.epoch >= floor) {
-            Some(note) => _ = noted.insert(note.file, note),
-            None => remove(&entry.path, &lock)?,
+        match note.filter(|it| it.epoch >= floor) {
+            Some(note) if entry.name().ends_with(".done") => _ = noted.insert(note.file, note),
+            Some(_) if entry.name().ends_with(".gone") => {}
+            _ => remove(&entry.path, &lock)?,
         }
     }
     let mut pending = Vec::new();

@@ -492,6 +492,7 @@ fn so_does_one_that_the_job_goes_on_writing() {
     for (writes, left_bytes, then) in [
         (vec!["open output".to_owned(), "write result".into()], 0, "write more-than-before".to_owned()),
         (vec!["open output".into(), "write result".into()], 3, String::new()),
+        (vec!["patch output 0 result".into()], 0, "truncate output".into()),
         (vec![format!("patch output 0 {block}")], 0, format!("patch output 8192 {block}")),
     ] {
         for has_script in [false, true] {

@@ -107,6 +107,7 @@ impl Recorder {
         if !self.output.file_system.is_remote() {
             let is_ordered = self.output.due_for(&Inode::new(to.fd)?) == Due::Never;
             erasing = Some(Erasing::begin(&self.output.journal, incarnation)?);
+            crate::synced::keep_if_short(&self.output.journal, incarnation, (to.file, to.fd))?;
             crate::synced::take_back(&self.output.journal, incarnation, to.file, is_ordered)?;
         }
         let (is_checked, is_alone) = self.check_of(to.file)?;

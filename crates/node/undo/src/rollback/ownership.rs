@@ -376,7 +376,7 @@ impl Ownership {
     }
 
     /// When the power was cut, if the journal's disk or that of the file at `path` may have lost something by that.
-    fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
+    pub(super) fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
         for (mounts, last_alive_ns) in self.mounts.values().filter(|_| self.power_cut_ns.is_none()) {
             if !mounts.still_have(file)? && Inode::open(path)?.is_some_and(|it| !it.file_system.is_remote()) {
                 return Ok(*last_alive_ns);

@@ -61,7 +61,10 @@ fn drained(
         let Some(file) = output.occupant else { continue };
         let is_short = || {
             let lacks_synced = match (synced.get(&file), Inode::open(path)) {
-                (Some(note), Ok(Some(inode))) if inode.id == file => note.is_gone_from(&inode)?,
+                (Some(note), Ok(Some(inode))) if inode.id == file => {
+                    ownership.power_cut_ns_of(path, inode.status()?)?.is_some()
+                        && note.is_gone_from(&inode)?
+                }
                 _ => false,
             };
             io::Result::Ok(lacks_synced || ownership.was_cut_short(file, path, &receipts[&file])?)
