@@ -477,7 +477,7 @@ fn a_file_that_is_emptied_after_the_agent_has_synced_it_stops_the_restore_after_
             _ => {}
         }
         drop(rank);
-        stage.lose_power(Duration::from_secs(30), true);
+        stage.lose_power_after_sync(Duration::from_secs(30), true);
         match node.rewind(Epoch(0)) {
             Err(RollbackError::Taken(_)) => assert_eq!(emptier, "a script"),
             outcome => assert!(outcome.is_ok() && emptier != "a script", "{emptier}: {outcome:?}"),
@@ -511,7 +511,7 @@ fn so_does_one_that_the_job_goes_on_writing() {
             }
             (!then.is_empty()).then(|| rank.ask(&then));
             drop(rank);
-            stage.lose_power(Duration::from_secs(30), true);
+            stage.lose_power_after_sync(Duration::from_secs(30), true);
             match node.rewind(Epoch(0)) {
                 Err(RollbackError::Taken(_)) => assert!(has_script, "{then}"),
                 outcome => assert!(outcome.is_ok() && !has_script, "{left_bytes} {then}: {outcome:?}"),

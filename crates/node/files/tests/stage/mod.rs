@@ -237,6 +237,29 @@ impl Stage {
 
     /// Leaves the shared journal as a power cut that long `ago` would, which may have taken the processes' notes.
     pub(crate) fn lose_power(&self, ago: Duration, loses_notes: bool) {
+        self.forestall_syncs();
+        self.lose_power_after_sync(ago, loses_notes);
+    }
+
+    /// However slow the test has been, the agent has synced no output in the background, and never will.
+    fn forestall_syncs(&self) {
+        let is_incarnation =
+            |it: &PathBuf| it.file_stem().is_some_and(|it| it == "incarnation") && it.is_dir();
+        for directory in self.journal_paths().into_iter().filter(is_incarnation).map(|it| it.join("synced")) {
+            fs::create_dir_all(&directory).unwrap();
+            let lock = fs::File::open(&directory).unwrap();
+            if !directory.join("held").is_symlink() {
+                lock.lock().unwrap();
+                // The agent may go on until the test ends.
+                std::mem::forget(lock);
+                walk(&directory).iter().for_each(|it| fs::remove_file(it).unwrap());
+                symlink("by the test", directory.join("held")).unwrap();
+            }
+        }
+    }
+
+    /// Likewise, but what the agent has noted as synced stays so.
+    pub(crate) fn lose_power_after_sync(&self, ago: Duration, loses_notes: bool) {
         let then = (SystemTime::now() - ago).duration_since(SystemTime::UNIX_EPOCH).unwrap();
         let then = Timespec::try_from(then).unwrap();
         let times = Timestamps { last_access: then, last_modification: then };
@@ -254,6 +277,7 @@ impl Stage {
 
     /// Leaves the shared journal as it would be if only the disk of the files had lost its power, just now.
     pub(crate) fn remount_files(&self) {
+        self.forestall_syncs();
         for path in self.journal_paths().into_iter().filter(|it| it.ends_with("mounts")) {
             fs::remove_file(&path).and_then(|()| symlink("an earlier boot", &path)).unwrap();
         }
