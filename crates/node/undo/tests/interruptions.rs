@@ -453,7 +453,7 @@ fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
             let file = Inode::new(done.as_fd()).unwrap();
             recorder.note_created(file.id, file.fd, false).unwrap();
             recorder.begin_change(file.id, file.fd, false).unwrap();
-            recorder.after_filling(&directory, "done".as_ref(), None).unwrap();
+            recorder.after_filling(&directory, "done".as_ref(), &mut None).unwrap();
             (&done).write_all(b"the model's").unwrap();
             drop((recorder, done));
 
@@ -504,7 +504,7 @@ fn a_file_that_is_emptied_or_replaced_during_a_rollback_stops_the_run() {
             let file = Inode::new(done.as_fd()).unwrap();
             recorder.note_created(file.id, file.fd, false).unwrap();
             recorder.begin_change(file.id, file.fd, false).unwrap();
-            recorder.after_filling(&directory, "done".as_ref(), None).unwrap();
+            recorder.after_filling(&directory, "done".as_ref(), &mut None).unwrap();
             (&done).write_all(b"the model's").unwrap();
             recorder.end_change(file.id, file.fd).unwrap();
             drop(recorder);
@@ -543,7 +543,7 @@ fn nor_does_the_interrupted_removal_of_a_directory() {
             recorder.record_name(&directory, name.as_ref()).unwrap();
             (name == "log").then(|| fs::remove_file(&path).unwrap());
             fs::create_dir(&path).unwrap();
-            recorder.after_filling(&directory, name.as_ref(), None).unwrap();
+            recorder.after_filling(&directory, name.as_ref(), &mut None).unwrap();
             drop(recorder);
             let steps = std::cell::Cell::new(0);
             if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {
