@@ -43,7 +43,7 @@ At first such a name was marked `contested` and judged by the excuses alone, whi
 - **A rank that dies in its call** leaves `changing`. The rollback claims the name if a new file is there. A file that was being renamed has one of its two names, so if it has neither, it was taken.
 - **A record that fails after its call** used to leave `changing` for the epoch, while the rank went on. Now the rank waits for room, for 50 s as a rollback does, and then fails.
   It cannot wait for ever: no snapshot is cut in the middle of a call, and it may take a commit or a restore to make room.
-- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one just before it changes that name or file, and claims what it has put back.
+- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one [after it has taken that name away](bug-004-directory-archived-twice.md#a-rollbacks-own-removals), and claims what it has put back.
   It deletes a file by renaming it to a hidden name first, which is the removal and its record at once. It used to skip its records on a full disk, and now waits for room.
 - **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log lacks one of the job's runs at any offset.
   The runs are exact, since [appends take turns](#appends-take-turns).

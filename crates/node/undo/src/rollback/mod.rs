@@ -5,6 +5,7 @@
 
 mod check;
 mod contents;
+mod deletion;
 mod files;
 mod logs;
 mod names;
@@ -41,6 +42,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use verdict::Verdict;
+
+pub(crate) use logs::lacks_a_run;
 
 /// What it means if a file of the snapshot has disappeared from the disk, and the journal cannot bring it back.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +93,7 @@ fn roll_back_held(
     epochs.retain(|records| records.incarnation < incarnation);
     permit()?;
     taken::check_first(journal, &epochs)?;
+    deletion::finish(journal, &epochs, permit).map_err(|error| permit().err().unwrap_or(failed(error)))?;
     journal.keep_reads(&epochs, target).map_err(&failed)?;
     let (mut notices, restored) = match epochs.is_empty() {
         true => Default::default(),
@@ -666,8 +670,7 @@ fn decide(
     judged.retain(|_, verdict| *verdict != Verdict::Own);
 
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
-    let (newest, key) =
-        (names.past.epochs.last().expect("there is something to undo"), Key::of_file(FileId(0), "verdicts"));
+    let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), verdicts_key());
     let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
     let (verdicts, from_copy) = match first.transpose().map_err(&failed)? {
         Some(first) => first,
@@ -708,6 +711,10 @@ fn decide(
     newest.create(&key, &(&verdicts, from_copy)).map_err(&failed)?;
     disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;
     Ok(verdicts)
+}
+
+fn verdicts_key() -> Key {
+    Key::of_file(FileId(0), "verdicts")
 }
 
 fn make_durable(paths: &BTreeSet<PathBuf>) -> io::Result<()> {

@@ -4,21 +4,20 @@ use super::events::{Event, MISSED, PLACED};
 use super::survey::{Look, look};
 use super::turns::{CHANGING, INTERRUPTED, Intent, Interrupted, LEFT, State, Step, Story};
 use crate::disk;
-use crate::identity::{FileId, Inode, hash_path};
+use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Key, Name};
 use crate::records::Records;
 use crate::tree::Tree;
-use rustix::fs::AtFlags;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
 pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<()> {
     if has_begun(past)? {
-        return end_unlinks(past, tree);
+        return Ok(());
     }
     // Each with what its name has led to afterwards, and whether it is the last call there.
     let (mut interrupted, mut calls) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -67,27 +66,13 @@ pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Resul
     Ok(())
 }
 
-fn leaving_name(name: &Name) -> PathBuf {
-    format!(".cutline.leaving.{:016x}", hash_path(&name.name)).into()
-}
-
-/// Completes each [`Claims::unlink`] in which an earlier attempt has been interrupted.
-fn end_unlinks(past: &Past, tree: &Tree) -> io::Result<()> {
-    let claims = Claims::read(past)?;
-    let names = past.all_names().map(|(name, _)| name).chain(claims.records.keys().cloned());
-    for name in names.filter(|it| tree.has(it.directory)) {
-        if tree.path(name.directory).join(leaving_name(&name)).symlink_metadata().is_ok() {
-            claims.end_unlink(&tree.open(name.directory)?, &name)?;
-        }
-    }
-    Ok(())
-}
-
 fn claim(records: &Records, name: &Name, event: Event, step: Step) -> io::Result<()> {
     records.replace_step(name, step)?;
     records.create(&event.key(name), &(name, event))?;
     records.remove(&Key::of_name(name, CHANGING)).map(drop)
 }
+
+const REPAIRING: &str = "repairing";
 
 fn begun_key() -> Key {
     Key::of_file(FileId(0), "surveyed")
@@ -104,10 +89,28 @@ pub(crate) struct Claims {
     names: BTreeMap<FileId, Vec<Name>>,
     /// The names whose changes become durable in order with those of the journal.
     ordered: BTreeSet<Name>,
+    /// None unless a taken file stops the run.
+    journal: Option<Journal>,
 }
 
 impl Claims {
-    fn read(past: &Past) -> io::Result<Self> {
+    /// Comes before the rollback changes anything.
+    pub(crate) fn begin(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<Self> {
+        let mut changed = BTreeSet::new();
+        for records in &past.epochs {
+            records.create(&begun_key(), &())?;
+            changed.extend([records.shard(&begun_key()), records.directory.clone()]);
+        }
+        disk::sync_all(&changed, &mut Default::default())?;
+        Ok(Self { journal: journal.stops_if_taken.then(|| journal.clone()), ..Self::read(past, tree)? })
+    }
+
+    /// For a file that has been taken from `name` since the survey. It comes before the claim is withdrawn.
+    pub(crate) fn note_taken(&self, name: &Name, path: &Path) -> io::Result<()> {
+        self.journal.iter().filter(|_| self.has(name)).try_for_each(|it| it.note_taken(path))
+    }
+
+    pub(crate) fn read(past: &Past, tree: &Tree) -> io::Result<Self> {
         let (mut this, mut all_claimed) = (Self::default(), BTreeSet::new());
         for records in &past.epochs {
             let claimed = records.all::<(Name, Event)>(&[PLACED, MISSED])?.into_iter().map(|it| it.0);
@@ -123,16 +126,6 @@ impl Claims {
             }
         }
         this.records.retain(|name, _| all_claimed.contains(name));
-        Ok(this)
-    }
-
-    /// Comes before the rollback changes anything.
-    pub(crate) fn begin(past: &Past, tree: &Tree) -> io::Result<Self> {
-        let (mut this, mut changed) = (Self::read(past)?, BTreeSet::new());
-        for records in &past.epochs {
-            records.create(&begun_key(), &())?;
-            changed.extend([records.shard(&begun_key()), records.directory.clone()]);
-        }
         let journal = Inode::open(&past.epochs[0].directory)?.ok_or(io::ErrorKind::NotFound)?;
         for name in this.records.keys() {
             let Look::In(directory, file) = look(past, tree, name)? else { continue };
@@ -142,10 +135,40 @@ impl Claims {
                 this.ordered.insert(name.clone());
             }
         }
-        disk::sync_all(&changed, &mut Default::default()).map(|()| this)
+        Ok(this)
     }
 
-    /// Comes before the rollback takes away what is at `name`, which would pass for another program's doing.
+    pub(crate) fn has(&self, name: &Name) -> bool {
+        self.records.contains_key(name)
+    }
+
+    /// Whether a power cut could keep the withdrawal of a claim to `name`, and lose an earlier change of that name.
+    pub(crate) fn needs_sync(&self, name: &Name) -> bool {
+        self.has(name) && !self.ordered.contains(name)
+    }
+
+    /// Comes before the rollback changes the bytes of `file`. Its names stay claimed.
+    pub(crate) fn begin_repair(&self, file: FileId) -> io::Result<()> {
+        let Some(name) = self.names_of(file).next() else { return Ok(()) };
+        let (records, key) = (&self.records[name][0].0, Key::of_file(file, REPAIRING));
+        records.create(&key, &file)?;
+        if self.needs_sync(name) {
+            disk::sync(&records.shard(&key)).and_then(|()| disk::sync(&records.directory))?;
+        }
+        Ok(())
+    }
+
+    /// The files that an interrupted attempt may have shortened.
+    pub(crate) fn being_repaired(past: &Past) -> io::Result<BTreeSet<FileId>> {
+        let mut files = BTreeSet::new();
+        for records in &past.epochs {
+            let all = records.all::<FileId>(&[REPAIRING])?.into_iter();
+            files.extend(all.map(|it| past.successors.of(it, records.incarnation)));
+        }
+        Ok(files)
+    }
+
+    /// Comes while a hidden name or a record still shows that it is the rollback that has emptied `name`.
     pub(crate) fn withdraw(&self, name: &Name) -> io::Result<()> {
         // The steps count only while there is a claim.
         for kinds in [&[MISSED, PLACED][..], &[LEFT, CHANGING]] {
@@ -160,26 +183,9 @@ impl Claims {
         Ok(())
     }
 
-    /// Removes `name`. A rename empties it and shows in the same step that the rollback has done so.
-    pub(crate) fn unlink(&self, directory: &Inode, name: &Name) -> io::Result<()> {
-        if !self.records.contains_key(name) {
-            return Ok(rustix::fs::unlinkat(&directory.fd, &*name.name, AtFlags::empty())?);
-        }
-        rustix::fs::renameat(&directory.fd, &*name.name, &directory.fd, leaving_name(name))?;
-        self.end_unlink(directory, name)
-    }
-
-    fn end_unlink(&self, directory: &Inode, name: &Name) -> io::Result<()> {
-        if !self.ordered.contains(name) && !directory.file_system.is_remote() {
-            disk::sync(&directory.magic_link())?;
-        }
-        self.withdraw(name)?;
-        Ok(rustix::fs::unlinkat(&directory.fd, leaving_name(name), AtFlags::empty())?)
-    }
-
-    /// Likewise before it changes or rebuilds `file`.
-    pub(crate) fn withdraw_file(&self, file: FileId) -> io::Result<()> {
-        self.names.get(&file).into_iter().flatten().try_for_each(|name| self.withdraw(name))
+    /// The claimed names that led to `file` when the rollback began.
+    pub(crate) fn names_of(&self, file: FileId) -> impl Iterator<Item = &Name> {
+        self.names.get(&file).into_iter().flatten()
     }
 
     /// Comes after the rollback has put the snapshot's `file` at `name`, where the lost work had left one.
