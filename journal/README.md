@@ -157,7 +157,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
 | [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | fixed |
 | [B8](bug-008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
-| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | partly fixed |
+| [B9](bug-009-overlays.md) | On an overlay, committed output was not synced and files were confused | fixed |
 | [B10](bug-010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
 | [B11](bug-011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
 | [B12](bug-012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | [a limit](../docs/limits.md) is left |
@@ -169,7 +169,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B18](bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | [a limit](../docs/limits.md) is left |
 | [B19](bug-019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
 | [B20](bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | partly fixed |
-| [B21](bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | partly fixed |
+| [B21](bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | fixed |
 | [B22](bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
 | [B23](bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | [a limit](../docs/limits.md) is left |
 | [B24](bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | fixed |
@@ -248,8 +248,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B97](bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | [a limit](../docs/limits.md) is left |
 | [B98](bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | [a limit](../docs/limits.md) is left |
 | [B99](bug-099-limits-of-the-ledger.md) | Three limits of the ledger | [a limit](../docs/limits.md) is left |
-| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | partly fixed |
-| [B101](bug-101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | open |
+| [B100](bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | fixed |
+| [B101](bug-101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | fixed |
 | [B102](bug-102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | open |
 | [B103](bug-103-old-disk-keeps-stale-files.md) | A machine that came back with an old disk kept stale restart files | fixed |
 | [B104](bug-104-rollback-test-in-ci.md) | The test of random rollbacks failed in CI, on work that was then set aside | fixed |
@@ -259,7 +259,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B108](bug-108-sync-by-name.md) | A file that was renamed away and back during a commit went unsynced | fixed |
 | [B109](bug-109-failed-open-drops-locks.md) | An `open` that failed dropped the program's locks | fixed |
 | [B110](bug-110-relinked-input.md) | An input that the job removed and linked again stopped a resume | fixed |
-| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | partly fixed |
+| [B113](bug-113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | fixed |
 | [B114](bug-114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | [a limit](../docs/limits.md) is left |
 | [B115](bug-115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` was rolled back | fixed |
 | [B116](bug-116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
@@ -284,7 +284,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B151](bug-151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
 | [B152](bug-152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
 | [B153](bug-153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
-| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | partly fixed |
+| [B154](bug-154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | fixed |
 | [B155](bug-155-test-joined-two-files.md) | A test joined the last line of one file to the first line of the next | fixed |
 | [B310](bug-310-suspension-reaches-the-next-command.md) | `cutline suspend` also suspended the next command | fixed |
 | [B311](bug-311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |

@@ -16,7 +16,7 @@ out of date. It refuses just one thing: a file handle whose file has gone. So a 
 |---|---|
 | A call that began after the lease had ended | [B13](bug-013-thawed-writers.md) |
 | A change of a name that began after the cut, in the seconds for which the lease still held | The rank asks the server about the directory right before the call, and that question waits in its place. What is left is a cut between the answer and the call's own answer. |
-| A delete, by a rank or by a rollback | The file leaves by a rename into `incarnation.N/gate`, which the next rollback removes first ([`gate.rs`](../crates/node/undo/src/gate.rs)). It then goes back under a hidden name of its own and is deleted there, because a client keeps an open file where it was deleted, and that would keep the journal. |
+| A delete, by a rank or by a rollback | The file leaves by a rename into `incarnation.N/gate`, which the next rollback removes first ([`gate.rs`](../crates/node/undo/src/gate/mod.rs)). It then goes back under a hidden name of its own and is deleted there, because a client keeps an open file where it was deleted, and that would keep the journal. |
 | Cached writes to a file with several names | The rollback searches for the other names, records them, and gives all of them the new inode ([`other_names.rs`](../crates/node/undo/src/rollback/other_names.rs)). |
 
 **The tests.** `a_delete_is_under_way`, whose program also writes to a file with two names, and `a_rename_begins_after_the_cut`, in `make test-nfs`.

@@ -9,21 +9,16 @@ It goes strictly by what the bug's page shows:
 
 | Bug | What is left is | Why |
 |---|---|---|
-| [B3](bug-003-model-writes-into-converted-file.md) | not reached | [Receipts](receipts.md) check all other files that are made again. |
-| [B4](bug-004-directory-archived-twice.md) | not reached | See [taken-output](taken-output.md) for the records that excuse too much. |
-| [B9](bug-009-overlays.md) | not reached | The trial is a sample. Refusing all FUSE, or holding each deleted file, would be a proof. |
+| [B3](bug-003-model-writes-into-converted-file.md) | not reached | Three narrow cases in logs; [receipts](receipts.md) check all else that is made again. |
+| [B4](bug-004-directory-archived-twice.md) | not reached | Only emptying is left. Receipts cannot be believed after a power cut, and no other proof was built. |
 | [B11](bug-011-job-walks-into-its-journal.md) | not reached | Argued only: the removal could be pretended, at a price. |
 | [B20](bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
-| [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | See [lost-notes-of-reads](lost-notes-of-reads.md). |
 | [B29](bug-029-commit-in-memory.md) | not reached | Nothing was tried for loop devices and hidden overlays. |
-| [B34](bug-034-first-slurm-node.md) | not reached | The block could refuse to report its end. |
-| [B40](bug-040-old-copy-of-dir.md) | not reached | See [journal-beside-the-files](journal-beside-the-files.md). |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
 | [B46](bug-046-unreadable-pages.md) | not reached | The pages are gone by then, but keeping a copy beforehand was not tried. |
 | [B52](bug-052-restore-needs-more-memory.md) | not reached | Nothing was tried. |
 | [B55](bug-055-matched-receive-by-hand.md) | not reached | It takes replacing `dlsym`, which was not built. |
-| [B61](bug-061-temporary-directory-taken.md) | not reached | Such a link is made without our library. |
 | [B67](bug-067-forged-record-in-site-etcd.md) | **shown impossible** | Whoever can delete the ledger's record again and again lets no commit through, whatever the nodes do. |
 | [B70](bug-070-cheap-denials.md) | not reached | Argued only, and not for every place in which the link could lie. |
 | [B72](bug-072-moved-directory-false-alarm.md) | not reached | Found by reading. Nothing was tried. |
@@ -35,15 +30,11 @@ It goes strictly by what the bug's page shows:
 | [B92](bug-092-never-saved.md) | not reached | Nobody can know whether a child will end, but saving a rank together with its child was not tried. |
 | [B95](bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. Binding to cores was not tried, and the one long pause was not traced. |
 | [B96](bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
-| [B100](bug-100-returning-nfs-client.md) | not reached | The agent could wait as it does for a lost machine. |
-| [B101](bug-101-others-bytes-in-an-open-file.md) | not reached | [Receipts](receipts.md) have closed the rest. |
 | [B102](bug-102-set-ups-that-are-not-refused.md) | not reached | Argued for the wiped machine. Nothing was tried for the rest. |
-| [B113](bug-113-raw-calls-on-old-kernels.md) | not reached | Fortran and MPI libraries write there, so a refusal was not built. |
 | [B123](bug-123-file-removed-during-a-restore.md) | not reached | Nothing was tried. |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | not reached | Argued only, in one sentence. |
-| [B138](bug-138-answer-to-a-repeated-request.md) | **tried and failed** | A rule for it stopped sound runs. |
+| [B138](bug-138-answer-to-a-repeated-request.md) | not reached | Only a needless stop is left, for staged inputs that make the calls of a second answer. |
 | [B139](bug-139-rmtree-across-a-cut.md) | not reached | Only the last 32 directories are covered. Nothing was tried for more. |
-| [B154](bug-154-own-directory-removed-as-journal.md) | not reached | A seal that holds the job's number would tell. |
 | [B420](bug-420-loop-one-segment-behind.md) | not reached | Argued only: such a command looks like a replacement's. |
 | [B422](bug-422-launcher-is-lost.md) | not reached | No fix has been tried. It would be a new feature. |
 | [B423](bug-423-open-input-edited.md) | not reached | No fix has been tried. Copying the inputs was thought through and rejected. |
@@ -75,7 +66,6 @@ It goes strictly by what the bug's page shows:
 | [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
-| [B981](bug-981-from-undoes-confirmed-files.md) | not reached | A cure is named, and has not been built. |
-| [B982](bug-982-open-input-grows.md) | not reached | Two cures are named, and neither has been built. |
+| [B982](bug-982-open-input-grows.md) | **tried and failed** | Two rules for a file that the job writes too stopped sound runs. A cure for the other case is named. |
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
