@@ -60,7 +60,7 @@ for word; do
         yes:*) is_value='' ;;
         :-n* | :--np* | :--ntasks | :--ntasks=* | :--multi-prog* | :-- | :[!-]*) is_past_options=yes ;;
         :--*=* | :-l | :--label | :--fresh | :--once | :--resume | :--retry | :--pack) ;;
-        :--start-anywhere | :--allow-memory-store) ;;
+        :--start-anywhere | :--step-back | :--allow-memory-store) ;;
         :*-oversubscribe | :*-use-hwthread-cpus | :*-report-bindings | :*-allow-run-as-root | :*-tag-output) ;;
         :*-prepend-rank | :*-envall | :-genvall | :*-pernode | :*-bynode | :*-byslot | :-rr | :*-bind-to-* | :-[qukK] | :-K1) ;;
         :*-quiet | :*-unbuffered | :--no-kill | :--whole | :--kill-on-bad-exit) ;;
