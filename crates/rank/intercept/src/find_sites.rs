@@ -148,9 +148,6 @@ fn constant_in(mut register: Register, instructions: &[Instruction]) -> Option<u
 /// Follows the function's jumps backwards, for code in which an exit that restores the register lies in between.
 fn constant_on_every_path(function: &[Instruction], call: usize) -> Option<u32> {
     use FlowControl::{IndirectBranch, Return, UnconditionalBranch};
-    if function.iter().any(|it| it.flow_control() == IndirectBranch) {
-        return None;
-    }
     let mut jumps = BTreeMap::<u64, Vec<usize>>::new();
     for (index, it) in function.iter().enumerate() {
         jumps.entry(it.near_branch_target()).or_default().push(index);
@@ -158,12 +155,18 @@ fn constant_on_every_path(function: &[Instruction], call: usize) -> Option<u32> 
     let (mut found, mut seen, mut open) = (None, BTreeSet::new(), vec![(call, Register::RAX)]);
     while let Some((index, register)) = open.pop() {
         // At the function's start, the register holds what the caller has passed.
-        let above = index.checked_sub(1)?;
-        let falls = !matches!(function[above].flow_control(), Return | UnconditionalBranch);
-        let jumps = jumps.get(&function[index].ip()).into_iter().flatten().copied();
-        let before = Vec::from_iter(jumps.chain(falls.then_some(above)));
-        // Anything but padding is then entered from outside, as by a part of the function that lies elsewhere.
-        if before.is_empty() && !matches!(function[index].mnemonic(), Mnemonic::Nop | Mnemonic::Xchg) {
+        let is_padding = |it: &Instruction| it.mnemonic() == Mnemonic::Nop;
+        let above = function[..index].iter().rposition(|it| !is_padding(it))?;
+        let falls = !matches!(function[above].flow_control(), Return | UnconditionalBranch | IndirectBranch);
+        let jumps =
+            function[above + 1..=index].iter().filter_map(|it| jumps.get(&it.ip())).flatten().copied();
+        let mut before = Vec::from_iter(jumps);
+        // A call that never returns, as for a failed assertion, is followed by padding and then by the target of a jump.
+        let is_dead_end =
+            function[above].mnemonic() == Mnemonic::Call && above + 1 < index && !before.is_empty();
+        before.extend((falls && !is_dead_end).then_some(above));
+        // Then it is entered through a table, or from a part of the function that lies elsewhere.
+        if before.is_empty() {
             return None;
         }
         for index in before.into_iter().filter(|&index| seen.insert((index, register))) {

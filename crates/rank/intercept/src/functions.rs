@@ -31,27 +31,6 @@ impl Replacement {
     }
 }
 
-/// Every copy of each function, in whichever of the C library's `parts` it lies.
-pub(crate) fn locate(parts: &[Object]) -> Result<Vec<Replacement>, PatchError> {
-    let mut found = Vec::new();
-    for (name, ours) in list().into_iter().chain(by_version(parts)) {
-        let copies = c_library::copies(name);
-        if copies.is_empty() {
-            return Err(PatchError::Missing(name));
-        }
-        for entry in copies.into_iter().map(|entry| entry as usize) {
-            let function = parts.iter().find_map(|part| part.function_around(entry));
-            // SAFETY: the library's code is readable, and nobody is changing it.
-            let code = function.map(|it| unsafe { patch::bytes(&(entry..it.end)) });
-            if !code.is_some_and(patch::has_room_for_far_jump) {
-                return Err(PatchError::TooShort(name));
-            }
-            found.push(Replacement { entry, ours });
-        }
-    }
-    Ok(found)
-}
-
 #[inline]
 fn call(number: c_long, arguments: Arguments) -> isize {
     // SAFETY: each replacement passes on what its caller gave, in the order that the kernel wants.
@@ -76,6 +55,31 @@ macro_rules! replacement {
     ($number:ident: $pattern:pat_param => $arguments:expr) => {
         replacement!(|$pattern| c_result(call($number, $arguments)))
     };
+}
+
+/// Every copy of each function, in whichever of the C library's `parts` it lies.
+pub(crate) fn locate(parts: &[Object]) -> Result<Vec<Replacement>, PatchError> {
+    let mut found = Vec::new();
+    // These are too short for `sites`. The oldest libraries do not export them, and theirs are longer.
+    let private =
+        [(c"__read_nocancel", replacement!(SYS_read)), (c"__write_nocancel", replacement!(SYS_write))];
+    let private = private.into_iter().filter(|(name, _)| c_library::find(name).is_some());
+    for (name, ours) in list().into_iter().chain(private).chain(by_version(parts)) {
+        let copies = c_library::copies(name);
+        if copies.is_empty() {
+            return Err(PatchError::Missing(name));
+        }
+        for entry in copies.into_iter().map(|entry| entry as usize) {
+            let function = parts.iter().find_map(|part| part.function_around(entry));
+            // SAFETY: the library's code is readable, and nobody is changing it.
+            let code = function.map(|it| unsafe { patch::bytes(&(entry..it.end)) });
+            if !code.is_some_and(patch::has_room_for_far_jump) {
+                return Err(PatchError::TooShort(name));
+            }
+            found.push(Replacement { entry, ours });
+        }
+    }
+    Ok(found)
 }
 
 fn list() -> Vec<(&'static CStr, *const ())> {
@@ -137,8 +141,6 @@ fn list() -> Vec<(&'static CStr, *const ())> {
 fn by_version(parts: &[Object]) -> Vec<(&'static CStr, *const ())> {
     let [_, threads, ..] = parts else {
         return vec![
-            (c"__read_nocancel", replacement!(SYS_read)),
-            (c"__write_nocancel", replacement!(SYS_write)),
             (c"_Fork", replacement!(|_| c_result(processes::fork_with(cutline_image::fork::bare) as isize))),
             (c"clock_gettime", clocks::clock_gettime as _),
         ];
