@@ -85,7 +85,7 @@ fn cut_and_restore(seed: u64, lateness_max: usize) -> usize {
     // Some snapshots fall before the links are up. A rank that is asked late cuts on a marker.
     let (first_request, mut step) = (random.usize(..[40, 2000][seed as usize % 2]), 0);
     let requests = [0; 4].map(|_| first_request + random.usize(..200));
-    let mut lateness = [0; 4].map(|_| random.usize(..=lateness_max));
+    let mut lateness = [0; 4].map(|_| if lateness_max == 0 { 0 } else { random.usize(..=lateness_max) });
     until(|| {
         let rank = random.usize(..4);
         let (endpoint, share) = (&cluster.ranks[rank], &mut shares[rank]);
@@ -123,5 +123,5 @@ fn wherever_the_cut_falls_the_restored_ranks_and_the_originals_get_every_message
     assert!(recorded_bytes > 100_000, "too little was in flight to prove anything");
     // These send with credit and acceptances that their restored peers have never given.
     let recorded_bytes: usize = (0..20).map(|seed| cut_and_restore(seed, 300)).sum();
-    assert!(recorded_bytes > 10_000_000, "only {recorded_bytes} bytes were sent late");
+    assert!(recorded_bytes > 30_000_000, "only {recorded_bytes} bytes were sent late");
 }
