@@ -31,6 +31,7 @@ impl Sshd {
             "sshd/sshd_config",
             format!(
                 "{listens}HostKey {folder}/host_key\nAuthorizedKeysFile {folder}/user_key.pub\nStrictModes no\nPidFile none\n\
+                 AcceptEnv TMPDIR\n\
                  ForceCommand echo Welcome; eval \"$SSH_ORIGINAL_COMMAND\"\n"
             ),
         );

@@ -270,7 +270,9 @@ fn runs_in_two_allocations_of(variables: [&str; 2], asking: &str, answer: &str, 
     let workload = Workload::new(6, program("ring")).args("20000");
     let sandbox = workload.sandbox();
     let hosts = Sshd::start(&sandbox, 6).hosts;
-    let ssh = format!("exec /usr/bin/ssh -F {} \"$@\"", sandbox.path("sshd/ssh_config").display());
+    // Without a `$TMPDIR`, the hosts of the first allocation would leave their directories in `/var/tmp`.
+    let config = sandbox.path("sshd/ssh_config");
+    let ssh = format!("exec /usr/bin/ssh -o SendEnv=TMPDIR -F {} \"$@\"", config.display());
     for (name, script) in [(asking, "cat ../answer"), (remote_shell, &ssh)] {
         sandbox.write(format!("batch/{name}"), format!("#!/bin/sh\n{script}\n"));
         sandbox.run(sandbox.command("chmod").args(["+x", &format!("../batch/{name}")])).exits_with(0);
