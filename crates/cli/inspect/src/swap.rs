@@ -123,6 +123,10 @@ fn wraps_mpi(library: &Path) -> bool {
     with_elf(library, |elf, _| exported_functions(elf).any(is_mpis)) == Some(true)
 }
 
+/// How the names in the runtimes of Intel's and NVIDIA's Fortran begin.
+const OTHER_FORTRAN_RUNTIMES: [&str; 6] =
+    ["for_rtl_init", "for_set_reentrancy", "for_write_", "for_read_", "pgf90", "pghpf_"];
+
 /// The bundles were built for gfortran's `.true.`, which is 1. Intel's and NVIDIA's is -1, and their `.false.` is any even number.
 fn calls_from_other_fortran(file: &Path) -> bool {
     with_elf(file, |elf, _| {
@@ -130,6 +134,9 @@ fn calls_from_other_fortran(file: &Path) -> bool {
         // Linking against libgfortran, as for a library of numerics, does not make the code gfortran's.
         let is_gfortrans = imports(elf).any(|name| name.starts_with("_gfortran_"))
             || crate::libraries::defines(elf, "_gfortran_set_args");
-        imports(elf).any(is_fortrans) && !is_gfortrans
+        let is_another_runtimes = |name: &str| OTHER_FORTRAN_RUNTIMES.iter().any(|it| name.starts_with(it));
+        let defined = elf.syms.iter().filter_map(|it| elf.strtab.get_at(it.st_name));
+        let is_mixed = imports(elf).chain(defined).any(is_another_runtimes);
+        imports(elf).any(is_fortrans) && (!is_gfortrans || is_mixed)
     }) == Some(true)
 }

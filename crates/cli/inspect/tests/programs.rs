@@ -168,6 +168,11 @@ fn a_swap_that_cannot_be_shown_sound_is_refused_with_the_reason() {
         ("int MPIX_Vendors(void)", "MPIX_Vendors()", "undefined symbol: MPIX_Vendors"),
         ("extern long handle[4]", "handle[0]", "`handle' has different size"),
         ("int mpi_send_(void)", "mpi_send_()", "Fortran that gfortran has not compiled"),
+        (
+            "void _gfortran_set_args(void) {} void for_rtl_init_(void) {} int mpi_send_(void)",
+            "mpi_send_()",
+            "Fortran that gfortran has not compiled",
+        ),
     ] {
         let found = unsound(shop.model(declaration, body, &[])).to_string();
         assert!(found.contains(reason), "{found}");
