@@ -1113,8 +1113,15 @@ fn fallible_model() -> Workload {
 }
 
 #[test]
-fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_files_are_as_old() {
-    let plan = model().protected().interval("off").options("--archive ../archive --local ../scratch");
+fn an_old_copy_of_an_archive_whose_snapshot_the_history_still_reaches_gives_the_right_files() {
+    let (mut job, _) = resume_from_an_old_copy_of_the_archive("");
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);
+}
+
+fn resume_from_an_old_copy_of_the_archive(options: &str) -> (Job, Plan) {
+    let options = format!("--archive ../archive --local ../scratch {options}");
+    let plan = model().protected().interval("off").options(options.trim_end());
     let mut job = plan.start();
     suspend(&mut job);
     shell(&job, "cd ..; mkdir backup; cp -a archive work backup");
@@ -1122,6 +1129,12 @@ fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_f
     suspend(&mut job);
     shell(&job, "cd ..; rm -r archive; cp -a backup/archive .");
     job.next_allocation(&plan);
+    (job, plan)
+}
+
+#[test]
+fn an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_files_are_as_old() {
+    let (mut job, plan) = resume_from_an_old_copy_of_the_archive("--archive-keep 1");
     job.finish().exits_with(65).says("older than the job's files");
     shell(&job, "find . -mindepth 1 -delete; cp -a ../backup/work/. .");
     job.next_allocation(&plan);
