@@ -14,5 +14,6 @@
 
 **Since then.** The marks that this page describes are gone; see [journal-beside-the-files.md](journal-beside-the-files.md).
 
-**It came back with the archive's history.** Where the working directory is a machine's own, the stop had rested on its journal's floor, which history now holds back.
-A resume therefore compares the incarnations: the journal of shared files must know every one in which a block has run in an own directory. That also covers a lost run that never committed.
+**With the archive's history.** The stop had come to rest on a journal's floor, which history holds back. On one machine that does no harm: the journal lies beside the files, and takes them back to the old copy's snapshot.
+A cluster's journal of shared files can still lie in the archive.
+A resume therefore compares the incarnations: the journal of shared files must know every one in which a block has run in the working directory. That also covers a lost run that never committed.
