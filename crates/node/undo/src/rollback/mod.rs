@@ -425,6 +425,9 @@ fn watch_lost_work(
     }
     // A restored rank opens these again by name, also if the lost work had not got as far as writing to them.
     for (plan, lost) in plans.iter().filter_map(|it| Some((it, ownership.held_open(it.id)?))) {
+        // Somebody may have emptied it since the cut, and the job then has nothing to catch up with.
+        let size_bytes = lost.size_bytes.min(plan.original().attributes.size_bytes);
+        let lost = crate::watch::LostWork { size_bytes, ..lost };
         // Of several names, the record has the one under which it was open.
         let home = plan.original().home.as_ref().filter(|it| plan.wanted.contains(it));
         if let Some(name) = home.or(plan.wanted.first())
