@@ -37,3 +37,7 @@ snapshots are tried, until the job has run twice as far as it had to redo, and a
 
 ## What the note offers
 The ledger drops a snapshot before the archive's note does. Its undo records stay until the note is known to have changed.
+
+## The journal must not outlast what is settled
+At first the undo records reached back to the oldest stored snapshot, although a script had been told that later files were settled. Its removal of a file that had been made again then looked like
+a taking, and stopped the run: three of eight seeds of the promise check. The records now go as soon as the ledger has vouched for later work.

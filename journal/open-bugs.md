@@ -70,3 +70,4 @@ It goes strictly by what the bug's page shows:
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B986](bug-986-mixed-fortran-passes-the-swap.md) | not reached | Narrowed. A further check is named, and has not been built. |
+| [B987](bug-987-resume-undoes-a-signal.md) | not reached | A cure is named, and has not been built. |

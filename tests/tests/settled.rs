@@ -199,3 +199,28 @@ fn files_on_a_machines_own_disk_are_listed_where_their_rank_has_moved() {
     cluster.all_exit_with(0);
     assert_eq!(settled(&cluster).len(), 42);
 }
+
+#[test]
+fn a_file_that_was_made_again_may_be_taken_once_it_is_settled_although_the_archive_has_history() {
+    let model = "await() { until [ -e $TEST_CUES/$1 ]; do sleep .05; done; }
+                 echo ready; await go; echo x >history; echo made; await hurry";
+    let plan = Workload::new(1, "bash").arg("-c").arg(model).protected();
+    let mut job = plan.interval("off").options("--archive ../archive").start();
+    job.prints("ready");
+    job.snapshot_now();
+    job.next("snapshot_archived");
+    job.cue("go");
+    job.prints("made");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.wait_until("the file again", |job| job.sandbox.read("work/history") == "x\n");
+    job.wait_until("it to be settled", |job| {
+        job.cutline("snapshot").exits_with(0);
+        names(job.cutline("files --settled")).contains("history")
+    });
+    fs::remove_file(job.sandbox.path("work/history")).unwrap();
+    job.snapshot_now();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.finish().exits_with(0);
+}

@@ -228,7 +228,7 @@ impl Record {
         self.oldest_kept().max(self.stalls.vouched.min(self.oldest_restore_point()))
     }
 
-    /// How far back the undo records must reach, for the sake of `--from`.
+    /// The oldest snapshot that is stored anywhere, though later work may have been vouched for.
     pub fn oldest_kept(&self) -> Epoch {
         let noted = self.archive.iter().filter_map(|it| it.oldest_noted);
         self.all_kept().map(|it| it.snapshot).chain(noted).fold(self.oldest_restore_point(), Epoch::min)

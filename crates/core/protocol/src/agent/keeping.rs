@@ -9,7 +9,8 @@ impl Agent {
         let undecided_from =
             desired_state.orders.snapshot.map_or(record.last_snapshot.next(), |(open, _)| open);
         let older = Vec::from_iter(record.older.iter().map(|commit| commit.snapshot));
-        let undo_from = record.oldest_kept();
+        // No restore goes back beyond it, and a script that takes settled files must not look like one that is too early.
+        let undo_from = record.settled_point();
         let own_surplus =
             desired_state.orders.surplus.iter().filter(|(_, life)| *life == self.facts.member.life);
         let surplus = own_surplus.map(|(piece, _)| *piece).collect();
