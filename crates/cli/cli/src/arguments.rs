@@ -141,7 +141,15 @@ pub(crate) enum Command {
     Bench(cutline_bench::Options),
     /// One local node. Only `cutline run` starts these
     #[command(hide = true)]
-    Agent { dir: PathBuf, node: String, dir_device: u64, dir_inode: u64 },
+    Agent {
+        dir: PathBuf,
+        node: String,
+        // These come in the environment, since scripts know a node by how its command line ends.
+        #[arg(env = crate::run::local::DIR_DEVICE_VARIABLE)]
+        dir_device: u64,
+        #[arg(env = crate::run::local::DIR_INODE_VARIABLE)]
+        dir_inode: u64,
+    },
     /// One host's node. Only `cutline run` starts these, by ssh
     #[command(hide = true)]
     Tether { runtime: String },

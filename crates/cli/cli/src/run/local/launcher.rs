@@ -1,6 +1,6 @@
 //! Starts the local nodes, passes on what they say, and clears up after them.
 
-use super::{DOMAIN_VARIABLE, Word};
+use super::{DIR_DEVICE_VARIABLE, DIR_INODE_VARIABLE, DOMAIN_VARIABLE, Word};
 use crate::exit;
 use crate::run::reporter::Reporter;
 use anyhow::{Context, ensure};
@@ -170,7 +170,7 @@ impl Launcher<'_> {
         let mut command = cutline_agent::runtime::own()?.command();
         command.arg("agent").arg(&self.config.layout.0).arg(&name).env(DOMAIN_VARIABLE, domain);
         let (device, inode) = crate::run::folder::pinned_identity();
-        command.arg(device.to_string()).arg(inode.to_string());
+        command.env(DIR_DEVICE_VARIABLE, device.to_string()).env(DIR_INODE_VARIABLE, inode.to_string());
         command.stdin(OwnedFd::from(listener)).stdout(Stdio::piped()).process_group(0);
         // SAFETY: between `fork` and `exec` this makes one system call.
         unsafe {

@@ -20,6 +20,8 @@ use std::os::fd::AsFd;
 use std::path::PathBuf;
 
 const DOMAIN_VARIABLE: &str = "CUTLINE_DOMAIN";
+pub(crate) const DIR_DEVICE_VARIABLE: &str = "CUTLINE_DIR_DEVICE";
+pub(crate) const DIR_INODE_VARIABLE: &str = "CUTLINE_DIR_INODE";
 
 /// What a local node writes on its standard output, a line of JSON each.
 #[derive(Serialize, Deserialize)]
