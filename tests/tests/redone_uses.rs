@@ -218,8 +218,9 @@ fn a_record_that_is_appended_in_answer_to_a_lost_step_is_not_seen_early() {
 /// B982.
 #[test]
 fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run() {
-    // The last read does not meet the end.
-    for (count, others) in [(COUNTS[2], &[9, 1][..]), (COUNTS[5], &[9]), ("len(os.pread(fd, 4, 0))", &[9])] {
+    // The last read does not meet the end. With the first version put back, that is still open.
+    let meeting_the_end = [COUNTS[0], COUNTS[2], COUNTS[5]].map(|count| (count, &[9, 1][..]));
+    for (count, others) in meeting_the_end.into_iter().chain([("len(os.pread(fd, 4, 0))", &[9][..])]) {
         for other in others {
             let model =
                 model(&format!("at('saved'); fd = os.open('in/a', 0); at('two'); say({count}); at('lost')"));
