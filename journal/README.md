@@ -476,3 +476,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |
 | [B985](bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
 | [B986](bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | open |
+| [B988](bug-988-delivery-lost-in-two-rollbacks.md) | A delivery is skipped after a rollback to a newer commit and one to an older | fixed |

@@ -452,6 +452,43 @@ fn a_command_that_the_model_has_deleted_after_a_later_cut_than_it_goes_back_to_i
     assert_eq!(result(job), "1\n2\n");
 }
 
+/// B988. Two deliveries, each behind a commit. The job is restored to the second commit, and then goes back to the first.
+fn deliver_twice_and_go_back_in_two_steps(take: &str, is_taken_again: bool) -> Job {
+    let obey = format!("if [ -e command ]; then {take}; else echo none >&5; fi");
+    let plan = plan(&model(&format!("at saved; {obey}; at cut; {obey}; touch $TEST_CUES/taken; at lost")));
+    let plan = plan.options("--keep 2");
+    let mut job = plan.clone().start();
+    for (command, (place, next)) in [(1, ("saved", "cut")), (2, ("cut", "lost"))] {
+        job.prints(&format!("at {place}"));
+        job.snapshot_now();
+        shell(&job, &format!("echo {command} >next; mv next command"));
+        job.cue(place);
+        job.prints(&format!("at {next}"));
+    }
+    shell(&job, "cd ../cues; rm cut taken");
+    lose(&mut job);
+    if is_taken_again {
+        job.cue("cut");
+        job.wait_until("the second command is taken again", |job| job.sandbox.path("cues/taken").exists());
+    }
+    job.kill_everything();
+    ["cut", "lost"].iter().for_each(|it| job.cue(it));
+    job.run_instead(&plan.options("--from 1"));
+    job
+}
+
+#[test]
+fn a_delivery_that_one_rollback_has_put_back_is_not_skipped_after_another_to_an_older_commit() {
+    for is_taken_again in [true, false] {
+        let job = deliver_twice_and_go_back_in_two_steps("cat command >&5; rm command", is_taken_again);
+        assert_eq!(result(job), "1\n2\n");
+    }
+    // A look between the read and the removal stops the run, as it does after one rollback.
+    let mut job =
+        deliver_twice_and_go_back_in_two_steps("cat command >&5; [ -e command ] && rm command", true);
+    job.wait().exits_with(65).says("another file was delivered under that name");
+}
+
 #[test]
 fn a_new_file_that_a_script_hands_back_under_another_name_and_the_model_deletes_is_rolled_back() {
     let ask = "echo 1 >draft; mv draft todo; at asked; until [ -e done ]; do sleep 0.02; done; cat done >&5; rm done";

@@ -9,6 +9,7 @@
 //! epoch.7.3/reads.RANK   entries: count: u64 | [`Limit`] | is_closed: u32 | length: u64 | [`Read`] | copy | padding
 //! lost/7.3/reads.RANK    the same file, once it has been rolled back
 //! lost/7.3/00/….own      what the job itself had changed in the work that was lost with it
+//! lost/7.3/00/….own-before.7  the same, once the job has gone further back than snapshot 7
 //! lost/7.3/00/….put-back.9  where the files that it had moved should still be at snapshot 9
 //! lost/7.3/1f/FILE.rebuilt  the file that a later rollback has put in that one's place
 //! lost/7.3/held.9        some rank had not redone all of that when it cut for snapshot 9
@@ -19,6 +20,7 @@
 mod baselines;
 mod gaps;
 mod handled;
+mod older;
 mod pin_times;
 
 pub use baselines::Baseline;
@@ -345,6 +347,8 @@ pub struct Own {
     perhaps_waiting: BTreeSet<KeyHash>,
     /// Somebody else has removed or renamed a file that the job had made. Only known of work that has been lost.
     has_lost_a_file: bool,
+    /// The snapshot to which that work has been rolled back.
+    target: Epoch,
 }
 
 impl Own {
@@ -685,11 +689,7 @@ impl Lost {
 
     /// Whether rollbacks have put `file` in the place of the one that was read.
     pub fn was_rebuilt_as(&self, file: FileId) -> io::Result<bool> {
-        let (lost, mut seen, mut last) = (self.records(), BTreeSet::new(), self.entry.read.file);
-        while let Some(next) = lost.read(&rebuilt_key(last))?.filter(|it| seen.insert(*it)) {
-            last = next;
-        }
-        Ok(self.journal.successor_of(last)? == file)
+        Ok(self.journal.successor_of(self.records().last_rebuilt(self.entry.read.file)?)? == file)
     }
 
     /// Durably.
@@ -914,7 +914,10 @@ impl Journal {
                 Some(findings) => findings,
                 none => {
                     let past = Past::read(self, epochs.to_vec(), &Own::KINDS)?;
-                    none.insert((Own::of(self, &past, true)?, PutBack::by_rollback_of(&past)?))
+                    none.insert((
+                        Own { target, ..Own::of(self, &past, true)? },
+                        PutBack::by_rollback_of(&past)?,
+                    ))
                 }
             };
             let lost = self.lost_records(records);
@@ -936,6 +939,7 @@ impl Journal {
             }
         }
         disk::sync_all(&changed, &mut Default::default())?;
+        self.revise_findings(epochs, target)?;
         self.keep_gaps(epochs, target)?;
         let gaps =
             Vec::from_iter(self.all_lost()?.into_iter().filter(|it| it.baselines_directory().exists()));
@@ -974,7 +978,7 @@ impl Journal {
                 continue;
             }
             records.refresh(&own_key())?;
-            let own: Own = match records.read(&own_key())? {
+            let own: Own = match records.own()? {
                 Some(own) => own,
                 // A commit is just removing it.
                 None if records.epoch < self.floor()? => continue,
