@@ -858,3 +858,34 @@ fn looks_at_many_files_away_from_the_inputs_are_redone_at_a_cost_like_that_of_th
     assert!(ticks(&job)[1] < 200 + 15 * ticks(&job)[0], "{:?}", ticks(&job));
     result(job);
 }
+
+/// B989. The work after snapshot 1 runs `probe`, a script answers with `answer`, and a new command goes back with `--from`.
+#[test]
+fn going_back_stops_at_names_that_have_come_or_gone_since_until_the_user_chooses() {
+    for (probe, answer, path, then, now) in [
+        ("[ -e in/new ]", "touch in/new", "in/new", 1, 0),
+        ("[ -e in/old ]", "rm in/old", "in/old", 0, 1),
+        ("[ \"$(echo in/*)\" = in/old ]", "touch in/new", "in/new", 0, 1),
+        ("unlink in/new", "touch in/new", "in/new", 1, 0),
+    ] {
+        let script = format!("at saved; {probe}; echo $? >&5; at cut; at lost");
+        for (choice, expected) in [("--resume".into(), then), (format!("--exclude {path}"), now)] {
+            let plan = plan(&model(&script)).options("--keep 2");
+            let mut job = plan.clone().start();
+            job.prints("at saved");
+            shell(&job, "mkdir in; touch in/old");
+            job.snapshot_now();
+            job.cue("saved");
+            job.prints("at cut");
+            job.snapshot_now();
+            shell(&job, answer);
+            job.kill_everything();
+            ["cut", "lost"].iter().for_each(|it| job.cue(it));
+            let plan = plan.options("--from 1");
+            job.run_instead(&plan);
+            job.wait().exits_with(65).says(path).says("--resume");
+            job.run_instead(&plan.options(&choice));
+            assert_eq!(result(job), format!("{expected}\n"), "{probe} with {choice}");
+        }
+    }
+}

@@ -127,9 +127,12 @@ fn gather(
         Some(((piece, _), files)) => job_context.file_manager.load(launch.block, piece.snapshot, files)?,
         None => job_context.file_manager.begin(launch.block)?,
     }
-    let goes_back = launch.piece.is_none() || config.settings.from.is_some();
-    if goes_back && launch.is_new_command && !config.accepts_changed_inputs {
-        job_context.file_manager.note_begun_anew(launch.block);
+    if launch.is_new_command && !config.accepts_changed_inputs {
+        match launch.piece.map(|(piece, _)| piece.snapshot) {
+            None => job_context.file_manager.note_begun_anew(launch.block),
+            from if from == config.settings.from => job_context.file_manager.note_gone_back(launch.block),
+            Some(_) => {}
+        }
     }
     match part(input_check::PART)? {
         Some(saved) => report_inputs(

@@ -110,6 +110,7 @@ impl FileManager {
                 (it.substitutes.clone(), it.checked.clone(), it.is_begun_anew, it.former_temporaries.clone())
             })
             .unwrap_or_default();
+        let has_gone_back = self.roster().blocks.get(&block).is_some_and(|it| it.has_gone_back);
         Note::Settings.write(
             fd.as_fd(),
             &Settings {
@@ -121,6 +122,7 @@ impl FileManager {
                 substitutes,
                 checked,
                 is_begun_anew,
+                has_gone_back,
                 is_unprotected: self.is_unprotected,
                 stops_if_taken: self.places.stops_if_taken,
                 former_temporaries,
@@ -140,9 +142,14 @@ impl FileManager {
         Ok(fd)
     }
 
-    /// For a block that has been begun or loaded. See `Settings::is_begun_anew`.
+    /// For a block that has been begun. See `Settings::is_begun_anew`.
     pub fn note_begun_anew(&self, block: Block) {
         self.roster().blocks.entry(block).and_modify(|it| it.is_begun_anew = true);
+    }
+
+    /// For a block that has been loaded. See `Settings::has_gone_back`.
+    pub fn note_gone_back(&self, block: Block) {
+        self.roster().blocks.entry(block).and_modify(|it| it.has_gone_back = true);
     }
 
     /// Leaves the hash of a large input where redone work and the other nodes find it.

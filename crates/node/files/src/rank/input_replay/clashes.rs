@@ -6,7 +6,7 @@ use super::super::operation::{self, Stall};
 use super::super::process::settings;
 use super::names::{OwnNames, is_software, resolve};
 use super::sources::is_placed_by_job;
-use super::{InputReplay, is_due, name_of, stop, what_is_named, with};
+use super::{InputReplay, check_replay, is_due, name_of, stop, what_is_named, with};
 use crate::read_counts::CLASHES;
 use cutline_undo::reads::{Kept, Own, Read, directory_of};
 use rustix::fd::RawFd;
@@ -52,6 +52,7 @@ impl InputReplay {
         if !lost.own.has_moved(name) && !lost.own.has_moved(&read.real) {
             return Ok(stop(name, "that has been removed since"));
         }
+        check_replay(name, "gone")?;
         self.count_redone(&key);
         Ok(-libc::EEXIST as isize)
     }

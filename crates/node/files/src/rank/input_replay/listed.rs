@@ -4,7 +4,7 @@ use super::super::kernel::borrow;
 use super::super::known::Subject;
 use super::super::process::{page, settings};
 use super::names::{OwnNames, is_software};
-use super::{InputReplay, domain_of_input, is_due, is_input, with};
+use super::{InputReplay, check_replay, domain_of_input, is_due, is_input, with};
 use crate::read_counts::LISTINGS;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Medium, hash_path, kernel_name};
@@ -102,6 +102,13 @@ fn as_before(directory: &Path, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>>
         let path = directory.join(name_in(entry));
         own.include(&path, &path) || path.ancestors().any(|it| handled.has_name(it))
     };
+    if settings().has_gone_back {
+        for (entries, others, change) in [(&now, &names_then, "come"), (&then, &names_now, "gone")] {
+            if let Some(entry) = split(entries).find(|it| !others.contains(name_in(it)) && !is_own(it)) {
+                check_replay(&directory.join(name_in(entry)), change)?;
+            }
+        }
+    }
     let stays = split(&then).filter(|it| names_now.contains(name_in(it)) || !is_own(it));
     let added = split(&now).filter(|it| !names_then.contains(name_in(it)) && is_own(it));
     let mut entries = Vec::new();

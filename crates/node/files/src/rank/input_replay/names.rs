@@ -4,10 +4,14 @@
 //! Every look for a path is numbered and noted, whether it is made by `stat`, `access` or `open`.
 //! The job's own files are left as they are, since its ranks need not be in the same order as they
 //! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
+//! After `--from`, the work stops wherever it would be shown something else than what is there.
 
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
-use super::{Answer, InputReplay, Stamp, ask, c_path, domain_of_input, is_due, name_of, stamp, stop, with};
+use super::{
+    Answer, InputReplay, Stamp, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop,
+    with,
+};
 use crate::places::{Domain, medium_at};
 use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
@@ -309,6 +313,7 @@ impl InputReplay {
         };
         if path.is_some() {
             let how = if now.is_some() { "changed" } else { "gone" };
+            check_replay(name, how)?;
             self.warn(name, || {
                 format!(
                     "{} has {how} since the lost work saw it; the repeated work still sees it as it was",
@@ -375,9 +380,12 @@ impl InputReplay {
             return Ok(*answer == Answer::Hidden);
         }
         let is_delivery = self.covering(name)?.is_some_and(|it| it.was_delivered());
-        let is_hidden = is_delivery
-            || self.has_come_from_outside(key, file)?
+        let is_put_back = is_delivery || self.has_come_from_outside(key, file)?;
+        let is_hidden = is_put_back
             || !(OwnNames::read(&lost)?.include(name, &lost.entry.read.real) || lost.is_overtaken()?);
+        if is_hidden && !is_put_back {
+            check_replay(name, "come")?;
+        }
         // A program that keeps looking will soon find it.
         if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {
             self.warn(name, || format!(

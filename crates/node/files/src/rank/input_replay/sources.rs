@@ -119,6 +119,7 @@ fn compare(
     if read.kept == Kept::Absence {
         let is_new = found.is_some() && !settings().is_begun_anew;
         let is_hidden = is_new && !OwnNames::read(lost)?.include(name, &read.real) && !lost.is_overtaken()?;
+        is_hidden.then(|| super::check_replay(name, "come")).transpose()?;
         return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
     }
     let is_same = match found {
