@@ -71,3 +71,4 @@ It goes strictly by what the bug's page shows:
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B986](bug-986-mixed-fortran-passes-the-swap.md) | not reached | Narrowed. A further check is named, and has not been built. |
 | [B987](bug-987-resume-undoes-a-signal.md) | not reached | A cure is named, and has not been built. |
+| [B989](bug-989-from-finds-later-files.md) | not reached | The notes of reads are dropped when the program fails. Keeping them would make every mended namelist need `--exclude`. |

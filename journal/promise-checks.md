@@ -465,3 +465,14 @@ The check does not judge these rows, or only in part. The tests are in `tests/te
 
 `make demo` was run by hand on the code as the third batch left it, in a minimal Debian 12.15 that `debootstrap` had just made. It was given `make`, the host's Rust 1.95 and the certificates for
 fetching crates, and ran as root in a `chroot`, on the host's kernel. It installed its packages, built, and ended with identical files, in 21 minutes on four heavily loaded cores. `make test` was not run there.
+
+## After slow machines, the archive's history and the late cut
+
+| Build | Held | Broken | Void |
+|---|---|---|---|
+| 03b7a084 | 29 | 14 | 4 |
+| 5496521c | 15 | 0 | 0 |
+| 3908f1c8 | 18 | 0 | 0 |
+
+Thirteen of the broken seeds were one needless stop, of an archiver of settled files beside the [archive's history](archive-history.md). The other came from the check, which knew a local node by the end of its
+command line, and so could no longer kill one. That ending is back. No seed gave a wrong result. Trying the new features by hand found B987, B988 and B989, and app files that were split unlike `mpirun`'s.
