@@ -236,6 +236,144 @@ fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run()
     }
 }
 
+/// What the model does before the cut, and in the lost work, with `in/c` as its own file.
+const READ_BACK: [(&str, &str); 3] = [
+    ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT | os.O_APPEND); os.write(fd, b'1')", "os.write(fd, b'7')"),
+    ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.write(fd, b'1')", "os.pwrite(fd, b'7', 0)"),
+    ("pass", "open('in/c', 'w').write('7'); fd = os.open('in/c', 0)"),
+];
+
+/// B982. The last read does not meet the end.
+#[test]
+fn so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too() {
+    for (before, lost) in READ_BACK {
+        for len in [99, 1] {
+            let model =
+                model(&format!("{before}; at('saved'); {lost}; say(os.pread(fd, {len}, 0)); at('lost')"));
+            let mut job = save(&model, model.sandbox());
+            run_to_the_loss(&mut job);
+            shell(&job.sandbox, "echo 2 >>in/c");
+            job.kill_rank(0);
+            finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+            job.run_again();
+            job.wait().exits_with(65).says("work/in/c");
+        }
+    }
+}
+
+/// B982.
+#[test]
+fn also_if_it_comes_after_the_rollback_and_a_commit() {
+    for (before, lost) in READ_BACK {
+        let mut job = restore(&format!(
+            "{before}; at('saved'); {lost}; job = os.environ['TEST_CUES']\nwhile exists(job + '/hold'): open(job + '/held', 'w'); time.sleep(0.02)\nsay(os.pread(fd, 99, 0)); at('lost')"
+        ));
+        shell(&job.sandbox, "touch ../cues/hold ../cues/saved");
+        job.wait_until("the redone write", |job| job.sandbox.path("cues/held").exists());
+        (0..2).for_each(|_| _ = job.snapshot_now());
+        shell(&job.sandbox, "echo 2 >>in/c; rm ../cues/hold");
+        finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+    }
+}
+
+/// Runs `lost` as lost work, with the script `between` in the middle and `after` at its end.
+fn lose_with_a_script(before: &str, lost: [&str; 2], [between, after]: [&str; 2], options: &str) -> Job {
+    let model = model(&format!("{before}; at('saved'); {}; at('two'); {}; at('lost')", lost[0], lost[1]));
+    let sandbox = model.sandbox();
+    shell(&sandbox, INPUTS);
+    let mut job = plan(&model).options(options).start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at two");
+    shell(&job.sandbox, between);
+    job.cue("two");
+    job.prints("at lost");
+    shell(&job.sandbox, &format!("{after}; rm ../cues/saved"));
+    job.kill_rank(0);
+    job
+}
+
+/// B982. The job overwrites the record, cuts it off, deletes the file, or writes for the first time after it.
+#[test]
+fn or_if_the_job_has_left_no_trace_of_it() {
+    let (open, look) = ("fd = os.open('in/a', os.O_RDWR)", "say(os.pread(fd, 99, 0))");
+    for (first, second) in [
+        ("os.pwrite(fd, b'7', 0)", "os.pwrite(fd, b'7777', 2)"),
+        ("os.ftruncate(fd, 0)", "os.ftruncate(fd, 0)"),
+        ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.rename('in/c', 'in/a')", "os.unlink('in/a')"),
+        ("pass", "os.pwrite(fd, b'7', 0)"),
+        ("pass", "os.ftruncate(fd, 2)"),
+    ] {
+        let lost = [format!("{first}; {look}"), format!("{look}; {second}")];
+        let mut job = lose_with_a_script(open, [&lost[0], &lost[1]], ["echo 2 >>in/a", "true"], "");
+        finish(&mut job).exits_with(65).says("work/in/a").says("--if-taken redo");
+    }
+}
+
+/// B982.
+#[test]
+fn or_on_a_machines_own_disk() {
+    for is_late in [false, true] {
+        let (before, lost) = READ_BACK[1];
+        let scripts = ["true", if is_late { "true" } else { "echo 2 >>in/c" }];
+        let mut job = lose_with_a_script(before, [lost, "say(os.pread(fd, 99, 0))"], scripts, "--local .");
+        if is_late {
+            job.next("restore_finished");
+            shell(&job.sandbox, "echo 2 >>in/c");
+        }
+        finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+    }
+}
+
+#[test]
+fn but_not_one_in_a_log_that_the_job_only_writes() {
+    let model = model("say(1); at('saved'); say(2); at('lost')");
+    let mut job = save(&model, model.sandbox());
+    run_to_the_loss(&mut job);
+    shell(&job.sandbox, "echo a >>result");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    shell(&job.sandbox, "echo b >>result");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\na\nb\n2\n");
+}
+
+/// B982. No read meets the end. The record goes before the rollback or after it, or gives way to another.
+#[test]
+fn an_input_that_loses_a_record_again_which_the_lost_work_has_read_stops_the_run() {
+    let (open, cut) = ("fd = os.open('in/a', 0)", "truncate -s 2 in/a");
+    let written = "fd = os.open('in/a', os.O_RDWR); os.write(fd, b'1')";
+    for (before, first, after, late) in [
+        (open, "pass", cut, None),
+        ("pass", open, cut, None),
+        (written, "pass", cut, None),
+        (open, "pass", "truncate -s 2 in/a; echo 3 >>in/a", None),
+        (open, "pass", "true", Some(cut)),
+        ("pass", open, "true", Some(cut)),
+    ] {
+        let mut job =
+            lose_with_a_script(before, [first, "say(os.pread(fd, 4, 0))"], ["echo 2 >>in/a", after], "");
+        if let Some(late) = late {
+            job.next("restore_finished");
+            (0..2).for_each(|_| _ = job.snapshot_now());
+            shell(&job.sandbox, late);
+        }
+        finish(&mut job).exits_with(65).says("work/in/a");
+    }
+}
+
+#[test]
+fn but_not_one_that_only_goes_on_growing() {
+    for (before, first) in [("fd = os.open('in/a', 0)", "pass"), ("pass", "fd = os.open('in/a', 0)")] {
+        let scripts = ["echo 2 >>in/a", "echo 3 >>in/a"];
+        let mut job =
+            lose_with_a_script(before, [first, "say(*os.pread(fd, 4, 0).decode().split())"], scripts, "");
+        finish(&mut job).exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "1 2\n");
+    }
+}
+
 /// B982.
 #[test]
 fn and_one_that_a_mapping_or_a_descriptors_path_would_show() {

@@ -20,10 +20,12 @@ mod baselines;
 mod gaps;
 mod handled;
 mod pin_times;
+mod uses;
 
 pub use baselines::Baseline;
 pub use gaps::{Burst, Gap, RankLogs};
 pub use handled::Handled;
+pub(crate) use uses::Use;
 
 use crate::codec::{decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
@@ -75,6 +77,8 @@ pub struct Read {
     pub is_foreign: bool,
     /// The job has made or changed what was found, since the cut. Such a note need not outlast a power cut.
     pub is_own: bool,
+    /// For an end or a span: the job had not changed the file yet in this epoch.
+    pub is_unchanged: bool,
     /// For a foreign file, or a source that the job had not put there: the directory in which `path` ended then.
     pub directory: Option<FileId>,
 }
@@ -96,6 +100,10 @@ pub enum Kept {
     Listing,
     /// A read or a question has found the end of an open file.
     End,
+    /// A read has found an open file with new bytes from `start` on, which are all that the hash is of. It has no number.
+    Span {
+        start: u64,
+    },
 }
 
 impl Read {
@@ -115,6 +123,7 @@ impl Read {
             context: 0,
             is_foreign: false,
             is_own: false,
+            is_unchanged: false,
             directory: None,
         }
     }
@@ -133,7 +142,23 @@ impl Read {
     }
 
     pub fn take_hash(&mut self, file: BorrowedFd) -> io::Result<()> {
-        hash(file, self.size_bytes).map(|it| self.hash = Some(it))
+        hash(file, 0..self.size_bytes).map(|it| self.hash = Some(it))
+    }
+
+    fn span(&self) -> Range<u64> {
+        (if let Kept::Span { start } = self.kept { start } else { 0 })..self.size_bytes
+    }
+
+    pub fn take_hash_of_span(&mut self, file: BorrowedFd) -> io::Result<()> {
+        hash(file, self.span()).map(|it| self.hash = Some(it))
+    }
+
+    pub fn is_span_of(&self, file: BorrowedFd) -> io::Result<bool> {
+        Ok(Status::of(file)?.size_bytes() >= self.size_bytes && Some(hash(file, self.span())?) == self.hash)
+    }
+
+    fn is_use_of_bytes(&self) -> bool {
+        self.is_file() || matches!(self.kept, Kept::End | Kept::Span { .. })
     }
 
     pub fn take_copy(&mut self, file: BorrowedFd) -> io::Result<Vec<u8>> {
@@ -157,7 +182,7 @@ impl Read {
 
     /// Whether a hash proves that `file` begins with the bytes that were read.
     pub fn is_start_of(&self, file: BorrowedFd, journal: &Journal) -> io::Result<bool> {
-        self.known_hash(journal)?.map_or(Ok(false), |known| Ok(hash(file, self.size_bytes)? == known))
+        self.known_hash(journal)?.map_or(Ok(false), |known| Ok(hash(file, 0..self.size_bytes)? == known))
     }
 
     /// Whether `file` is the very file with all its old stamps, or has the same hash. Links and renames move the time of
@@ -198,10 +223,10 @@ impl Read {
     }
 }
 
-fn hash(file: BorrowedFd, size_bytes: u64) -> io::Result<u128> {
-    let (mut state, mut piece) = (Box::new(Xxh3::new()), vec![0; size_bytes.min(PIECE_BYTES) as usize]);
-    for start in (0..size_bytes).step_by(PIECE_BYTES as usize) {
-        let piece = &mut piece[..(size_bytes - start).min(PIECE_BYTES) as usize];
+fn hash(file: BorrowedFd, Range { start, end }: Range<u64>) -> io::Result<u128> {
+    let (mut state, mut piece) = (Box::new(Xxh3::new()), vec![0; (end - start).min(PIECE_BYTES) as usize]);
+    for start in (start..end).step_by(PIECE_BYTES as usize) {
+        let piece = &mut piece[..(end - start).min(PIECE_BYTES) as usize];
         disk::read_or_zeros(file, piece, start)?;
         state.update(piece);
     }
@@ -526,6 +551,13 @@ fn was_taken(file: FileId, paths: &BTreeSet<RawPath>, vacated: &BTreeMap<RawPath
         && paths.iter().all(|path| Inode::open(path).is_ok_and(|it| it.is_none_or(|it| it.id != file)))
 }
 
+fn hold(directory: &Path, epoch: Epoch) -> io::Result<()> {
+    match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
+        true => disk::sync(directory),
+        false => Ok(()),
+    }
+}
+
 fn own_key() -> Key {
     Key::of_file(FileId(0), "own")
 }
@@ -766,11 +798,7 @@ impl Lost {
 
     /// Keeps this log for as long as snapshot `epoch` may be restored.
     pub fn hold(&self, epoch: Epoch) -> io::Result<()> {
-        let directory = disk::parent(&self.log);
-        match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
-            true => disk::sync(directory),
-            false => Ok(()),
-        }
+        hold(disk::parent(&self.log), epoch)
     }
 
     /// A path at which the bytes can still be opened.
@@ -879,7 +907,7 @@ impl Journal {
     }
 
     /// The oldest loss first.
-    fn all_lost(&self) -> io::Result<Vec<Records>> {
+    pub(crate) fn all_lost(&self) -> io::Result<Vec<Records>> {
         let describe = |it: disk::Entry| {
             let (epoch, incarnation) = it.name().split_once('.')?;
             Some(self.lost_records(

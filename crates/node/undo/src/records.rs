@@ -228,7 +228,9 @@ impl Records {
 
 /// Whether the job removes such records while it runs.
 fn is_passing(name: &str) -> bool {
-    [".left", ".changing", ".arriving", ".emptied", ".awaited"].iter().any(|kind| name.ends_with(kind))
+    [".left", ".changing", ".arriving", ".emptied", ".awaited", ".readback"]
+        .iter()
+        .any(|kind| name.ends_with(kind))
 }
 
 pub(crate) fn random() -> io::Result<u64> {

@@ -276,6 +276,9 @@ impl FileManager {
         if holds && !holds_rolled_back(&journal, incarnation, block, epoch)? {
             return Err(io::Error::other(RollbackError::Lost(journal.directory)));
         }
+        if !holds && epoch > Epoch(0) {
+            cutline_undo::receipts::forget_read_back(&journal, incarnation)?;
+        }
         if directory.role == Role::Temporary {
             if !holds {
                 disk.forget_held(|_, held| held == block)?;

@@ -147,5 +147,7 @@ fn erase(
     };
     // The receipt has kept room for this.
     let _ = recorder.note_unknown(subject.file, &unknown);
+    // Without this, any size passes for the job's doing.
+    let _ = receipts::changing(subject, fd, |file| recorder.note_resized(file));
     result
 }

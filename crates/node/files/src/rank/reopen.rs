@@ -123,6 +123,12 @@ pub fn reopen(
         {
             // If this fails, the program's next write pins the file.
             let _ = snapshot::record_output(borrow(*number), *output);
+            if let Object::File { whereabouts: Whereabouts::Named(path), size_bytes, .. } = object
+                && !flags.contains(OFlags::WRONLY)
+            {
+                super::input_replay::check_restored_reader(borrow(*number), path, *size_bytes)
+                    .map_err(about(path.display()))?;
+            }
         } else if let Object::File { whereabouts: Whereabouts::Named(path), size_bytes, .. } = object {
             super::input_replay::watch_restored(borrow(*number), path, Some(*size_bytes))
                 .map_err(about(path.display()))?;

@@ -49,6 +49,10 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
         survey.found.views.push((view, whereabouts));
     }
     super::input_replay::note_mapped(sizes);
+    let files = survey.open.iter().filter(|it| it.status.is_regular() && !it.flags.contains(OFlags::WRONLY));
+    let version =
+        |it: &Open| Some((known::subject(it.fd.as_raw_fd()).ok()??.file, Status::cached(it.fd).ok()?));
+    super::input_replay::note_open_at_cut(Vec::from_iter(files.filter_map(version)).into_iter());
     let non_files = survey.found.descriptors.iter().filter(|it| matches!(it.object, Object::NonFile));
     survey.found.non_files =
         descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))))?;

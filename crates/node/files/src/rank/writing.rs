@@ -171,7 +171,7 @@ impl Write<'_> {
         // The receipt has kept room for this.
         let _ = recorder.note_unknown(subject.file, &doubtful);
         // Without this, a rollback only keeps a needless copy. As for an append, nothing relies on the offset.
-        let _ = self.log(recorder, subject, (start, count as usize), WriteKind::Append);
+        let _ = self.log(recorder, subject, (start, count as usize), WriteKind::Astray);
     }
 
     /// Notes in `start` where the bytes go, unless they are appended.

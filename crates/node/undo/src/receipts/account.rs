@@ -132,7 +132,7 @@ impl Account {
             }
             Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range)
                 if range.is_empty() => {}
-            Change::Erase { range, is_summed, is_alone } => {
+            Change::Erase { range, is_summed, is_alone, .. } => {
                 self.has_raced_erasure |= !is_alone;
                 let last = self.pieces.iter_mut().rev().take_while(|it| it.by == previous);
                 last.for_each(|it| it.is_erasure = range.contains(&it.range.start));
@@ -150,6 +150,7 @@ impl Account {
                 while self.pieces.pop_if(|it| it.by == previous && it.how.is_append).is_some() {}
             }
             Change::Found { start, bytes } => self.found.entry(start).or_default().push(bytes),
+            Change::Resized { .. } => {}
             Change::Closed => drop(self.closes.insert(writer, by.number)),
             Change::Created | Change::Baseline { .. } => self.origins += 1,
         }

@@ -8,7 +8,7 @@
 //!
 //! They lie beside the epoch's records, because they outlast those by one commit.
 
-use super::{Account, Receipt};
+use super::{Account, Change, Receipt};
 use crate::codec::{decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
 use crate::identity::{FileId, Status};
@@ -96,21 +96,31 @@ pub(crate) fn read_into(
     epochs: &[Records],
     successors: &Successors,
 ) -> io::Result<()> {
-    for records in if accounts.is_empty() { &[] } else { epochs } {
+    for_each(if accounts.is_empty() { &[] } else { epochs }, successors, |records, writer, file, change| {
+        if let Some(account) = accounts.get_mut(&file).filter(|it| records.epoch >= it.first_epoch) {
+            account.add(writer, change);
+        }
+    })?;
+    accounts.values_mut().for_each(Account::sort);
+    Ok(())
+}
+
+/// Each receipt of `epochs`, with its writer and its file's present identity.
+pub(super) fn for_each(
+    epochs: &[Records],
+    successors: &Successors,
+    mut take: impl FnMut(&Records, u64, FileId, Change),
+) -> io::Result<()> {
+    for records in epochs {
         for block in fresh_entries(&records.receipts_directory())? {
             for log in fresh_entries(&block.path)? {
                 let Ok(writer) = u64::from_str_radix(log.name(), 16) else { continue };
                 for Receipt { file, change } in read_log(records, &log.path)? {
-                    if let Some(account) = accounts.get_mut(&successors.of(file, records.incarnation))
-                        && records.epoch >= account.first_epoch
-                    {
-                        account.add(writer, change);
-                    }
+                    take(records, writer, successors.of(file, records.incarnation), change);
                 }
             }
         }
     }
-    accounts.values_mut().for_each(Account::sort);
     Ok(())
 }
 

@@ -208,14 +208,23 @@ pub fn check_at_end(
     (block, all): (Block, &dyn Fn() -> io::Result<BTreeSet<Block>>),
     lease: Lease,
 ) -> io::Result<()> {
-    if Watch::read(journal, incarnation)?.is_empty() {
+    if Watch::read(journal, incarnation)?.is_empty() || !is_last_to_end(journal, incarnation, (block, all))? {
         return Ok(());
     }
+    check_at_cut(journal, incarnation, END, lease)
+}
+
+/// Notes that `block` has ended.
+pub(super) fn is_last_to_end(
+    journal: &Journal,
+    incarnation: Incarnation,
+    (block, all): (Block, &dyn Fn() -> io::Result<BTreeSet<Block>>),
+) -> io::Result<bool> {
     let own = journal.incarnation_directory(incarnation);
     is_first(rustix::fs::symlink("ended", own.join(format!("ended.{}", block.0))))?;
     let ended = |it: disk::Entry| it.name().strip_prefix("ended.")?.parse().ok().map(Block);
     let blocks = BTreeSet::from_iter(fresh_entries(&own)?.into_iter().filter_map(ended));
-    if all()?.is_subset(&blocks) { check_at_cut(journal, incarnation, END, lease) } else { Ok(()) }
+    Ok(all()?.is_subset(&blocks))
 }
 
 /// At the end of a rollback to `target`: an unfinished file that it has not `restored`, and that somebody has edited.

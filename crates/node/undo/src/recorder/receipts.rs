@@ -39,6 +39,8 @@ pub struct Changing<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WriteKind {
     Append,
+    /// It has been made, elsewhere than its receipt had said.
+    Astray,
     /// By a process that may have the file open at a cut.
     ByRank,
     ByChild,
@@ -61,6 +63,7 @@ struct FileUse {
     check: Option<(bool, bool)>,
     /// Kept only on a file server.
     written: RangeSet<u64>,
+    is_changed: bool,
 }
 
 impl Receipts {
@@ -94,7 +97,10 @@ impl Recorder {
         if range.is_empty() || range.end > i64::MAX as u64 {
             return Ok(());
         }
-        let size_bytes = if kind == WriteKind::Append { 0 } else { Status::cached(to.fd)?.size_bytes() };
+        let size_bytes = match kind {
+            WriteKind::Append | WriteKind::Astray => 0,
+            WriteKind::ByRank | WriteKind::ByChild => Status::cached(to.fd)?.size_bytes(),
+        };
         self.log_write((to, size_bytes), range, of_cells(offset, parts), kind)
     }
 
@@ -143,12 +149,27 @@ impl Recorder {
             self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
         }
         let is_summed = is_checked || (end == erased.end && to.is_only_thread);
-        self.log(to.file, Change::Erase { range: range.clone(), is_summed, is_alone })
-            .map(|()| (erased, erasing))
+        self.receipts.unsent_bytes += 1;
+        let erasure = Change::Erase { range: range.clone(), found_bytes: size_bytes, is_summed, is_alone };
+        self.log(to.file, erasure).map(|()| (erased, erasing))
+    }
+
+    /// Comes after that call. It uses room that the receipt has kept.
+    pub fn note_resized(&mut self, to: Changing) -> io::Result<()> {
+        let size_bytes = Status::cached(to.fd)?.size_bytes();
+        let change = Change::Resized { size_bytes, is_only_thread: to.is_only_thread };
+        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&Receipt { file: to.file, change }, false))
+    }
+
+    /// Whether the process has changed the file's bytes since its cut.
+    pub fn has_changed(&self, file: FileId) -> bool {
+        self.receipts.files.get(&file).is_some_and(|it| it.is_changed)
+            && self.output.writer.state().epoch == self.output.records.epoch
     }
 
     /// For bytes that no checksum can be had of: before they are mapped, or after a call has not done as expected.
     pub fn note_unknown(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
+        self.receipts.unsent_bytes += u64::from(!range.is_empty());
         if range.is_empty() { Ok(()) } else { self.log(file, Change::Unknown(range.clone())) }
     }
 
@@ -194,12 +215,17 @@ impl Recorder {
         let cells = new.into_iter().zip(old_checksums((to, size_bytes), &range, is_worth_reading)).collect();
         written.extend(to.is_remote.then(|| range.clone()));
         let how = How {
-            is_append: kind == WriteKind::Append,
+            is_append: matches!(kind, WriteKind::Append | WriteKind::Astray),
             is_relied_on: kind == WriteKind::ByRank,
             // Another client may have written before, and this one still have older bytes in its cache.
             is_alone: is_alone && !to.is_remote,
             may_race: !is_checked && !to.is_only_thread,
             is_baseline: false,
+            found_bytes: match kind {
+                WriteKind::Append => Some(range.start),
+                WriteKind::Astray => None,
+                WriteKind::ByRank | WriteKind::ByChild => Some(size_bytes),
+            },
         };
         self.receipts.relied_on.extend(how.is_relied_on.then_some(to.file));
         self.receipts.unsent_bytes += range.end - range.start;
@@ -210,6 +236,7 @@ impl Recorder {
         // This one takes a receipt back, so it must need neither a lease nor room.
         let is_unknown = matches!(change, Change::Unknown(_));
         let (output, receipts) = (&mut self.output, &mut self.receipts);
+        receipts.files.entry(file).or_default().is_changed |= !matches!(change, Change::Closed);
         let log = match &mut receipts.log {
             Some(log) => log,
             none => {

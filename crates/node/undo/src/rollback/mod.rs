@@ -12,6 +12,7 @@ mod names;
 mod notice;
 mod other_names;
 pub(crate) mod ownership;
+mod read_back;
 mod seen;
 mod tails;
 mod taken;
@@ -96,7 +97,9 @@ fn roll_back_held(
     deletion::finish(journal, &epochs, permit).map_err(|error| permit().err().unwrap_or(failed(error)))?;
     journal.keep_reads(&epochs, target).map_err(&failed)?;
     let (mut notices, restored) = match epochs.is_empty() {
-        true => Default::default(),
+        true => read_back::carry_over(journal, (incarnation, target))
+            .map(|()| Default::default())
+            .map_err(&failed)?,
         // An error that comes of losing the lease is no error of the disk's.
         false => undo(journal, epochs, (incarnation, target), (missing, outputs), permit)
             .map_err(|error| permit().err().unwrap_or(error))?,
@@ -188,7 +191,7 @@ fn rehearse(journal: &Journal, past: Past, last: Incarnation, outputs: Outputs) 
     if let Some(outputs) = outputs {
         check_directories(&mut names, &plans, || outputs().map_err(&failed))?;
     }
-    decide(journal, &mut names, (&ownership, &earlier), &mut plans, Missing::IsAnError).map(drop)
+    decide((journal, first), &mut names, (&ownership, &earlier), &mut plans, Missing::IsAnError).map(drop)
 }
 
 fn check_reach(journal: &Journal, target: Epoch) -> Result<(), RollbackError> {
@@ -299,7 +302,7 @@ fn undo(
     }
     let logs = names.tree.occupants.iter().filter(|(_, it)| ownership.is_log(it.id));
     let _turn = logs::take_turn(logs.map(|(name, _)| names.tree.path(name.directory)).collect());
-    let verdicts = decide(journal, &mut names, (&ownership, &earlier), &mut plans, missing)?;
+    let verdicts = decide((journal, target), &mut names, (&ownership, &earlier), &mut plans, missing)?;
 
     let verdict = |id: FileId| verdicts.get(&id).unwrap_or(&Verdict::Own);
     let planned = BTreeSet::from_iter(plans.iter().map(|plan| plan.id));
@@ -629,7 +632,7 @@ fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<Fi
 
 /// Completes the plans, and returns the verdicts on the files that are not simply the job's own.
 fn decide(
-    journal: &Journal,
+    (journal, target): (&Journal, Epoch),
     names: &mut Names,
     (ownership, earlier): (&Ownership, &[Records]),
     plans: &mut Vec<Plan>,
@@ -675,9 +678,18 @@ fn decide(
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
     let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), verdicts_key());
     let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
-    let (verdicts, from_copy) = match first.transpose().map_err(&failed)? {
+    let (verdicts, from_copy, findings) = match first.transpose().map_err(&failed)? {
         Some(first) => first,
-        None => check::check(journal, (names, ownership), plans, &mut judged).map(|it| (judged, it))?,
+        None => {
+            let from_copy = check::check(journal, (names, ownership), plans, &mut judged)?;
+            let examined = read_back::examine((journal, target), (names, ownership), &judged);
+            let (appended, findings) =
+                examined.map_err(|error| (names.permit)().err().unwrap_or(failed(error)))?;
+            if !appended.is_empty() {
+                return Err(RollbackError::Taken(crate::TakenFiles(appended)));
+            }
+            (judged, from_copy, findings)
+        }
     };
     names.past.extents.retain(|id, _| !from_copy.contains(id));
     for mut plan in std::mem::take(plans) {
@@ -711,7 +723,8 @@ fn decide(
     }
     (names.permit)()?;
     names.tails = tails::keep(journal, (names, ownership), &verdicts).map_err(&failed)?;
-    newest.create(&key, &(&verdicts, from_copy)).map_err(&failed)?;
+    newest.create(&key, &(&verdicts, from_copy, &findings)).map_err(&failed)?;
+    findings.hand_over(journal, (names.own.incarnation, target)).map_err(&failed)?;
     disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;
     Ok(verdicts)
 }

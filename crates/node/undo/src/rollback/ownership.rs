@@ -360,6 +360,42 @@ impl Ownership {
         Ok(verdict)
     }
 
+    /// Whether no power cut and no lost client of a file server can have taken any. `now` is None for a file that has gone.
+    pub(super) fn has_all_receipts(
+        &self,
+        file: FileId,
+        path: &Path,
+        now: Option<Status>,
+    ) -> io::Result<bool> {
+        let power_cut_ns = now.map_or(Ok(self.power_cut_ns), |now| self.power_cut_ns_of(path, now))?;
+        Ok(power_cut_ns.is_none() && !self.has_lost_notes && !(self.is_remote && self.was_left_open(file)))
+    }
+
+    /// Whether the notes behind `verdict` prove that another program has lengthened the file.
+    pub(super) fn proves_append(
+        &self,
+        file: FileId,
+        (path, now): (&Path, Status),
+        verdict: &Verdict,
+    ) -> io::Result<bool> {
+        if self.power_cut_ns_of(path, now)?.is_some_and(|it| is_near_power_cut(now, it)) {
+            return Ok(false);
+        }
+        let has_grown =
+            |pair: &[Session]| pair[0].left.is_some_and(|it| it.size_bytes < pair[1].found.size_bytes);
+        let last =
+            self.sessions(file).filter_map(|it| it.left).max_by_key(|it| (it.changed_ns, it.size_bytes));
+        Ok(match verdict {
+            Verdict::Own => false,
+            Verdict::Shared { theirs, doubtful, .. } => !theirs.is_empty() || !doubtful.is_empty(),
+            Verdict::Foreign => {
+                (!self.was_left_open(file) && last.is_some_and(|it| it.size_bytes < now.size_bytes()))
+                    || (self.accounts(file).count() == 1
+                        && self.accounts(file).any(|it| it.sessions.windows(2).any(has_grown)))
+            }
+        })
+    }
+
     /// When the power was cut, if the journal's disk or that of the file at `path` may have lost something by that.
     pub(super) fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
         for (mounts, last_alive_ns) in self.mounts.values().filter(|_| self.power_cut_ns.is_none()) {

@@ -45,6 +45,7 @@ pub(in super::super) struct Watch {
     first_bytes: BTreeMap<FileId, u64>,
     /// Of the files that were mapped at the last cut.
     mapped_bytes: BTreeMap<FileId, u64>,
+    pub(super) covered: BTreeMap<FileId, super::spans::Covered>,
 }
 
 impl Watch {
@@ -56,6 +57,7 @@ impl Watch {
             fixed_bytes: BTreeMap::new(),
             first_bytes: BTreeMap::new(),
             mapped_bytes: BTreeMap::new(),
+            covered: BTreeMap::new(),
         }
     }
 
@@ -63,6 +65,7 @@ impl Watch {
         *self = Self {
             fixed_bytes: std::mem::take(&mut self.fixed_bytes),
             first_bytes: std::mem::take(&mut self.mapped_bytes),
+            covered: std::mem::take(&mut self.covered),
             ..Self::new()
         };
     }
@@ -131,6 +134,18 @@ pub(in super::super) fn watch_restored(
     if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
         return Ok(());
     }
+    let file = identify(fd)?;
+    cut_bytes.map(|it| WATCH.lock().first_bytes.insert(file, it));
+    if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
+        WATCH.lock().fixed_bytes.entry(file).or_insert(cut_bytes);
+    }
+    // First, so that the watch covers whatever comes after the check.
+    watch_present(fd, path, status)?;
+    super::growth::check_restored_reader(fd, path, cut_bytes.unwrap_or(status.size_bytes()))
+}
+
+/// From now on the file must keep all the bytes that it has with `status`.
+pub(super) fn watch_present(fd: BorrowedFd, path: &Path, status: Status) -> io::Result<()> {
     let mut read = Read::of_file(path, path, identify(fd)?, status);
     let fits = {
         let used = &mut WATCH.lock().hashed_bytes;
@@ -138,12 +153,8 @@ pub(in super::super) fn watch_restored(
         *used += if fits { read.size_bytes } else { 0 };
         fits
     };
-    if fits && !flags.contains(OFlags::DIRECT) {
+    if fits && !rustix::fs::fcntl_getfl(fd)?.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
-    }
-    cut_bytes.map(|it| WATCH.lock().first_bytes.insert(read.file, it));
-    if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
-        WATCH.lock().fixed_bytes.entry(read.file).or_insert(cut_bytes);
     }
     handle_open(fd, status, Some(&read))
 }

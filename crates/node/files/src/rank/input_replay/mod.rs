@@ -7,7 +7,8 @@
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
 //! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
-//! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//! [`ends`] hides what has been appended to an open file, and [`growth`] stops where it cannot. [`spans`] stops if it has gone again.
+//! [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
@@ -22,6 +23,7 @@ mod names;
 mod noting;
 mod second_answers;
 mod sources;
+mod spans;
 mod syncing;
 mod tasks;
 
@@ -35,6 +37,7 @@ pub(super) use listed::listing;
 pub(super) use names::{enter, look};
 pub(super) use noting::handle_emptying;
 pub(super) use sources::{Purpose, handle_source};
+pub(super) use spans::note_open_at_cut;
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
 
@@ -70,12 +73,16 @@ const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
+pub(super) use growth::check_restored_reader;
+
 pub(super) static INPUT_REPLAY: Part<InputReplay> = Part::new(InputReplay::new());
 /// Spares most calls of `close` the lock.
 static AWAITS_CLOSE: AtomicBool = AtomicBool::new(false);
 
 /// Tells one version of a file from the next, on this machine.
 type Stamp = ((u64, u64), u64, u64, u64);
+
+type LostSpan = (Domain, Incarnation, Epoch, Read);
 
 fn stamp(status: Status) -> Stamp {
     (status.inode(), status.size_bytes(), status.modified_ns(), status.changed_ns())
@@ -102,6 +109,8 @@ pub(super) struct InputReplay {
     end_keys: BTreeMap<FileId, Option<(Domain, PathBuf)>>,
     /// The keys under which lost work has seen the end of each file.
     lost_ends: Option<BTreeMap<FileId, BTreeSet<PathBuf>>>,
+    /// What lost work has found added to each file, and in which journal that is noted.
+    lost_spans: Option<BTreeMap<FileId, Vec<LostSpan>>>,
     /// The hashes of names that this process has lately made, in whichever epoch.
     made: BTreeSet<u64>,
     gaps: Option<Vec<gaps::OpenGap>>,
@@ -342,6 +351,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
+    growth::hold(&counts, epoch)?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }
@@ -503,6 +513,7 @@ impl InputReplay {
             listed: BTreeMap::new(),
             end_keys: BTreeMap::new(),
             lost_ends: None,
+            lost_spans: None,
             made: BTreeSet::new(),
             gaps: None,
             lost: None,
@@ -632,6 +643,10 @@ impl InputReplay {
                     let is_input = matches!(answer, Answer::Same(_) | Answer::Instead(_) | Answer::Grown);
                     edits::handle_open(borrow(fd as RawFd), now, is_input.then_some(&lost.entry.read))?;
                     let then = &lost.entry.read;
+                    spans::handle_open(fd as RawFd, now, Some(then).filter(|_| *answer == Answer::Grown))?;
+                    if is_input && spans::check(self, borrow(fd as RawFd), lost.epoch, then.size_bytes)? {
+                        edits::watch_present(borrow(fd as RawFd), &then.path, now)?;
+                    }
                     if !matches!(answer, Answer::Same(_) | Answer::Grown) {
                         let is_copy = matches!(answer, Answer::Instead(_)) && then.kept == Kept::Copy;
                         let version = |it: &Read| (it.file, it.modified_ns, is_copy.then_some(it.size_bytes));
@@ -658,6 +673,7 @@ impl InputReplay {
                     self.skip_ends(&kernel_name(borrow(fd as RawFd))?, |_| true)?;
                 }
                 self.note(name, borrow(fd as RawFd), now, true)?;
+                spans::handle_open(fd as RawFd, now, None)?;
             }
         }
         Ok(true)
