@@ -471,7 +471,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B979](bug-979-listing-of-a-deleted-directory.md) | Listing a directory that has just been deleted costs a rollback | fixed |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | open |
 | [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
-| [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
+| [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | partly fixed |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
 | [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |
 | [B985](bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |

@@ -1,4 +1,4 @@
-# B982: Redone work reads what was appended to an open input (open)
+# B982: Redone work reads what was appended to an open input (partly fixed)
 
 **How it showed.** A model keeps an input open, and at each step takes all that is there, by reading to the end, `fstat` or `SEEK_END`.
 A script appends record 3 once it has seen step 2. That step is lost and redone. The output is `1 3 3` for `1 2 3`, with exit code 0.
@@ -22,14 +22,33 @@ Any other file that is shorter than at its sighting stops the run too (`an_input
 
 **Mappings, and `/proc/self/fd/N`,** showed the new bytes too. Both now stop the run (`and_one_that_a_mapping_or_a_descriptors_path_would_show`).
 
-**Still open: a file that the job writes too.** Its sizes cannot be replayed, since ranks come in any order. A rollback either keeps a script's record, which is then seen early, or sets it aside, so that it is never seen.
-Commit 49aa2154 stopped at bytes beyond the size at the cut that no receipt accounts for, and has a test. It was taken out for false stops in `files_at_random`, with no script there. The first went when the check began
-at the cut's size and not at the least size seen. The second, on a disk that machines share unawares, went when such disks were left out. The third came in `through_power_cuts`, and its cause has not been found.
+## A file that the job writes too
+Its sizes cannot be replayed, since ranks come in any order. A rollback either keeps a script's record, which is then seen early, or sets it aside, so that it is never seen. So under `--if-taken stop` the run stops.
 
-Commit 5774f1da went by the rollback's verdicts, which alone miss two cases: a file that is open without `O_APPEND`, and an append that comes after the rollback. For those it used receipts, in the rollback and before each commit.
-It stopped the reproducers, and has tests, but gave two false stops in `in_a_shared_folder`. The first came before a commit. That check could begin before bytes whose receipts had been removed: at a size that older lost work
-had seen, or in a file that had been under another name meanwhile. With both mended, the second came in a rollback, and its cause has not been found. The verdicts have not been tried without the receipts.
+**The proof is a size.** Each receipt has the size that its call has found. A process's own calls give a bound on the size. One above that bound must be a size that another process's call can have left, and so must the
+size at the end, and the greatest that a read has seen. No order between processes is needed, and no byte is read. The rollback makes that check for each file that the lost work has written and read. It lists them
+with their sizes, and the agent checks them before each commit and at the end, for as long as work is being redone. Where receipts may be lost, only the rollback's verdicts count.
+The tests are `so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too` and the four after it, and those in `receipts::sizes`.
 
-**Also open: a first version that is put back.** Nothing is noted of a read that gets new bytes without meeting the end. That looks like a plain run which is paused until the first version is back, but it is none
-if the script puts it back *because* it has seen the record used. A script that appends record 2, finds it in the model's output and then truncates the input gets `1` for `2`, with exit code 0.
-It takes no file, so the rules on taken output do not apply. Afterwards the input looks merely touched. A cure would note the size at full reads too, for one `fstat` each. It has not been built.
+**What failed.** Commits 49aa2154 and 5774f1da looked for bytes without a receipt, and stopped `files_at_random`, with no script there. Both were mended by guesses from reading the code, and went on stopping it.
+A line for each stop, with its rule and its bytes, showed the cause in one run of six jobs. The unexplained bytes lay next to an append, in ranges such as 4011..4096 and 7354..8192. The check took its ranges from `Account::written`,
+which leaves out an append's whole share of a cell if any of it is unknown, as under a mapping or after a failed call. That is right for what the job has surely written, and wrong for what it may have.
+The guess that machines which share a disk unawares have a journal each was wrong too. They meet in one, so own disks are now checked like others.
+
+Bytes without a receipt would also have missed a record that the job overwrites or cuts off, and one that comes before its first write.
+Counting every open with `O_RDWR` as a read stopped three tests of shared logs, so such an open counts only from its first read.
+
+**Option not taken.** Comparing what redone work reads with what the lost work read needs no receipts. But it stops ranks that race at one file, and a model that reads back its own timings.
+
+## A first version that is put back
+A script that appended record 2, found it in the model's output and then truncated the input got `1` for `2`, with exit code 0. Nothing was noted of a read that did not meet the end.
+
+Now a read that finds its file changed notes a *span*: the new bytes, with their hash. A size alone would miss a record that has given way to another. A restored or reopened file must have all its spans, and is watched from then on.
+The first span of a grown file in each epoch is synced. The test is `an_input_that_loses_a_record_again_which_the_lost_work_has_read_stops_the_run`.
+
+**Cost, counted and not timed.** Each read takes one `statx` more. One that finds growth reads and hashes the new bytes, up to 16 MiB for a file in an epoch, and writes a note. Each truncation takes one more receipt.
+While work is being redone on a file server, each node reads all receipts and logs of reads at each snapshot.
+
+## What is left
+[receipts.md](../docs/receipts.md#who-has-lengthened-it) lists the appends that the job's own calls could explain, and [replaced-inputs.md](../docs/replaced-inputs.md#limits) the reads that leave no span. These come from reading the code, and none has been reproduced.
+Most could be closed at a price: a sync before each write, or one order for all of the job's calls on a file. The rules for file servers have not been run on one.

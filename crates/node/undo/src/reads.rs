@@ -79,6 +79,8 @@ pub struct Read {
     pub is_own: bool,
     /// For an end or a span: the job had not changed the file yet in this epoch.
     pub is_unchanged: bool,
+    /// For an open: it is for writing too, so only a later note shows that the program reads.
+    pub may_write: bool,
     /// For a foreign file, or a source that the job had not put there: the directory in which `path` ended then.
     pub directory: Option<FileId>,
 }
@@ -124,6 +126,7 @@ impl Read {
             is_foreign: false,
             is_own: false,
             is_unchanged: false,
+            may_write: false,
             directory: None,
         }
     }

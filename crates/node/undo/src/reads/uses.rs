@@ -31,7 +31,7 @@ fn is_among(read: &Read, opened: &BTreeSet<Version>) -> bool {
 impl Journal {
     /// By the files' present identities.
     pub(crate) fn uses(&self, epochs: &[Records]) -> io::Result<BTreeMap<FileId, Use>> {
-        let (mut all, successor) = (BTreeMap::new(), self.successors()?);
+        let (mut all, mut are_read, successor) = (BTreeMap::new(), BTreeSet::new(), self.successors()?);
         for records in epochs {
             for log in records.logs()? {
                 let entries = records.parse_reads(&log)?;
@@ -46,6 +46,7 @@ impl Journal {
                         unchanged: BTreeSet::new(),
                     };
                     let it = all.entry(successor(read.file)).or_insert_with(new);
+                    are_read.extend((!read.may_write).then(|| successor(read.file)));
                     if !is_among(read, &copied) {
                         it.sizes.insert(read.size_bytes);
                         let is_unchanged = read.is_unchanged || read.is_foreign;
@@ -54,6 +55,7 @@ impl Journal {
                 }
             }
         }
+        all.retain(|file, _| are_read.contains(file));
         Ok(all)
     }
 

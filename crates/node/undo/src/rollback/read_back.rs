@@ -98,6 +98,8 @@ pub(super) fn examine(
             };
         match (read.get(&file), has_grown) {
             (Some(_), true) => drop(stopping.insert(path)),
+            // Their lines stay in a log.
+            (None, true) if matches!(verdicts.get(&file), Some(Verdict::Shared { .. })) => {}
             (None, true) => drop(findings.unread.insert(path.as_path().into())),
             (Some(path), false) => {
                 let start_bytes = match (size_at_cut(file), now) {

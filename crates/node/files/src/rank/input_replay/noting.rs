@@ -74,6 +74,7 @@ impl InputReplay {
         };
         let (domain, journal) = settings().layout.nearest(domain);
         let mut read = Read { context: tasks::context(), ..Read::of_file(name, &real, file.id, status) };
+        read.may_write = super::super::kernel::is_writable(fd);
         let copy = self.keep(&mut read, &file, &journal)?;
         if !name.ends_with(LOADS) {
             name.parent().inspect(|it| _ = page().reads.counter(&it.join(READ_FROM)));

@@ -4,7 +4,7 @@
 //! *span*: the new bytes, with their hash. When a rank gets the file back or opens it again, it must have all of those
 //! spans. From then on [`super::edits`] watches it.
 
-use super::super::kernel::{borrow, open_descriptors};
+use super::super::kernel::{borrow, is_writable, open_descriptors};
 use super::super::known::{self, Subject};
 use super::super::process::{owns_memory, page, settings};
 use super::super::readers;
@@ -60,7 +60,8 @@ pub(in super::super) fn note_open_at_cut(all: impl Iterator<Item = (FileId, Stat
 /// Comes after an open whose note proves the file as it is with `status`, or else only its start, as it was `grown_from`.
 pub(super) fn handle_open(fd: RawFd, status: Status, grown_from: Option<&Read>) -> io::Result<()> {
     let Some(subject) = known::subject(fd)? else { return Ok(()) };
-    let mut covered = Covered { noted_in: Some(page().epoch()), ..Covered::of(status) };
+    let noted_in = (!is_writable(borrow(fd))).then(|| page().epoch());
+    let mut covered = Covered { noted_in, ..Covered::of(status) };
     if let Some(first) = grown_from {
         (covered.size_bytes, covered.modified_ns) = (first.size_bytes, first.modified_ns);
     }
