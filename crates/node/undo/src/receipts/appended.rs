@@ -188,8 +188,7 @@ impl Check<'_> {
             let are_remote =
                 open.iter().zip(&looks).map(|(it, now)| (files[it.0].file, now.is_none_or(|it| it.2)));
             let epochs = self.in_incarnation(log::epochs(self.journal)?);
-            let is_current = |it: &Records| it.epoch >= self.from;
-            let all = Sizes::read(&are_remote.collect(), (&epochs, &is_current), &Successors::default())?;
+            let all = Sizes::read(&are_remote.collect(), (&epochs, self.from), &Successors::default())?;
             for ((index, last), now) in std::mem::take(&mut open).into_iter().zip(looks) {
                 let (it, now) = (&mut files[index], now.map(|it| it.1));
                 let sizes = &all[&it.file];

@@ -7,6 +7,7 @@ use super::{Change, log};
 use crate::identity::FileId;
 use crate::past::Successors;
 use crate::records::Records;
+use cutline_protocol::Epoch;
 use rangemap::RangeSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -120,10 +121,11 @@ pub(crate) struct Sizes {
 }
 
 impl Sizes {
-    /// Each of `files` comes with whether it may lie on a file server, where processes take no turns to append.
+    /// The time in question begins with the epoch `first`. Each of `files`
+    /// comes with whether it may lie on a file server, where processes take no turns to append.
     pub(crate) fn read(
         files: &BTreeMap<FileId, bool>,
-        (epochs, is_current): (&[Records], &dyn Fn(&Records) -> bool),
+        (epochs, first): (&[Records], Epoch),
         successors: &Successors,
     ) -> io::Result<BTreeMap<FileId, Self>> {
         let mut all = BTreeMap::from_iter(files.keys().map(|it| (*it, Self::default())));
@@ -132,7 +134,7 @@ impl Sizes {
             successors,
             |records, writer, file, change| {
                 if let Some(sizes) = all.get_mut(&file) {
-                    sizes.add((is_current(records), writer), change);
+                    sizes.add((records.epoch >= first, writer), change);
                 }
             },
         )?;

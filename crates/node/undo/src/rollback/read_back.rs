@@ -14,7 +14,6 @@ use crate::receipts::appended::{self, ReadBack, look_at};
 use crate::receipts::log;
 use crate::receipts::sizes::{Sizes, UNKNOWN};
 use crate::record::Key;
-use crate::records::Records;
 use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,8 +67,7 @@ pub(super) fn examine(
     let look = |(file, path): (&FileId, &PathBuf)| (*file, look_at(path).filter(|it| it.0 == *file));
     let (looks, is_remote) = (BTreeMap::from_iter(paths.iter().map(look)), journal.is_remote()?);
     let are_remote = looks.iter().map(|(file, now)| (*file, now.is_none_or(|it| it.2))).collect();
-    let is_lost = |it: &Records| it.epoch >= target;
-    let all = Sizes::read(&are_remote, (&log::epochs(journal)?, &is_lost), &past.successors)?;
+    let all = Sizes::read(&are_remote, (&log::epochs(journal)?, target), &past.successors)?;
 
     for (file, path) in paths {
         (names.permit)().map_err(io::Error::other)?;
