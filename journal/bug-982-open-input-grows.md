@@ -35,6 +35,9 @@ A line for each stop, with its rule and its bytes, showed the cause in one run o
 which leaves out an append's whole share of a cell if any of it is unknown, as under a mapping or after a failed call. That is right for what the job has surely written, and wrong for what it may have.
 The guess that machines which share a disk unawares have a journal each was wrong too. They meet in one, so own disks are now checked like others.
 
+The check by sizes first gave false stops too. `RWF_APPEND` through a descriptor without `O_APPEND` had its receipt at the call's offset, and not at the end. And a process's first size was not
+explained by its own earlier `splice`. Each stop now leaves its grounds in the journal, as `incarnation.N/lengthened.FILE`.
+
 Bytes without a receipt would also have missed a record that the job overwrites or cuts off, and one that comes before its first write.
 Counting every open with `O_RDWR` as a read stopped three tests of shared logs, so such an open counts only from its first read.
 

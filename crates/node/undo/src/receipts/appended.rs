@@ -205,6 +205,11 @@ impl Check<'_> {
                     Some((count, then))
                         if !foreign.is_disjoint(&then) || (is_too_long && count == sizes.count) =>
                     {
+                        let (start, from) = (it.start_bytes, self.from);
+                        let grounds = format_args!(
+                            "{start} bytes at snapshot {from}, {now:?} now, {seen:?} seen, unexplained {foreign:?}"
+                        );
+                        sizes.explain(&self.journal.rollback_records(self.incarnation), it.file, grounds);
                         found.insert(it.file, it.path.to_path_buf());
                         it.start_bytes = UNKNOWN;
                     }

@@ -17,17 +17,20 @@ use std::ops::Range;
 pub(crate) const UNKNOWN: u64 = u64::MAX;
 
 /// A process's last call, until a later receipt shows that it has returned.
+#[derive(Debug)]
 enum Call {
     Write { range: Range<u64>, found_bytes: Option<u64>, is_append: bool },
     Erase { start: u64 },
 }
 
 /// What one process has done to the file.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Writer {
     /// The size that it has found at its first change, and each later one that was above `bound`.
     first: Option<u64>,
     surprises: BTreeSet<u64>,
+    /// An earlier call of its own, such as a `splice`, has not looked at the size and can have left that one.
+    is_first_own: bool,
     /// The file is no longer than this, unless somebody else has lengthened it.
     bound: u64,
     /// The sizes that its calls can have left, and more that they can have if another process has just shortened the file.
@@ -43,7 +46,7 @@ struct Writer {
 impl Writer {
     fn find(&mut self, size_bytes: u64) {
         match self.first {
-            None => self.first = Some(size_bytes),
+            None => (self.first, self.is_first_own) = (Some(size_bytes), size_bytes <= self.bound),
             Some(_) => self.surprises.extend((size_bytes > self.bound).then_some(size_bytes)),
         }
         self.bound = self.bound.max(size_bytes);
@@ -108,7 +111,7 @@ impl Writer {
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Sizes {
     /// By whether the receipts are of the time in question, and by process. Those from before only explain sizes, since a
     /// rank that has not cut yet may write after one that has.
@@ -194,7 +197,7 @@ impl Sizes {
     pub(crate) fn foreign(&self, start_bytes: u64) -> BTreeSet<u64> {
         let mut all = BTreeSet::new();
         for (id, writer) in self.current() {
-            let first = writer.first.filter(|it| !self.is_within(*it, start_bytes));
+            let first = writer.first.filter(|it| !writer.is_first_own && !self.is_within(*it, start_bytes));
             all.extend(first.filter(|it| !self.is_left_by(*it, |key| key != (true, id))));
             all.extend(writer.surprises.iter().filter(|it| !self.is_left_by(**it, |key| key.1 != id)));
         }
@@ -215,6 +218,14 @@ impl Sizes {
         let left = self.writers.values().filter_map(|it| it.left_in_race.last()).map(|it| it.end - 1);
         size_bytes <= left.fold(self.greatest_found(), u64::max).saturating_add(self.astray_bytes)
             || self.is_within(size_bytes, start_bytes)
+    }
+
+    /// Leaves the grounds for a stop in the directory of `records`, for whoever doubts it. The stop does not depend on that.
+    pub(crate) fn explain(&self, records: &Records, file: FileId, grounds: std::fmt::Arguments) {
+        let _ = std::fs::write(
+            records.directory.join(format!("lengthened.{file}")),
+            format!("{grounds}\n{self:?}\n"),
+        );
     }
 
     pub(crate) fn greatest_found(&self) -> u64 {
@@ -260,6 +271,7 @@ mod tests {
         for (calls, size_bytes) in [
             (&[(1, "a 10 12"), (2, "a 12 14"), (1, "a 14 16")][..], 16),
             (&[(1, "u 0 15"), (1, "a 10 20")], 20),
+            (&[(1, "u 10 15"), (1, "a 15 20")], 20),
             (&[(1, "t 10 50"), (2, "a 50 52"), (1, "t 52 0"), (2, "w 0 4 8")], 8),
             (&[(1, "W 10 10 9000"), (2, "a 4096 4100")], 4100),
             (&[(1, "A 10 12"), (2, "w 10 10 30")], 32),

@@ -94,6 +94,16 @@ pub(super) fn examine(
                 (_, Some((status, verdict))) => ownership.proves_append(file, (&path, status), verdict)?,
                 (_, None) => false,
             };
+        if has_grown {
+            let (seen, foreign, verdict) =
+                (used.map(|it| &it.sizes), sizes.foreign(start_bytes), verdicts.get(&file));
+            let (recorded, listed) = (size_at_cut(file), before.map(|it| it.start_bytes));
+            let grounds = format_args!(
+                "{start_bytes} bytes at first (recorded {recorded:?}, listed {listed:?}), {now:?} now, {seen:?} seen, \
+                 unexplained {foreign:?}, all receipts {has_receipts}, verdict {verdict:?}"
+            );
+            sizes.explain(&names.own, file, grounds);
+        }
         match (read.get(&file), has_grown) {
             (Some(_), true) => drop(stopping.insert(path)),
             // Their lines stay in a log.
