@@ -41,6 +41,9 @@ explained by its own earlier `splice`. Each stop now leaves its grounds in the j
 Bytes without a receipt would also have missed a record that the job overwrites or cuts off, and one that comes before its first write.
 Counting every open with `O_RDWR` as a read stopped three tests of shared logs, so such an open counts only from its first read.
 
+The check goes on for as long as a log of lost work is kept, or a file is being made again. Keeping each log until all its sightings of written files were redone kept a dozen for ever in `files_at_random`,
+probably since sightings are counted by a name that the job changes. So those of renamed or deleted files no longer keep it.
+
 **Option not taken.** Comparing what redone work reads with what the lost work read needs no receipts. But it stops ranks that race at one file, and a model that reads back its own timings.
 
 ## A first version that is put back

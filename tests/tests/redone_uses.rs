@@ -302,7 +302,7 @@ fn or_if_the_job_has_left_no_trace_of_it() {
     for (first, second) in [
         ("os.pwrite(fd, b'7', 0)", "os.pwrite(fd, b'7777', 2)"),
         ("os.ftruncate(fd, 0)", "os.ftruncate(fd, 0)"),
-        ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.rename('in/c', 'in/a')", "os.unlink('in/a')"),
+        ("os.unlink('in/a'); fd = os.open('in/a', os.O_RDWR | os.O_CREAT)", "os.unlink('in/a')"),
         ("pass", "os.pwrite(fd, b'7', 0)"),
         ("pass", "os.ftruncate(fd, 2)"),
     ] {

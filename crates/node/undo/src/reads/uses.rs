@@ -28,6 +28,15 @@ fn is_among(read: &Read, opened: &BTreeSet<Version>) -> bool {
     !matches!(read.kept, Kept::Span { start: 1.. }) && opened.contains(&version(read))
 }
 
+/// Whether `read` is of a written file, and will be counted under the same name when it is redone. Sightings of a file that
+/// is renamed or deleted need not be, and would keep their log for ever.
+fn is_awaited(own: &Own, read: &Read) -> bool {
+    let is_there = || crate::identity::Status::at(&read.real).is_ok_and(|it| it.is_regular());
+    own.has_written(read.file)
+        && !own.has_moved_file(read.file)
+        && (read.is_file() || (is_there() && !own.has_moved(&read.real)))
+}
+
 impl Journal {
     /// By the files' present identities.
     pub(crate) fn uses(&self, epochs: &[Records]) -> io::Result<BTreeMap<FileId, Use>> {
@@ -85,12 +94,13 @@ impl Journal {
             let entries = records.parse_reads(&records.reads_path(rank))?;
             let uses =
                 entries.iter().filter(|it| it.read.is_use_of_bytes() && !it.numbers.is_empty() && is_due(it));
-            let files = BTreeSet::from_iter(uses.map(|it| it.read.file));
+            let uses = Vec::from_iter(uses.map(|it| &it.read));
+            let files = BTreeSet::from_iter(uses.iter().map(|it| it.file));
             let own = if files.is_empty() { None } else { records.read::<Own>(&own_key())? };
             due.extend(files.iter().copied());
             let is_due_span =
                 |it: &Entry| matches!(it.read.kept, Kept::Span { .. }) && due.contains(&it.read.file);
-            if own.is_some_and(|own| files.iter().any(|it| own.has_written(*it)))
+            if own.is_some_and(|own| uses.iter().any(|it| is_awaited(&own, it)))
                 || entries.iter().any(is_due_span)
             {
                 super::hold(&records.directory, epoch)?;
