@@ -58,3 +58,9 @@ While work is being redone on a file server, each node reads all receipts and lo
 ## What is left
 [receipts.md](../docs/receipts.md#who-has-lengthened-it) lists the appends that the job's own calls could explain, and [replaced-inputs.md](../docs/replaced-inputs.md#limits) the reads that leave no span. These come from reading the code, and none has been reproduced.
 Most could be closed at a price: a sync before each write, or one order for all of the job's calls on a file. The rules for file servers have not been run on one.
+
+**Not yet checked.** On commit 0fc678d0 the six tests of `files_at_random`, all of `rollback` and the seven new ones of `redone_uses` have passed. The seeds 200 to 203, `files` and the other tests of redone work have not had a whole run on it,
+and the unit tests of `receipts::sizes` have had none. The new tests have not been run without the fix. In `in_a_shared_folder` over a dozen logs of lost work still stay, so each commit makes the check. It is not known what keeps them.
+
+**Found on the way, and not mended.** Lost work renames a directory away and back, and lists it. Redone work leaves out those renames, and somebody exchanges the directory. The listing is then of the new one, with exit code 0.
+`nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved` has failed once in this way, probably because its notes had reached the disk. No file is read in that case.
