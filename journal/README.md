@@ -478,4 +478,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B986](bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | open |
 | [B988](bug-988-delivery-lost-in-two-rollbacks.md) | A delivery is skipped after a rollback to a newer commit and one to an older | fixed |
 | [B989](bug-989-from-finds-later-files.md) | `--from` finds files that answer the given-up work | fixed, unless the program had failed |
+| [B990](bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | open |
 | [B987](bug-987-resume-undoes-a-signal.md) | A resume undoes a forwarded signal | open |

@@ -33,3 +33,7 @@ had seen, or in a file that had been under another name meanwhile. With both men
 **Also open: a first version that is put back.** Nothing is noted of a read that gets new bytes without meeting the end. That looks like a plain run which is paused until the first version is back, but it is none
 if the script puts it back *because* it has seen the record used. A script that appends record 2, finds it in the model's output and then truncates the input gets `1` for `2`, with exit code 0.
 It takes no file, so the rules on taken output do not apply. Afterwards the input looks merely touched. A cure would note the size at full reads too, for one `fstat` each. It has not been built.
+
+**A third attempt is in the history, and is not applied:** `git diff 41042bc2 16019166`. Receipts carry the size that each call found, and a read notes new bytes with their hash. Both cases then stop.
+The earlier false stops came from `Account::written`, which drops an append's share of a cell that overlaps an unknown range. It also mends the receipt of `RWF_APPEND`, which has a wrong offset, and may be the cause of B985.
+It has passed `files_at_random` and the rollback's tests, but not the other tests of files and inputs. Two jobs kept many logs of lost work under it, for a reason that was not traced. Its own version of this page names four gaps.

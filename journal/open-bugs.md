@@ -66,9 +66,10 @@ It goes strictly by what the bug's page shows:
 | [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
-| [B982](bug-982-open-input-grows.md) | **tried and failed** | Two rules for a file that the job writes too stopped sound runs. A cure for the other case is named. |
+| [B982](bug-982-open-input-grows.md) | **tried and failed** | Two rules for a file that the job writes too stopped sound runs. A third is in the history, and awaits its tests. |
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B986](bug-986-mixed-fortran-passes-the-swap.md) | not reached | Narrowed. A further check is named, and has not been built. |
 | [B987](bug-987-resume-undoes-a-signal.md) | not reached | A cure is named, and has not been built. |
 | [B989](bug-989-from-finds-later-files.md) | not reached | The notes of reads are dropped when the program fails. Keeping them would make every mended namelist need `--exclude`. |
+| [B990](bug-990-exchanged-directory-is-listed.md) | not reached | A cure is named, and has not been built. |
