@@ -2,8 +2,10 @@
 # make test      formatting, lints and every test
 # make test-quick  the tests that start no whole job: unit tests, the simulator, the store and the rollback
 # make test-nfs  jobs on a real NFS server, in emulated machines; ONLY=WORDS for the tests named so
+# make test-rdma jobs over libfabric's verbs, on soft-RoCE between emulated machines
 # make known-issues  the tests that show the open bugs, and are expected to fail
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
+# make sim-large  5,000 x 8 and 500 x 128 ranks in the simulator, each through two deaths, in 20 minutes; SIZES='NxK ...' for others
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
 # make planted   plant sixteen bugs in a copy, one at a time, and show what catches each
 # make matrix    real MPIs, C libraries and climate libraries, each through a node's loss; ROWS=PATTERN for some
@@ -75,6 +77,11 @@ test-nfs: setup-tests
 	cargo test --locked -p cutline-tests --test nfs --test nfs_late_requests --test many_clients --no-fail-fast -- \
 	    --ignored --skip only_the_server_could_fence --test-threads $(TESTS_AT_ONCE) $(ONLY)
 
+test-rdma: setup-tests
+	@scripts/unpack-guest.sh
+	cargo build --locked --workspace
+	cargo test --locked -p cutline-tests --test rdma --no-fail-fast -- --ignored --test-threads $(TESTS_AT_ONCE) $(ONLY)
+
 known-issues: setup-tests
 	cargo build --locked --workspace
 	scripts/install.sh $(or $(CARGO_TARGET_DIR),target)/debug build/known-issues
@@ -82,6 +89,10 @@ known-issues: setup-tests
 
 soak: setup-tests
 	cargo test --locked -p cutline-tests --test chaos -- --ignored --nocapture reference_run
+
+sim-large: setup
+	for size in $(or $(SIZES),5000x8 500x128); do \
+	    cargo run --locked --release -p cutline-sim -- endure $$size 2 --every 100 || exit; done
 
 fuzz: setup
 	@scripts/fuzz.sh $(or $(SECONDS_EACH),60)
@@ -104,4 +115,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released portable install dist matrix test test-quick test-nfs known-issues soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released portable install dist matrix test test-quick test-nfs test-rdma known-issues soak sim-large fuzz planted lint setup setup-tests clean

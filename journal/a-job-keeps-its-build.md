@@ -49,3 +49,41 @@ the loader takes the last), and an effective user other than the real one. A nod
 An address-space limit with room for the C library but not for ours is a third way, and is refused. The library was first installed in
 `lib/cutline/current`, where a command that started in the middle of an upgrade could pair itself with the next build's. The directory now has the
 commit in its name, which leaves only two builds of one commit, or two without history.
+
+## The exact rules
+
+[The guide](../docs/guides/upgrading.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+| Situation | What happens |
+|---|---|
+| `--dir` or `--archive` holds an unfinished job | Every command hands over to the job's runtime, with the same arguments, before it changes anything. A job that failed after a commit, or was refused, counts as unfinished. |
+| The job has finished, or you pass `--fresh` | The installed build runs. |
+| A replacement machine has another build | It takes the runtime from the archive, or else from a `--join` machine. |
+| Machines start a new job with different builds | They all take the build of the first `--join` machine that is up. |
+| An ssh host has another build | The launching command sends it the runtime. The host needs some cutline later than 4b149fb3 at the same path. |
+| The install is replaced or removed under a running job | The nodes hold the library and the restorer in memory. Ranks and their children preload `/proc/self/fd/1004`. |
+
+Before it hands over, a command checks that the stored files belong to you or to root, that nobody else can write them, and
+that their digests are those in the job's record. It runs them from a copy on the machine, so `--dir` and the archive may be
+mounted `noexec`. That copy, `cutline-runtime-UID-DIGEST`, goes to the first of `$TMPDIR`, `/var/tmp`, `/dev/shm` and
+`~/.cache` that allows programs and has room. It stays for later commands; remove it once the job has ended.
+
+That release, whose `--version` says only `0.1.0`, stored no runtime. `make install` and `make dist` build it from the
+repository's history and put it in `lib/cutline/4b149fb3`, and its jobs are handed to it. It carries
+`scripts/released/4b149fb3.patch`, which adds the check below and changes no format.
+
+Its snapshots name the library of the install that started the job, `PREFIX/lib/cutline/libcutline.so`. **Leave that file in
+place until those jobs have ended.** Later releases keep their own library in `lib/cutline/build-COMMIT`, so an install over the
+same prefix does no harm. Every node checks the file at every restore. If it has gone or changed, the job stops with 2, keeps
+its commit, and prints the command that puts the file back.
+
+Suspend that release's running jobs before you install over it. They start new nodes from their own command's file, so
+`cutline node start` fails once that has been replaced.
+
+`--fresh` over one of that release's jobs may leave `.cutline-*.mark` files in the working directory, which you can remove.
+
+- A disk that has no room for the runtime stops no job. In `--dir` that gives a warning; the archive takes no snapshot until the
+  runtime fits.
+- A bundled etcd is started by its path, so do not remove an install with one while its jobs are running.
+- A rank that passes its environment to a process outside the job, as by `sbatch`, passes on `LD_PRELOAD`. The loader there warns that
+  it cannot preload the library, which does no harm; `unset LD_PRELOAD` in that script silences it.

@@ -12,7 +12,7 @@ Going back to a snapshot undoes the files that were written since, and a script 
 | **A script's question gives up the history before its answer** | As prompt as without history | Next to none beside such a script |
 | Go back anyway, with a warning | Prompt | A wrong result with exit code 0 |
 
-The second is the default, and uses what [B981](bug-981-from-undoes-confirmed-files.md) built: the ledger and the archive note how far a script has been
+The second is the default, and uses what [B981](bugs/981-from-undoes-confirmed-files.md) built: the ledger and the archive note how far a script has been
 vouched to. `--settle-after` gives the first, for a chosen time. It needs two snapshots: with only the held one pinned, no other would ever grow old enough to take its place.
 
 A stopped job cannot note anything in its ledger, and a mark in the archive alone would race with the next allocation's `--from`. So it lists no more than it could before.
@@ -41,3 +41,24 @@ The ledger drops a snapshot before the archive's note does. Its undo records sta
 ## The journal must not outlast what is settled
 At first the undo records reached back to the oldest stored snapshot, although a script had been told that later files were settled. Its removal of a file that had been made again then looked like
 a taking, and stopped the run: three of eight seeds of the promise check. The records now go as soon as the ledger has vouched for later work.
+
+## The exact rules
+
+[The guide](../docs/guides/archive.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+- **An archive that hangs** holds the output up once, for `--rank-timeout`, and is then named. The job goes on, and ends without it.
+  A node that hangs while it writes there keeps its block's directory, and the others use a second one.
+- **A second run on the same archive**, as after a double `sbatch`, is refused with 65 while the first is running. Of two
+  that start together, one gets the archive. After a run that was killed, the next watches for 10 s, and then waits 8 s for its leases to end.
+
+| Option | Meaning |
+|---|---|
+| `--archive-keep RULES` | The newest `last`, and the newest of each of the last so many hours (`hourly`), days (`daily`) and weeks (`weekly`). Those count the run's work, without the queue and without what was lost. The default, `last=2,hourly=3`, reaches back one to two hours. It shrinks by itself where the ledger's record would be too long, from about 22,000 nodes. |
+| `--keep K` | Keeps K commits on the nodes too, and raises the default `last` to K. |
+| `--from N` | Goes back to N, in this allocation or a later one, and gives up the newer commits. A job does so only once, so that the flag may stay in a script that is requeued. It stops at files that have changed, come or gone since. |
+| `--step-back` | If a rank dies of a signal three times in a row, the last time on a spare if there is one, the job goes back to the next older snapshot, and so on until none is left. Each step gives up the newer commits. A rank's own exit code and SIGKILL do not count. It cannot be combined with `--output committed`. |
+| `--settle-after DURATION` | Calls no output settled or confirmed before it is that old, which takes up to twice as long. |
+| `cutline prune` | Drops all but the newest. On a cluster, and for the archive, only while the job runs. |
+
+**Settled output is never undone.** The archive's history holds no script up. Instead, as soon as `files --settled` or `confirm` has vouched for some work, the snapshots before it are given up, and
+`--from` refuses them with 65. So a job with such a script has next to no history, unless you give `--settle-after`. While a job is stopped, `--settled` lists only what it had vouched for, or what is older than all of its history.

@@ -39,3 +39,40 @@ Whoever had seen more stopped with 65, one by one. A machine that had not (down 
 ledger, elected itself and waited for the others. Telling it directly fails when it starts later. The ledger is the one
 thing that it is sure to read, so the witness writes there, under keys of its own: changing the record would have meant
 building on a state that is known to be wrong.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### A machine that was away
+
+A machine that finds nobody cannot tell a job that has ended from a power cut of all the others, after which its disk is
+needed. So it acts only on evidence. Meanwhile it starts nothing and touches no file.
+
+**The job has ended.** Every machine returns the job's exit code, and one that missed the end learns it by the first of
+these that works. The same goes for a suspension or a stop, if the machine's command was running at the time.
+
+| It was | It learns from |
+|---|---|
+| Slow | The members, who keep etcd up for 4 s more. With `--etcd`, the site's etcd, at any time, if it has seen the job unfinished. |
+| Frozen, for however long | A sealed datagram, sent to the UDP port of the same number as its listener. That waits in its kernel. |
+| Cut off | The same datagram. The first three nodes stay to repeat it, until the machine has been given up for 20 s. |
+| Restarted, or cut off for longer | Its own disk, the archive, a machine that has gone on to the next run, or a note under `~/.local/state/cutline` if the home folder is shared. |
+| Never there, or wiped | With `--once`, the archive. Otherwise that note, once no group has turned up for 20 s, and not with `--fresh`. An exit code of 0 counts only with `--once`, or if the job ended after this command had started. |
+
+Where none of them reaches it, it says what it is waiting for and that the job may have ended, and `--wait` bounds that.
+
+**The job is being run again.** The others never join the old ledger, and tell the machine that its job
+has ended. With `--etcd`, a machine that saw the end replaces the finished job there. Any other waits 9 s for that. Then it
+returns the old job's code if it took part in it, and otherwise founds a job that starts once a majority of the machines is there.
+
+**The job was started again**, with `--fresh`. The machine reads the other ledger. If that holds the same command,
+which names its job as discarded or was founded later in the same shared directory, and its ranks have run, the machine empties its `--dir` and joins as a spare. Until then it keeps all
+that it has: a job that was founded by accident, on wiped disks, is refused before its ranks run.
+
+**The ledger's machines are gone, and there is an archive.** Commands that have been started since give the ledger up, and found
+another on the archive. That takes a quorum of the group that has waited 9 s for the missing members, an archive that nobody has written to for 10 s,
+and no machine that knows of a newer commit. A machine never joins a ledger again that it has given up, unless the archive shows it alive. It then gives it up once more after 10 s without such a sign, if it has not been taken into a run.
+
+**The ledger has lost writes.** A node that has seen more says so in that same etcd before it exits with 65. Machines
+that never saw more read this and stop too, also if they had already resumed. It goes away with the old disk.

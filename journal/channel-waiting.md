@@ -21,3 +21,24 @@ that the ranks took each other for hogs and never went back to yielding. At 2 ms
 show no hogs, and then behaves like the first row, at the cost of its shorter slices.
 
 Among waiters, yielding after 2 empty polls rather than 8 took 16 ranks on one node from 193-346 µs to 171-208 (Open MPI: 166-198).
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### Who moves the bytes
+
+The program's own threads do, whenever they are in MPI. One that has nothing to do spins, yields, and then sleeps:
+after 10 ms if it has its core to itself, sooner among other waiting ranks, and at once beside a process that computes.
+
+The checkpointer thread finishes what they leave lying, and sends and reads markers, so a rank that computes delays neither
+its messages nor a snapshot. No message wakes it. It looks in every 10 ms while something is unfinished, keeps going
+while it is the one moving bytes, and otherwise looks twice a second. While the program keeps finishing its long
+messages itself, the checkpointer comes every 50 ms.
+
+Short messages that follow each other closely to one peer on another node share a write. The first leaves at once. The
+rest leave when the program polls, or when the burst is as long as its last few were. If it is shorter, and the program
+goes off to compute, the checkpointer sends them after 200 µs, or as soon after that as it gets a core.
+
+Over TCP a long message is written from the sender's buffer and read into the receiver's. The sender copies only what is
+still unacknowledged when it has nothing else to send.

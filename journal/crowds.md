@@ -53,3 +53,42 @@ Leases do not depend on any of this. They end as before, so in a turmoil ranks w
 Two things came out on the way. Blocks were placed on machines that were silent but not yet given up, and each that came back then
 caused a fence: 177 bulletins for 199 arrivals. And a dead leaf's parent held all news for it, so each stage of the restore went
 up with the pulse: 5.8 s from the death to running, and now 4.8.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### The tree
+
+The coordinator publishes a *desired state*: the record, the roster and its orders. Every agent answers with a *status*:
+what it runs and what it holds. Both say how things are, not what has changed, so nothing is ever resent or undone.
+On the wire each of the three parts is compressed against the last on the same link, so that only its changes travel. A new link starts with the whole.
+
+The roster defines a tree of fan-out 16. Five times a second a numbered *heartbeat* goes down it, and each status echoes
+the newest. A child gets the next heartbeat only after answering the last, so both ends learn of a cut in either
+direction. A node that hears no heartbeat for 0.9 s dials the coordinator, its parent and its parent's neighbours in
+turn (deep in the tree, the coordinator last), and stays wherever the heartbeat comes through. News goes up when a whole subtree has carried out the desired state,
+so a node's messages for a snapshot depend on the fan-out and not on the group.
+
+| After | Without | Follows |
+|---|---|---|
+| 4.3 s | a node's echo | the coordinator gives it up, if it is itself in touch with the ledger |
+| 4.3 s and a turn | the heartbeat | a node stands for coordinator, if it is itself in touch with the ledger |
+| 3 s | the ledger | the lease ends, and ranks wait before they change a shared file |
+| 8.6 s | the ledger | the coordinator steps down, with a warning |
+| 12.9 s | the heartbeat | a node ends its own ranks |
+
+`--failure-timeout` replaces the 4.3 s, and adds as much to the last two rows. It never lengthens a lease. `timeouts.rs` tests how these relate.
+
+Time during which a node was not running does not count against anybody else. A wrong suspicion costs a rollback
+and never a right answer: nothing below rests on a suspected node being dead.
+
+Above 64 nodes, whatever all would do at once is spread over a time that grows with the group (`crowd.rs`).
+
+- **Turmoil.** While more than eight nodes are late by 1.2 s, and for 2 s after, the coordinator doubts itself, the network and
+  the inner nodes. It then gives a node up only after 12.9 s. So a whole rack's death is known that much later.
+- **A near miss.** For two minutes after a single node has come back from over 2.15 s of silence, the limit is 6.45 s.
+- **Only the first level searches at once.** A node with no new heartbeat repeats the old one, and its children stay with it for
+  up to 8 s. A new coordinator takes the old one's place in the roster, so that nearly all keep their parents.
+- **Joining is slow to insist.** A node that has heard no heartbeat yet calls again only after some seconds, each at its own pace,
+  and gives a new coordinator 15 ms more for each node before it stands itself.

@@ -34,3 +34,28 @@ was retried for ever, and one that could not be written stopped the rank after 6
 
 Injection shows that the right path is taken. It does not drop the pages as a real failure does, so the cures for the store and the
 ledger rest on reasoning about the kernel.
+
+## The exact rules
+
+[The guide](../docs/guides/troubleshooting.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+Restores that keep failing are spread over about 45 seconds. After 16 of them with no commit in between, the run stops with 65 and
+names the error. Nothing is deleted, and the same command resumes it. While the working directory's file system answers only with errors, each
+restore first waits for it, up to `--rank-timeout`.
+
+A failed `fsync` is never just repeated, because the kernel reports a lost write only once and the second call succeeds. If it was
+the job's output or its journal, the job is restored, so that the ranks write the data again. If it was a snapshot, that copy is
+made again. Errors in the archive, the events file or the ledger do not stop the ranks at once: they are retried, with a warning.
+
+| What hangs | What cutline does then |
+|---|---|
+| A rank is stopped, by a signal or by its control group | Kills it, and restores the job. |
+| The writer of a rank's image is stopped | Kills it, and takes another snapshot. |
+| A node's disk | Treats the node as lost. A disk that is still completing other writes gets ten times as long. |
+| A process is stuck in the kernel | Likewise, provided that two other nodes get answers from the job's file systems. |
+| A file system, for several nodes | Waits for it. No spare is used. |
+| A rank is held by a debugger | Only names it. |
+
+A node that was given up in this way is a spare again once it is well. If no machine could take over, the job waits instead. If a
+rank gets stuck again on the spare, as on an `--exclude`d file server, no second spare is tried. A rank that computes, sleeps, or waits
+for a message or for room never counts as hanging. Raise `--rank-timeout` if one read can take that long, as from tape.

@@ -41,3 +41,28 @@ there follow the renames in the log.
 ## A death that shows through a file
 When a node dies its locks go. In one test a survivor noticed and exited with 1 before the loss had been detected, and that ended the
 job. The coordinator now hears from every host once more before it believes a rank's exit.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### Files are a channel
+
+Nothing that a rank does before its cut may follow what another rank has done after its own. So the first change after a cut sets the
+epoch's *marker*, the size of one empty file. Between being told of a snapshot and cutting, and at no other time, a rank looks at the
+marker before each file call, and cuts first if it is set. The pause itself touches no journal.
+
+The marker may appear while a call is under way. What happens then depends on the call.
+
+| The call | What happens |
+|---|---|
+| Reads, or looks at something | It is taken back, the rank cuts, and the call is made again. |
+| Writes at an offset | If a rollback would cut those bytes off, or the file is on a file server, the rank cuts before the call returns, and writes them once more if it is ever restored from that snapshot. If the other rank has claimed the same bytes, or has closed the file and so copied it, the snapshot is given up. |
+| Anything else, and any call of a process that cannot cut because of a child that cannot be saved | The snapshot is given up if the other rank has *claimed* the same name, file or locked range. |
+
+So ranks that write separate parts of one file, and keep it open, never cost a snapshot. A claim is one more link, made before the old state is read, and only
+while a snapshot is open. At the seal each rank also checks that the names in its image were those of its files at the whole cut, and that
+nobody has claimed bytes that it had mapped.
+
+A rank that has missed an aborted snapshot is still in the older epoch. Before it records anything it looks whether a later epoch has the
+same record, and takes that one's word. Nor does any rank take a file for new while another epoch has a record of it.

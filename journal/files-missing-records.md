@@ -20,3 +20,18 @@ look like a purge.
 
 Records that are deleted together with the notes that list them are still not missed. The records of which inode a rollback has put in another's
 place are not listed either. They matter only to a later rollback to an earlier snapshot.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### Missing records
+
+A purge of scratch space deletes the record of `ocean.log`. Without it a rollback would take the file for unchanged. So the notes also list,
+by a hash of its name, each record that the process relies on. The list goes out before the change, in the same write as the next note.
+A rollback that misses a listed record stops before it changes anything, and can be run again once the record is back.
+
+A purge may take the notes too. It leaves directories, so each process makes an empty one, beside the epoch's, which says that its notes exist.
+
+A record is made before it is listed, so a killed process or a lost client only shortens the list. After a power cut the list is believed on
+ext4 and XFS, which make the link durable before the notes' new size. On other local disks it is then ignored.

@@ -69,3 +69,40 @@ A random workload with links came out wrong after moves, and also on machines th
 corrected by name, was wrong. There were three causes. An open file that had lost the name by which it was opened was saved as
 one without any, and came back as a copy; another name is now searched for, outwards from the old one. A file was unpacked into whatever was at its
 path, and so into that file's other names. And an input to which the job had only added a name did not travel with it.
+
+## The exact rules
+
+[The guide](../docs/guides/own-disks.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+A symbolic link counts as the place that it leads to. Reading is allowed everywhere. So are temporary files without a name,
+which is what `tmpfile`, `O_TMPFILE`, `mkstemp` followed by `unlink`, Fortran's scratch files, and `shm_open` or `sem_open`
+followed by their `unlink` make. So is a scratch file or directory that the job makes and removes again, as in `cmd > /tmp/x; rm /tmp/x`.
+
+cutline cannot know in advance that a new file is going to lose its name. So a snapshot that meets one is given up. The run is refused if the name is
+there at the job's end, two seconds after its first snapshot, or ten minutes after a later one with none saved since. Before the first snapshot, only
+a file that is created for reading and writing, or anything in a directory like `/tmp`, gets that chance. A change to what was there before the
+job is refused before it is made.
+
+Ranks find `TMPDIR=/tmp/cutline-JOB-tmpBLOCK`, on whichever machine they run. That is a symbolic link into the machine's own
+`$TMPDIR`, so the files use the disk that the site has meant for them, even if its path changes from one allocation to the next.
+If another user has taken the link's name, that machine is left out. A symbolic link that the job makes to where it leads goes by way of it too.
+
+The directory starts empty. If your script copies inputs into `$TMPDIR` before it starts the job, add `--local "$TMPDIR"`. A
+`$TMPDIR` that is shared, that lies in a directory that travels, or that is set with `--env` is left as it is.
+
+**When a machine comes back**
+Before a block runs on a disk, all that other blocks have done there is taken back: their files are removed, and the inputs that
+they changed or deleted are put back. For that, the first change to an input keeps a copy of it in the journal until the job ends.
+So deleting an input frees no room while the job runs.
+
+| The machine comes back with | It is |
+|---|---|
+| Its old disk, with or without its `--dir` | Cleaned, and used. |
+| A new or emptied directory, with new copies of the inputs | Used. |
+| A copy of its old disk, from a backup | Cleaned, and used as a spare is. What the copied journal has missed, and each file of the job that no longer has the bytes that were saved, is moved into `--dir`, with a warning. |
+| The journal, but without some of the job's files | Used. The files come from the snapshot. |
+| Some of the job's files, but without the journal, or with a damaged one | Left out, with a warning. If its `--dir` is gone too and the disk has no extended attributes, it is used as a spare is, and an old file stops the run when the ranks use it. |
+| No copy of an input that the ranks have open | Left out, with a warning. |
+
+A machine that is left out still stores snapshots. The job goes on with another spare, or waits for one. To use the machine
+again, replace the directory by a new one with the inputs, and repeat the command there.

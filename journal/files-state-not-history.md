@@ -48,3 +48,63 @@ A hard link to a fixed inode would be a cheaper record for "nothing was here", b
 ## What WRF and an archiver found
 The rollback put the half-written file N back before it had removed file N+1, so the archiver took N for finished. New names now go first. And an archiver that was
 still compressing the lost N deleted the restored one before the rank had opened it. Restored files are now pinned at once, and the job is restored again.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### State, not history
+
+A record is a symbolic link whose name says what it is about, and whose target is the record, with an authentication code under the
+job's key. A process reads the old state, creates the link, and only then makes its change. If the link exists, another process was first,
+and its record stands. Creating a link is atomic on every file system, so ranks on any number of machines need no lock and no common log.
+
+Records name files and directories by identity (inode number and generation), so they stay true whatever is renamed later. Each recorded
+directory also says in which directory it lay. A rollback finds the directories by starting at the top and trying the names that the
+records mention. A file system on which a new file could get a deleted one's identity is refused.
+
+Old bytes go into a file that belongs to the process. The record that points there is the next in a numbered row for that 4 MiB of the file.
+For each byte, the record with the lowest number was read before anybody wrote there.
+
+A process checks the journal's directory at its first change in an epoch, and holds it open, so a record takes one call.
+
+Each epoch has its own directory. A restore of snapshot 7 uses the earliest record from epoch 7 on. A commit removes the directories before
+it, and an aborted snapshot removes nothing.
+
+The one lock is for files on another file system than their journal. Those cannot be pinned, so a process copies a file before it deletes
+it, and holds a lock on that one directory for the length of the call.
+
+### Durability
+
+A record must be durable no later than its change. A file server has made a new link durable by the time it answers. ext4 and XFS write
+changes of names and sizes in order, so a record on the same disk needs no sync either. Elsewhere it is synced.
+
+Overwritten bytes are synced first, since data is not written in order. The exception is a range that the same rank saved in the epoch
+before, because that record serves every snapshot that has committed. Such repeats are synced by the checkpointer before its snapshot can commit,
+and the checkpointer saves ahead the ranges that the rank is in the habit of overwriting.
+
+What the job wrote before the cut is synced by the agent before the commit, and at the end of the job.
+
+### The rollback
+
+It first looks and decides, and stops before changing anything if a file could come out wrong. Then it moves the directories back, parents first;
+removes the names that were not there; restores each file; and syncs once.
+
+A file is repaired in place only if nobody else may hold it. If somebody has moved, edited or locked it, or a lost machine may have writes
+to it in its cache, a new inode is built from the pin and the old bytes, and takes the name. The journal notes which inode has replaced which, so
+that a later rollback to an earlier snapshot still finds it. The restored files are pinned again at once.
+
+One node does all this, on up to 32 threads, each with its own timer for the lease and its own place in the gate. Within a step, files have no order. Only moves of directories,
+logs that keep others' lines, and names at which another file is in the way are done one after the other. Each process's notes and receipts are read once.
+
+A script may empty a file during its repair. So the rollback checks the length before each of its calls, and afterwards that the call has not
+filled a gap with zeros. A record tells the next attempt how short this one may have left the file.
+
+Every step can be repeated, by any node. The last one is a single mark that voids the records, including any that a frozen rank adds later.
+
+### What the program is shown
+
+An open file keeps its old inode number after a restore, since Fortran's runtime and HDF5 know it by that. So do the last 32 directories that the rank
+has looked at, for Python's `rmtree`. Counts of links leave the pins out. A
+directory's listing is read whole when it is begun, so a half-read one goes on in the same order on any disk. A private mapping goes on showing what the
+job writes to its file; only the pages that the program has written to come from the image.

@@ -1,6 +1,6 @@
 # Keeping every file that is made again
 
-**The problem.** A script that has seen a file finished copies it while it is half made again, and removes it later ([B1](bug-001-archiver-takes-half-a-file.md)).
+**The problem.** A script that has seen a file finished copies it while it is half made again, and removes it later ([B1](bugs/001-archiver-takes-half-a-file.md)).
 A spare copy depended on the file's time of access, on an hour and on 4 GiB, and seven kinds of file were exempt. A reader with `O_NOATIME` lost data with exit code 0.
 
 ## Options
@@ -29,3 +29,14 @@ A half-made copy for a snapshot that did not commit stood for the file after the
 
 The reading of times of access was deleted at first (694c6c8b), and has come back. A reproducer from outside, like a script that follows the released manual, looks for `NAME.made-again-N`
 beside a file that it has read half made. That copy is now only a second one, and no time of access decides whether a file survives.
+
+## The exact rules
+
+[The guide](../docs/guides/finished-output.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+The copy of `/scratch/run/hist.nc` is `made-again/run.HASH/hist.nc` there. It is made by the first snapshot that has the file finished, and
+again at the job's end if the job has changed the file since. It stays until you remove it, or until the job itself removes the file.
+
+The place is the first that lies outside the working directory of `--dir` (on one machine), the `--archive`, and
+`~/.local/state/cutline`. It needs room for every file that was being written at a loss, at its final size, so choose another with
+`--kept-files DIR` or `CUTLINE_KEPT_FILES` if your home directory is small. If there is no room for 50 s, the run stops with 65 and can be resumed.

@@ -23,3 +23,14 @@ alternating pairs of runs, with a median of 1.01.
 
 **What is left.** An edit or a `touch` that comes before the copy is done, followed by a loss before the next commit, still ends the run. A time of modification cannot tell
 a `touch` from an edit, and nothing else is known about the bytes then.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### Copies instead of pins
+
+A pin is in the way of `gzip`, and does not protect a file from an edit in place. So a copy takes its place when the job closes the file. It may be
+taken at any moment after the cut, since the saved bytes undo whatever the job has changed by then. The rank copies a small file in `close`, with a
+checksum, and the agent syncs that a moment later. A large one is copied by a thread of the agent, in slices, after the close or ahead of it. That copy
+gets its name only once it is synced, and only if the notes show that nobody else had written to the file when its last byte was read.

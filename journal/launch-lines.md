@@ -41,3 +41,29 @@ It does not test that the subnet carries packets; if not, the nodes do not meet,
 
 **Drivers.** The variables that count tries could have gone on the list of those that are never compared. A model may read its try's number, to shorten its time step, so each recipe names them with `--ignore-env`.
 payu resumed after `payu sweep` in a lab's trial, but a sweep also deletes output that was finished before the snapshot, and cutline takes that for a script's archiving. Its recipe keeps the directory instead.
+
+## The exact rules
+
+[The guide](../docs/guides/job-scripts.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+Write `::` between the programs: `sbatch` removes a single colon, and the script refuses a line that may have had one. If a lone program's
+own arguments read like `-n 4 PROGRAM`, end the line with `::`. A plain `srun` splits its line at a colon, so use `cutline run --multi-prog` there.
+
+job.sbatch starts one `cutline run` on each node, and keeps the allocation when a node
+dies. Five minutes before the time limit (`--stop-before`) the run suspends, and the script requeues it. It also runs
+chains of segments, whose archives are `cutline-archive-JOBID/segment-N`. That margin must
+cover one snapshot and its archiving. Snapshots go under `$TMPDIR`, or `/var/tmp` if that is in memory. A `--dir` in memory is
+refused without `--allow-memory-store`. If that place is small or shared, give a `--dir` on the
+nodes' own disks. The step's key is derived from `~/.config/cutline/key`, so the nodes must share your home folder, or
+be given a `--key` to derive it from. No machine can join an allocation: once the spares are gone, the run waits a minute and is requeued.
+
+A step that you start yourself on several nodes needs `--archive` if its job has a time limit, and is refused without. If there is no limit, a step with no archive can be resumed
+only on the same nodes.
+
+If no snapshot can be begun for a minute, the run suspends on its last commit, with a warning, and `cutline suspend` fails.
+
+The script and its `srun` run on the first node, which may die too. So the nodes append to the job's output files themselves, which must be on
+shared storage, and when their run has ended or suspended they requeue the job if the script is silent. On NFS, standard error then gets a file of its own.
+The job is also requeued if a node hangs at the end of a step, and if it has lost a node and another segment is to start. If the first node dies
+during a `BEFORE` or `AFTER`, the job sits until its time limit; submit it again. **A script of your own has none of this**:
+nobody requeues it. After the death of `srun`, all the job's lines are printed again to the job's output file.

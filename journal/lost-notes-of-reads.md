@@ -1,6 +1,6 @@
 # Notes of reads that a crash can lose
 
-**The problem.** Redone work must get the answers that the lost work got, or stop ([B21](bug-021-redone-work-reads-other-inputs.md)). That needs a note of
+**The problem.** Redone work must get the answers that the lost work got, or stop ([B21](bugs/021-redone-work-reads-other-inputs.md)). That needs a note of
 each use of a path, and a power cut takes the notes that are not synced. So does the death of a file server's client. Release 4b149fb3 synced within allowances
 of time, and its agent synced the rest every 50 ms. A flag that was polled in those 50 ms gave a wrong result with exit code 0, and a rank that polled caused about 30 syncs a second.
 
@@ -57,3 +57,25 @@ Snapshots back to back are the worst case, since each epoch needs its own baseli
 13 snapshots, against 431 over 7 at 4b149fb3. Of those, 390 were for 195 baselines. On ext4 and XFS a baseline now takes one sync.
 
 After a crash in a burst, the gap is kept for good, since another thread or a child may still be behind. One rank then reads the name records at each commit, to keep the list of the job's own changes.
+
+## The exact rules
+
+[The guide](../docs/guides/replaced-inputs.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+The commit stays usable. The job's own changes and those of a rollback do not count. The notes of where an open input ended are never synced. So after such a failure, any growth of an
+input that the lost work had open stops the run, until the rank closes it. Exclude such a file if it is safe to read early.
+
+| At the failure, the rank was | It had been syncing | A change stops the run |
+|---|---|---|
+| Using a few paths now and then: up to 24 since its cut, and one more every 5 s | Once for each new answer | Never for this reason |
+| Polling a path | Every 10 to 60 s | At that path, for up to 60 s of polls beyond the last note |
+| In a burst of new paths, or within 5 s of one | After 16, 64, ... and then every 4,096 paths. The job also saves one listing of each directory in use for each snapshot. | In those directories, until the same thread or child has used that many new paths, or the changed one 65 times or more |
+
+Syncs for one rank on ext4, by `scripts/count-read-syncs.py target/debug/cutline`:
+
+| Load | Syncs |
+|---|---|
+| Looks for 2,000 absent names | 37 |
+| Opens of 2,000 inputs | 38 |
+| Ten looks at each of 2,000 inputs | 39 |
+| A look for an absent `STOP` every 10 ms, for the first 20 s | 8 |

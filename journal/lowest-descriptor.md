@@ -12,4 +12,4 @@ rank's descriptor table, and each of those has the lowest free number until it i
 
 So the program's side repairs it, in `intercept/src/redirection.rs`. A thread that has closed 0, 1 or 2 and then gets a higher
 number waits until the stream is free, and has its descriptor moved there. `dup2` waits too, because it would replace ours. Only these three numbers have a meaning that programs
-rely on. `pipe`, `socket` and `close_range` are not covered, and the wait ends after five seconds.
+rely on. `pipe` and `socket` are not covered. That only these numbers matter was a wrong guess: see [B1029](bugs/1029-program-closes-our-descriptor.md).

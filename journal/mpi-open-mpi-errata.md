@@ -29,7 +29,7 @@ One-way microseconds, two ranks on one busy machine, each figure the better of t
 
 **Choice.** Real halos are 1 to 15 KB, where `ob1` is up to five times slower. So `cm` stays, five of the bugs are cured
 in `crates/rank/mpi/src/errata/`, and `MPI_Bsend_init` is refused. The price is the bug that nobody has found yet.
-Several were found later, from [B49](bug-049-sends-among-threads.md) on, and [`MPI_Bsend_init` now works](bug-053-bsend-init.md).
+Several were found later, from [B49](bugs/049-sends-among-threads.md) on, and [`MPI_Bsend_init` now works](bugs/053-bsend-init.md).
 
 **Looking for that one.** The C tests of MPICH 4.0.2's suite that compile (point-to-point, collectives, one-sided,
 communicators, datatypes, topologies, I/O, threads) were run over the channels, on up to 8 ranks and two nodes, with 25 s
@@ -47,7 +47,7 @@ near 100, and passed with more time or fewer iterations. `rma/linked_list` ended
 lost, and then passed 30 times. That one is not explained.
 
 mpi4py's own suite passes on Open MPI 4.1.4 (1,357 tests with threads serialized, 1,355 with `MPI_THREAD_MULTIPLE`), less
-what is refused and one crash (docs/mpi.md). One assertion had to go: it expects a short `MPI_Isend` to be complete before
+what is refused and one crash (docs/reference/mpi.md). One assertion had to go: it expects a short `MPI_Isend` to be complete before
 any poll, which `ob1` happens to give and MPI does not promise. Of the 2,071 tests of mpi4py 4.1, MPICH fails one that asks about Fortran types, which its wheel lacks,
 and Open MPI 5 fails those of `MPI_Comm_revoke` and `MPI_Intercomm_create_from_groups`.
 

@@ -14,11 +14,11 @@ failed in three ways: a program with a handler got it anyway, wound the run up a
 
 Chosen: the process waits in the handler, for up to a second, to see whether the agent has been signalled too. The agent
 shows that by binding an abstract socket named after its process group, which needs no descriptor, path or variable that
-would have to survive a restore. (Since [B70](bug-070-cheap-denials.md) it sets a flag in a shared page instead.) Signals from within the group are not delayed.
+would have to survive a restore. (Since [B70](bugs/070-cheap-denials.md) it sets a flag in a shared page instead.) Signals from within the group are not delayed.
 
 Children matter as much as ranks. A `gzip` that dies of the notice, or removes its output in its handler, would be *saved* as
 having failed. So the library stands in front of these two signals in them too. Between its `exec` and our constructor
-they are blocked ([B41](bug-041-notice-gets-through.md)).
+they are blocked ([B41](bugs/041-notice-gets-through.md)).
 
 etcd does die, since Go takes the signal whatever it inherits. Its tender restarts it, as after any crash, and the snapshot
 starts about two seconds later than it otherwise would. We left it at that.
@@ -37,3 +37,21 @@ saved as any pending signal is, and was delivered to a rank whose new agent had 
 Chosen (edb66c7): the sender is judged at the cut. A signal from outside is left out of the image. The job's own is marked in `si_value`, which `kill`
 leaves unused, so that no later cut or handler judges it again. The mark is wiped before a handler or `sigwaitinfo` shows the signal.
 The price is that a user's signal to one rank is lost if it is pending at a cut that is then restored, as it would be had it come just after.
+
+## The exact rules
+
+[The guide](../docs/guides/job-scripts.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+`scancel`, a preemption and the time limit itself send SIGTERM to every process. That takes a last snapshot too, if Slurm
+leaves the time for it (`KillWait`, 30 s by default). The same goes for SIGUSR1, and for any other batch system. The
+program's own handler does not run then, since it would end a run that is to be resumed. A signal that the agent does not
+get as well, such as your `kill` of one rank, is delivered as usual, a second late. The same goes for `sigwait`. A program that reads the batch system's
+signal from a blocking `signalfd` is restored from its last commit before the job suspends, so the work since then is lost.
+A rank whose child runs without cutline's library at that moment, as a static program under `--exclude` does, goes back likewise.
+
+A signal is noted in the ledger and in the archive before any rank gets it. A restore or a resume that would go back to before it stops the run with 65,
+also in another allocation. So does a rank that dies of one, and a signal that comes while no ranks run. Run the same command, and send the signal again.
+`cutline snapshot` after a signal spares you that.
+
+In a Slurm allocation the command must be able to reach its nodes over the network. `scancel --signal` on the step goes to the ranks directly, and is noted just after.
+Where each machine runs its own command, with `--join`, a signal goes to that machine's ranks.

@@ -43,3 +43,42 @@ under Slurm each step has another key, and local nodes lose theirs with `--dir`.
 The price is that the secret lies beside what it protects, so it helps against somebody who can replace a directory and not against
 somebody who can read one. A site's etcd can be read by others, so the field is encrypted there with the job's key; the
 ledger's prefix already ties such a job to that key.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### Directories
+
+Suppose that another user expects your job, and makes its `--dir` or `--archive` first, with a link in it to one of your files:
+
+    cutline: cannot write in /tmp/run42; choose another --dir: /tmp/run42 belongs to another user (uid 1042)
+
+One function, in `crates/node/private`, opens every state, journal and archive directory.
+
+| What it finds | What it does |
+|---|---|
+| No directory | It creates one with mode 0700, whatever the umask is. Files get mode 0600. |
+| A symbolic link of yours or root's on the way, such as `/scratch` | It follows the link. |
+| A symbolic link of anybody else's on the way | It refuses. If you trust the link, name its target instead. |
+| Another user's directory | It refuses, unless that is root's. The parent may be anybody's, such as a group's project directory. |
+| Your directory, writable by others, as `mkdir` makes it under umask 002 | It takes that permission away. It refuses instead if others have files in there, or a file has a second hard link. Below a directory that only you can enter, the mode is left alone. |
+| A directory for everybody (mode 1777) | It refuses, unless that is the top of a file system, such as a new tmpfs, on which no other user has put anything. Name a directory inside it. |
+
+Commands that only look, such as `status`, refuse the same owners and links, and change nothing. They accept a `--dir` that others could write to, as long as nobody has. Root has to run them as the
+job's user.
+
+Some names can be foreseen, and anybody can take them first: the state directory under Slurm, each host's folder with
+`--hostfile`, and `cutline-JOB` in `$TMPDIR`. The job then uses a name with a random part. The link `/tmp/cutline-JOB-tmpBLOCK`
+is in the ranks' memory and cannot change, so a machine on which it is taken is left out. A program that has resolved that link, and remembers
+the result, is led to where its files are now.
+
+Whoever can write to the parent can rename your directory while the job runs, and put another in its place. That can stop the job.
+If it is `--dir`, the nodes say that the ledger does not answer, and wait until it is back, or for as long as `--wait` allows.
+But a file in a state directory, an archive or a journal is opened for writing through a descriptor of its directory, which is
+checked each time, and never through another user's link. A rank checks its journal once in each epoch, and holds it open until the next. Where spent files are cleared out, only names that cutline gives
+are removed. And without the secret nobody can supply a chunk or an undo record that is accepted.
+
+Snapshots are not encrypted at rest. Every byte of one is checked before it is used: the ledger holds a digest of the list of its
+chunks' names, and each name is a 128-bit MAC of the chunk (AEGIS-128X2) under a key from the secret. So a copy that was
+changed, by accident or on purpose, counts as damaged.

@@ -68,7 +68,7 @@ In this order they are B121 (fixed), B122, B119, B137 (fixed), B123 twice, B118,
 | What | Code | Result |
 |---|---|---|
 | The simulator: seeds 7,000,000 to 7,099,999, and the eight exhaustive searches | Stage 1b | No seed failed; 3,720,510 states passed |
-| `make test-nfs` | Stage 1c | 14 of 15 passed. The other is [B96](bug-096-first-write-on-a-file-server.md) |
+| `make test-nfs` | Stage 1c | 14 of 15 passed. The other is [B96](bugs/096-first-write-on-a-file-server.md) |
 | `files_at_random on_machines_own_disks`, under load | After the fixes of B135 to B139 | 25 of 25 passed. One earlier run had failed after 192 s; its output was lost, and it is not explained |
 | `make soak` | Stage 1d | Passed: 84 restores and 3,214 commits |
 | GROMACS and OpenFOAM, through two or three restores | Stage 1a | OpenFOAM's files were the plain run's. So were GROMACS's, but for its log and two checkpoints, whose differences were not examined |
@@ -78,8 +78,8 @@ Three to twelve tests at a time shared four cores of a busy machine. The aim was
 
 | Test | Runs | Result |
 |---|---|---|
-| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | 143, and 200 after [B315](bug-315-rename-moves-another-file.md) | Two failures before the fix, and none after |
-| chaos `files_on_the_machines_own_disks...` | 161, before B312 to B315 and most other fixes of this batch | All passed. [B114](bug-114-backup-across-a-commit.md) can still fail it, if a commit overtakes its `cp` |
+| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | 143, and 200 after [B315](bugs/315-rename-moves-another-file.md) | Two failures before the fix, and none after |
+| chaos `files_on_the_machines_own_disks...` | 161, before B312 to B315 and most other fixes of this batch | All passed. [B114](bugs/114-backup-across-a-commit.md) can still fail it, if a commit overtakes its `cp` |
 | `mpi_io_comes_out_the_same` | 12, at 100 s each | All passed |
 | `remembered_ids...`, the purged records, the old copy of `--dir`, the copy of a run's directory | 44 each | All passed. Their earlier failures are not explained |
 | `through_power_cuts` | 11, and 4 with seed 7121 | One ran out of its 180 s on a saturated disk, a second before the job ended. Its earlier failures are not explained |
@@ -99,9 +99,9 @@ what was not synced, but syncs were quick. **No seed ended with exit code 0 and 
 | Extended | Stage 2c | 43001-43041 | 20 | 35 | 1 | 5 | 256 | 88 |
 | Unchanged, before B496 and B497 | Stage 2d | 44001-44032 | 14 | 27 | 4 | 1 | 239 | 89 |
 
-- The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bug-121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
+- The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bugs/121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
   the check cannot `stat` some links in a journal. Four more scripted seeds at stage 2a were broken by that, B79, B80 and B122, before their fixes.
-- At stage 2c the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
+- At stage 2c the unchanged check found [B490](bugs/490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
 - At stage 2b short copies from an own disk that was then destroyed were not named (40211). That is part of B1.
 - Eight seeds are void because they ask for three copies on four machines, one for a mistake of the extension's, and two because the check itself failed.
 - The simulator's seeds 0 to 99,999 passed after the last change to the protocol. `make soak` and the whole of `make test-nfs` have not been run on this batch.
@@ -116,10 +116,10 @@ Each but the last was read by somebody who had not written the change.
 |---|---|
 | `a_slow_spare_catches_up` and its late twin | A machine that has missed a segment must now return 69, not 0 (B24) |
 | Two tests that stall an archive | They hold all of a block's locks, since one no longer stalls it (B79) |
-| `proc_shows_no_difference...` | **Narrower:** an output may gain `O_NOATIME`, which is a cost of B1's fix and is listed in docs/proc.md |
+| `proc_shows_no_difference...` | **Narrower:** an output may gain `O_NOATIME`, which is a cost of B1's fix and is listed in docs/reference/proc.md |
 | `a_brief_cut...`, the programs of `habit.h` | The cut lasts just 3 s, and the job outlasts its faults; see [pacing](system-test-pacing.md) |
 | The harness | It waits for the event that names a rank, and skips no event while it kills a machine |
-| `a_cluster_whose_machines_have_new_files...` | [B155](bug-155-test-joined-two-files.md) |
+| `a_cluster_whose_machines_have_new_files...` | [B155](bugs/155-test-joined-two-files.md) |
 
 ## The third batch of fixes
 The check was run, and extended once more, by one who had written none of the code. The code was read only to trace what the check had found. The machine was heavily loaded,
@@ -189,7 +189,7 @@ Two more runs are void: they put programs that need a shared file on own disks, 
 
 | What | Code | Result |
 |---|---|---|
-| All reproducers of the bugs at 493d1ef | Before | 192 of 193 cases hold, and so 93 of 94 bugs. The other is [B4](bug-004-directory-archived-twice.md)'s `directory_archived_twice.py files`, which is a known issue |
+| All reproducers of the bugs at 493d1ef | Before | 192 of 193 cases hold, and so 93 of 94 bugs. The other is [B4](bugs/004-directory-archived-twice.md)'s `directory_archived_twice.py files`, which is a known issue |
 | Their controls | Before | All 154 hold. Two were void at first, for being started outside the project's root |
 | The simulator, seeds 100,000 to 149,999 | Before | No seed failed, in 300,244 faults |
 
@@ -204,7 +204,7 @@ Two more runs are void: they put programs that need a shared file on own disks, 
 - 55001 asks for three copies on four machines. In 56001 the extension typed the command again just after the job had ended with 0, which has been mended. Two seeds had a loud 65 that the check allows.
 - The broken seeds show B642 (six), B644 or B645 (three, one of them with B642), B649 (56006), B648 (56038), B493 (56036) and B494 (two, which also fail P9 as above). They were sorted by their messages.
 - **56017 ended with 0 on a wrong input,** after a warning. An open input was replaced, it lay on another file system than the journal, and the command had `--resume`.
-  Q26 does not allow that. It is [B700](bug-700-resume-reads-on-in-another-file.md).
+  Q26 does not allow that. It is [B700](bugs/700-resume-reads-on-in-another-file.md).
 - With the fix of B498 alone, LAMMPS, GROMACS, OpenFOAM, parallel NetCDF and both Python programs gave the plain run's data in one more run each, through 25 restores in all. The program of B643 met no power cut in it.
   The simulator's seeds 5,500,100 to 5,520,099 passed.
 - With their fixes, the reproducers of B641, B643, B644, B645 and B647 held, once each, and the program of B643 gave the plain run's data through six power cuts. B646's seed held twice, but it had also held in one
@@ -218,12 +218,12 @@ Both ran on six cores, beside each other and beside builds, on a machine whose l
 |---|---|---|
 | `make soak` | Before this batch | Passed: 84 restores and 3,024 commits, in 39 minutes |
 | `make soak` | With most of B13, B96, B100 and B600 | **Failed** P17 alone, after 84 restores and 3,024 commits: "rank memory KiB throughout grew from 12404 to 16948". The cause is not known (B601) |
-| `nfs.rs` | Before this batch | Three passed. The fourth failed by [B600](bug-600-spare-left-out-for-a-flag.md), and the run was then stopped |
+| `nfs.rs` | Before this batch | Three passed. The fourth failed by [B600](bugs/600-spare-left-out-for-a-flag.md), and the run was then stopped |
 | `nfs.rs`, the seven on version 4.2 | With B600 and most of the others | All passed |
 | `nfs.rs`, on version 3 | With all four | Five passed, and the test of B660. `a_frozen_client_wakes...` **failed**, see below |
 | `nfs_late_requests.rs` | Before this batch | Both cases failed on version 3, with wrong files |
 | The same | With B100 | Both passed on both versions, and the two that are expected to fail did. One earlier run failed because the new test compared the client's `.nfs` files too |
-| `the_pause_does_not_grow_with_the_ranks_on_each_client` | Before, and as [B96](bug-096-first-write-on-a-file-server.md) was mended | Failed three times, passed once with all the fixes, narrowly, and **failed** again with the rest of the batch |
+| `the_pause_does_not_grow_with_the_ranks_on_each_client` | Before, and as [B96](bugs/096-first-write-on-a-file-server.md) was mended | Failed three times, passed once with all the fixes, narrowly, and **failed** again with the rest of the batch |
 | `the_pause_does_not_grow_with_the_number_of_clients` | Before, and with B96 | **Failed** both times |
 
 In the failure on version 3 the starved guests lost their coordinator before the first commit, and the job began again and was saved at once. After the test's own fault it stopped, because
@@ -235,7 +235,7 @@ Twenty minutes each, side by side, at a load of 90 to 150. The fixes of B648, B6
 
 | Run | Result |
 |---|---|
-| Unchanged, seeds 60001 to 60022 | 20 held, 1 void, 1 broken: 60011 ([B499](bug-499-full-disk-names-no-path.md)'s exit code) |
+| Unchanged, seeds 60001 to 60022 | 20 held, 1 void, 1 broken: 60011 ([B499](bugs/499-full-disk-names-no-path.md)'s exit code) |
 | Extended, seeds 61001 to 61041 | 30 held, 11 broken: B18 four times, B494 three times, B493, B740, B741, and 61023 |
 | Real programs, seven runs | Each gave the plain run's data, through two to six restores |
 | Simulator, 20,000 seeds from 6,000,100 | None failed |
@@ -250,7 +250,7 @@ Twenty minutes each, at a load of about 100. Only the last line of B665's fix ca
 | Run | Result |
 |---|---|
 | Unchanged, seeds 70001 to 70028 | 24 held, 3 void, 1 broken: 70010, a mistake of the check's that is traced below |
-| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bug-668-line-inside-another-on-a-full-disk.md), and twice the check's own `--fresh --resume` |
+| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bugs/668-line-inside-another-on-a-full-disk.md), and twice the check's own `--fresh --resume` |
 | The reproducers | 91 of 94 bugs hold. Not B4 `files`; one case of B1 failed once (B765); one of B20 was void, and held alone |
 | `make soak`'s test | Passed |
 
@@ -270,9 +270,9 @@ In each row one seed that held had a loud 65 that the check allows.
 
 | Seeds | Cause |
 |---|---|
-| 80011, 80015 | **New:** [B790](bug-790-full-disk-as-a-segment-ends.md). An own disk was full as the job ended, and a draft of cutline's stayed in the working directory. A reproducer shows that the next segment can then end with 0 and a wrong result. |
-| 82021 | A false stop at every resume after a power cut, [B766](bug-766-own-file-in-a-swapped-directory.md). The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
-| 81005, 81015, 81016, 81018, 81025, 81026, 81034 | [B18](bug-018-colleagues-lines.md), which is open. Each of the missing lines of a colleague's was appended between the cut and the end of a restore after a power cut. Each time a warning named a copy; the copies were not read. |
+| 80011, 80015 | **New:** [B790](bugs/790-full-disk-as-a-segment-ends.md). An own disk was full as the job ended, and a draft of cutline's stayed in the working directory. A reproducer shows that the next segment can then end with 0 and a wrong result. |
+| 82021 | A false stop at every resume after a power cut, [B766](bugs/766-own-file-in-a-swapped-directory.md). The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
+| 81005, 81015, 81016, 81018, 81025, 81026, 81034 | [B18](bugs/018-colleagues-lines.md), which is open. Each of the missing lines of a colleague's was appended between the cut and the end of a restore after a power cut. Each time a warning named a copy; the copies were not read. |
 | 80003, and 70010 above | The check's mistake. It had sent SIGTERM to all, and took the suspension's own commit for a recovery. So its next fault met commands that had left with 75, and it blamed that fault for the code, or for the resume. The freeze in 70010 cost no rollback. |
 | 81002, 81006 | The extension's mistake: it gave `--fresh` together with `--resume`, which is refused. It has been mended, and both seeds then held. |
 | 80014 | Void: it asks for three copies on four machines. So did 70003, 70026 and 70027. |
@@ -306,8 +306,8 @@ Those of B540, B666, B750 to B752, B775, B790 and B805 were in. The load was abo
 | Unchanged | 83001-83022 | 12 | 19 | 2 | 1 | 138 | 63 |
 | Extended a third time | 85001-85011 | 12 | 10 | 0 | 1 | 68 | 40 |
 
-- 83014 is **new**, [B793](bug-793-unsynced-old-bytes-pass-for-damage.md): after a power cut every resume called the journal damaged. It was printed as void, because the check cannot `stat` some links in a journal.
-- 85011 is **new**, [B792](bug-792-own-file-is-delivered-again.md): redone work found a file of the lost work's, and computed other bits before it stopped with 65. Its case **ends with 0 and a wrong result**.
+- 83014 is **new**, [B793](bugs/793-unsynced-old-bytes-pass-for-damage.md): after a power cut every resume called the journal damaged. It was printed as void, because the check cannot `stat` some links in a journal.
+- 85011 is **new**, [B792](bugs/792-own-file-is-delivered-again.md): redone work found a file of the lost work's, and computed other bits before it stopped with 65. Its case **ends with 0 and a wrong result**.
 - Both cases fail on the code of the third batch too. The two void seeds ask for three copies on four machines.
 - With their fixes, the reproducers of B790 and B766 held in three runs of three. If another program takes the journal's room as soon as it is free, the machine with B790's files returns 65 and names the cure, and the other returns 0.
 
@@ -333,7 +333,7 @@ Three rounds had a loud 65 that the check allows. The trial was stopped with thr
 | 91002, 91006-91008 | **New, wrong result with 0:** B830. Reads below `/dev/shm` are not noted, so redone work got later inputs. 91002 waited for ever instead. They were not run again elsewhere. |
 | 91249 | **New, lost data:** B834. A colleague's line that came during the rollback after a power cut is neither in the log nor in a copy. The seed shows B18 too. |
 | 91105, 91109, 91122, 91124, 91203, 91212, 91216, 91217, 91220, 91262, 91275 | **New,** a false stop: B831. Ranks that read a staged input in fixed turns are taken for a task farm, since their messages differ from life to life. |
-| 91115, 91118, 91121, 91211, 91224, 91244, 91264, 91266 | B833, a stop that docs/replaced-inputs.md admits: a delivery was waiting under a reused name at a loss or a suspension. |
+| 91115, 91118, 91121, 91211, 91224, 91244, 91264, 91266 | B833, a stop that docs/guides/replaced-inputs.md admits: a delivery was waiting under a reused name at a loss or a suspension. |
 | 91261 | **New,** a false stop: B835. After a power cut, an input that had just been closed counts as open. |
 | 91104, 91125, 91202, 91204, 91238, 91276 | B18. The lines were in the copies, but for 91202 and 91238, where the disk that had been given copies was wiped later. 91104 also has B499's 69. |
 | 90021, 90052, 91201, 91228, 91233 | B493: a needless `NAME.made-again-N` stayed. Only 90052 had a power cut. |
@@ -388,7 +388,7 @@ The unchanged check excused two outcomes, which were not read.
 | 94024 | B493. |
 | 94036 | B499: 69 at a start on a full disk. |
 | 94001 | The extension's mistake: it wanted history files that only lost work had made, beyond the step at which it then ended the job. Spare copies stayed too, as in B493. |
-| 94030 | The check's mistake (P9): redone work waited 22 s for a delivery, as long as the lost work had. docs/replaced-inputs.md says that it looks as often. |
+| 94030 | The check's mistake (P9): redone work waited 22 s for a delivery, as long as the lost work had. docs/guides/replaced-inputs.md says that it looks as often. |
 | 94032 | The check's mistake: the disk stayed full. In three more runs of the seed the check's own filler was still there, probably since a power cut had undone its removal. |
 | 93015, 93025, 93029, 93037 | Void: they ask for three copies on four machines. |
 
@@ -427,7 +427,7 @@ A tester who had written none of the code ran the check on three builds, mostly 
 
 A repeat of seed 880012 failed in the check itself, and so does not show its fix. By hand, a run outlasts a disk that is full for 10 s, and stops at 75 s.
 The tester's own cases found four wrong results. Two now stop the run: an emptied file, and a `mkdir` that had failed.
-The others are [B138](bug-138-answer-to-a-repeated-request.md) and [B982](bug-982-open-input-grows.md). B979 to B984 come from this check.
+The others are [B138](bugs/138-answer-to-a-repeated-request.md) and [B982](bugs/982-open-input-grows.md). B979 to B984 come from this check.
 
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
@@ -476,3 +476,175 @@ fetching crates, and ran as root in a `chroot`, on the host's kernel. It install
 
 Thirteen of the broken seeds were one needless stop, of an archiver of settled files beside the [archive's history](archive-history.md). The other came from the check, which knew a local node by the end of its
 command line, and so could no longer kill one. That ending is back. No seed gave a wrong result. Trying the new features by hand found B987, B988 and B989, and app files that were split unlike `mpirun`'s.
+
+## After process trees, the ring and the proxy
+The check was run by one who had written none of the code, on eight cores of a machine with a load of about 200. **No seed ended with exit code 0 and a wrong result, but cases made by hand did.**
+
+These promises are new. They replace the first sentence of Q38.
+
+| | Promise | Judged by |
+|---|---|---|
+| R1 | A wrapper's steps happen once. Ids, pipes, offsets, locks, statuses and groups come back. | Wrapped seeds, and wrappers by hand |
+| R2 | A process that is killed from outside brings a restore. A second start of MPI is refused. | Wrappers by hand |
+| R3 | A process that cannot be saved only delays the snapshot, and is named. | Not judged |
+| R4 | P2, P3 and P13 hold through the proxy, mixed links and libfabric. | Wrapped seeds. No proxy was killed or stopped by itself. |
+| R5 | Memory that is being rewritten is saved as it was at the cut, and comes back whole over several lanes. | `traffic` with 300 MB a rank |
+| R6 | Merged output keeps Q12 to Q15, and a rollback on many threads keeps P12. | All seeds, on six machines at most, and ranks with hundreds of files |
+| R7 | A restore from before a forwarded signal stops once. Hosts outlive the machine of an ssh command. | Not judged |
+
+*Wrapped* is a copy of the check with a bash wrapper that has no `exec`, and with `--links proxy`, `--links mixed` or `--fabric ofi:tcp`.
+
+| Check | Build | Seeds | Held | Broken | Void | Faults | Restores |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 1b43fb38 | 91001-91007 | 7 | 0 | 0 | 58 | 18 |
+| Wrapped | 1b43fb38 | 92001-92006 | 4 | 0 | 2 | 33 | 15 |
+| Wrapped | 5fef21a6 | 92101-92106 | 5 | 1 | 0 | 32 | 17 |
+| Wrapped | 3b7eb050 | 92101 | 1 | 0 | 0 | 9 | 6 |
+| Unchanged | eb140602 | 94002-94017 | 14 | 2 | 0 | 145 | 57 |
+
+Seeds 94004 and 94006 are B499: a command that was started on a full disk left with 69. Both jobs then ended right. Fixes after eb140602 have not been through the check.
+
+The first wrapped run had two mistakes of the copy's. It did not wait for the model's first step, which made two seeds void. And it took the wrapper's id for the model's, so that P9 was printed as broken
+in the other four. Their records held when they were judged with the right id.
+
+| Finding | Kind | At eb140602 |
+|---|---|---|
+| An exited model's memory stays, so the kernel kills the wrapper's next step under a limit that `mpirun` keeps to. Any killed child's work was left undone. | Wrong result | The job is restored, or ends with 137 ([B995](bugs/995-killed-member.md)) |
+| After the model's exit, its file is busy, its `flock` on a mapped file is held, and `pidof` finds it. | Wrong result | Refused or right within the rank; B998 is the rest |
+| A child that `taskset` has bound is unbound by a restore. | Wrong result | Open (B1000) |
+| A mapped input is edited, read and put back, and the redone work reads the old bytes. A script's append within a mapping is lost. | Wrong result | Open; see the limits below |
+| Seed 92101: after a hung rank and a power cut, each of seven resumes stopped with 65 at a directory that only the job had made and removed. | Lost run | 0269ecc0 and a6f91a9f aim at it. The seed then held, with other timing. 26 aimed cases did not show it before them. |
+| Ranks that rename files and exchange directories stopped at a "second answer", with no script. | Needless stop | Open ([B999](bugs/999-second-answer-without-a-script.md)) |
+
+LAMMPS, the coupled example and fifteen other jobs, with pipes, `make`, `xargs`, `flock`, Perl and Python, gave the plain run's files through up to seven losses or suspensions each.
+Seven runs of 6,000 file calls a rank ran out of time while they were still committing, three of them on an earlier build, and the verdicts of six larger ones were lost. Four runs of 1,200 calls were right.
+NFS, Slurm, ssh, the pause and the soak were not tried.
+
+### The new limits
+
+| Limit | Verdict |
+|---|---|
+| A truncation just before a call that destroys the same bytes, or as a rollback dies | Stands. The only cure for the second, a new inode, loses a colleague's lines unseen. |
+| Lines of a log that several clients of a file server append to | Stands, where appends are not atomic |
+| An append within a write in which a process has died, or whose receipts are lost | Stands, as B18 does |
+| An append within a mapping | **No limit.** A store never lengthens a file, so the size tells. |
+| An append within two seconds of the job's call, on a file server | **No limit.** It is a guess from a time, and agents already set their clocks by each other. It was not reproduced. |
+| A mapped input that is changed and put back | **No limit.** Its times have moved, so the restore could stop, as for B84. |
+
+Six cases of B990's table end with 0 and another answer. In four, a script only takes files that `files --settled` lists, which is the limit on committed files. In two it also puts another directory
+in their place. The job then sees only that settled names have gone, and a listing with a new name stops it. The reason is the same, but the limit's words do not cover that.
+
+### Tests that were replaced
+None hides a failure.
+
+| Test | Verdict |
+|---|---|
+| Two of `--retry` (9fc870e6) | As strict. One now asserts the new stop. |
+| `more_kept_commits_than_etcd_could_hold` (e5dd3e03) | As strict, at the new bound. No test starts the 400 nodes that now fit. |
+| Children and wrappers (e578ea01) | Stricter, but none lets a child that cannot be saved outlast a short `--rank-timeout`. |
+| The swap of an MPI, the restorer's round trips, the channels, B422 (fcdb1875) and B722 | As strict or stricter |
+| The scenes of `taken` (6c71accf) | **Looser:** any error of a commit passes while the journal has a `.fuse_hidden` file. |
+
+The tests that interrupt a rollback at each step run it on one thread, while the agent uses up to 32.
+
+## Before the release
+The check was run by a model that had written none of the code, on 16 cores of a machine with a load of 90 to 270. All verdicts are model-labelled.
+**No seed ended with exit code 0 and a wrong result. Aimed cases did, and some of those are [still open](#what-still-ends-with-0).**
+
+R1 to R7 stand. These promises are new:
+
+| | Promise | Judged by |
+|---|---|---|
+| R8 | What `cutline confirm` has answered is never rolled back. | Extended seeds |
+| R9 | A log that all ranks and a colleague append to has the job's lines once. The colleague's are in it, or in a kept copy. | Extended seeds |
+| R10 | A slow machine is named within 15 s, and its ranks are moved. | Two scripted seeds with a link of 10 Mbit/s. It was named after 13.4 and 15.04 s, and left after 130 and 132 s. |
+| R11 | No process sees a batch system's notice. A forwarded signal reaches those that `mpirun`'s would. | Aimed cases |
+| R12 | A snapshot changes the answer to none of the program's calls. | Loops of shell, Perl and Python idioms, with a snapshot every 200 ms |
+
+*Extended* is the wrapped check with a pipeline in the wrapper, a shared log and a caller of `confirm`. It also kills and stops proxies and a rank's children, sends SIGUSR2 (R7),
+slows links, and lets a node run a tenth of the time. It has no forged records, and its verdicts on R7 to R10 have never failed.
+
+| Check | Build | Seeds | Held | Broken | Void | Faults | Restores |
+|---|---|---|---|---|---|---|---|
+| Wrapped | 45a12a2b | 92101, twice | 2 | 0 | 0 | 17 | 9 |
+| Extended | 45a12a2b | 95002-95009 | 7 | 1 | 0 | 76 | 25 |
+| Extended | 984b7dc8 | 95102-95117 | 13 | 3 | 0 | 135 | 46 |
+| Extended, with a slow link | 984b7dc8 | 95202, 95203 | 2 | 0 | 0 | 5 | 4 |
+| Unchanged | 984b7dc8 | 96002-96016 | 15 | 0 | 0 | 145 | 52 |
+| Extended | 984b7dc8 | 95302-95320 | 15 | 3 | 1 | 66 | 24 |
+| Extended | 0970a6ac | 95402-95408 | 7 | 0 | 0 | 42 | 14 |
+| Wrapped | 6ced634b with B1029's fix | 97002-97010 | 9 | 0 | 0 | 83 | 19 |
+
+| Seeds | Cause |
+|---|---|
+| 95006, 95112, 95309 | B1027, a lost run. The last two were sorted by their message. 95112 was printed as void, because the check could not `stat` a link in the journal. |
+| 95106 | B1028. A machine that thawed after the job's end made a few entries of the journal again. The cause is inferred from their names. |
+| 95116, 95307, 95320 | The check's mistake (P9). In a job of three snapshots it counts those before and after the wrapped model. Only the first was traced. |
+| 95315 | Void: the check could not unmount a disk. |
+
+Neither run of 92101 drew the power cut that had once lost it, since timing changes the draws.
+
+### Findings
+
+| Bug | What happened | Kind | After its fix |
+|---|---|---|---|
+| [B1029](bugs/1029-program-closes-our-descriptor.md) | With no fault, `exec 3>file` and pipelines in a bash wrapper failed during snapshots. It first showed as a debug build's abort. | Wrong result | 8 of 8 loops were right. Two jobs went through 96 restores, where six had each aborted within 14. |
+| [B1025](bugs/1025-notice-interrupts-a-call.md) | At a time limit, `sort` and `gzip` failed with `EINTR`, and the suspension saved that. | Wrong result | 15 kinds of call were right, in a model and in a step. |
+| [B1026](bugs/1026-signal-misses-a-step.md) | A driver between wrapper and model missed SIGUSR2. | Wrong result | 6 of 6 cases were right. |
+| [B1030](bugs/1030-correction-in-place.md) | A script corrected the model's state in place, and redone work read the uncorrected bytes. | Wrong result | Partly fixed; see below |
+| [B1031](bugs/1031-delivery-into-a-removed-directory.md) | A delivery into a directory that lost work had made and removed was lost. | Wrong result | It stops. |
+| [B1027](bugs/1027-line-during-a-rollback.md) | A colleague appended to a log during a rollback, and the next rollback called that an edit. | Lost run | No stop in 60 double losses. There had been 2 in 74, so that alone shows little. |
+
+Once, the first snapshot after a restore aborted with `EINVAL` from the undo journal (95202). The next one went on, and the cause is not known.
+
+### The fixes of the known wrong results
+The first fixes of B982 and B993 stopped the cases as filed, but 13 variants still ended with 0. The file was removed or replaced after the edit, or was the job's own, or its directory was exchanged.
+Each of two more rounds of variants found others, B1030 among them. **So this kind, a script that edits in place what the job then reads, is not shown to be closed.**
+
+B997, B1000 and the lock of B998 were right in 22 cases, and one more was refused. A child that dies of `SIGPIPE` under a parent that ignores `SIGCHLD` now stops the job needlessly.
+
+### What still ends with 0
+
+| Case | Seen in a run | Verdict |
+|---|---|---|
+| B1030: the model keeps the corrected file open, and the loss comes before it reads; the script changes only the mode; or a committed output is edited, read, and put back with its time | Yes | **No limit** |
+| B998: an outside script finds an exited model's file busy, and `pidof` finds its heir | Yes | **No limit.** The job's own result is right. |
+| A `tar` that is running at the cut warns of a changed file and returns 1. Its archive is right. | Yes | Counted under B12. It would not pass as a new limit, since cutline sees the `fstat`. |
+| An edit under a mapping is put back with its time, and the job has just renamed that file | Yes | Counted under B21, with the same reservation |
+| A script stores into a dirty page of its own mapping of an input, and stores the old value back | Yes | A limit: no call is made, and no stamp moves. |
+| B987: no node has taken a signal, or all die before they note one | Under a paused `mpirun`, by the fix's author | A limit |
+| B997: neither the killed process nor its parent has cutline's library | No | A limit: the kernel tells only the parent. |
+| B982: two machines' calls come within a round trip and a tick of the file server's clock | No | Part of the limit on calls in the same instant |
+
+### Tests that were replaced
+They were read, and not run.
+
+| Test | Verdict |
+|---|---|
+| MooseFS with one copy (a88756a5) | As strict |
+| The scenes of `taken` (754ed3b4) | Stricter |
+| Two tests of mapped inputs (5d1bda2b) | As strict. Each asserts a new stop, and then the plain run's result. |
+
+### After the last fix
+This ran on a release build of 040ba168, at a load of 70 to 110. The later 1aacddf2, which reads host files, has not been through the check.
+**No seed gave a wrong message, result or output file of the job's.**
+
+| Check | Seeds | Held | Broken | Faults | Restores |
+|---|---|---|---|---|---|
+| Unchanged | 98102-98108 | 5 | 2 | 54 | 20 |
+| Wrapped | 98202-98206 | 4 | 1 | 37 | 17 |
+| Wrapped, with the faults that had once lost it, the power cut too | 92101 | 1 | 0 | 6 | 3 |
+| Extended | 98002-98012 | 9 | 2 | 61 | 23 |
+| Extended, with its wrapper mended | 98006, 98007 | 2 | 0 | 25 | 7 |
+
+| Seeds | Cause |
+|---|---|
+| 98108 | Two spare copies, `NAME.made-again-N`, stayed beside an archiver of settled files. A warning named each. That looks like B493, and was not traced. |
+| 98106 | **New:** B1032. Two machines' commands wrote their last message to one file at once, and the two lines were mixed. No line of the job's was harmed. |
+| 98204 | The check's mistake. It took a suspension's last commit for a recovery, and blamed its next fault for the 75. |
+| 98006, 98007 | The check's mistake. Since B1026's fix, SIGUSR2 kills the wrapper's `cat`, and the job ends with 141. So does a like wrapper under `mpirun`. From 98010 on, that `cat` ignores the signal. Nobody else has read that change. |
+
+The 14 earlier reproducers of wrong results all hold. Of 127 aimed cases, 35 were right and 86 stopped. Six ended with 0 and another answer, and all are in [the table above](#what-still-ends-with-0):
+two of B1030, two of B998, the `tar`, and the edit after a rename. The form of B1030 in which the model keeps the file open now stops. The store through a script's mapping stopped in this run, and had passed unnoticed in four earlier ones.
+
+Not judged by the seeds, on any build: P7, P11, P21, R3, R5, file servers, Slurm, ssh, a slow disk, and most of Q22 to Q49. R10 was not tried again on this build.

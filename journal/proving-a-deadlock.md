@@ -36,3 +36,20 @@ Processor time still tells a loop of tests from work, but decides only about the
 The cause was an average over the whole time without a message, in which earlier work hid the later wait. Each look now judges only the time since the last.
 
 The cost on the message path is one load and store for each frame, send, receive and completion. It has not been timed on a quiet machine.
+
+## The exact rules
+
+[The guide](../docs/guides/troubleshooting.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+| | Proved | Every rank waits, but one polls, as with `MPI_Test`, or has a thread at work |
+|---|---|---|
+| A snapshot | Aborted, unless it is the job's first. `cutline snapshot` fails. | Committed. The last commit from before the wait is kept too, on the nodes and in the archive, until a message moves. |
+| After `--stall-timeout`, one minute by default | `job_stalled`, and one restore. | A warning, and the job goes on. If the ranks do nothing but poll, `job_stalled` too. |
+| The next time, whenever that is | `job_stalled`, and exit code 65. The same command resumes the job. | The same. |
+| A suspension | At once, on the last commit. | As usual. |
+
+The messages name up to eight ranks for each MPI call, the rarest call first. `cutline status` shows a present stall and the last one, and the metrics are `cutline_stalled` and
+`cutline_stalls_total`. With no commit, as under `--interval off`, the restore is from the beginning. To attach a debugger, give a long `--stall-timeout`.
+
+Only `--from N` and `--step-back` go back to the older commit. It takes as much room as one more `--keep`, and does not keep files from being settled or confirmed. Once `confirm` or `--settled` has vouched for later work, `--from N` is refused with 65.
+A commit that was cut after one rank had hung, and while another was still at work, leads into the same deadlock; only `--keep` and the archive have an earlier one then.

@@ -115,7 +115,7 @@ The pauses, the commits and the last row are all worse than in section 3, at hal
 
 ## 7. Sixteen and 128 with a yardstick, and no thousand (7473c7f, 201f20b, 29931f5)
 
-[docs/scaling.md](../docs/scaling.md#separate-machines) has the figures. 128 machines ran twice, and were right both times.
+[earlier-scaling-figures.md](earlier-scaling-figures.md#separate-machines) has the figures. 128 machines ran twice, and were right both times.
 
 **The slow restart of section 6 did not come back:** 6.0 and 6.7 s after a power cut, with [the tenders' calls paced](crowds.md). That they
 were the cause is a guess, since that run kept no log.
@@ -151,3 +151,5 @@ Both wrong answers came from deciding whose bytes a file holds. The rollback ren
 gone, so after two minutes the job's own writes looked like somebody else's. And logs were judged by their contents before the power cut was
 considered, although a cut keeps any part of the notes and any part of the log. The second is rare, and a build without its fix also passed
 that round, so the evidence for the fix is a test that builds the state by hand. No test on one machine had waited two minutes, or torn a file.
+
+The later runs, on up to 500 machines, are in [separate-machines-again.md](separate-machines-again.md).

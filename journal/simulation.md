@@ -116,3 +116,21 @@ The search of the ranks alone (`explore-cuts`; [the whole group](exhaustive-sear
 | 4 | 1 | | | stopped unfinished after 25 min |
 
 None that finished found anything.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### The oracle
+
+It knows what is really on each disk, what each program has really sent and received, and what a plain run writes.
+
+| When | It checks |
+|---|---|
+| a commit lands | every piece was synced on enough machines and not deleted since (P1); on every channel, sent = received + recorded, by the programs' own counts (P2, P3) |
+| a word arrives | it is the next of its channel (P3) |
+| ranks are placed, loaded, or files rewound | there are enough machines (P6), and the snapshot is the newest commit (P4) |
+| a store collects | no piece of the newest commit goes (P5) |
+| the file changes | no earlier incarnation writes after a later one (P16), and no line is lost or doubled (P12) |
+| an event is announced | numbers only grow; a commit is real, and announced before any restore from it |
+| a node exits | the code is the job's own (P18), the output is a plain run's (P13), and nobody gives up without cause (P14) |

@@ -1,7 +1,7 @@
 # Running on a centre's own software
 
 Most climate centres have glibc 2.28 or 2.31 and an MPI that cannot use libfabric. Of 46 rows of real builds, 30 worked.
-[docs/supported.md](../docs/supported.md) has the present state.
+[docs/reference/supported.md](../docs/reference/supported.md) has the present state.
 
 ## A C library of several parts
 

@@ -65,3 +65,26 @@ there is no spare. A slow link has no such way round, and gets 90 to 210 s.
 A machine whose memory is slow, or whose hypervisor takes time from it, shows only as an imbalance, and keeps its ranks. So does one whose
 processes are stopped and continued by signals. A disk that is rationed by the second passes the probe while it is idle, and is found
 when a snapshot or a restore uses it.
+
+## The exact rules
+
+[The guide](../docs/guides/troubleshooting.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+Every node measures its own hardware. One that stays far slower than the median is named within 15 s, by the event `node_slow`, and
+gets no more copies or new ranks while another node can take them.
+
+| What is slow | Evidence | Counts from |
+|---|---|---|
+| The processor | The speed of a fixed calculation, times the share of a core that its busiest rank gets | 1.75 times slower |
+| The disk of `--dir` | What it moves while a probe of 128 KB waits | 8 times slower, and a probe of over 100 ms |
+| The link | What it moves during an echo of 256 KB with the best of three peers | 8 times slower, and an echo of over 20 ms |
+| Only the program | A rank computes while most others wait for messages | Twice as busy. It is named, and never moved. |
+
+If the machine has been slow for 30 s, with no break as long as that, and a healthy spare is idle, cutline takes a snapshot and moves its ranks. A slow disk is left out
+of that snapshot, and of all later ones if there is no spare, provided that the others can hold the copies. If the snapshot has not committed after 90 s, or twice the usual time up to
+210 s, the ranks move from the last commit. That wait is longer by however much the work at stake exceeds ten minutes. A restore gives a
+slow spare or holder up as soon as it is named.
+
+The machine that was left is used only as a last resort, until it has been well for an hour. Ranks that are as slow on the spare are not
+moved again, and with `--interval off` none are. Nodes that share a processor or a disk are not compared, so local nodes keep their ranks.
+The probes run every three seconds, and write 3.8 GB a day on each machine of a cluster.

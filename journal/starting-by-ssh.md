@@ -28,3 +28,13 @@ Neither of the first two was built.
 ## A wrong guess
 The test's sshd refused `nobody` as locked, and a passwd file of its own did not help, most likely because systemd's
 name service supplies that user's shadow entry. The test now calls its user `tester`.
+
+## The exact rules
+
+[The guide](../docs/guides/clusters.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+**With an `--archive`, the run outlives the command's machine.** When the command falls silent, the hosts go on computing, committing and replacing each other.
+`status`, `snapshot` and `suspend` reach them through the archive. Their output waits on their disks, and their events are dropped. Rank 0 waits if it needs more of standard input.
+The same command in the same folder takes over: it stops them, resumes from their newest commit, prints what has waited, and returns the exit code. The job does not count as finished before that.
+
+Without an archive, or inside a batch job, the hosts stop after 30 s of silence, and the same command resumes the job.

@@ -69,3 +69,32 @@ in one process peaked at 84 and 283 MB, against 108 and 350. **An agent's memory
 Memory that is rewritten whole gains nothing from the comparison, and would pay a read for it. So after each miss more
 chunks are passed over, up to 63 in 64. The price is that some scattered changes just after a long rewritten stretch are
 written whole.
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### On the disk
+
+DIR/nodes/NODE/pieces/JOB/7-2.piece       the index of block 2 of snapshot 7
+    DIR/nodes/NODE/pieces/JOB/RANDOM.pack     chunks, end to end
+
+A piece is a set of named parts (each rank's image, recorded messages and logs; the block's files). A part is a sequence
+of chunks of up to 1 MiB, known by a 128-bit hash (AEGIS-128X2's MAC, under a key from the job's secret). An index is `magic | version | length | checksum | body`; the
+body lists the parts and says where in which pack each chunk lies.
+
+Nothing is ever changed in place. Packs are written with direct I/O and synced; then the index is written, synced and
+renamed, and the folder synced. A crash leaves a whole piece, or garbage that the next start clears.
+
+Of a chunk of memory in which only some 4 KiB pages have changed, only those are kept, as a *layer* on the old chunk.
+Beyond 14 layers, or two and a half times the chunk, the newest takes over what is still in use of the oldest. So a scattered
+tenth of the pages costs 10% of the state while it is the same tenth, and 14% in the long run if it wanders at random
+(`crates/node/store/tests/promises/patches.rs`).
+
+A chunk that an earlier piece holds is neither written nor sent again, but it is **read back and compared** first, on
+every holder, so a commit never inherits rot. The exception is unchanged history on a machine's own disk, which would grow
+without bound: each snapshot reads back 128 MiB of that, in turn. So with each rank's output so far, and 4 MiB. A new piece moves out of any pack of which it uses less than half. Only the
+newest commit (or `--keep K` of them) and the open snapshot are kept.
+
+Allow for up to three times the state of each piece that a node holds: with two replicas, two pieces. A model that
+rewrites all its memory needs twice. One that changes a few pages everywhere, and others each time, can need four times.

@@ -6,7 +6,7 @@ assembly, by a child that made its own system calls, or through a second C libra
 code 0. The list of functions came from one disassembly of one build of glibc, and nothing checked that a function had room for the jump.
 Three mechanisms in four crates did the interposing, and nobody could say what cutline did with a given call.
 
-Now [one table](../docs/system-calls.md) has a row for each of the 385 system calls, and a call with no row is refused. That is only worth
+Now [one table](../docs/reference/system-calls.md) has a row for each of the 385 system calls, and a call with no row is refused. That is only worth
 something if every call reaches the table, and the rest of this page is about how they do.
 
 ## Catching every call

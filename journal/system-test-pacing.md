@@ -28,6 +28,14 @@ not known, since its logs were not kept; at loads of about 60, commits in that t
 longer. Its job once ended before the second loss. The programs of `files/habit.h` now sleep 8 s after each of their last twelve steps, until
 the test asks for the end. The steps, the faults and the assertions are the same.
 
+## MooseFS stood still for 30 s at a time
+`a_file_may_be_renamed_by_one_client_of_a_network_file_system_while_another_has_it_open` failed in CI, with no commit in 180 s. Its passing runs had taken 98 to 240 s,
+which we had put down to a slow file system. That was wrong. Sampling the threads showed single reads that took 30.0 s, each of a file that another client was writing.
+
+The test's MooseFS has one chunk server, and asked for the default of two copies. Every chunk therefore counted as endangered. For such a chunk, the master of
+version 3.0.117 starts its repair when a writer unlocks it, and does not wake the readers that wait; they are answered by its timeout. The rig now asks for one copy.
+The faults, limits and workloads of the tests are the same. In five tests sampled at a load of 180, the longest call then took 5 s.
+
 ## A test that timed the disk
 
 `names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals` failed several times on a loaded machine. Its job was still advancing and committing

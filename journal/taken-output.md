@@ -1,7 +1,7 @@
 # Stopping when a script has taken lost output
 
 **The problem.** A rollback cannot undo what a script has done. With losses soon after a commit, a monthly packer lost days with exit code 0 in 20 runs
-of 20 ([B4](bug-004-directory-archived-twice.md)), and a model took a script's second answer for the next ([B138](bug-138-answer-to-a-repeated-request.md)).
+of 20 ([B4](bugs/004-directory-archived-twice.md)), and a model took a script's second answer for the next ([B138](bugs/138-answer-to-a-repeated-request.md)).
 A harmless archiver makes the same calls as the packer, so only the user can tell them apart. Hence `--if-taken stop|redo`, with `stop` as the default.
 
 A stop needs better evidence than a warning. It must come when a script has taken a file, also after a power cut, and never when the job has removed the file itself.
@@ -43,7 +43,7 @@ At first such a name was marked `contested` and judged by the excuses alone, whi
 - **A rank that dies in its call** leaves `changing`. The rollback claims the name if a new file is there. A file that was being renamed has one of its two names, so if it has neither, it was taken.
 - **A record that fails after its call** used to leave `changing` for the epoch, while the rank went on. Now the rank waits for room, for 50 s as a rollback does, and then fails.
   It cannot wait for ever: no snapshot is cut in the middle of a call, and it may take a commit or a restore to make room.
-- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one [after it has taken that name away](bug-004-directory-archived-twice.md#a-rollbacks-own-removals), and claims what it has put back.
+- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one [after it has taken that name away](bugs/004-directory-archived-twice.md#a-rollbacks-own-removals), and claims what it has put back.
   It deletes a file by renaming it to a hidden name first, which is the removal and its record at once. It used to skip its records on a full disk, and now waits for room.
 - **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log lacks one of the job's runs at any offset.
   The runs are exact, since [appends take turns](#appends-take-turns).
@@ -84,5 +84,72 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
 - A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`,
   or if the model treats the answer like a steering file.
-  A file that is always there, and is answered in place, is a steering file too. [B138](bug-138-answer-to-a-repeated-request.md) has the rule for answers that nobody was waiting for.
-- What an interrupted call or a power cut hides is argued on [B4's page](bug-004-directory-archived-twice.md#what-no-record-can-show).
+  A file that is always there, and is answered in place, is a steering file too. [B138](bugs/138-answer-to-a-repeated-request.md) has the rule for answers that nobody was waiting for.
+- What an interrupted call or a power cut hides is argued on [B4's page](bugs/004-directory-archived-twice.md#what-no-record-can-show).
+
+## In detail, as of 984b7dc8
+
+This was moved here when the manual was shortened.
+
+### Files that are made again
+
+Before it changes anything, a rollback marks each path that the lost work wrote, with the file's length and the number of its closes. The job's
+file there is pinned in `watched/`, and copied once it has caught up. A rank looks at the mark before and after each call that names the path, and at a
+cut and a close, and links its file back if the name has been taken. The mark also has how the job left the file, which shows an edit in place, and its time of access, which may show a script's reading:
+the job's descriptors and ours have `O_NOATIME`.
+A rank opens marks by name. The rollback leaves it 16-bit hashes of the watched names, so that other paths cost no call.
+One agent brings back finished files under other names, copies them to the kept files, and ends the watches.
+files.md has what the user sees, and [the journal](bugs/001-archiver-takes-half-a-file.md) the reasons.
+
+### Who has emptied a name?
+
+For `--if-taken stop`, a rollback must prove that a missing file was not removed by the job. Notes cannot do that, since a power cut takes
+them. So each name has a few more records in an epoch, which reach the disk in order with the calls. `placed` is made after the job has
+put a file there, and before it first changes an older one. `emptied` is made before the job removes or renames it, and `arriving` before the job
+renames another file to it. A call that fills the name again removes `emptied`. A name with `placed` and without `emptied` must lead to one
+of the job's files, at whichever instant the job died. [The journal](taken-output.md) has the races and the costs.
+
+On a local disk, a process that finds a file shorter than the job has left it records that durably, before its own call hides it. Each write that
+lengthens a file leaves its end in `lengths/`, under a lock for that file which the job's own truncations hold too.
+
+### An archiver that is at work during a loss
+
+A script that takes files before they are settled may have seen one finished that a rollback then cuts back. It copies the half-made
+file, and removes or replaces the name. cutline cannot see the copying. So each restore lists the finished files that are made again, and the journal keeps
+the job's version of each. The run stops if the name is taken before a commit has the file finished. With `--if-taken redo` it goes on as follows, and whatever comes back is named in a warning.
+
+| The script takes the name | The job's file |
+|---|---|
+| Before the job has finished the file again | Is put back when the job next uses it, and the job does not notice. What was there goes to `NAME.set-aside-N-ID`. The script meets the file twice, and must let the later copy win. |
+| Afterwards | Comes back as `NAME.made-again-N`, a minute later or at the job's end, since its own name might set the script off again. Delete it if the script's copy is the same. If the directory has gone too, it is in `DIRECTORY.made-again`. |
+| Much later, or after the job's end | Is whole among the kept files, as every file is that was made again. If its time of access shows that another program has read it half made, it also gets a spare copy, `NAME.made-again-N`, when the watch or the job ends. |
+| No, but it edits or touches the finished file | Comes back as `NAME.made-again-N` when the watch or the job ends. |
+| No, but it edits or touches the unfinished file | Is made again by one more restore, which sets the edited one aside. If the journal has no copy of its start, as after a commit or for a large file, the run stops with 65. Receipts show such an edit, at the latest before the next commit or the job's end. |
+
+A file is finished again when the job has closed it as often as the lost work had, and it is as long. Until then it has one more link, so `gzip` without
+`-f` refuses it; after that the journal has a copy. It is watched until the job renames, deletes or extends it, or closes it 17 more times, `cutline files --settled` lists it, or 16 snapshots
+have passed since the job caught up with the lost work there. By default it also ends with the commit that has the file finished. A name at which the lost work has made several files is not watched.
+
+With `--if-taken redo`, a script that packs several files into one is set off again by the last of them, and packs those over its own archive. Such a script is not safe to repeat.
+
+A file on another file system than its journal cannot be linked, so there a taking may cost a restore, or stop the run with 65 if no copy had been made yet.
+A script that removes a directory in which the repeated work has yet to create files makes the program's own call fail.
+
+## The exact rules
+
+[The guide](../docs/guides/finished-output.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+A rollback cannot undo what a script has done. If a script packs January and deletes its days, and the last of those are then lost
+and made again, it packs these few over its own archive. So the run stops with exit code 65 if another program has removed, renamed or
+replaced a file of lost work, before the rollback or before a commit has the file made again. It also stops if a program has
+emptied or shortened a file that the lost work had written, as `cat batch >>all && : >batch` and `copytruncate` do, unless a power cut came before those bytes were synced,
+which leaves files short too. And it stops if the job comes to create a file again and finds another program's under that name. The message names the files. The last commit is intact, and the same command stops again.
+
+A script that answers the model's requests and leaves them in place is seen by its answers. Suppose that a rank of the lost work has
+put a file in place, and has then waited for a name to which another program's file came before the next commit. The run then
+stops at the next file under that name, since that may answer the repeated request.
+
+The rank need not have waited, and another may have made the request. Between two commits in which the job makes a file of lost work again, the run stops if another program's
+new file comes to a name that has just been emptied. A rank that goes on making files while that name is empty is being steered, and does not stop.
+
+A script that delivers input under one name can look like either case; give each delivery its own name, or use `--if-taken redo`.

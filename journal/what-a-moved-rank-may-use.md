@@ -29,3 +29,56 @@ nothing more. In a copy, whatever has another digest is set aside. The cost is o
 
 ## An ext4 that is hidden (B102)
 An ext4 counts as ordered only if `/sys` shows its journal. Below an overlay, the upper layer is asked if it can be reached. Otherwise every ext4 of the machine must have a journal.
+
+## The exact rules
+
+[The guide](../docs/guides/own-disks.md) has the common cases. These are the details and the rare cases that it leaves out.
+
+Each snapshot lists what lies in the block's directories, and in the other local directories from which it has read a file, with the
+hash of each whole file. The hashes are taken in the background, and a snapshot waits up to 5 s for them. A plain `cp` of the same bytes is
+as good as the original, and a difference does no harm until the ranks use the path. The spare is left out if they
+
+- open or start a file that differs, or that had not been hashed yet on their first machine;
+- look for a name that only one of the two machines has, or list its directory (logs, such as `*.out`, do not count in a listing);
+- open a local file in a directory that was not listed, or use a path among more than 100,000 inputs. `--local` has a directory listed from the start;
+- look at a local path outside those directories, and get an answer that their first machine is not known to have given: a file's size, whether a name exists, or a listing.
+
+For the last, a snapshot notes the names and sizes in each directory where the ranks have looked, and in those that programs usually search, such as `$HOME`,
+`/tmp` and those along `PATH`, up to 50,000 names. What has been made on the spare since the ranks came needs no proof. **Name every local directory
+with inputs by `--local`**: otherwise a true copy stops the run too, if the ranks first use its directory after the snapshot.
+
+On one host, what the ranks open through `..` from the spare's directory is compared with what lies at the same way from their first.
+
+That is found out at the restore if they had the file open, and otherwise before the next commit or the job's end. Nothing that they
+compute from it is committed. With no other spare, the run stops with 65 and names the file. Copy the right version there, or name it
+with `--exclude`, and run the same command.
+
+Before the first commit, the ledger has checksums of what lay in the directories that travel when the block began, and a spare is held to those.
+If all blocks together have more than 8,192 entries there, several share a checksum, and a difference in one counts for all of them.
+Other directories on the machine's own disks are added as the ranks read from them. As after a commit, a file in one that is not known yet, or for which the ledger had no room, leaves the spare out.
+A new command starts from what is there.
+
+Where each machine has a command of its own, each has its own standard input too. A snapshot has the hash of all that rank 0's machine had been given. After a move, rank 0 may
+read that much, if the spare's begins with the same bytes. If it reads on in a pipe that had not ended by then, the spare is left out, since nothing shows what would have followed.
+Running the command again goes on. With `--hostfile` and `--local-nodes` all nodes get one command's input, so this does not arise.
+
+**Blocks that share a directory**
+In a plain run each rank stays on its machine. Two blocks then see each other's local files only if they started in the same
+directory, as nodes on one host do. cutline finds that out by itself, and holds the job to it.
+
+- With `--pack`, blocks from different machines come to share a directory. They go on for as long as neither uses a path that the
+  other has changed. Opening it, asking whether it exists, and listing the directory that it lies in all count. A directory that
+  both have made does not. Otherwise the run stops with 65 before the next commit. Resume it with a machine for each block.
+- Packed blocks also share `/tmp` and the like. They stop likewise if one uses the name of a scratch file that the other has made there.
+- Blocks that started in one directory and end up in two stop likewise.
+- A block that has changed an input stops, with 65, on a machine where that input has other hard links.
+
+**Limits**
+In these cases the ranks compute what they would under `mpirun` if they had been placed on the spare, and cutline does not notice that the first machine differed:
+
+- The operating system's files, installed software below `/usr` and `/opt`, and Python's packages are taken to be the same everywhere. A listing is not held to logs (`*.log`, `*.out`, `*.err`, `*.jsonl`).
+- A machine is lost before the first commit, and the spare lacks a file, or has other directories, outside the directories that travel, where nothing had been read yet.
+- A file was delivered only to the lost machine, after its last snapshot.
+
+A backup that is written over a disk's old files puts back cutline's records together with all that vouches for them, so it passes for the disk itself. Put a backup into a new, empty
+directory. A file of lost work that the job never uses again may stay there, as any other file on a spare does.

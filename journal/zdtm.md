@@ -26,7 +26,7 @@ repeated with no snapshot, and with a snapshot but no loss.
 | **No commit, for another reason** | 5 | **0** |
 | Told at the call that a feature is missing, as the table lists | 1 | 10 |
 | **Killed by a snapshot** | 1 | **0** |
-| Different after the restore, as [proc.md](../docs/proc.md) lists | 0 | 3 |
+| Different after the restore, as [proc.md](../docs/reference/proc.md) lists | 0 | 3 |
 | **Different after the restore, and not listed** | 28 | **0** |
 
 The three listed differences are all in what `/proc` shows: the process id in a lock's line (`file_locks01`), the login id (`loginuid`) and the
@@ -38,4 +38,25 @@ The suite found four things that our own [comparison of `/proc`](../tests/tests/
 held up every snapshot without being refused.
 
 `tty00` failed in one of our runs before it was ready for its snapshot. It counts on getting the lowest free descriptor, and our guess is that one of cutline's
-threads had that for the instant, which [files.md](../docs/files.md) lists as a limit.
+threads had that for the instant, which [files.md](../docs/reference/files.md) lists as a limit.
+
+## Again, with process trees
+
+The suite was that of CRIU 4.2.1, commit a0b39d2, adapted as above. Of 324 tests that were selected and built, 265 passed in a plain run. A snapshot had 25 s to commit or to name an obstacle.
+DMTCP's tests, at commit 5163a3d, are endless loops with assertions of their own. We took the 69 that are one command and need no plugin, terminal or second machine, of which 67 lived for 3 s in a plain run.
+Each got two snapshots and two losses. Their verdict is weak: alive 3 s after the second restore. Both suites ran once, on a debug build with the fix of [B1029](bugs/1029-program-closes-our-descriptor.md).
+
+| | CRIU | DMTCP |
+|---|---|---|
+| Restored right | 117 | 51 |
+| Refused at the call | 40 | 10 |
+| Refused at the first snapshot | 54 | 0 |
+| No commit, and a child is named with the cause | 26 | 6 |
+| No commit, and the rank's own socket is named | 8 | 0 |
+| Told at the call that a feature is missing | 11 | 0 |
+| Ended with 137 for its own `pidfd_send_signal` (B996) | 2 | 0 |
+| Different after the restore, in what `/proc` shows | 7 | 0 |
+| **No commit and no reason, refused late, or different in any other way** | **0** | **0** |
+
+Four of the seven are the process id in a lock's line (`file_locks01` to `04`), and two are `loginuid` and `vdso-proxy` as before. The seventh was new, and was not listed:
+`FDSize`, the room in the kernel's table of descriptors, starts again (`fdsize`).

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Gathers the programs that ship beside cutline. Usage: bundle.sh OUT_FOLDER PART...
 #
-#   mpich, openmpi-4, openmpi-5   what replaces an MPI that cannot use libfabric; see docs/supported.md
+#   mpich, openmpi-4, openmpi-5   what replaces an MPI that cannot use libfabric; see docs/reference/supported.md
 #   openmpi-4-local               that one as links to this machine's own, which takes no time to build
 #   etcd
 #

@@ -38,8 +38,4 @@ install -D -m 644 -t "$prefix/include" "$source"/crates/api/group/include/*
 install -D -m 644 -t "$prefix/share/cutline/rust" "$source/crates/api/group/Cargo.toml"
 install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/api/group/src/lib.rs"
 "$built/cutline" manual "$prefix"
-# As in the repository, so that the links between pages hold. The Slurm script is among the examples.
-mkdir -p "$docs"
-for part in README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples journal; do
-    cp -R --no-preserve=mode "$source/$part" "$docs"
-done
+"$source/scripts/install-manual.sh" "$docs"

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/scaling.md from the results beside them."""
+"""Draws the plots of docs/reference/scaling.md from the results beside them."""
 
 import csv
 import math
 from pathlib import Path
 
-FOLDER = Path(__file__).parents[2] / "docs/scaling"
+FOLDER = Path(__file__).parents[2] / "docs/reference/scaling"
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 460, 260, 58, 130, 34, 40
 COLOURS = ["#1f5fa8", "#c8551b", "#2e7d4f", "#7a4fa3"]
 
@@ -64,12 +64,6 @@ plot("bytes.svg", "Bytes of control traffic (simulated)", {
 plot("memory.svg", "Bytes that the protocol holds in memory (simulated)", {
     "coordinator": line(snapshot, "coordinator_memory_bytes"),
     "leaf": line(snapshot, "leaf_memory_bytes"),
-})
-real = [row for row in rows("local.csv", pattern="ring") if row["nodes"] == row["ranks"]]
-plot("local.svg", "Seconds, with one rank to a node, all on one machine (real)", {
-    "start": line(real, "start_s"),
-    "snapshot": line(real, "snapshot_s"),
-    "loss of a host": line(real, "host_loss_s"),
 })
 machines = rows("machines-summary.csv")
 plot("machines.svg", "Seconds, on separate machines with 64 MB each (real)", {

@@ -35,10 +35,10 @@ def run(bug, script, *arguments):
 def main():
     cases = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line.startswith("B")]
     known_issues = (HERE / "../../README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    known_issues += "".join((HERE / "../../docs" / page).read_text() for page in ("known-issues.md", "limits.md"))
+    known_issues += "".join((HERE / "../../docs/reference" / page).read_text() for page in ("known-issues.md", "limits.md"))
     for bug, script, *_ in cases:
         if not (HERE / script).is_file() or not re.search(rf"\b{bug}\b", known_issues):
-            sys.exit(f"{bug} needs both {script} and an entry in the known issues or docs/limits.md")
+            sys.exit(f"{bug} needs both {script} and an entry in the known issues or docs/reference/limits.md")
     wanted = set(sys.argv[1:]) - {"--strict"}
     cases = [case for case in cases if not wanted or case[0] in wanted]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 3)) as together, ThreadPoolExecutor(1) as in_turn:

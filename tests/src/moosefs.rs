@@ -59,6 +59,13 @@ impl MooseFs {
             moose.spawn(cluster, machine, &format!("mfsmount -f -H {host} -P {port} {}", view.display()));
             patiently("a client to mount", || view.join(".masterinfo").exists().then_some(()));
         }
+        // The default is two copies, so with one chunk server every chunk would count as endangered. The master then
+        // wakes nobody when a writer unlocks it, and a read that has met a write waits out a timeout of 30 s.
+        let one_copy = cluster
+            .lan
+            .on(0, || Command::new("mfssetgoal").arg("1").arg(moose.views.join("0")).output())
+            .unwrap();
+        assert!(one_copy.status.success(), "{one_copy:?}");
         moose
     }
 

@@ -168,6 +168,22 @@ fn a_signal_reaches_each_rank_once_and_one_that_a_restore_would_undo_stops_the_r
 }
 
 #[test]
+fn a_resume_after_a_kill_does_not_undo_a_signal() {
+    let mut job = Workload::new(3, program("launch/signalled")).protected().interval("off").start();
+    job.prints("ready");
+    job.snapshot_now();
+    job.signal_command(Signal::USR2);
+    job.prints("signalled");
+    job.signal_command(Signal::KILL);
+    job.wait();
+    job.cue("hurry");
+    job.run_again();
+    job.wait().exits_with(65).says("from before signal 12");
+    job.run_again();
+    job.wait().exits_with(0);
+}
+
+#[test]
 fn each_ranks_own_file_has_the_surviving_lines_and_none_of_an_earlier_job() {
     let workload = Workload::new(3, program("ring"));
     let sandbox = workload.sandbox();

@@ -30,6 +30,7 @@ on_both_versions!(
     the_server_restarts_and_then_a_client_is_lost,
     finished_files_are_archived_from_another_client_before_a_loss,
     a_client_reboots_and_takes_over_from_the_next_that_is_lost,
+    two_clients_fill_records_that_share_pages,
 );
 
 /// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
@@ -126,6 +127,62 @@ fn a_client_reboots_and_takes_over_from_the_next_that_is_lost(version: NfsVersio
     cluster.kill(second);
     cluster.is_restored();
     cluster.finish_without(&[second]);
+    cluster.assert_as_plain();
+}
+
+/// Whatever cutline reads after the first snapshot could stay in a client's cache, and be stale at the later ones.
+fn survives_a_loss_after_three_snapshots(workload: &Workload, version: NfsVersion) {
+    let mut cluster = NfsCluster::running(workload, version);
+    for steps in [2, 0, 2] {
+        cluster.snapshot();
+        cluster.steps(steps);
+    }
+    let victim = cluster.worker();
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+}
+
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn a_file_that_all_hold_open_and_one_client_writes_is_not_taken_for_replaced() {
+    survives_a_loss_after_three_snapshots(&Workload::new(4, program("files/one_writer")).arg("8"), V3);
+}
+
+fn own_records(record_bytes: usize, file_bytes: usize) -> Workload {
+    let workload = Workload::new(4, program("files/own_records")).arg("8");
+    workload.env("RECORD_BYTES", &record_bytes.to_string()).env("FILE_BYTES", &file_bytes.to_string())
+}
+
+/// The agent copies a file of this size while it is open.
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn two_clients_fill_whole_pages_of_a_large_file() {
+    survives_a_loss_after_three_snapshots(&own_records(4096, 33 << 20), V4_2);
+}
+
+fn two_clients_fill_records_that_share_pages(version: NfsVersion) {
+    survives_a_loss_after_three_snapshots(&own_records(5000, 80_000), version);
+}
+
+/// A client renames a pin in this way if a commit removes it while the agent has it open.
+#[test]
+#[ignore = "make test-nfs runs it"]
+fn what_a_client_leaves_of_a_pin_is_not_taken_for_a_hard_link() {
+    let mut cluster = NfsCluster::running(&own_records(4096, 65536), V3);
+    for _ in 0..2 {
+        cluster.snapshot();
+        cluster.steps(1);
+        cluster.on_server(
+            "pin=$(find /disk/export -samefile /disk/export/records -name '*.pin' | sort | tail -n 1)
+             ln $pin $(dirname $pin)/.nfs0001",
+        );
+    }
+    let victim = cluster.worker();
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
     cluster.assert_as_plain();
 }
 

@@ -221,3 +221,57 @@ fn a_static_child_is_not_forgotten_for_the_commands_that_run_beside_it() {
     job.run_again();
     assert_eq!(job.finish().exits_with(0).stdout, "whole\n");
 }
+
+#[test]
+fn an_allocation_that_has_only_the_archive_does_not_undo_a_forwarded_signal() {
+    let workload = Workload::new(3, program("launch/signalled"));
+    let mut cluster = Cluster::new(&workload, 3, 0).options("--archive ../archive --interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the handlers", |cluster| cluster.sandbox.read("stdout").contains("ready"));
+    cluster.cutline(0, "snapshot").exits_with(0);
+    cluster.next("snapshot_archived");
+    for node in cluster.all("node_up") {
+        let command = rustix::process::Pid::from_raw(node.number("pid") as i32).unwrap();
+        rustix::process::kill_process(command, Signal::USR2).unwrap();
+    }
+    cluster.wait_until("the signal", |cluster| cluster.sandbox.read("stdout").contains("signalled"));
+    cluster.cut_power();
+    cluster.hurry();
+    for code in [65, 0] {
+        (0..3).for_each(|machine| cluster.wipe(machine));
+        (0..3).for_each(|machine| cluster.start(machine));
+        cluster.all_exit_with(code);
+    }
+}
+
+/// B1025.
+#[test]
+fn a_notice_interrupts_no_call_though_the_ranks_own_sigterm_does() {
+    let check = |call| {
+        let workload = Workload::new(1, program("interrupted_calls")).arg(call);
+        let mut job = workload.protected().interval("off").start();
+        job.prints("ready");
+        job.sandbox
+            .processes()
+            .into_iter()
+            .for_each(|it| _ = rustix::process::kill_process(it, Signal::TERM));
+        job.wait().exits_with(75);
+        job.run_again();
+        job.next("restore_finished");
+        job.ends_as_a_plain_run();
+
+        let mut job = workload.protected().interval("off").start();
+        job.prints("ready");
+        // A signal may come before the call, so each that has been handled is followed by another.
+        let handled = |job: &Job| job.stdout().matches("handled").count();
+        while !job.stdout().contains("interrupted") {
+            let before = handled(&job);
+            assert!(before < 60, "no signal interrupts {call}");
+            job.signal_rank(0, Signal::TERM);
+            job.wait_until("the handler", |job| handled(job) > before);
+        }
+    };
+    std::thread::scope(|scope| {
+        ["read", "sem_wait"].into_iter().for_each(|it| _ = scope.spawn(move || check(it)))
+    });
+}

@@ -1,4 +1,4 @@
-//! A restored process is the process that was saved: what `/proc` shows of it differs only as `docs/proc.md` lists.
+//! A restored process is the process that was saved: what `/proc` shows of it differs only as `docs/reference/proc.md` lists.
 
 use cutline_tests::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -189,7 +189,7 @@ fn regions(process: &Path) -> Vec<Region> {
 
 /// The names in the first column of the document's table. A `*` at the end stands for anything.
 fn is_listed(name: &str) -> bool {
-    let rows = include_str!("../../docs/proc.md")
+    let rows = include_str!("../../docs/reference/proc.md")
         .lines()
         .filter_map(|line| line.strip_prefix("| `")?.split('|').next());
     let mut listed = rows.flat_map(|cell| cell.split('`').step_by(2));
@@ -212,7 +212,7 @@ fn proc_shows_no_difference_after_a_restore_that_is_not_listed() {
         job.snapshot_now();
         let mut differences = before.differences(&View::of(&job));
         differences.retain(|name, _| !is_listed(name));
-        assert!(differences.is_empty(), "docs/proc.md does not list these: {differences:#?}");
+        assert!(differences.is_empty(), "docs/reference/proc.md does not list these: {differences:#?}");
     }
     job.finish().exits_with(0);
 }

@@ -889,3 +889,35 @@ fn going_back_stops_at_names_that_have_come_or_gone_since_until_the_user_chooses
         }
     }
 }
+
+/// B989. Likewise, but the program has failed by itself. A loss on the way to the probe does not make the choice either.
+#[test]
+fn going_on_after_a_failure_stops_at_what_has_changed_since_until_the_user_chooses() {
+    for (how, probe, answer, path, is_lost_first, choice, expected) in [
+        ("--from 1", "[ -e new ]", "touch new", "new", false, "--resume", "1\n"),
+        ("--retry", "[ -e new ]", "touch new", "new", true, "--exclude new", "0\n"),
+        ("--retry", "cat old | grep -q more", "echo more >>old", "old", false, "--exclude old", "0\n"),
+    ] {
+        let script = format!("at saved; {probe}; echo $? >&5; at cut; [ -e $TEST_CUES/cured ]");
+        let plan = plan(&model(&script)).options("--keep 2");
+        let mut job = plan.clone().start();
+        job.prints("at saved");
+        shell(&job, "seq 99999 >old");
+        job.snapshot_now();
+        job.cue("saved");
+        job.prints("at cut");
+        (how != "--retry").then(|| job.snapshot_now());
+        shell(&job, answer);
+        job.cue("cut");
+        job.wait().exits_with(1);
+        shell(&job, "cd ../cues; rm saved; touch cured");
+        let plan = plan.options(how);
+        job.run_instead(&plan);
+        job.next("restore_finished");
+        is_lost_first.then(|| lose(&mut job));
+        job.cue("saved");
+        job.wait().exits_with(65).says(&format!("{path} has")).says("--resume").says("--exclude");
+        job.run_instead(&plan.options(choice));
+        assert_eq!(result(job), expected, "{probe} after {how} with {choice}");
+    }
+}

@@ -16,6 +16,7 @@ def read(name):
 def burst(name='absent', count=100):
     for n in range(count): exists(f'in/{name}{n}')
 ";
+const DONE: &str = "open(os.environ['TEST_CUES'] + '/done', 'w').close()";
 const INPUTS: &str = "mkdir in other; echo 1 >in/a; echo 2 >in/b; echo 3 >other/a; touch warm; ln -s in first; ln -s other second
     touch -r in/a in/b other/a; sync -f .";
 
@@ -58,8 +59,7 @@ fn restore(script: &str) -> Job {
 
 /// Likewise after a power cut.
 fn resume_after_a_power_cut(before: &str, lost: &str, after: &str) -> Option<(Job, Disk)> {
-    let done = "open(os.environ['TEST_CUES'] + '/done', 'w').close()";
-    let model = model(&format!("{before}\nat('saved')\n{lost}\n{done}\nat('lost')\n{after}"));
+    let model = model(&format!("{before}\nat('saved')\n{lost}\n{DONE}\nat('lost')\n{after}"));
     let sandbox = model.sandbox();
     let disk = Disk::forgetful(sandbox.path("work"))?;
     let mut job = save(&model, sandbox);
@@ -175,6 +175,58 @@ fn nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved() {
     }
 }
 
+/// B990. Each change comes in answer to the lost look, and after the job has used the name again.
+#[test]
+fn a_scripts_change_at_or_below_a_name_that_the_job_has_used_is_not_the_jobs_own() {
+    let (flag, folder) = ("open('flag', 'w').close(); os.remove('flag')", "os.mkdir('new')");
+    let moved = "os.rename('in', 'away'); os.rename('away', 'in')";
+    for (own, look, change, commits, result) in [
+        (flag, "exists('flag'), 'flag' in os.listdir()", "touch flag", 0, Some("False False")),
+        (flag, "exists('flag'), 'flag' in os.listdir()", "mkdir flag", 2, Some("False False")),
+        (moved, "*sorted(os.listdir('in'))", "touch in/c; rm in/b", 0, Some("a b")),
+        (moved, "os.listdir('in')", "mv in aside; mv other in; touch in/c", 2, None),
+        (moved, "exists('in/b')", "rm in/b", 0, None),
+        (folder, "exists('new/flag')", "touch new/flag", 0, None),
+        (folder, "os.listdir('new')", "touch new/flag", 2, None),
+    ] {
+        let model = model(&format!("at('saved'); {own}; {DONE}; at('used'); say({look}); at('lost')"));
+        let mut job = save(&model, model.sandbox());
+        ["saved", "used"].iter().for_each(|it| job.cue(it));
+        job.prints("at lost");
+        shell(&job.sandbox, "rm ../cues/used ../cues/done");
+        job.kill_rank(0);
+        job.wait_until("the redone work", |job| job.sandbox.path("cues/done").exists());
+        (0..commits).for_each(|_| _ = job.snapshot_now());
+        shell(&job.sandbox, change);
+        job.cue("used");
+        let outcome = finish(&mut job);
+        if let Some(result) = result {
+            outcome.exits_with(0);
+            assert_eq!(job.sandbox.read("work/result").trim(), result);
+        } else {
+            outcome.exits_with(65).says("which the job has itself made or moved");
+        }
+    }
+}
+
+/// B990.
+#[test]
+fn nor_is_the_withdrawal_of_a_file_that_it_had_put_under_such_a_name() {
+    let model = model(
+        "at('saved'); os.remove('warm'); at('used'); say(exists('warm'), 'warm' in os.listdir()); at('lost')",
+    );
+    let mut job = save(&model, model.sandbox());
+    job.cue("saved");
+    job.prints("at used");
+    shell(&job.sandbox, "touch warm ../cues/used");
+    job.prints("at lost");
+    shell(&job.sandbox, "rm warm");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True True\n");
+}
+
 /// B21.
 #[test]
 fn one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another() {
@@ -237,6 +289,174 @@ fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run()
     }
 }
 
+/// What the model does before the cut, and in the lost work, with `in/c` as its own file.
+const READ_BACK: [(&str, &str); 3] = [
+    ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT | os.O_APPEND); os.write(fd, b'1')", "os.write(fd, b'7')"),
+    ("fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.write(fd, b'1')", "os.pwrite(fd, b'7', 0)"),
+    ("pass", "open('in/c', 'w').write('7'); fd = os.open('in/c', 0)"),
+];
+
+/// B982. The last read does not meet the end.
+#[test]
+fn so_does_a_record_that_is_appended_to_a_file_which_the_job_writes_too() {
+    for (before, lost) in READ_BACK {
+        for len in [99, 1] {
+            let model =
+                model(&format!("{before}; at('saved'); {lost}; say(os.pread(fd, {len}, 0)); at('lost')"));
+            let mut job = save(&model, model.sandbox());
+            run_to_the_loss(&mut job);
+            shell(&job.sandbox, "echo 2 >>in/c");
+            job.kill_rank(0);
+            finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+            job.run_again();
+            job.wait().exits_with(65).says("work/in/c");
+        }
+    }
+}
+
+/// B982.
+#[test]
+fn also_if_it_comes_after_the_rollback_and_a_commit() {
+    for (before, lost) in READ_BACK {
+        let mut job = restore(&format!(
+            "{before}; at('saved'); {lost}; job = os.environ['TEST_CUES']\nwhile exists(job + '/hold'): open(job + '/held', 'w'); time.sleep(0.02)\nsay(os.pread(fd, 99, 0)); at('lost')"
+        ));
+        shell(&job.sandbox, "touch ../cues/hold ../cues/saved");
+        job.wait_until("the redone write", |job| job.sandbox.path("cues/held").exists());
+        (0..2).for_each(|_| _ = job.snapshot_now());
+        shell(&job.sandbox, "echo 2 >>in/c; rm ../cues/hold");
+        finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+    }
+}
+
+/// Runs `lost` as lost work, with the script `between` in the middle and `after` at its end.
+fn lose_with_a_script(before: &str, lost: [&str; 2], [between, after]: [&str; 2], options: &str) -> Job {
+    let model = model(&format!("{before}; at('saved'); {}; at('two'); {}; at('lost')", lost[0], lost[1]));
+    let sandbox = model.sandbox();
+    shell(&sandbox, INPUTS);
+    let mut job = plan(&model).options(options).start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at two");
+    shell(&job.sandbox, between);
+    job.cue("two");
+    job.prints("at lost");
+    shell(&job.sandbox, &format!("{after}; rm ../cues/saved"));
+    job.kill_rank(0);
+    job
+}
+
+/// B982. The job overwrites the record, cuts it off, deletes the file, or writes for the first time after it.
+#[test]
+fn or_if_the_job_has_left_no_trace_of_it() {
+    let (open, look) = ("fd = os.open('in/a', os.O_RDWR)", "say(os.pread(fd, 99, 0))");
+    for (first, second) in [
+        ("os.pwrite(fd, b'7', 0)", "os.pwrite(fd, b'7777', 2)"),
+        ("os.ftruncate(fd, 0)", "os.ftruncate(fd, 0)"),
+        ("os.unlink('in/a'); fd = os.open('in/a', os.O_RDWR | os.O_CREAT)", "os.unlink('in/a')"),
+        ("pass", "os.pwrite(fd, b'7', 0)"),
+        ("pass", "os.ftruncate(fd, 2)"),
+    ] {
+        let lost = [format!("{first}; {look}"), format!("{look}; {second}")];
+        let mut job = lose_with_a_script(open, [&lost[0], &lost[1]], ["echo 2 >>in/a", "true"], "");
+        finish(&mut job).exits_with(65).says("work/in/a").says("--if-taken redo");
+    }
+}
+
+/// B982.
+#[test]
+fn or_on_a_machines_own_disk() {
+    for is_late in [false, true] {
+        let (before, lost) = READ_BACK[1];
+        let scripts = ["true", if is_late { "true" } else { "echo 2 >>in/c" }];
+        let mut job = lose_with_a_script(before, [lost, "say(os.pread(fd, 99, 0))"], scripts, "--local .");
+        if is_late {
+            job.next("restore_finished");
+            shell(&job.sandbox, "echo 2 >>in/c");
+        }
+        finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+    }
+}
+
+/// B1030. In the last two cases the loss comes before the read.
+#[test]
+fn so_does_a_scripts_correction_of_a_file_that_the_job_reads_back() {
+    let (write, read) = ("open('in/c', 'w').write('1')", "say(read('in/c'))");
+    for lost in [
+        [write, read],
+        [write, "say(os.path.getmtime('in/c'))"],
+        [write, &format!("{read}; os.remove('in/c')")],
+        ["fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.write(fd, b'1')", "say(os.pread(fd, 1, 0))"],
+        [write, &format!("at('lost'); {read}")],
+        [
+            "fd = os.open('in/c', os.O_RDWR | os.O_CREAT); os.write(fd, b'1')",
+            "at('lost'); os.pread(fd, 1, 0)",
+        ],
+    ] {
+        // A file's times move in ticks.
+        let edit = "touch tick; until [ in/c -nt tick ]; do printf 2 1<>in/c; done";
+        let mut job = lose_with_a_script("pass", lost, [edit, "true"], "");
+        finish(&mut job).exits_with(65).says("work/in/c").says("--if-taken redo");
+    }
+}
+
+/// B1031.
+#[test]
+fn and_a_delivery_into_a_directory_that_the_job_has_made_and_removed() {
+    let lost = ["os.mkdir('d')", "say(os.listdir('d')); os.system('rm -r d')"];
+    let mut job = lose_with_a_script("pass", lost, ["echo 2 >d/answer", "true"], "");
+    finish(&mut job).exits_with(65).says("work/d/answer");
+}
+
+#[test]
+fn but_not_one_in_a_log_that_the_job_only_writes() {
+    let model = model("say(1); at('saved'); say(2); at('lost')");
+    let mut job = save(&model, model.sandbox());
+    run_to_the_loss(&mut job);
+    shell(&job.sandbox, "echo a >>result");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    shell(&job.sandbox, "echo b >>result");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\na\nb\n2\n");
+}
+
+/// B982. No read meets the end. The record goes before the rollback or after it, or gives way to another.
+#[test]
+fn an_input_that_loses_a_record_again_which_the_lost_work_has_read_stops_the_run() {
+    let (open, cut) = ("fd = os.open('in/a', 0)", "truncate -s 2 in/a");
+    let written = "fd = os.open('in/a', os.O_RDWR); os.write(fd, b'1')";
+    for (before, first, after, late) in [
+        (open, "pass", cut, None),
+        ("pass", open, cut, None),
+        (written, "pass", cut, None),
+        (open, "pass", "truncate -s 2 in/a; echo 3 >>in/a", None),
+        (open, "pass", "true", Some(cut)),
+        ("pass", open, "true", Some(cut)),
+    ] {
+        let mut job =
+            lose_with_a_script(before, [first, "say(os.pread(fd, 4, 0))"], ["echo 2 >>in/a", after], "");
+        if let Some(late) = late {
+            job.next("restore_finished");
+            (0..2).for_each(|_| _ = job.snapshot_now());
+            shell(&job.sandbox, late);
+        }
+        finish(&mut job).exits_with(65).says("work/in/a");
+    }
+}
+
+#[test]
+fn but_not_one_that_only_goes_on_growing() {
+    for (before, first) in [("fd = os.open('in/a', 0)", "pass"), ("pass", "fd = os.open('in/a', 0)")] {
+        let scripts = ["echo 2 >>in/a", "echo 3 >>in/a"];
+        let mut job =
+            lose_with_a_script(before, [first, "say(*os.pread(fd, 4, 0).decode().split())"], scripts, "");
+        finish(&mut job).exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "1 2\n");
+    }
+}
+
 /// B982.
 #[test]
 fn and_one_that_a_mapping_or_a_descriptors_path_would_show() {
@@ -249,6 +469,76 @@ fn and_one_that_a_mapping_or_a_descriptors_path_would_show() {
         job.kill_rank(0);
         finish(&mut job).exits_with(65).says("work/in/a").says("has grown");
     }
+}
+
+/// `m` maps `in/a`, of which no descriptor stays open.
+fn mapping(flags: u8) -> String {
+    format!(
+        "import ctypes as c; map = c.CDLL(None).mmap; map.restype = c.POINTER(c.c_char); fd = os.open('in/a', 0); \
+         m = map(0, 2, 1, {flags}, fd, 0); os.close(fd)"
+    )
+}
+
+/// B982.
+#[test]
+fn an_edit_under_a_mapping_stops_the_run_although_it_has_been_put_back() {
+    let check = |before: &str, first: &str| {
+        for back in ["printf 1 1<>in/a", "cp -p old in/a", "mv old in/a", "rm -r in; mkdir in; mv old in/a"] {
+            let scripts = ["cp -p in/a old; printf 2 1<>in/a", back];
+            let mut job = lose_with_a_script(before, [first, "say(m[0])"], scripts, "");
+            finish(&mut job).exits_with(65).says("work/in/a").says("mapped");
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| check(&mapping(1), "pass"));
+        scope.spawn(|| check(&format!("os.system('rm in/a; echo 1 >in/a'); {}", mapping(2)), "pass"));
+        check("pass", &mapping(1));
+    });
+}
+
+#[test]
+fn but_a_mapped_input_that_is_left_alone_or_replaced_does_not() {
+    let map = mapping(1);
+    for (before, first, script) in [(&*map, "pass", "mv in/b in/a"), ("pass", &*map, "true")] {
+        let mut job = lose_with_a_script(before, [first, "say(m[0])"], ["true", script], "");
+        finish(&mut job).exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "b'1'\n");
+    }
+}
+
+/// B993. The child opens the edited file, and then reads through the descriptor that it has inherited.
+#[test]
+fn an_edit_under_an_old_descriptor_stops_the_run_although_the_file_was_opened_again() {
+    let child = "say(subprocess.check_output('exec 3<in/a; read a; echo $a', shell=True, stdin=fd))";
+    let again = "say(os.pread(fd, 1, 0), read('in/a'))";
+    let own = "os.system('echo 1 >in/a')";
+    for (before, second, after) in
+        [("pass", child, "true"), ("pass", again, "printf 1 1<>in/a"), (own, again, "rm in/a")]
+    {
+        let mut job = lose_with_a_script(before, [DUPLICATE, second], ["printf 2 1<>in/a", after], "");
+        finish(&mut job).exits_with(65).says("work/in/a");
+    }
+}
+
+const DUPLICATE: &str = "first = os.open('in/a', 0); fd = os.dup(first); os.close(first)";
+
+/// B993.
+#[test]
+fn or_the_power_has_failed() {
+    let model =
+        model(&format!("at('saved'); {DUPLICATE}; at('two'); os.pread(fd, 1, 0); {DONE}; at('lost')"));
+    let sandbox = model.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = save(&model, sandbox);
+    job.cue("saved");
+    job.prints("at two");
+    shell(&job.sandbox, "printf 2 1<>in/a; sync -f .");
+    job.cue("two");
+    job.wait_until("the lost work", |job| job.sandbox.path("cues/done").exists());
+    job.kill_everything();
+    disk.lose_power();
+    job.run_again();
+    finish(&mut job).exits_with(65).says("work/in/a");
 }
 
 #[test]
@@ -384,6 +674,17 @@ fn a_removal_a_chdir_and_a_lock_that_have_failed_fail_again() {
     assert_eq!(job.sandbox.read("work/result"), "False False False False\nTrue True True True\n");
 }
 
+/// B999.
+#[test]
+fn a_file_that_comes_with_a_directory_which_the_job_has_moved_is_no_second_answer() {
+    let looks = "exists('in/a'), os.rename('in', 'aside') or exists('in/a'), os.rename('other', 'in') or exists('in/a')";
+    let mut job = restore(&format!(
+        "at('saved'); open('x', 'w'); os.rename('x', 'y'); exists('z'); at('lost'); say({looks})"
+    ));
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True False True\n");
+}
+
 /// B911.
 #[test]
 fn an_input_that_the_job_renames_stops_the_run_if_a_link_to_its_directory_was_exchanged() {
@@ -451,4 +752,34 @@ fn a_use_that_cannot_be_noted_on_a_full_disk_waits_for_room() {
         shell(&job.sandbox, "rm filler.*; sync -f .");
         finish(&mut job).exits_with(0);
     }
+}
+
+/// B980.
+#[test]
+fn a_listing_of_tmp_does_not_show_cutlines_own_link() {
+    if !in_namespaces() {
+        return;
+    }
+    let list = "os.path.basename(os.environ['TMPDIR']) in os.listdir('/tmp')";
+    let model = model(&format!("say(os.path.dirname(os.environ['TMPDIR']), {list}); at('end')"));
+    let mut cluster = Cluster::new(&model, 1, 2).after_shell("export TMPDIR=$(mktemp -d)").running();
+    shell(&cluster.sandbox, "touch ../cues/end");
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("work/result"), "/tmp False\n");
+}
+
+/// In a tight loop the counts are stored through a mapping. The second process counts in the same log.
+#[test]
+fn each_of_many_quick_looks_and_opens_is_redone_and_the_next_finds_the_change() {
+    let uses = "(exists('flag'), os.path.getsize('in/a'), os.access('warm', 0), read('in/b'))";
+    let child = "child = os.fork()\nif not child: look(); os._exit(0)\nos.waitpid(child, 0)";
+    let mut job = restore(&format!(
+        "look = lambda: say(*{{{uses} for n in range(5000)}})\nat('saved'); look()\n{child}; look(); at('lost'); say({uses})"
+    ));
+    shell(&job.sandbox, "touch flag; echo 22 >>in/a; rm warm; mv other/a in/b");
+    finish(&mut job).exits_with(0);
+    assert_eq!(
+        job.sandbox.read("work/result"),
+        "(False, 2, True, '2')\n".repeat(3) + "(True, 5, False, '3')\n"
+    );
 }

@@ -3,7 +3,7 @@
 
 use cutline_tests::*;
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
@@ -43,6 +43,11 @@ fn an_open_input_that_is_edited_in_place_stops_the_restore_until_it_is_put_back(
         job.wait().exits_with(65).says("work/forcing open at the snapshot, and that file has been edited");
         replace(&job.sandbox, 1);
         job.run_again();
+        // B982. Nothing shows that the lost work has not seen the edit.
+        if how == "mapped" {
+            job.wait().exits_with(2).says("work/forcing mapped at the snapshot").says("--resume");
+            job.run_instead(&reader(how).protected().interval("off").options("--resume"));
+        }
         job.ends_as_a_plain_run_bar_repeats();
     }
 }
@@ -196,9 +201,22 @@ fn an_open_input_that_is_linked_again_and_again_while_it_is_saved_is_read_on() {
                 fs::hard_link(&input, &link).and_then(|()| fs::remove_file(&link)).unwrap();
             }
         });
-        for _ in 0..2 {
+        for round in 0..2 {
             job.snapshot_now();
+            // The thread may get no turn, and the time of change moves in ticks.
+            let (input, link) =
+                (job.sandbox.path("work/forcing"), job.sandbox.path(format!("backup{round}")));
+            let changed = || input.metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+            let before = changed();
+            while changed() == before {
+                fs::hard_link(&input, &link).and_then(|()| fs::remove_file(&link)).unwrap();
+            }
             job.kill_rank(0);
+            // B982. An edit that `cp -p` has put back leaves the same stamps. A wrong hash would give another message.
+            if how == "mapped" {
+                job.wait().exits_with(65).says("work/forcing mapped at the snapshot");
+                job.run_instead(&reader(how).protected().interval("off").options("--resume"));
+            }
             job.next("restore_finished");
         }
         drop(stop);

@@ -86,6 +86,27 @@ fn the_key_is_in_no_argument_environment_or_log_and_a_killed_command_takes_the_h
     patiently("every host to stop", || (cutline_processes(&job) == 0).then_some(()));
 }
 
+/// B422. A dead machine is silent at first, and its lines end only later.
+#[test]
+fn the_hosts_outlive_the_commands_machine_and_a_further_loss_and_the_next_command_takes_over() {
+    let mut job = start(ring(), 3, |plan| plan.options("--archive ../archive"));
+    job.fresh_commit();
+    let victim = job.node_of(0);
+    job.signal_command(Signal::STOP);
+    let says_so = |job: &Job| {
+        job.sandbox.run(job.sandbox.command("grep").args(["-rls", "goes on without", "../state"]))
+    };
+    patiently("every host to go on", || (says_so(&job).stdout.matches(".log").count() == 3).then_some(()));
+    job.signal_command(Signal::KILL);
+    job.wait();
+    job.kill_node(&victim);
+    let saved = job.sandbox.run(job.sandbox.cutline().args("snapshot --json --dir ../archive".split(' ')));
+    let saved = saved.exits_with(0).json()["snapshot"].as_u64();
+    job.run_again();
+    assert!(saved.is_some() && job.next("restore_finished").snapshot() >= saved);
+    job.ends_as_a_plain_run_bar_repeats();
+}
+
 #[test]
 fn a_host_that_cannot_be_reached_is_named_and_costs_a_spare_or_the_start() {
     let sandbox = ring().sandbox();

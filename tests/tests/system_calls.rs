@@ -66,10 +66,10 @@ fn a_bad_pointer_gives_the_error_that_it_gives_in_a_plain_run() {
 #[test]
 fn a_refusal_comes_at_the_call_and_names_the_rank_the_call_and_the_cure() {
     for (what, call, cure) in [
-        ("unknown", "calls system call 400, which cutline does not know", "docs/system-calls.md"),
-        ("unknown-through-libc", "calls system call 401", "docs/system-calls.md"),
-        ("prctl", "calls prctl with 0x7777", "docs/system-calls.md"),
-        ("ioctl", "calls ioctl with 0x4004ee01", "docs/system-calls.md"),
+        ("unknown", "calls system call 400, which cutline does not know", "docs/reference/system-calls.md"),
+        ("unknown-through-libc", "calls system call 401", "docs/reference/system-calls.md"),
+        ("prctl", "calls prctl with 0x7777", "docs/reference/system-calls.md"),
+        ("ioctl", "calls ioctl with 0x4004ee01", "docs/reference/system-calls.md"),
         ("shmget", "calls shmget", "use MPI messages"),
         ("clone", "calls clone with the flags 0x10900", "use pthread_create"),
         ("child", "has a child, refused, that calls chroot", "run cutline inside it"),

@@ -21,6 +21,8 @@ use std::time::Duration;
 
 pub struct Group {
     pub setup: Setup,
+    /// How often a block has been sent a signal.
+    pub signalled_blocks: u32,
     pub(crate) now: Duration,
     pub(crate) dice: fastrand::Rng,
     pub(crate) agenda: Agenda,
@@ -126,6 +128,7 @@ impl Group {
             file: SharedFile::new(setup.ranks),
             shared_hung_since: None,
             archive: Archive::default(),
+            signalled_blocks: 0,
             pattern,
             block_of: shape
                 .all_blocks()
@@ -263,7 +266,13 @@ impl Group {
 
     fn carry_out(&mut self, pid: Pid, action: Action) {
         let machine = self.machine_of(pid);
-        self.meters.get_mut(machine.0).into_iter().for_each(|meter| meter.count(&action, &mut self.sizes));
+        match (self.meters.get_mut(machine.0), &action) {
+            (Some(meter), _) => meter.count(&action, &mut self.sizes),
+            (None, Action::SendDown(link, down)) if self.setup.has_long_names => {
+                _ = self.sizes.of(*link, down)
+            }
+            _ => {}
+        }
         match action {
             Action::Dial(link, address) => {
                 note!(self, "{machine:6}  dials {address}");

@@ -1,4 +1,4 @@
-/* Messages for groups that do not use MPI, and two hints for any program. See docs/groups.md.
+/* Messages for groups that do not use MPI, and two hints for any program. See docs/guides/groups.md.
  *
  * There is nothing to link: under `cutline run` each call finds the library that is preloaded there. Anywhere else
  * the hints do nothing, the program is rank 0 of 1, and a send or a receive ends it. Any thread may call. */

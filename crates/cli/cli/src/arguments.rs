@@ -52,6 +52,7 @@ pub(crate) enum Command {
     /// List the snapshots, and where the copies of the newest are
     Snapshots(About),
     /// List the job's output files that may be moved, compressed or deleted
+    #[command(mut_arg("dir", |it| it.help(NODE_DIR_HELP)), mut_arg("job", |it| it.hide(true)))]
     Files {
         /// Those that no rollback can touch any more; after exit code 0, all of them
         #[arg(long, required = true)]
@@ -64,6 +65,7 @@ pub(crate) enum Command {
         if cutline confirm -- test -e jan.done; then tar cf jan.tar jan && rm -r jan; fi\n  \
         test -e request && cutline confirm --now -- cat request\n\n\
         The command is run again after a restore. The exit code is its own, or 75 if the job has stopped unfinished.")]
+    #[command(mut_arg("dir", |it| it.help(NODE_DIR_HELP)), mut_arg("job", |it| it.hide(true)))]
     Confirm {
         // Shortens the wait from an interval to one snapshot. Off because each call then costs the job a
         // snapshot; turn it on when the model waits for the script. See journal/confirm.md.
@@ -99,8 +101,8 @@ pub(crate) enum Command {
     /// Print the job's figures for Prometheus
     Metrics {
         // Lets Prometheus fetch the figures itself; the gain was not measured. It answers anybody
-        // (docs/security.md), so it is off: turn it on to be alerted when commits stop. See
-        // journal/bug-070-cheap-denials.md.
+        // (docs/reference/security.md), so it is off: turn it on to be alerted when commits stop. See
+        // journal/bugs/070-cheap-denials.md.
         /// Serve them over HTTP instead, to whoever can reach this address
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
@@ -163,6 +165,15 @@ pub(crate) enum Command {
     #[command(hide = true)]
     #[command(name = "aide")]
     ArchiveIo,
+    /// Carries messages between nodes for its node, which alone starts this
+    #[command(hide = true)]
+    Proxy {
+        fabric: cutline_agent::proxy::FabricChoice,
+        ip: std::net::IpAddr,
+        /// Only open the fabric, and print its provider
+        #[arg(long)]
+        check: bool,
+    },
 }
 
 #[derive(Subcommand)]
@@ -203,6 +214,9 @@ pub(crate) struct About {
     pub(crate) json: bool,
 }
 
+/// For the commands that cannot work from an archive, which is where `--job` usually leads.
+const NODE_DIR_HELP: &str = "The job's state on this machine; under Slurm, this node's cutline-JOBID-*-NODE";
+
 #[derive(Args)]
 pub(crate) struct Checkup {
     /// A folder on the disk that would hold the snapshots. If a job is running there, its links are checked
@@ -228,14 +242,14 @@ pub(crate) struct Run {
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
     // Lets a job run with no disk; the gain was not measured. Off because a commit that is called saved must
-    // outlast a power cut. Turn it on for diskless machines. See journal/bug-029-commit-in-memory.md.
+    // outlast a power cut. Turn it on for diskless machines. See journal/bugs/029-commit-in-memory.md.
     /// Accept a --dir in memory, such as on tmpfs. Its commits survive the loss of a machine, but no power cut
     #[arg(long, env = "CUTLINE_ALLOW_MEMORY_STORE", value_parser = clap::builder::FalseyValueParser::new())]
     pub(crate) allow_memory_store: bool,
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
     #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
     pub(crate) interval: Interval,
-    // Spares SSDs: 16 GB of state every four minutes is up to 11 TB a day (reckoned in docs/sizing.md; the
+    // Spares SSDs: 16 GB of state every four minutes is up to 11 TB a day (reckoned in docs/guides/sizing.md; the
     // gain was not measured). Off, the interval is the one that loses the least work. Turn it on if the disks
     // cannot take that wear. See journal/choosing-the-interval.md.
     /// Spare the disks: space snapshots so that no machine writes more in a day, such as 500GB or 2TB. A commit
@@ -244,25 +258,25 @@ pub(crate) struct Run {
     pub(crate) max_daily_writes: Option<u64>,
     // A spare lets the job go on by itself: running again 2.8 s after a loss was noticed, with ranks of 256
     // MB, where with none left it waited for a replacement (journal/real-machines.md). Off once nodes are
-    // given; it costs an idle machine. Turn it on for any run that nobody attends; docs/sizing.md says how
+    // given; it costs an idle machine. Turn it on for any run that nobody attends; docs/guides/sizing.md says how
     // many.
     /// Nodes kept idle to take over, beyond the working ones [default: 0, or 1 if no nodes are given]
     #[arg(long, value_name = "K")]
     pub(crate) spares: Option<u32>,
     // A third copy survives a second loss before the repair; the gain was not measured. Off because it takes
     // half as much disk again, and five machines or `--etcd`. Ask for it if machines fail together. See
-    // docs/sizing.md and journal/bug-044-promises-that-cannot-be-kept.md.
+    // docs/guides/sizing.md and journal/bugs/044-promises-that-cannot-be-kept.md.
     /// Copies that a commit needs
     #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
     pub(crate) replicas: u32,
     // Lets a job outlive its machines' disks; the gain was not measured. Off because it needs shared storage
-    // for five times the job's state (docs/sizing.md). Turn it on if a run may span allocations. See
+    // for five times the job's state (docs/guides/sizing.md). Turn it on if a run may span allocations. See
     // journal/archive.md.
     /// Shared storage that commits are also copied to, and that a later allocation resumes from
     #[arg(long, value_name = "DIR")]
     pub(crate) archive: Option<PathBuf>,
     // Older commits give `--from` something to go back to; the gain was not measured. Off because each takes
-    // twice a machine's state in disk (docs/sizing.md). Turn it on if you may want to go back, or to outlast
+    // twice a machine's state in disk (docs/guides/sizing.md). Turn it on if you may want to go back, or to outlast
     // damage to every copy of the newest. See journal/archive.md.
     /// How many commits to keep on the nodes
     #[arg(long, default_value_t = 1, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=100))]
@@ -287,20 +301,20 @@ pub(crate) struct Run {
     pub(crate) step_back: bool,
     // Goes on when the newest commit is damaged, out of reach or not wanted; the gain was not measured. Off
     // because it gives up work, which only the user may decide. See journal/archive.md and
-    // journal/bug-028-from-ignored-or-destructive.md.
+    // journal/bugs/028-from-ignored-or-destructive.md.
     /// Go back to this kept snapshot; or `archive`, to resume from the archive even if it is not the newest
     #[arg(long, value_name = "SNAPSHOT|archive", value_parser = parse_from, conflicts_with = "fresh")]
     pub(crate) from: Option<Origin>,
     // Goes on where the job would wait for a machine; the gain was not measured. Off because the job then
     // runs more slowly, and stops if packed blocks use one path on an own disk. Turn it on if no replacement
-    // will come soon. See journal/files-strangers.md and journal/bug-440-packed-scratch-files.md.
+    // will come soon. See journal/files-strangers.md and journal/bugs/440-packed-scratch-files.md.
     /// With no spare left, put lost ranks on survivors that have the memory
     #[arg(long)]
     pub(crate) pack: bool,
     // Ends a wait for machines with 69; the gain was not measured. Off, the job goes on by itself whenever
     // they come. Turn it on in scripts that must not wait for ever. See
-    // journal/bug-420-loop-one-segment-behind.md.
-    /// How long to wait for enough machines [default: for ever]
+    // journal/bugs/420-loop-one-segment-behind.md.
+    /// How long to wait for enough machines [default: for ever, or 1m on several nodes of Slurm]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) wait: Option<Duration>,
     /// A machine that is silent for this long has failed; raise it if the network has longer outages
@@ -331,7 +345,7 @@ pub(crate) struct Run {
     pub(crate) output_filename: Option<PathBuf>,
     // `committed` makes the log exactly the surviving run's; the gain was not measured. Off because lines
     // then lag by up to one `--interval`. Turn it on if a program reads the log, or it has timings or seeds
-    // that differ in redone work. See docs/output.md and journal/comparing-output.md.
+    // that differ in redone work. See docs/guides/output.md and journal/comparing-output.md.
     /// When the job's output is printed
     #[arg(long, value_enum, value_name = "WHEN", default_value = "live")]
     pub(crate) output: Output,
@@ -349,7 +363,7 @@ pub(crate) struct Run {
     // Keeps the work done before an input changed; the gain was not measured. Off because the job would end
     // with 0 on the old input, as if it had read the new. Turn it on if you know that the change is harmless,
     // or the inputs are staged. See journal/changed-inputs.md and
-    // journal/bug-700-resume-reads-on-in-another-file.md.
+    // journal/bugs/700-resume-reads-on-in-another-file.md.
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
@@ -360,8 +374,8 @@ pub(crate) struct Run {
     pub(crate) ignore_env: Vec<String>,
     // Ends the wait for the last run's machines; the gain was not measured. Off because a chain could go on
     // from stale restart files, and end with 0. Turn it on if such a machine is gone for good, or the job has
-    // moved to another path. See journal/bug-038-chain-without-its-files.md and
-    // journal/bug-023-another-experiment-resumed.md.
+    // moved to another path. See journal/bugs/038-chain-without-its-files.md and
+    // journal/bugs/023-another-experiment-resumed.md.
     /// Start even without the machines on whose own disks the last run has left its files, or in directories
     /// there whose names are not the job's
     #[arg(long)]
@@ -383,19 +397,19 @@ pub(crate) struct Run {
     pub(crate) ledger: Option<LedgerKind>,
     // Lets two machines survive one loss, and fewer than five keep three copies; the gain was not measured.
     // Off because it needs the site's etcd, where whoever can write can stop the job. Turn it on for such
-    // small groups. See journal/bug-044-promises-that-cannot-be-kept.md and
-    // journal/bug-067-forged-record-in-site-etcd.md.
+    // small groups. See journal/bugs/044-promises-that-cannot-be-kept.md and
+    // journal/bugs/067-forged-record-in-site-etcd.md.
     /// Use an etcd that the site runs
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(crate) etcd: Vec<String>,
     // Puts the copies in different racks; the gain was not measured. Off, the racks are those of Slurm's
-    // topology, or else each host is a domain. Turn it on if other machines fail together (docs/sizing.md). See
+    // topology, or else each host is a domain. Turn it on if other machines fail together (docs/guides/sizing.md). See
     // journal/far-copies.md.
     /// The failure domain of this machine, such as its rack; for local nodes, a list that is dealt in turn
     #[arg(long, alias = "rack", env = "CUTLINE_DOMAIN", value_name = "LABEL", value_delimiter = ',')]
     pub(crate) domain: Vec<String>,
     // Keeps cutline within what a firewall allows; the gain was not measured. Off, the kernel picks free
-    // ports. Turn it on behind a firewall (docs/operating.md). No journal entry.
+    // ports. Turn it on behind a firewall (docs/guides/clusters.md). No journal entry.
     /// The range for every listener but the advertised one
     #[arg(long, value_name = "LOW-HIGH")]
     pub(crate) ports: Option<cutline_net::Ports>,
@@ -403,6 +417,15 @@ pub(crate) struct Run {
     /// its nodes share; otherwise that of the machines' names]
     #[arg(long, value_name = "NAME|SUBNET", value_delimiter = ',')]
     pub(crate) interface: Vec<String>,
+    // For comparing the two on a site's own model. See journal/proxy.md for what each gains.
+    /// How the ranks of different nodes reach each other
+    #[arg(long, value_enum, env = "CUTLINE_LINKS", value_name = "HOW", default_value = "auto")]
+    pub(crate) links: Links,
+    // A fabric should be much quicker than TCP over the same cables. It is off because it has not been run on real
+    // hardware. Turn it on where examples/network/compare.sh shows a gain. See journal/proxy.md.
+    /// How messages cross between nodes: over TCP, through the site's libfabric, or through that if it finds a fast network
+    #[arg(long, env = "CUTLINE_FABRIC", value_name = "tcp|auto|ofi[:PROVIDER]", default_value = "tcp")]
+    pub(crate) fabric: cutline_agent::proxy::FabricChoice,
     /// Set a variable in the environment of every program
     #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
     pub(crate) genv: Vec<(OsString, OsString)>,
@@ -486,8 +509,8 @@ pub(crate) struct Files {
     #[arg(long, value_name = "DIR")]
     pub(crate) local: Vec<PathBuf>,
     // Lets through a file or a static program that would be refused; the gain was not measured. Off because
-    // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/files.md). It
-    // has no journal entry of its own; journal/bug-041-notice-gets-through.md has one of its costs.
+    // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/reference/files.md). It
+    // has no journal entry of its own; journal/bugs/041-notice-gets-through.md has one of its costs.
     /// A file or folder that is neither rolled back nor carried along; may be repeated
     #[arg(long, value_name = "PATH")]
     pub(crate) exclude: Vec<PathBuf>,
@@ -510,6 +533,18 @@ pub(crate) enum IfTaken {
     Stop,
     /// Make the file again, for scripts that are safe to repeat
     Redo,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub(crate) enum Links {
+    /// As direct; but as mixed if a node could need more than 4,096 connections for that, or --fabric is not tcp
+    Auto,
+    /// Over a connection for each pair of ranks
+    Direct,
+    /// Through a proxy on each node, over a connection for each pair of nodes
+    Proxy,
+    /// Likewise, but over TCP a rank gets connections of its own to its 32 busiest peers
+    Mixed,
 }
 
 #[derive(Args)]

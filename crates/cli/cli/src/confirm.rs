@@ -10,7 +10,7 @@ use crate::job::{self, Job};
 use crate::nodes::Nodes;
 use crate::progress::Progress;
 use crate::vouching;
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use cutline_agent::control_socket::Request;
 use cutline_agent::say;
 use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Stage, Then, UserRequest};
@@ -125,12 +125,7 @@ fn read_state(about: &About) -> anyhow::Result<Option<State>> {
     if is_in_use && !found.as_ref().is_ok_and(|job| job.live.is_some()) {
         return Ok(None);
     }
-    let Job { record, live, is_from_archive, .. } = found?;
-    ensure!(
-        !is_from_archive,
-        "{} is the job's archive; give the --dir of its `cutline run` on one of its machines",
-        about.dir.display()
-    );
+    let Job { record, live, .. } = found?.require_node_directory(about)?;
     let phase = match live {
         _ if record.exit_code == Some(0) => Phase::Finished,
         Some(desired_state) if desired_state.orders.stage == Stage::Run && !record.halted => Phase::Running,

@@ -32,6 +32,13 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
     if !matches!(ending, Ending::Finished(_)) {
         say(ending);
     }
+    if let Ending::InDoubt(reason) = ending
+        && let Err(error) = cutline_agent::signals::leave_receipt(layout, reason)
+    {
+        say(format!(
+            "warning: the next command will stop likewise, since this one cannot leave a note: {error}"
+        ));
+    }
     ending.exit_code()
 }
 

@@ -97,6 +97,18 @@ impl Job {
         Ok(())
     }
 
+    /// For the commands that read a node's own files.
+    pub(crate) fn require_node_directory(self, about: &About) -> anyhow::Result<Self> {
+        anyhow::ensure!(
+            !self.is_from_archive,
+            "{} is the job's archive; run this command on one of the job's machines, with that machine's own directory \
+             as --dir. Under Slurm that is cutline-JOBID-*-NODE, inside the --dir of `cutline run` or else in $TMPDIR; \
+             see docs/guides/finished-output.md",
+            about.dir.display()
+        );
+        Ok(self)
+    }
+
     /// Why no node could be asked, if the archive shows that the job runs all the same.
     pub(crate) fn find_obstacle(&self) -> Option<String> {
         let Some(NoAnswer::Absent(cause)) = &self.no_answer else { return None };

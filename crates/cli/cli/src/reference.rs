@@ -1,12 +1,12 @@
-//! Holds docs/reference.md to the code. `REWRITE=1 cargo test -p cutline reference` renews its command line.
+//! Holds docs/reference/commands.md to the code. `REWRITE=1 cargo test -p cutline reference` renews its command line.
 
 use crate::arguments::Command;
 use clap::CommandFactory;
 use cutline_agent::Layout;
 use cutline_protocol::{Ending, Event};
 
-const PAGE: &str = include_str!("../../../../docs/reference.md");
-const PAGE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/reference.md");
+const PAGE: &str = include_str!("../../../../docs/reference/commands.md");
+const PAGE_FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/reference/commands.md");
 const MARK: &str = "<!-- The rest is made from the command line's definition. -->\n";
 
 fn describe(command: &clap::Command, name: &str) -> String {
@@ -51,7 +51,10 @@ fn every_command_and_option_is_as_the_reference_says() {
     if std::env::var_os("REWRITE").is_some() {
         return std::fs::write(PAGE_FILE, current).unwrap();
     }
-    assert!(PAGE == current, "docs/reference.md is behind; run `REWRITE=1 cargo test -p cutline reference`");
+    assert!(
+        PAGE == current,
+        "docs/reference/commands.md is behind; run `REWRITE=1 cargo test -p cutline reference`"
+    );
 }
 
 #[test]
@@ -68,6 +71,6 @@ fn every_event_exit_code_and_file_has_its_row() {
     let first_cells = String::from_iter(PAGE.lines().filter_map(|line| line.split('|').nth(1)));
     for name in events.into_iter().chain(codes).chain(files.map(|file| file.display().to_string())) {
         let is_listed = ["`", "/"].iter().any(|end| first_cells.contains(&format!("`{name}{end}")));
-        assert!(is_listed, "docs/reference.md has no row for {name}");
+        assert!(is_listed, "docs/reference/commands.md has no row for {name}");
     }
 }

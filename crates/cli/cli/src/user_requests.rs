@@ -64,6 +64,10 @@ impl Addressee {
     }
 }
 
+pub(crate) fn look_gap(desired_state: &DesiredState) -> Duration {
+    LOOK_EVERY.max(LOOK_GAP_PER_NODE * desired_state.roster.len() as u32)
+}
+
 fn is_same_run(first: &Record, now: &Record) -> bool {
     let run = |it: &Record| (it.job, it.operator_key, it.allocation, it.resumed_after);
     run(first) == run(now)
@@ -82,6 +86,8 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let mut user_request =
         (then == Then::Prune).then_some(UserRequest { after: Epoch(0), then: Then::Prune });
     let (mut last, mut is_deadlocked) = (job.record.clone(), false);
+    // A job that only waits for nodes has no work to save, so its last commit is all that a suspension could give.
+    let mut has_only_waited = job.live.as_ref().is_some_and(|it| it.orders.stage != Stage::Run);
     // A request dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some(mut visit) = job.nodes.visit().ok().filter(|visit| addressee.is_behind(&job, visit)) {
@@ -102,6 +108,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                     break 'granted last;
                 }
                 check_spare(&then, desired_state)?;
+                has_only_waited &= desired_state.orders.stage != Stage::Run;
                 is_deadlocked = desired_state.orders.is_beyond_saving;
                 ensure!(
                     !is_deadlocked || then != Then::Continue,
@@ -109,7 +116,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                     last.restore_point()
                 );
                 progress.set(activity(user_request, desired_state));
-                sleep(LOOK_EVERY.max(LOOK_GAP_PER_NODE * desired_state.roster.len() as u32));
+                sleep(look_gap(desired_state));
             }
         }
         match addressee.find_end(about, &mut job, &last)? {
@@ -117,7 +124,13 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
             Some(record) if user_request.as_ref().is_some_and(|it| record.restore_point() > it.after) => {
                 break record;
             }
-            Some(record) if then == Then::Suspend && record.is_suspended && is_deadlocked => break record,
+            Some(record)
+                if then == Then::Suspend
+                    && record.is_suspended
+                    && (is_deadlocked || (has_only_waited && record.commit.is_some())) =>
+            {
+                break record;
+            }
             Some(_) => bail!("the job stopped before a snapshot could commit"),
         }
     };
@@ -166,7 +179,7 @@ pub(crate) fn last_snapshot(layout: &Layout) -> anyhow::Result<Epoch> {
 pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
     match then {
         _ if about.json => answer!("{}", serde_json::json!({ "snapshot": snapshot })),
-        Then::Continue | Then::Vouch => answer!("snapshot {snapshot} committed"),
+        Then::Continue | Then::Vouch | Then::Signal(_) => answer!("snapshot {snapshot} committed"),
         Then::Prune => answer!("only snapshot {snapshot} is kept"),
         Then::Suspend | Then::ShutDown => answer!("suspended at snapshot {snapshot}"),
         Then::Drain(node) => answer!("{node} is drained, at snapshot {snapshot}"),
@@ -197,6 +210,9 @@ fn activity(user_request: &UserRequest, desired_state: &DesiredState) -> String 
         (Some((snapshot, _)), _) if !is_saved => format!("taking snapshot {snapshot}"),
         (_, None) if orders.is_beyond_saving => "the job has deadlocked; waiting for --stall-timeout".into(),
         (_, Some(order)) => format!("archiving snapshot {}", order.snapshot),
+        _ if is_saved && matches!(user_request.then, Then::Drain(_)) => {
+            "waiting for a spare that is fit to take the ranks".into()
+        }
         _ => "waiting for the job".into(),
     }
 }
@@ -207,6 +223,7 @@ fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool 
         && match &user_request.then {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
             Then::Vouch => record.settled_point() > user_request.after,
+            Then::Signal(_) => !desired_state.is_pending(user_request),
             Then::Prune => !record.has_older(),
             // Granted when the command has returned.
             Then::Suspend | Then::ShutDown => false,

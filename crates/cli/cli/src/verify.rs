@@ -88,6 +88,8 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
             "all is well"
         };
         answer!("snapshot {snapshot}: {intact} intact copies of {} pieces here; {upshot}", verdicts.len());
+    } else if job.is_from_archive {
+        answer!("no snapshot has been archived yet");
     } else {
         answer!("no snapshot has committed yet");
     }

@@ -114,7 +114,3 @@ pub(crate) fn exported_functions<'a>(elf: &'a Elf) -> impl Iterator<Item = &'a s
     let exported = elf.dynsyms.iter().filter(|it| it.st_shndx != 0 && it.is_function());
     exported.filter_map(|it| elf.dynstrtab.get_at(it.st_name))
 }
-
-pub(crate) fn imports<'a>(elf: &'a Elf) -> impl Iterator<Item = &'a str> {
-    elf.dynsyms.iter().filter(|it| it.st_shndx == 0).filter_map(|it| elf.dynstrtab.get_at(it.st_name))
-}

@@ -117,9 +117,9 @@ fn a_missing_library_is_named() {
 }
 
 const SITES_MPI: &str = "int PMPI_Comm_create_group(void) { return 0; } int MPI_Send(void) { return 0; } \
-                         int MPIX_Vendors(void) { return 0; } int mpi_send_(void) { return 0; } long handle[4];";
+                         int MPIX_Vendors(void) { return 0; } long handle[4];";
 const BUNDLED_MPI: &str = "int PMPI_Comm_create_group(void) { return 0; } int MPI_Send(void) { return 0; } \
-                           int mpi_send_(void) { return 0; } long handle[8];";
+                           long handle[8];";
 
 impl JobContext {
     fn with_two_mpis() -> Self {
@@ -167,17 +167,40 @@ fn a_swap_that_cannot_be_shown_sound_is_refused_with_the_reason() {
     for (declaration, body, reason) in [
         ("int MPIX_Vendors(void)", "MPIX_Vendors()", "undefined symbol: MPIX_Vendors"),
         ("extern long handle[4]", "handle[0]", "`handle' has different size"),
-        ("int mpi_send_(void)", "mpi_send_()", "Fortran that gfortran has not compiled"),
-        (
-            "void _gfortran_set_args(void) {} void for_rtl_init_(void) {} int mpi_send_(void)",
-            "mpi_send_()",
-            "Fortran that gfortran has not compiled",
-        ),
     ] {
         let found = unsound(shop.model(declaration, body, &[])).to_string();
         assert!(found.contains(reason), "{found}");
     }
     assert!(matches!(unsound(shop.program_on_an_mpi_without_libfabric()), Unsound::OtherInterface(_)));
+}
+
+/// B986.
+#[test]
+fn only_an_mpi_for_gfortrans_default_types_is_swapped_whatever_the_program_shows() {
+    let comm = "__mpi_constants_MOD___def_init_mpi_constants_Mpi_comm";
+    for (in_mpi, in_bindings, is_swapped) in [
+        ("long ompi_mpi_real[4] = {1, 1, 1, 4};", format!("int {comm};"), true),
+        ("long ompi_mpi_real[4] = {1, 1, 1, 8};", format!("int {comm};"), false),
+        ("", format!("long {comm};"), false),
+        ("", "void mpi_constants_mp_commeq_(void) {}".into(), false),
+        ("void mpi_send_(void) {}", String::new(), false),
+    ] {
+        let shop = JobContext::with_two_mpis();
+        shop.build(
+            "cc",
+            "libmpi.so.12",
+            &format!("{SITES_MPI} {in_mpi}"),
+            &["-shared", "-fPIC", "-Wl,-soname,libmpi.so.12"],
+        );
+        if !in_bindings.is_empty() {
+            shop.build("cc", "libmpifort.so.12", &in_bindings, &["-shared", "-fPIC"]);
+        }
+        let model = shop.model("void _gfortran_set_args(void) {} int MPI_Send(void)", "MPI_Send()", &[]);
+        match is_swapped {
+            true => assert!(inspect(&model).unwrap().unwrap().swap.is_some()),
+            false => assert!(matches!(unsound(model), Unsound::OtherFortran), "{in_mpi} {in_bindings}"),
+        }
+    }
 }
 
 #[test]

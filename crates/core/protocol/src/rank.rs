@@ -17,13 +17,17 @@ pub enum ToRank {
     Welcome(Welcome),
     /// After a restore, to every rank at once: all files are back, so go on.
     Run,
-    /// With it: a pipe for the image, and one for the recorded messages.
+    /// With it: a socket for the image, and a pipe for the recorded messages.
     Prepare(Epoch),
     Cut(Epoch),
     Seal(Epoch),
     Abandon(Epoch),
     /// The job is about to lose machines, so the open snapshot matters more than the pause.
     Hurry,
+    /// Passes [`TreeNews::Claims`](crate::processes::TreeNews::Claims) on to the process that leads the rank.
+    Yield(i32),
+    /// Follows the welcome of a restored [`Tree`](crate::processes::Tree): the new id of each of its processes.
+    Processes(Vec<i32>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,14 +80,14 @@ pub enum FromRank {
     Warning(String),
     /// It has looked at this path, outside its working directory, without opening a file there.
     Looked(Vec<u8>, crate::Look),
+    /// From a rank of several processes.
+    Tree(crate::processes::TreeNews),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CutFacts {
     pub unix_us: u64,
     pub pause_us: u64,
-    /// How much memory the clone copies at once. The program does not care how long that then takes to write.
-    pub staged_bytes: u64,
     /// `None` if the program was at work.
     pub wait: Option<crate::wait::Wait>,
     /// How many bytes the program had read from standard input and written to standard output and error,

@@ -60,6 +60,7 @@ pub struct Record {
     /// Restores since the newest commit which the job's own processes caused.
     pub setbacks: Setbacks,
     pub stalls: crate::wait::Stalls,
+    pub signals: crate::signals::Notes,
     /// One entry for each such node, oldest first.
     pub slow_nodes: Vec<crate::SlowNode>,
     /// The job was suspended, and this is the last record until it is resumed.
@@ -136,6 +137,8 @@ pub struct Retreats {
     pub asked: Epoch,
     /// After `--step-back`, a crash is taken for the same one until a commit has this [`Commit::work_ms`].
     pub cured_at_ms: u64,
+    /// The user has given up what earlier incarnations did after the restore point, with `--from` or `--retry`.
+    pub given_up_before: Incarnation,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -273,6 +276,11 @@ impl Record {
         let suspects = self.hosts.iter().map(|host| host.life).chain(self.suspects.iter().copied());
         self.suspects = BTreeSet::from_iter(suspects).into_iter().collect();
         (self.incarnation, self.halted) = (self.incarnation.next(), true);
+    }
+
+    /// See [`Retreats::given_up_before`].
+    pub(crate) fn give_up_lost_work(&mut self) {
+        self.retreats.given_up_before = if self.halted { self.incarnation } else { self.incarnation.next() };
     }
 
     /// The blocks of this incarnation and their hosts; none while it is halted.

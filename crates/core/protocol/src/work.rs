@@ -28,6 +28,8 @@ pub enum Task {
     Fetch {
         order: CopyOrder,
         address: String,
+        /// Other nodes that may have the piece, and may be asked for some of it. The fetch must not depend on them.
+        others: Vec<String>,
     },
     /// The fetch of this piece is no longer wanted. It may succeed all the same.
     CallOff(PieceName),
@@ -56,6 +58,8 @@ pub struct Launch {
     pub is_new_command: bool,
     /// Nor has any other, so it is not just a replacement that has joined.
     pub is_new_command_everywhere: bool,
+    /// See [`crate::Retreats::given_up_before`].
+    pub given_up_before: Incarnation,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,6 +72,8 @@ pub enum Direction {
     Close(Epoch),
     /// Every block of the job has exited, so no more snapshots will be taken. Print the rest of the output.
     PrintRest,
+    /// Send this signal to the ranks, before any later direction.
+    Signal(i32),
 }
 
 /// Why a piece has not got into the archive.
@@ -116,6 +122,8 @@ pub enum Report {
     /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
     /// the archived commit that the last one named.
     Noted(Result<Epoch, String>),
+    /// The archive has the signals up to the one with this id.
+    NotedSignal(u64),
     Left,
 }
 

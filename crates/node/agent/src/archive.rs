@@ -106,7 +106,11 @@ impl Archive {
 
     /// A directory that stays after the job's end.
     pub fn logs_of(&self, job: JobId) -> PathBuf {
-        self.0.join("logs").join(job.to_string())
+        self.logs().join(job.to_string())
+    }
+
+    pub(crate) fn logs(&self) -> PathBuf {
+        self.0.join("logs")
     }
 
     /// The store that has this piece, or else the block's first.

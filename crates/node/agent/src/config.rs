@@ -39,8 +39,18 @@ pub struct Config {
     /// The address at which others reach this machine.
     pub ip: IpAddr,
     pub ports: Ports,
+    #[serde(default)]
+    pub links: crate::proxy::Links,
+    #[serde(default)]
+    pub fabric: crate::proxy::FabricChoice,
+    /// False for TCP, also where `--fabric auto` has fallen back to it.
+    #[serde(default)]
+    pub has_fabric: bool,
     /// For local nodes, the command that started them prints. On a cluster the coordinator does.
     pub local_printer: Option<String>,
+    /// The descriptor under which local nodes inherit their [`crate::shared_copy`].
+    #[serde(default)]
+    pub local_shared_copy: Option<std::os::fd::RawFd>,
     /// The user has asked for a new job, whatever became of the last.
     pub is_fresh: bool,
     /// The jobs that this machine is done with. Empty with `--once`.
@@ -60,8 +70,6 @@ pub struct Config {
     /// Likewise, the file that its standard output goes to.
     pub output_file: Option<PathBuf>,
     pub binding: crate::binding::Binding,
-    /// Slurm sends a signal to every process of a step, so the node does not pass it on.
-    pub do_signals_reach_ranks: bool,
     /// False with `--local-nodes`, where `SLURM_PROCID` may tell the members of an ensemble apart.
     pub are_ranks_slurm_tasks: bool,
     /// `--ignore-env`.

@@ -62,8 +62,8 @@ fn around_write(layout: &Layout, node: &str, request: &LedgerRequest, [commit_po
 
 pub(crate) fn reach(layout: &Layout, node: &str, point: &str, number: u64) {
     // `CUTLINE_TRAPS` and `CUTLINE_FAULT` let a test hit an exact point; the gain was not measured. They kill
-    // or freeze nodes, so are off, and only tests should set them. See docs/testing.md and
-    // journal/bug-805-freeze-at-a-fault-point.md.
+    // or freeze nodes, so are off, and only tests should set them. See docs/design/testing.md and
+    // journal/bugs/805-freeze-at-a-fault-point.md.
     if !cfg!(debug_assertions) {
         return;
     }
@@ -91,7 +91,11 @@ fn strike(layout: &Layout, node: &str, action: &str) {
         "kill" | "destroy" => kill_current_process_group(Signal::KILL),
         "freeze" => freeze(),
         "kill_rank" => {
-            orphans::job_processes().first().map_or(Ok(()), |&rank| kill_process(rank, Signal::KILL))
+            let is_rank = |pid: &rustix::process::Pid| Some(pid.as_raw_pid() as u32) != crate::proxy::pid();
+            orphans::job_processes()
+                .into_iter()
+                .find(is_rank)
+                .map_or(Ok(()), |rank| kill_process(rank, Signal::KILL))
         }
         _ => panic!("CUTLINE_FAULT names no action that there is: {action}"),
     };

@@ -32,15 +32,15 @@ fn first_outside(places: impl Iterator<Item = PathBuf>, working: &Path) -> Optio
     places.find(|it| it.strip_prefix(working).ok().is_none_or(|below| below.starts_with(".."))).or(first)
 }
 
+/// Follows the directory's name in [`announce`].
+pub const NOTICE: &str = "has copies of files that a restore has touched; if a script took or changed output \
+                          meanwhile, compare its results with them, and then remove that directory";
+
 /// The last message of a job that has kept anything.
 pub fn announce(config: &Config, job: JobId) {
     let directory = directory(config, job);
     if std::fs::read_dir(&directory).is_ok_and(|mut it| it.next().is_some()) {
-        say!(
-            "cutline: {} has copies of files that a restore has touched; if a script took or changed output \
-             meanwhile, compare its results with them, and then remove that directory",
-            directory.display()
-        );
+        say!("cutline: {} {NOTICE}", directory.display());
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::inputs::{Input, Inputs};
 use crate::output::{Forwarder, OutputMode, Stream};
+use crate::proxy::Proxy;
 use crate::storage::Storage;
 use crate::supervisor::Supervisor;
 use crate::watchdog::Watchdog;
@@ -48,7 +49,6 @@ pub(crate) struct Site {
     pub(crate) is_relaying: Arc<AtomicBool>,
     /// Set once the node has been told to stop by a signal.
     pub(crate) has_notice: Arc<AtomicBool>,
-    pub(crate) signals: Arc<crate::signals::Relay>,
     /// Why this node must not return the job's exit code 0.
     pub(crate) shortfall: Arc<OnceLock<String>>,
 }
@@ -195,6 +195,7 @@ async fn work(
         job_context,
         watchdog,
         supervisors: Vec::new(),
+        proxy: None,
         rewinding: None,
         warnings: Vec::new(),
         is_restored_but_not_run: false,
@@ -208,6 +209,7 @@ async fn work(
             },
             _ = rounds.tick() => {
                 shift.report_unreachable();
+                shift.report_failed_proxy();
                 shift.report_failed_log();
                 shift.pass_on_warnings();
                 shift.job_context.pass_on_notices();
@@ -279,6 +281,7 @@ struct ActiveWork {
     job_context: Arc<JobContext>,
     watchdog: Watchdog,
     supervisors: Vec<Supervisor>,
+    proxy: Option<Proxy>,
     rewinding: Option<JoinHandle<()>>,
     /// Those that have been passed on, and still hold.
     warnings: Vec<String>,
@@ -333,9 +336,9 @@ impl ActiveWork {
                 self.is_restored_but_not_run = false;
                 self.supervisors.iter().for_each(|supervisor| supervisor.direct(direction))
             }
-            Task::Fetch { order, address } => {
-                drop(tokio::spawn(async move { crate::storage::fetch(&job_context, order, &address).await }))
-            }
+            Task::Fetch { order, address, others } => drop(tokio::spawn(async move {
+                crate::storage::fetch(&job_context, order, &address, &others).await
+            })),
             Task::CallOff(piece) => job_context.storage.store.call_off(piece),
             Task::Witness(places) => self.watchdog.witness(places),
             Task::Collect(keep) => {
@@ -373,6 +376,16 @@ impl ActiveWork {
             ))),
             _ => {}
         }
+        if self.proxy.is_none() {
+            match Proxy::start(site, &launch) {
+                Ok(proxy) => self.proxy = proxy,
+                Err(error) => {
+                    let failure =
+                        crate::failure::run_failure("cannot start the proxy for its messages", &error);
+                    return self.job_context.report(Report::RunFailure(launch.incarnation, failure));
+                }
+            }
+        }
         self.is_restored_but_not_run = launch.piece.is_some();
         self.job_context.unsynced_blocks.fetch_add(1, SeqCst);
         self.supervisors.push(Supervisor::start(self.job_context.clone(), launch, first));
@@ -407,6 +420,7 @@ impl ActiveWork {
         for job in supervisors.into_iter().chain(self.rewinding.take()) {
             job.await.expect("a panic ends the process");
         }
+        self.proxy = None;
         self.job_context.is_stopping.store(false, SeqCst);
     }
 
@@ -430,7 +444,7 @@ impl ActiveWork {
         }
         self.print_last_output(&ending, &record, !blocks.is_empty()).await;
         let job_context = self.job_context.clone();
-        if !matches!(ending, Ending::Finished(_)) {
+        if !matches!(ending, Ending::Finished(code) if code == 0 || !has_commit) {
             seal_read_logs(&job_context, None).await;
         }
         if ending == Ending::Finished(0) {
@@ -458,16 +472,9 @@ impl ActiveWork {
             Ending::Finished(code) if code == 0 || !has_commit => {
                 remove_journal(&job_context, &record, &blocks)
             }
-            Ending::Finished(_) | Ending::Unsupported(_)
-                if !has_commit || matches!(ending, Ending::Finished(_)) =>
-            {
-                with_retries(|| {
-                    job_context
-                        .file_manager
-                        .forget_reads()
-                        .and(job_context.file_manager.remove_temporary_files())
-                })
-            }
+            Ending::Unsupported(_) if !has_commit => with_retries(|| {
+                job_context.file_manager.forget_reads().and(job_context.file_manager.remove_temporary_files())
+            }),
             _ => with_retries(|| job_context.file_manager.remove_temporary_files()),
         };
         self.job_context.site.is_clearing_up.store(true, SeqCst);
@@ -528,6 +535,15 @@ impl ActiveWork {
     fn report_failed_log(&self) {
         if let Some((incarnation, reason)) = self.job_context.forwarder.failure() {
             self.job_context.report(Report::RunFailure(incarnation, RunFailure::NodeFailed(reason)));
+        }
+    }
+
+    fn report_failed_proxy(&mut self) {
+        let dissent =
+            || crate::proxy::dissent(&self.job_context.site).filter(|_| !self.supervisors.is_empty());
+        let failure = self.proxy.as_mut().and_then(|proxy| proxy.look(&self.job_context.site));
+        if let Some((incarnation, failure)) = failure.or_else(dissent) {
+            self.job_context.report(Report::RunFailure(incarnation, failure));
         }
     }
 

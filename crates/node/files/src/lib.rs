@@ -1,7 +1,7 @@
 //! Makes a job's files part of its snapshots.
 //!
 //! Before a rank first changes something after its cut, it records in the undo journal (`cutline_undo`) how that was.
-//! A restore rolls the files back, and gives each rank its descriptors again. `docs/files.md` says what is promised.
+//! A restore rolls the files back, and gives each rank its descriptors again. `docs/reference/files.md` says what is promised.
 //!
 //! - `rank` lives inside the program: it sees its file operations, and captures and reopens its descriptors.
 //! - `agent` is the [`FileManager`], which syncs, rolls back, and carries files from one machine to another.
@@ -17,17 +17,21 @@ mod read_syncs;
 mod reserved;
 
 pub use agent::{
-    ChangedPaths, ChildPolls, ChunkHash, DELIVERED, DiskError, FileManager, InputPin,
-    KEPT_FILES_ROOM_TIMEOUT, Sink, Unfinished, find_stale_shared_journal, read_earlier_runs, settled_files,
+    ChangedPaths, ChunkHash, DELIVERED, DiskError, FileManager, InputPin, KEPT_FILES_ROOM_TIMEOUT, Sink,
+    Unfinished, find_stale_shared_journal, read_earlier_runs, settled_files,
 };
 pub use cutline_undo::RollbackError;
 pub use cutline_undo::changes::Handling;
 pub use cutline_undo::disk::hide_reads;
 pub use cutline_undo::identity::{FileId, RawPath, identify};
-pub use page::{OpenFile, OpenFor, Use};
+pub use cutline_undo::page_cache;
+pub use cutline_undo::reads::MappedInput;
+pub use page::{OpenFile, OpenFor, TreeState, Use};
 pub use places::Places;
 pub use rank::{
-    Busy, CaptureError, Hold, Hooks, InstallError, ReopenError, Spoiled, around_fork, check_all_redone,
-    close, file_call, find_names, finish_reopening, has_job_ended, hold, install, is_excluded, lease_end_ns,
-    leave_files, note_ended, prepare, reopen, retire, version_of, vet_program,
+    Busy, CaptureError, HEIR_NAME, Hold, Holdings, Hooks, InstallError, Lending, ReopenError, Source,
+    Spoiled, after_lending, around_fork, before_lending, check_all_redone, close, file_call, find_names,
+    finish_reopening, has_descendants, has_job_ended, hold, install, is_excluded, is_standard_output,
+    lease_end_ns, leave_files, note_code, note_ended, owns_memory, prepare, reopen, retire, set_leading,
+    tree_state, version_of, vet_program,
 };

@@ -270,8 +270,8 @@ impl Counts {
 
 /// The hash of `path`, the places where it may have a counter of its own, and the one that it shares otherwise.
 fn probes(path: &Path) -> (u64, impl Iterator<Item = usize> + use<>, usize) {
-    let part =
-        if path.ends_with(ENDS) { 2 } else { usize::from(path.ends_with(LOOKS) || path.ends_with(SOURCES)) };
+    let is = |kind: &str| path.as_os_str().as_encoded_bytes().ends_with(kind.as_bytes());
+    let part = if is(ENDS) { 2 } else { usize::from(is(LOOKS) || is(SOURCES)) };
     let (hash, base) = (hash_path(path), 2 * part * SLOTS);
     let start = hash as usize % SLOTS;
     (hash | 1 << 63, (start..start + PROBES_MAX).map(move |it| base + it % SLOTS), base + SLOTS + start)
@@ -295,7 +295,10 @@ impl Reads {
     }
 
     pub(crate) fn at(&self, place: usize) -> &Counter {
-        self.used[place / 64].fetch_or(1 << (place % 64), SeqCst);
+        let (word, bit) = (&self.used[place / 64], 1 << (place % 64));
+        if word.load(SeqCst) & bit == 0 {
+            word.fetch_or(bit, SeqCst);
+        }
         &self.counters[place]
     }
 

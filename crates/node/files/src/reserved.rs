@@ -57,7 +57,9 @@ impl Reserved {
 
     /// Spares most listings the question which directory they are of.
     pub(crate) fn may_hide(&self, name: &OsStr) -> bool {
-        is_journal(name) || self.state.iter().any(|it| it.path.file_name() == Some(name) || it.uses(name))
+        is_journal(name)
+            || self.is_temporary(name)
+            || self.state.iter().any(|it| it.path.file_name() == Some(name) || it.uses(name))
     }
 
     /// Whether a listing leaves `path` out. A directory that also has the user's files in it is shown with those alone.
@@ -65,7 +67,16 @@ impl Reserved {
         if self.state.iter().any(|it| *it.path == *path) {
             return Ok(entries(path)?.iter().all(|entry| self.contains(&entry.path)));
         }
-        Ok(self.contains(path))
+        Ok(self.contains(path) || path.file_name().is_some_and(|it| self.is_temporary(it)))
+    }
+
+    /// Whether `name` is that of the job's temporary directory or of a link to that, which come and go with its blocks.
+    /// They begin as its journals do, but for the dot.
+    pub(crate) fn is_temporary(&self, name: &OsStr) -> bool {
+        let journals = self.journals.iter().filter_map(|it| it.file_name()).filter(|it| is_journal(it));
+        let mut stems = journals.filter_map(|it| it.as_encoded_bytes().split(|it| *it == b'.').nth(1));
+        name.as_encoded_bytes().starts_with(&HIDDEN_PREFIX.as_bytes()[1..])
+            && stems.any(|it| name.as_encoded_bytes().starts_with(it))
     }
 }
 

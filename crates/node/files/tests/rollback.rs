@@ -367,6 +367,7 @@ fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
     ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
     ranks[0].ask("cut 1");
     ranks[0].ask("append common early");
+    ranks.iter_mut().for_each(|rank| drop(rank.ask("obstruct")));
     ranks[1].ask("child append own late");
     assert_eq!(ranks[1].ask("close 1"), "ok");
     ranks[2].ask("child append common late");
@@ -807,4 +808,24 @@ fn a_snapshot_that_does_not_commit_does_not_forget_that_a_removed_directory_had_
     node.save(Epoch(2));
     drop(ranks);
     assert!(matches!(node.rewind(Epoch(1)), Err(RollbackError::Emptied(_))));
+}
+
+/// So many that each step takes several threads. A third are repaired, a third rebuilt for their readers, and a third deleted.
+#[test]
+fn many_files_are_rolled_back_at_once() {
+    let stage = Stage::with_inputs(0);
+    let names = |kind: &'static str| (0..40).map(move |it| format!("{kind}.{it}"));
+    names("log").chain(names("read")).for_each(|it| std::fs::write(stage.path(&it), &it).unwrap());
+    let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+    for _ in 0..3 {
+        let mut ranks = node.start(2, Epoch(0));
+        names("log").chain(names("new")).for_each(|it| drop(ranks[0].ask(&format!("append {it} line"))));
+        names("read").for_each(|it| drop(ranks[1].ask(&format!("patch {it} 2 a-longer-text"))));
+        drop(ranks);
+        let readers = Vec::from_iter(names("read").map(|it| std::fs::File::open(stage.path(&it)).unwrap()));
+        readers.iter().for_each(|it| it.lock_shared().unwrap());
+        node.rewind(Epoch(0)).unwrap();
+        assert_eq!(stage.tree(), inputs);
+        assert!(readers.iter().all(|it| std::io::read_to_string(it).unwrap() == "rea-longer-text"));
+    }
 }

@@ -5,9 +5,12 @@
 //! connection's [`Purpose`].
 #![forbid(unsafe_code)]
 
+mod bulk;
 mod certificates;
 mod connection;
 mod datagrams;
+mod delta;
+pub mod downlink;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -20,6 +23,7 @@ mod ports;
 pub mod runtime;
 mod seal;
 
+pub use bulk::BulkConnection;
 pub use certificates::Certificates;
 pub use connection::{BlockingConnection, Connection};
 pub use datagrams::DatagramSocket;

@@ -24,6 +24,11 @@ impl Anchor {
         Self { path: path_of(directory.as_fd()).join(name), directory }
     }
 
+    /// For a call that takes a directory and a name, which spares the kernel the way through `/proc`.
+    pub fn parts(&self) -> (BorrowedFd<'_>, &Path) {
+        (self.directory.as_fd(), self.path.file_name().unwrap_or_default().as_ref())
+    }
+
     /// In whichever directory `path` leads to now. The caller checks that it holds the right file.
     pub fn unchecked(path: &Path) -> io::Result<Self> {
         let name = path.file_name().ok_or(Errno::ISDIR)?;

@@ -4,9 +4,10 @@
 //! few large *packs*, which successive pieces share; a piece's *index* says where. Packs and indexes are
 //! written once and never changed, so a crash leaves either a whole piece or garbage.
 //!
-//! Every call blocks, and any may be made from any thread. `docs/storage.md` has the whole picture.
+//! Every call blocks, and any may be made from any thread. `docs/design/storage.md` has the whole picture.
 #![forbid(unsafe_code)]
 
+mod backlog;
 mod batch;
 mod buffer;
 mod catalog;
@@ -15,6 +16,7 @@ mod copy;
 mod deduplicator;
 mod draft;
 mod error;
+mod fetcher;
 mod folder;
 #[cfg(test)]
 mod fuzz;
@@ -30,15 +32,21 @@ mod read;
 mod reader;
 mod relay;
 mod sender;
+mod source;
 mod store;
 mod wire;
 
+pub use batch::Blocks;
+pub use buffer::limit_buffers;
 pub use draft::{Draft, PartWriter};
 pub use error::StoreError;
+pub use fetcher::Lane;
 pub use index::Summary;
 pub use inspect::{Found, inspect};
+pub use packer::HashedChunk;
 pub use read::PartReader;
 pub use store::Store;
+pub use wire::Stream;
 
 pub const CHUNK_BYTES_MAX: usize = 1 << 20;
 

@@ -4,7 +4,7 @@
 //! the record appears. A claim appears before that reading. So a call that finds no claim when it has finished came
 //! wholly before the other rank's change. Claims are made only while a snapshot is open, and no rollback reads them.
 
-use crate::disk::{entries, is_first, make_directory, unless_absent};
+use crate::disk::{entries, is_first, unless_absent};
 use crate::identity::{FileId, Status};
 use crate::record::{Key, Name};
 use crate::records::Records;
@@ -23,7 +23,7 @@ pub enum Access {
 
 impl Records {
     pub(crate) fn claim(&self, key: &Key) -> io::Result<()> {
-        self.create_with(key, |path| rustix::fs::symlink("claimed", path)).map(drop)
+        self.create_with(key, |from, path| rustix::fs::symlinkat("claimed", from, path)).map(drop)
     }
 
     pub(crate) fn claim_range(
@@ -34,8 +34,8 @@ impl Records {
         rank: Rank,
     ) -> io::Result<()> {
         let key = Key::of_file(file, format_args!("{access:?}"));
-        self.create_with(&key, |path| rustix::fs::mkdir(path, rustix::fs::Mode::RWXU))?;
-        make_directory(&self.path(&key))?;
+        self.create_with(&key, |from, path| rustix::fs::mkdirat(from, path, rustix::fs::Mode::RWXU))?;
+        self.way.make_directory(&self.path(&key))?;
         let name = format!("{}.{}.{}", range.start, range.end, rank.0);
         is_first(rustix::fs::symlink("claimed", self.path(&key).join(name))).map(drop)
     }

@@ -2,7 +2,8 @@
 //! lock may be held inside a rank by a thread that is parked for a cut.
 
 use crate::identity::Status;
-use cutline_private::Anchor;
+use crate::parallel;
+use crate::way::Way;
 use cutline_protocol::SyncFailed;
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{Dir, DirEntry, FileType, Mode, OFlags, SeekFrom};
@@ -15,6 +16,7 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+#[derive(Debug)]
 pub struct Entry {
     pub path: PathBuf,
     pub inode_number: u64,
@@ -22,6 +24,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// One that no listing has given, so its inode number is not known.
+    pub(crate) fn at(path: PathBuf) -> Self {
+        Self { path, inode_number: 0, kind: FileType::Unknown }
+    }
+
     pub fn is_directory(&self) -> bool {
         match self.kind {
             FileType::Unknown => is_directory(&self.path),
@@ -116,6 +123,32 @@ pub fn entries(directory: &Path) -> io::Result<Vec<Entry>> {
     Ok(unless_absent(listing.map(describe).collect::<io::Result<_>>())?.unwrap_or_default())
 }
 
+/// The files in `directories` that are named after a process.
+pub(crate) fn read_logs(
+    directories: Vec<Entry>,
+    list: fn(&Path) -> io::Result<Vec<Entry>>,
+    read: fn(&Path) -> io::Result<Vec<u8>>,
+) -> io::Result<parallel::Logs> {
+    let files = parallel::look(directories, |it| list(&it.path))?.into_iter().flatten();
+    let logs = files.filter_map(|it| Some((u64::from_str_radix(it.name(), 16).ok()?, it.path)));
+    parallel::look(logs, |(writer, path)| Ok((writer, unless_absent(read(&path))?.unwrap_or_default())))
+        .map(Into::into)
+}
+
+/// Whether `directory` has such a name. It reads only a few entries beyond the first, however many there are.
+pub fn has_entry(directory: &Path, is_it: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
+    let opened = rustix::fs::open(directory, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let Some(fd) = unless_absent(opened)? else { return Ok(false) };
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 512];
+    let mut listing = rustix::fs::RawDir::new(fd, &mut buffer);
+    while let Some(entry) = unless_absent(listing.next().transpose())?.flatten() {
+        if is_it(entry.file_name().to_bytes()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 pub fn is_directory(path: &Path) -> bool {
     Status::at(path).is_ok_and(|status| status.is_directory())
 }
@@ -130,6 +163,12 @@ pub fn hide_reads(fd: impl AsFd) -> bool {
 /// Opens one of the job's files for reading, likewise.
 pub fn open_unseen(path: &Path) -> io::Result<File> {
     File::open(path).inspect(|file| _ = hide_reads(file))
+}
+
+/// Likewise one that ranks may be writing, which is read past an NFS client's [cache](crate::page_cache).
+pub fn open_uncached(path: &Path) -> io::Result<File> {
+    let file = open_unseen(path)?;
+    crate::page_cache::bypass(&file).map(|_| file)
 }
 
 pub fn parent(path: &Path) -> &Path {
@@ -155,37 +194,18 @@ pub(crate) fn is_first(result: rustix::io::Result<()>) -> io::Result<bool> {
     }
 }
 
-/// Makes a directory of the journal, unless it is there. The umask is the program's, and may forbid anything.
+/// Makes a directory of the journal, unless it is there.
 pub fn make_directory(path: &Path) -> io::Result<()> {
-    let path = &*Anchor::private(path)?;
-    // Looking takes no lock on the parent, for which many ranks would queue.
-    let status = match unless_absent(Status::at(path))? {
-        Some(status) => status,
-        None => is_first(rustix::fs::mkdir(path, Mode::RWXU)).and_then(|_| Status::at(path))?,
-    };
-    // Also if it was there: the process that made it may not have got this far yet.
-    if status.mode() & 0o700 != 0o700 {
-        rustix::fs::chmod(path, Mode::RWXU)?;
-    }
-    Ok(())
+    Way::default().make_directory(path)
 }
 
-/// Opens a file of the journal for reading and writing, and creates it if need be, whatever the umask is.
-/// The journal may lie where a colleague can exchange it, so its directory is checked each time.
+/// Opens a file of the journal for reading and writing, and creates it if need be.
 pub fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
-    let path = &*Anchor::private(path)?;
-    let (flags, mode) = (OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR);
-    let fd = match rustix::fs::open(path, flags | OFlags::CREATE, mode) {
-        // Another process has just made it, on another client or under a strict umask.
-        Err(Errno::EXIST | Errno::ACCESS) => {
-            rustix::fs::chmod(path, mode).and_then(|()| rustix::fs::open(path, flags, mode))
-        }
-        opened => opened,
-    }?;
-    if Status::glance(&fd)?.mode() & 0o600 != 0o600 {
-        rustix::fs::fchmod(&fd, mode)?;
-    }
-    Ok(fd)
+    Way::default().open_or_create(path)
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// Fills `buffer` from `offset`, with zeros for what lies beyond the end.
@@ -260,8 +280,10 @@ pub(crate) const ONE_BY_ONE_MAX: usize = 512;
 
 /// Makes many files and directories durable.
 pub fn sync_all(paths: &BTreeSet<PathBuf>, disks: &mut WholeDisks) -> io::Result<()> {
-    let is_one_by_one = paths.len() <= ONE_BY_ONE_MAX;
-    paths.iter().try_for_each(|path| if is_one_by_one { sync(path) } else { disks.sync_around(path) })
+    if paths.len() <= ONE_BY_ONE_MAX {
+        return parallel::look(paths, |path| sync(path)).map(drop);
+    }
+    paths.iter().try_for_each(|path| disks.sync_around(path))
 }
 
 /// The file systems that have been synced whole, each of which need be only once.

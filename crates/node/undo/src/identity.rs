@@ -1,5 +1,7 @@
 //! What a file is, whatever it is called at the moment.
 
+mod remembered;
+
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
 use serde::{Deserialize, Serialize};
@@ -121,8 +123,14 @@ impl FileSystem {
         Ok(found)
     }
 
+    /// For a file that this process has identified. Unless it has met a network file system, this makes no call.
+    pub(crate) fn is_on_nfs(fd: BorrowedFd) -> io::Result<bool> {
+        Ok(NETWORK_MOUNTS[0].0.load(SeqCst) != 0 && Self::of(fd, Status::glance(fd)?)?.is_nfs())
+    }
+
     /// For a process that has been restored, perhaps on another machine. No other thread may be running.
     pub fn forget_all() {
+        remembered::forget_all();
         NETWORK_MOUNTS.iter().flat_map(|(key, packed)| [packed, key]).for_each(|it| it.store(0, SeqCst));
     }
 
@@ -151,14 +159,19 @@ impl FileSystem {
         [EXT4, XFS, OVERLAY].contains(&self.magic)
     }
 
-    /// Whether zeros that have been written stay data. Others may store them as a hole.
-    pub(crate) fn stores_zeros(self) -> bool {
-        self.orders_metadata() || self.magic == libc::TMPFS_MAGIC as u32
+    /// Whether a store to mapped bytes that have been written before needs no room, and no other machine.
+    pub fn overwrites_in_place(self) -> bool {
+        [EXT4, XFS, OVERLAY, libc::TMPFS_MAGIC as u32].contains(&self.magic)
     }
 
     /// Whether a client that was cut off sends its cached writes when it returns. Lustre and GPFS evict it instead.
     pub(crate) fn accepts_stale_writes(self) -> bool {
         self.is_remote() && ![LUSTRE, GPFS].contains(&self.magic)
+    }
+
+    /// Whether appends from several machines land one after the other.
+    pub(crate) fn has_atomic_append(self) -> bool {
+        !self.is_remote() || [LUSTRE, GPFS].contains(&self.magic)
     }
 
     /// Whether nothing but an inode number tells its files apart, with no promise that a free one is not used again.
@@ -190,11 +203,23 @@ impl FileSystem {
 #[derive(Clone, Copy, Debug)]
 pub struct Status(Statx);
 
+const LASTING: StatxFlags = StatxFlags::TYPE.union(StatxFlags::INO).union(StatxFlags::BTIME);
+
+impl From<Statx> for Status {
+    fn from(status: Statx) -> Self {
+        Self(status)
+    }
+}
+
 impl Status {
     /// Only what never changes. Asking for more would make a network client flush its writes.
     pub fn glance(fd: impl AsFd) -> io::Result<Self> {
-        let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::BTIME;
-        Ok(Self(rustix::fs::statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, wanted)?))
+        Ok(Self(rustix::fs::statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, LASTING)?))
+    }
+
+    /// Likewise, of a name itself.
+    pub(crate) fn glance_at(path: &Path) -> io::Result<Self> {
+        Ok(Self(rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC, LASTING)?))
     }
 
     /// Everything, and from the server if there is one. For a directory, this also makes a network client drop the
@@ -210,16 +235,30 @@ impl Status {
 
     /// Of a name itself, not of what it may link to.
     pub fn at(path: &Path) -> io::Result<Self> {
-        Self::ask(CWD, path, AtFlags::SYMLINK_NOFOLLOW)
+        Self::within(CWD, path)
     }
 
-    /// Likewise, and from the server.
+    pub(crate) fn within(directory: BorrowedFd, path: &Path) -> io::Result<Self> {
+        Self::ask(directory, path, AtFlags::SYMLINK_NOFOLLOW)
+    }
+
+    /// Of what a path leads to, as `stat` would tell it.
+    pub fn behind(path: &Path) -> io::Result<Self> {
+        Self::ask(CWD, path, AtFlags::empty())
+    }
+
+    /// Of a name itself, and from the server.
     pub fn fresh(path: &Path) -> io::Result<Self> {
         Self::ask(CWD, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC)
     }
 
     fn ask(directory: BorrowedFd, path: &Path, flags: AtFlags) -> io::Result<Self> {
         Ok(Self(rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?))
+    }
+
+    /// The file's identity, if no further call is needed for that.
+    pub fn known_id(&self) -> Option<FileId> {
+        remembered::recall(*self).map(|(id, _)| id)
     }
 
     pub fn kind(&self) -> FileType {
@@ -338,6 +377,7 @@ impl<F: AsFd> Inode<F> {
         let words =
             [glance.inode().1, glance.kind().as_raw_mode().into(), born_ns, handle, file_system.salt.into()];
         let id = FileId(xxh3_64(words.map(u64::to_le_bytes).as_flattened()));
+        (handle != 0).then(|| remembered::remember(glance, id, file_system));
         Ok(Self { fd, id, glance, file_system, has_handle: handle != 0 })
     }
 

@@ -27,7 +27,9 @@ use crate::mounts::{self, Mounts};
 use crate::record::Key;
 use crate::records::Records;
 use crate::search::{is_placeholder, leads_to};
+use crate::top::Top;
 use crate::unproved::Keeping;
+use crate::way::Way;
 use cutline_private::Missing;
 use cutline_protocol::{Epoch, Incarnation, Secret};
 use rustix::fd::{AsFd, AsRawFd, OwnedFd};
@@ -44,6 +46,7 @@ pub struct Journal {
     pub(crate) key: Secret,
     /// See [`hold`](Self::hold).
     held: Option<Arc<OwnedFd>>,
+    pub(crate) way: Way,
     pub(crate) stops_if_taken: bool,
     pub(crate) keeping: Keeping,
 }
@@ -57,6 +60,7 @@ impl Journal {
             directory: directory.into(),
             key,
             held: None,
+            way: Way::default(),
             keeping: Keeping::default(),
             stops_if_taken: false,
         }
@@ -93,7 +97,7 @@ impl Journal {
     }
 
     pub fn records(&self, incarnation: Incarnation, epoch: Epoch) -> Records {
-        Records::new(&self.entrance(), &self.key, incarnation, epoch)
+        Records { way: self.way.clone(), ..Records::new(&self.entrance(), &self.key, incarnation, epoch) }
     }
 
     pub fn incarnation_directory(&self, incarnation: Incarnation) -> PathBuf {
@@ -250,42 +254,22 @@ impl Journal {
         Ok(roots)
     }
 
+    pub(crate) fn top(&self) -> io::Result<Top<'_>> {
+        Top::of(self)
+    }
+
     pub fn floor(&self) -> io::Result<Epoch> {
-        Ok(Epoch(self.numbered("floor")?.last().map_or(0, |([floor, _], _)| *floor)))
+        Ok(self.top()?.floor())
     }
 
-    /// The entries called `kind.A` or `kind.A.B`, in the order of those numbers.
+    /// See [`Top`] for this and the following.
     pub(crate) fn numbered(&self, kind: &str) -> io::Result<Vec<([u64; 2], PathBuf)>> {
-        let numbers = |name: &str| {
-            let mut parts = name.strip_prefix(kind)?.strip_prefix('.')?.split('.');
-            Some([parts.next()?.parse().ok()?, parts.next().map_or(Ok(0), str::parse).ok()?])
-        };
-        let found =
-            entries(&self.entrance())?.into_iter().filter_map(|it| Some((numbers(it.name())?, it.path)));
-        let mut found = Vec::from_iter(found);
-        found.sort_by_key(|(numbers, _)| *numbers);
-        Ok(found)
-    }
-
-    /// Each epoch that has an entry of this `kind`, oldest first.
-    pub(crate) fn listed(&self, kind: &str) -> io::Result<Vec<Records>> {
-        let records = |([epoch, incarnation], _): ([u64; 2], PathBuf)| {
-            self.records(Incarnation(incarnation), Epoch(epoch))
-        };
-        Ok(self.numbered(kind)?.into_iter().map(records).collect())
+        Ok(self.top()?.numbered(kind))
     }
 
     /// Every epoch on the disk, also those that have been undone and are still to be removed.
     pub(crate) fn all_epochs(&self) -> io::Result<Vec<Records>> {
-        self.listed("epoch")
-    }
-
-    /// Splits `epochs` into those that count and those that have been undone. A rank that was frozen may add to the
-    /// latter at any time.
-    pub(crate) fn partition(&self, epochs: Vec<Records>) -> io::Result<(Vec<Records>, Vec<Records>)> {
-        let undone = self.numbered("undone")?;
-        let voids = |[by, from]: [u64; 2], it: &Records| it.incarnation.0 < by && it.epoch.0 >= from;
-        Ok(epochs.into_iter().partition(|it| !undone.iter().any(|(numbers, _)| voids(*numbers, it))))
+        Ok(self.top()?.listed("epoch"))
     }
 
     /// The newest incarnation that has begun here, or that a rollback has prepared.
@@ -302,7 +286,7 @@ impl Journal {
 
     /// The epochs from `first` on that have not been undone, oldest first.
     pub(crate) fn epochs_from(&self, first: Epoch) -> io::Result<Vec<Records>> {
-        Ok(self.partition(self.all_epochs()?)?.0.into_iter().filter(|it| it.epoch >= first).collect())
+        Ok(self.top()?.partition("epoch").0.into_iter().filter(|it| it.epoch >= first).collect())
     }
 
     /// Those of `files` that the job has come to change since the cut of `first`.
@@ -319,12 +303,12 @@ impl Journal {
 
     /// Whether every epoch from `first` on that has been written to is still there.
     pub(crate) fn is_whole_from(&self, first: Epoch) -> io::Result<bool> {
-        for records in self.partition(self.listed("marker")?)?.0.iter().filter(|it| it.epoch >= first) {
+        for records in self.top()?.partition("marker").0.iter().filter(|it| it.epoch >= first) {
             if records.is_marked()? && unless_absent(Status::at(&records.directory))?.is_none() {
                 return Ok(false);
             }
         }
-        for records in self.partition(self.listed("noted")?)?.0.iter().filter(|it| it.epoch >= first) {
+        for records in self.top()?.partition("noted").0.iter().filter(|it| it.epoch >= first) {
             if !records.has_all_notes()? && self.has_kept_order(records)? {
                 return Ok(false);
             }
@@ -365,7 +349,23 @@ impl Journal {
         if file.file_system.is_remote() && count + 1 < limit {
             unless_absent(Status::fresh(&self.watch_directory()))?;
         }
-        Ok(count + u32::from(count < limit && leads_to(&self.watch_pin_path(file.id), file.glance)?))
+        count += u32::from(count < limit && leads_to(&self.watch_pin_path(file.id), file.glance)?);
+        if file.file_system.is_nfs() && count + 1 < limit {
+            count = limit.min(count + self.count_removed_pins(file)?);
+        }
+        Ok(count)
+    }
+
+    /// A client only renames a pin that is removed while the agent copies from it, and leaves it so if it dies.
+    fn count_removed_pins(&self, file: &Inode<impl AsFd>) -> io::Result<u32> {
+        let mut count = 0;
+        for pin in self.all_epochs()?.iter().map(|records| records.pin_path(file.id)) {
+            unless_absent(Status::fresh(disk::parent(&pin)))?;
+            for entry in entries(disk::parent(&pin))?.iter().filter(|it| is_placeholder(&it.path)) {
+                count += u32::from(leads_to(&entry.path, file.glance)?);
+            }
+        }
+        Ok(count)
     }
 
     pub(crate) fn watch_directory(&self) -> PathBuf {
@@ -484,7 +484,7 @@ impl Journal {
         command: i32,
         offset: i64,
     ) -> io::Result<Option<DirectoryLock>> {
-        let file = open_or_create(&self.incarnation_directory(incarnation).join(name))?;
+        let file = self.way.reopen(&self.incarnation_directory(incarnation).join(name))?;
         let Err(error) = DirectoryLock::set(&file, (command, libc::F_WRLCK), offset) else {
             return Ok(Some(DirectoryLock(file)));
         };
@@ -497,14 +497,15 @@ impl Journal {
 
     /// Gives up the ability to go back beyond `epoch`. Every node calls this, and the first does the work.
     pub fn forget_before(&self, epoch: Epoch) -> io::Result<()> {
-        let floor = self.floor()?;
+        let top = self.top()?;
+        let floor = top.floor();
         if floor >= epoch
             || !is_first(rustix::fs::symlink("floor", self.entrance().join(format!("floor.{epoch}"))))?
         {
             return Ok(());
         }
         disk::sync(&self.entrance())?;
-        let floors = self.numbered("floor")?.into_iter().filter(|([floor, _], _)| *floor < epoch.0);
+        let floors = top.numbered("floor").into_iter().filter(|([floor, _], _)| *floor < epoch.0);
         // At once. After the slow part, the path may lead to another disk, which needs its own floor.
         let dropped = floors.map(|(_, path)| remove_tree(&path)).fold(Ok(()), Result::and);
         let forgotten = self.remove_spent().and(self.forget_redone(epoch)).and(dropped);
@@ -513,33 +514,43 @@ impl Journal {
 
     /// One by one, for the sake of the files' [times](crate::times).
     fn unpin_all(&self, records: &Records) -> io::Result<()> {
-        let all = if self.is_remote()? { Vec::new() } else { records.listing()? };
+        let all = if self.is_remote()? { Arc::default() } else { records.listing()? };
         let mut pins = all.iter().filter(|it| it.name().ends_with(".pin"));
         pins.try_for_each(|it| crate::times::unpin(&self.entrance(), &it.path))
     }
 
     /// Removes what no rollback can need any more. It goes on after an error, and returns the first.
     pub(crate) fn remove_spent(&self) -> io::Result<()> {
-        let (floor, mut spent) = (self.floor()?, Vec::new());
-        let mut oldest = Incarnation(self.numbered("undone")?.last().map_or(0, |([by, _], _)| *by));
+        let top = self.top()?;
+        let (floor, mut spent) = (top.floor(), Vec::new());
+        let mut oldest = Incarnation(top.numbered("undone").last().map_or(0, |([by, _], _)| *by));
         for kind in ["noted", "marker", "epoch"] {
-            let (valid, undone) = self.partition(self.listed(kind)?)?;
+            let (valid, undone) = top.partition(kind);
             let (needed, old): (Vec<_>, Vec<_>) = valid.into_iter().partition(|it| it.epoch >= floor);
             oldest = needed.iter().map(|it| it.incarnation).fold(oldest, Ord::min);
             if kind == "epoch" {
                 // If this fails, they go with the rest.
                 old.iter().for_each(|records| drop(self.unpin_all(records)));
+            } else if kind == "noted" {
+                old.iter().for_each(|records| drop(records.forget_noted()));
             }
             let path = |it: Records| self.entrance().join(format!("{kind}.{}.{}", it.epoch, it.incarnation));
             spent.extend(old.into_iter().chain(undone).map(path));
         }
-        spent.extend(self.partition(self.listed("receipts")?)?.1.iter().map(Records::receipts_directory));
-        let incarnations = self.numbered("incarnation")?.into_iter();
+        spent.extend(top.partition("receipts").1.iter().map(Records::receipts_directory));
+        let incarnations = top.numbered("incarnation").into_iter();
         spent.extend(incarnations.filter(|([number, _], _)| *number < oldest.0).map(|(_, path)| path));
         // A rollback that has gone back to the floor or beyond has voided all that earlier ones did from there on.
-        let undone = self.numbered("undone")?;
+        let undone = top.numbered("undone");
         let covering = undone.iter().rposition(|([_, from], _)| *from <= floor.0).unwrap_or(0);
         spent.extend(undone.into_iter().take(covering).map(|(_, path)| path));
+        // Nothing comes back under these names, so no lease is needed. What is left is met again below.
+        let held = spent
+            .iter()
+            .filter(|it| self.held.is_some() && crate::parallel::is_enabled() && disk::is_directory(it));
+        let _ = crate::parallel::look(held.filter_map(|it| entries(it).ok()).flatten(), |it| {
+            remove_tree(&it.path)
+        });
         spent.iter().map(|path| remove_tree(path)).fold(Ok(()), Result::and)
     }
 }
@@ -548,10 +559,10 @@ pub struct DirectoryLock(OwnedFd);
 
 impl DirectoryLock {
     /// Two locks with the same reach exclude each other, whatever the file system and its options.
-    pub(crate) fn reach(&self) -> io::Result<u32> {
-        let file = rustix::fs::fstat(&self.0)?;
-        let place = format!("{} {} {}", crate::mounts::boot()?, file.st_dev, file.st_ino);
-        Ok(xxhash_rust::xxh3::xxh3_64(place.as_bytes()) as u32)
+    pub(crate) fn reach(&self, machine: &crate::gate::Machine) -> io::Result<u32> {
+        let (device, number) = Status::glance(&self.0)?.inode();
+        Ok(xxhash_rust::xxh3::xxh3_64([machine.boot(), device, number].map(u64::to_le_bytes).as_flattened())
+            as u32)
     }
 
     fn set(file: &OwnedFd, (command, kind): (i32, i32), l_start: i64) -> io::Result<()> {

@@ -3,12 +3,13 @@
 //! The journal holds state, not history. Before a process first changes a name, a file or some bytes after its cut,
 //! it records what they were. A record is a symbolic link, so creating it is atomic on every file system: the first
 //! writer wins, on whichever machine, and nobody takes a lock. A rollback sets everything to its earliest record, in
-//! any order and as often as need be. `docs/undo-journal.md` explains the design.
+//! any order and as often as need be. `docs/design/undo-journal.md` explains the design.
 //!
 //! - [`Journal`] is the directory, and [`Records`] the part of it that belongs to one epoch.
 //! - [`Recorder`] is what one process of the job writes with.
 //! - [`roll_back`] restores the files, and [`View`] reads them as they were at a cut while the job runs on.
 //! - [`receipts`] prove which bytes the job has written, and [`unproved`] has the copies of all others that a rollback removes.
+//! - [`appends`] finds where a line has landed.
 //! - [`changes`] lists and syncs what a group of ranks has written.
 //! - [`copies`] lets the agent put a copy of a large file in the place of its pin.
 //! - [`Survey`] proves that another program has taken a file of work that is not committed.
@@ -18,6 +19,7 @@
 //!
 //! The [`Recorder`] runs inside ranks, so it makes raw system calls only and never calls the C library's `malloc`.
 
+pub mod appends;
 pub mod attributes;
 mod bytes;
 pub mod changes;
@@ -32,6 +34,8 @@ mod journal;
 mod mounts;
 mod new_names;
 mod notes;
+pub mod page_cache;
+mod parallel;
 mod past;
 pub mod reads;
 pub mod receipts;
@@ -44,22 +48,27 @@ pub mod search;
 pub mod synced;
 mod taken;
 pub mod times;
+mod top;
 mod tree;
 pub mod unproved;
 mod view;
 mod watch;
+mod way;
 
 pub use claims::Access;
 pub use error::RollbackError;
 pub use journal::{DirectoryLock, Journal};
 pub use new_names::NewNames;
+pub use parallel::Threads;
 pub use record::Name;
 pub use recorder::{
     COPY_BYTES_MAX, Changing, NoteId, Progress, Reach, Recorder, WriteKind, Writer, WriterState,
 };
 pub use records::Records;
 pub use removal::remove_journals_files;
-pub use rollback::{Missing, Notice, Outputs, check_records, forget_cached, remove_new_files, roll_back};
+pub use rollback::{
+    Missing, Notice, Outputs, check_records, forget_cached, remove_new_files, roll_back, roll_back_on,
+};
 pub use taken::{
     Output, Redone, RedoneList, Survey, TakenFiles, events::RefillLock, turns::Intent, turns::Turn,
 };

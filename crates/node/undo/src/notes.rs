@@ -4,8 +4,9 @@
 //! which files have to be synced before a commit, and which records must exist. They are not synced on a local
 //! disk, and after a power cut they may be short; `rollback/ownership` allows for that.
 
+use crate::appends::Client;
 use crate::codec::{decode, encode};
-use crate::disk::{entries, make_directory, open_or_create, unless_absent};
+use crate::disk::{entries, unless_absent};
 use crate::identity::{FileId, RawPath, Status};
 use crate::record::KeyHash;
 use crate::records::Records;
@@ -54,6 +55,7 @@ pub(crate) struct Session {
     pub is_unwritten: bool,
     /// How often the process has closed the file meanwhile.
     pub closes: u32,
+    pub client: Client,
 }
 
 /// Bytes that a process has appended, with nobody else's in between.
@@ -66,11 +68,20 @@ pub(crate) struct Run {
     pub digest: Digest,
     /// The file server has all that the process has appended, and will have this note withdrawn before it gets more.
     pub is_final: bool,
+    /// Its end and its digest when the process last closed the log, which has sent that much to a file server.
+    pub at_close: Option<(u64, Digest)>,
 }
 
 impl Run {
     pub(crate) fn empty(file: FileId, start: u64) -> Self {
-        Self { file, range: start..start, pending_bytes: 0, digest: Digest(0), is_final: false }
+        Self {
+            file,
+            range: start..start,
+            pending_bytes: 0,
+            digest: Digest(0),
+            is_final: false,
+            at_close: None,
+        }
     }
 
     pub(crate) fn len_bytes(&self) -> u64 {
@@ -138,40 +149,49 @@ impl Stamp {
 }
 
 impl Records {
+    /// They may have been prepared.
+    pub(crate) fn open_notes(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
+        let prepared = self.way.open_existing(&self.notes_directory(block).join(format!("{writer:x}")));
+        prepared.or_else(|_| self.create_notes(block, writer))
+    }
+
     pub(crate) fn create_notes(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
-        let directory = self.notes_directory(block);
-        let path = directory.join(format!("{writer:x}"));
-        // It may have been prepared. With `O_CREAT` even that would wait for the directory's lock.
-        let flags = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NOFOLLOW | rustix::fs::OFlags::CLOEXEC;
-        if let Ok(prepared) = rustix::fs::open(&path, flags, rustix::fs::Mode::empty()) {
-            return Ok(prepared);
-        }
-        make_directory(&self.directory)?;
-        make_directory(&directory)?;
-        let notes = open_or_create(&path)?;
+        let path = self.notes_directory(block).join(format!("{writer:x}"));
+        let notes = self.way.with_parents(&path, 2, &|| self.way.open_or_create(&path))?;
         // A purge that takes the notes together with their records deletes files, and leaves directories.
-        make_directory(&self.noted_directory())?;
-        make_directory(&self.noted_directory().join(format!("{}.{writer:x}", block.0)))?;
-        Ok(notes)
+        let noted = self.noted_directory().join(format!("{}.{writer:x}", block.0));
+        self.way.with_parents(&noted, 1, &|| self.way.make_directory(&noted)).map(|()| notes)
+    }
+
+    /// Removes the directories that say which notes exist. They are empty, so none need be listed.
+    pub(crate) fn forget_noted(&self) -> io::Result<()> {
+        let way = crate::way::Way::briefly_holding(&self.noted_directory())?;
+        entries(&self.noted_directory())?.iter().try_for_each(|it| {
+            way.change(&it.path, |from, path| {
+                rustix::fs::unlinkat(from, path, rustix::fs::AtFlags::REMOVEDIR)
+            })
+        })
     }
 
     /// Whether the notes of every process that has made some are still there.
     pub(crate) fn has_all_notes(&self) -> io::Result<bool> {
         let noted = entries(&self.noted_directory())?;
-        for (block, writer) in noted.iter().filter_map(|it| it.name().split_once('.')) {
-            let directory = self.directory.join(format!("notes.{block}"));
-            let is_there = || unless_absent(Status::at(&directory.join(writer))).map(|it| it.is_some());
-            if !is_there()? {
-                // A network client may remember a directory from before they were made.
-                for above in [crate::disk::parent(&self.directory), &self.directory, &directory] {
-                    unless_absent(Status::fresh(above))?;
-                }
+        let found = crate::parallel::look(
+            noted.iter().filter_map(|it| it.name().split_once('.')),
+            |(block, writer)| {
+                let directory = self.directory.join(format!("notes.{block}"));
+                let is_there = || unless_absent(Status::at(&directory.join(writer))).map(|it| it.is_some());
                 if !is_there()? {
-                    return Ok(false);
+                    // A network client may remember a directory from before they were made.
+                    for above in [crate::disk::parent(&self.directory), &self.directory, &directory] {
+                        unless_absent(Status::fresh(above))?;
+                    }
+                    return is_there();
                 }
-            }
-        }
-        Ok(true)
+                Ok(true)
+            },
+        );
+        Ok(found?.into_iter().all(|it| it))
     }
 
     /// `length: u32 | note | padding`
@@ -184,18 +204,19 @@ impl Records {
 
     /// The notes of each process of one block, or of all blocks.
     pub(crate) fn notes(&self, block: Option<Block>) -> io::Result<Vec<(u64, Vec<Note>)>> {
-        let mut found = Vec::new();
-        let is_wanted = |number: &str| block.is_none_or(|block| number.parse() == Ok(block.0));
-        for directory in entries(&self.directory)? {
-            if directory.name().strip_prefix("notes.").is_some_and(is_wanted) {
-                for file in entries(&directory.path)? {
-                    let Ok(writer) = u64::from_str_radix(file.name(), 16) else { continue };
-                    let bytes = unless_absent(std::fs::read(&file.path))?.unwrap_or_default();
-                    found.push((writer, self.parse(&bytes)));
-                }
-            }
-        }
-        Ok(found)
+        let read = |directories| crate::disk::read_logs(directories, entries, |path| std::fs::read(path));
+        let logs = match block {
+            Some(block) => read(vec![crate::disk::Entry::at(self.notes_directory(block))])?,
+            None => crate::parallel::read_once(&self.directory, || {
+                read(
+                    entries(&self.directory)?
+                        .into_iter()
+                        .filter(|it| it.name().starts_with("notes."))
+                        .collect(),
+                )
+            })?,
+        };
+        Ok(logs.iter().map(|(writer, bytes)| (*writer, self.parse(bytes))).collect())
     }
 
     /// Whether every record that the notes mention is still there.
@@ -241,7 +262,16 @@ mod tests {
             only_appends: true,
             is_unwritten: true,
             closes: u32::MAX,
+            client: Client(u32::MAX),
         };
+        let (most, digest) = (u64::MAX, Digest(u64::MAX));
+        let run = Run {
+            pending_bytes: most,
+            digest,
+            at_close: Some((most, digest)),
+            ..Run::empty(FileId(most), most)
+        };
+        assert_eq!(records.frame(&Note::Run(run)).len(), SLOT_BYTES);
         let frame = records.frame(&Note::Session(session));
         assert_eq!(frame.len(), SLOT_BYTES);
         assert_eq!(records.parse(&[&frame[..], &[0; SLOT_BYTES], &frame, &frame[..50]].concat()).len(), 2);

@@ -20,12 +20,18 @@
 mod baselines;
 mod gaps;
 mod handled;
+mod mapped;
 mod older;
 mod pin_times;
+mod standing;
+mod uses;
 
 pub use baselines::Baseline;
 pub use gaps::{Burst, Gap, RankLogs};
-pub use handled::Handled;
+pub use handled::{Handled, HandledNames};
+pub use mapped::{Fate, MappedInput};
+pub use standing::{Standing, Way};
+pub(crate) use uses::Use;
 
 use crate::codec::{decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
@@ -77,8 +83,19 @@ pub struct Read {
     pub is_foreign: bool,
     /// The job has made or changed what was found, since the cut. Such a note need not outlast a power cut.
     pub is_own: bool,
+    /// For an end or a span: the job had not changed the file yet in this epoch. For a mapping: no earlier epoch can have a pin of it.
+    pub is_unchanged: bool,
+    /// For a span: the process has opened each of its descriptors of the file at this very version.
+    pub is_as_opened: bool,
+    /// For an open: it is for writing too, so only a later note shows that the program reads.
+    pub may_write: bool,
     /// For a foreign file, or a source that the job had not put there: the directory in which `path` ended then.
     pub directory: Option<FileId>,
+    /// The job had left something else at that name.
+    pub is_disturbed: bool,
+    /// The name at which the way ended, unless that is the path's last.
+    pub end: Option<RawPath>,
+    pub way: Way,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +115,10 @@ pub enum Kept {
     Listing,
     /// A read or a question has found the end of an open file.
     End,
+    /// A read has found an open file with new bytes from `start` on, which are all that the hash is of. It has no number.
+    Span {
+        start: u64,
+    },
 }
 
 impl Read {
@@ -117,7 +138,13 @@ impl Read {
             context: 0,
             is_foreign: false,
             is_own: false,
+            is_unchanged: false,
+            is_as_opened: false,
+            may_write: false,
             directory: None,
+            is_disturbed: false,
+            end: None,
+            way: Way::default(),
         }
     }
 
@@ -135,7 +162,28 @@ impl Read {
     }
 
     pub fn take_hash(&mut self, file: BorrowedFd) -> io::Result<()> {
-        hash(file, self.size_bytes).map(|it| self.hash = Some(it))
+        hash(file, 0..self.size_bytes).map(|it| self.hash = Some(it))
+    }
+
+    fn span(&self) -> Range<u64> {
+        (if let Kept::Span { start } = self.kept { start } else { 0 })..self.size_bytes
+    }
+
+    pub fn take_hash_of_span(&mut self, file: BorrowedFd) -> io::Result<()> {
+        hash(file, self.span()).map(|it| self.hash = Some(it))
+    }
+
+    pub fn is_span_of(&self, file: BorrowedFd) -> io::Result<bool> {
+        Ok(Status::of(file)?.size_bytes() >= self.size_bytes && Some(hash(file, self.span())?) == self.hash)
+    }
+
+    fn is_use_of_bytes(&self) -> bool {
+        self.is_file() || matches!(self.kept, Kept::End | Kept::Span { .. })
+    }
+
+    /// Whether the note shows that the program reads the file's bytes.
+    pub fn is_reading(&self) -> bool {
+        (self.is_file() && !self.may_write) || matches!(self.kept, Kept::Span { .. })
     }
 
     pub fn take_copy(&mut self, file: BorrowedFd) -> io::Result<Vec<u8>> {
@@ -159,7 +207,7 @@ impl Read {
 
     /// Whether a hash proves that `file` begins with the bytes that were read.
     pub fn is_start_of(&self, file: BorrowedFd, journal: &Journal) -> io::Result<bool> {
-        self.known_hash(journal)?.map_or(Ok(false), |known| Ok(hash(file, self.size_bytes)? == known))
+        self.known_hash(journal)?.map_or(Ok(false), |known| Ok(hash(file, 0..self.size_bytes)? == known))
     }
 
     /// Whether `file` is the very file with all its old stamps, or has the same hash. Links and renames move the time of
@@ -200,10 +248,10 @@ impl Read {
     }
 }
 
-fn hash(file: BorrowedFd, size_bytes: u64) -> io::Result<u128> {
-    let (mut state, mut piece) = (Box::new(Xxh3::new()), vec![0; size_bytes.min(PIECE_BYTES) as usize]);
-    for start in (0..size_bytes).step_by(PIECE_BYTES as usize) {
-        let piece = &mut piece[..(size_bytes - start).min(PIECE_BYTES) as usize];
+fn hash(file: BorrowedFd, Range { start, end }: Range<u64>) -> io::Result<u128> {
+    let (mut state, mut piece) = (Box::new(Xxh3::new()), vec![0; (end - start).min(PIECE_BYTES) as usize]);
+    for start in (start..end).step_by(PIECE_BYTES as usize) {
+        let piece = &mut piece[..(end - start).min(PIECE_BYTES) as usize];
         disk::read_or_zeros(file, piece, start)?;
         state.update(piece);
     }
@@ -337,6 +385,7 @@ pub struct Own {
     names: BTreeSet<KeyHash>,
     /// The files that were under those names before.
     moved: BTreeSet<FileId>,
+    moved_directories: BTreeSet<FileId>,
     /// All that it has written, linked, renamed or given other attributes.
     recorded: BTreeSet<FileId>,
     /// Other people's files that came under a name which the job had emptied. A rollback does not put them back.
@@ -394,6 +443,9 @@ impl Own {
         own.names = past.all_names().map(|(name, _)| name_hash(&name)).collect();
         let file_in = |(_, entry)| if let record::Entry::File(file) = entry { Some(file) } else { None };
         own.moved = past.all_names().filter_map(file_in).collect();
+        let directory_in =
+            |(_, entry)| if let record::Entry::Directory(it) = entry { Some(it) } else { None };
+        own.moved_directories = past.all_names().filter_map(directory_in).collect();
         own.recorded = past.originals.keys().copied().collect();
         if !has_all_notes {
             own.go_by_reads(past)?;
@@ -475,7 +527,19 @@ impl Own {
         Self::before(journal, incarnation, Epoch(u64::MAX))
     }
 
-    /// Likewise, up to the cut for `epoch`.
+    /// The same as [`Self::has_written`] of that, with no look at the records.
+    pub fn has_written_so_far(journal: &Journal, incarnation: Incarnation, file: FileId) -> io::Result<bool> {
+        for records in journal.epochs_from(Epoch(0))?.iter().rev().filter(|it| it.incarnation == incarnation)
+        {
+            let mut notes = records.notes(None)?.into_iter().flat_map(|(_, notes)| notes);
+            if notes.any(|it| matches!(it, Note::Session(session) if session.file == file)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// As [`Self::so_far`], up to the cut for `epoch`.
     pub fn before(journal: &Journal, incarnation: Incarnation, epoch: Epoch) -> io::Result<Self> {
         let mut epochs = journal.epochs_from(Epoch(0))?;
         epochs.retain(|it| it.incarnation == incarnation && it.epoch < epoch);
@@ -497,6 +561,10 @@ impl Own {
     /// Whether `file` was under a name that the job has changed.
     pub fn has_moved_file(&self, file: FileId) -> bool {
         self.moved.contains(&file)
+    }
+
+    pub fn has_moved_directory(&self, directory: FileId) -> bool {
+        self.moved_directories.contains(&directory)
     }
 
     /// False also if somebody else has edited the file between that read and the job's first write.
@@ -530,6 +598,13 @@ fn was_taken(file: FileId, paths: &BTreeSet<RawPath>, vacated: &BTreeMap<RawPath
         && paths.iter().all(|path| Inode::open(path).is_ok_and(|it| it.is_none_or(|it| it.id != file)))
 }
 
+fn hold(directory: &Path, epoch: Epoch) -> io::Result<()> {
+    match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
+        true => disk::sync(directory),
+        false => Ok(()),
+    }
+}
+
 fn own_key() -> Key {
     Key::of_file(FileId(0), "own")
 }
@@ -544,8 +619,10 @@ fn name_hash(name: &Name) -> KeyHash {
 
 /// The entry of a directory that `path` leads to now.
 pub fn name_at(path: &Path) -> Option<Name> {
-    let directory = Inode::open(&path.parent()?.join(".")).ok()??;
-    Some(Name { directory: directory.id, name: path.file_name()?.into() })
+    let parent = path.parent()?.join(".");
+    let known = Status::glance_at(&parent).ok().and_then(|it| it.known_id());
+    let directory = known.or_else(|| Some(Inode::open(&parent).ok()??.id))?;
+    Some(Name { directory, name: path.file_name()?.into() })
 }
 
 /// The path may lead into another directory by now, so it comes last. The log has the directory of a symbolic link, and
@@ -689,7 +766,17 @@ impl Lost {
 
     /// Whether rollbacks have put `file` in the place of the one that was read.
     pub fn was_rebuilt_as(&self, file: FileId) -> io::Result<bool> {
-        Ok(self.journal.successor_of(self.records().last_rebuilt(self.entry.read.file)?)? == file)
+        Ok(self.present_id(self.entry.read.file)? == file)
+    }
+
+    /// Whether the stamps say that `file` has come to its name since this log was begun.
+    pub fn is_older_than(&self, file: &Inode, status: Status) -> io::Result<bool> {
+        Ok(self.journal.named_since_ns(file, status) >= Status::at(&self.log)?.born_ns().unwrap_or(0))
+    }
+
+    /// What rollbacks have put in the place of `file`, or else itself.
+    pub fn present_id(&self, file: FileId) -> io::Result<FileId> {
+        self.journal.successor_of(self.records().last_rebuilt(file)?)
     }
 
     /// Durably.
@@ -766,11 +853,7 @@ impl Lost {
 
     /// Keeps this log for as long as snapshot `epoch` may be restored.
     pub fn hold(&self, epoch: Epoch) -> io::Result<()> {
-        let directory = disk::parent(&self.log);
-        match is_first(rustix::fs::symlink("held", directory.join(format!("held.{epoch}"))))? {
-            true => disk::sync(directory),
-            false => Ok(()),
-        }
+        hold(disk::parent(&self.log), epoch)
     }
 
     /// A path at which the bytes can still be opened.
@@ -879,7 +962,7 @@ impl Journal {
     }
 
     /// The oldest loss first.
-    fn all_lost(&self) -> io::Result<Vec<Records>> {
+    pub(crate) fn all_lost(&self) -> io::Result<Vec<Records>> {
         let describe = |it: disk::Entry| {
             let (epoch, incarnation) = it.name().split_once('.')?;
             Some(self.lost_records(
@@ -941,11 +1024,10 @@ impl Journal {
         disk::sync_all(&changed, &mut Default::default())?;
         self.revise_findings(epochs, target)?;
         self.keep_gaps(epochs, target)?;
-        let gaps =
-            Vec::from_iter(self.all_lost()?.into_iter().filter(|it| it.baselines_directory().exists()));
-        let handled = if gaps.is_empty() { Handled::default() } else { Handled::of(self, epochs.to_vec())? };
+        let all = self.all_lost()?;
+        let handled = if all.is_empty() { Handled::default() } else { Handled::of(self, epochs.to_vec())? };
         // A commit may be removing an old one.
-        gaps.iter().try_for_each(|lost| unless_absent(handled.add_to(lost)).map(drop))
+        all.iter().try_for_each(|lost| unless_absent(handled.add_to(lost)).map(drop))
     }
 
     /// Removes the logs of lost work that had been redone by the snapshot of `floor`.
@@ -1102,7 +1184,7 @@ impl Journal {
         Ok(noted.and_then(|it| it.to_str()?.parse().ok()))
     }
 
-    /// The program has failed by itself. The user may mend an input, and a new command has to see that.
+    /// Only for a job with no commit, whose next command is a new run of the program and reads what is there.
     pub fn forget_reads(&self) -> io::Result<()> {
         let Some(held) = unless_absent(self.hold())? else { return Ok(()) };
         for records in held.all_epochs()? {

@@ -94,7 +94,7 @@ impl KeyHash {
 }
 
 impl Key {
-    const SHARDS: u64 = 32;
+    pub(crate) const SHARDS: u64 = 32;
 
     pub(crate) fn of_file(file: FileId, kind: impl std::fmt::Display) -> Self {
         Self { shard: (file.0 % Self::SHARDS) as u8, name: format!("{file}.{kind}") }

@@ -13,18 +13,19 @@
 //! ```
 
 use crate::codec::{damaged, decode, encode};
-use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
-use crate::identity::{FileId, Inode, Status, read_link};
+use crate::disk::{self, entries, is_first, unless_absent};
+use crate::identity::{FileId, Inode, Status};
 use crate::record::{Entry, Key, Name, Original, Record};
-use cutline_private::Anchor;
+use crate::way::Way;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
-use rustix::fs::CWD;
+use rustix::fd::BorrowedFd;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// The longest target that every file system allows a symbolic link. A longer record goes into a file.
 const INLINE_BYTES_MAX: usize = 1000;
@@ -35,6 +36,9 @@ pub struct Records {
     pub(crate) key: Secret,
     pub(crate) epoch: Epoch,
     pub(crate) incarnation: Incarnation,
+    pub(crate) way: Way,
+    /// See [`as_listed_now`](Self::as_listed_now).
+    pub(crate) listed: Option<Arc<[disk::Entry]>>,
 }
 
 impl Records {
@@ -44,6 +48,8 @@ impl Records {
             key: *key,
             epoch,
             incarnation,
+            way: Way::default(),
+            listed: None,
         }
     }
 
@@ -61,21 +67,24 @@ impl Records {
     /// On a file server each rank also makes its share of the directories, and the file for its notes if it has been a
     /// `writer`, while nobody is waiting for them. A client creates one name at a time in a directory.
     pub fn prepare(&self, rank: Rank, block: Block, writer: Option<u64>) -> io::Result<()> {
-        if unless_absent(Status::at(&self.marker()))?.is_none() {
-            open_or_create(&self.marker())?;
-        }
-        if Inode::open(&self.marker())?.is_some_and(|marker| marker.file_system.is_remote()) {
+        let marker = match Inode::open(&self.marker())? {
+            Some(marker) => marker,
+            None => Inode::new(self.way.open_or_create(&self.marker())?)?,
+        };
+        if marker.file_system.is_remote() {
+            let this = Self { way: Way::briefly_holding(disk::parent(&self.directory))?, ..self.clone() };
             let shard = self.shard(&Key::of_file(FileId(rank.0.into()), ""));
-            let directories = [&self.directory, &shard, &self.notes_directory(block)];
-            let made = directories.into_iter().try_for_each(|it| make_directory(it));
-            match made.and_then(|()| {
-                writer
-                    .map(|it| self.create_notes(block, it).and_then(|_| self.create_receipts(block, it)))
-                    .transpose()
-            }) {
+            let make = || {
+                if u64::from(rank.0) < Key::SHARDS {
+                    this.way.with_parents(&shard, 1, &|| this.way.make_directory(&shard))?;
+                }
+                let Some(writer) = writer else { return Ok(()) };
+                this.create_notes(block, writer).and_then(|_| this.create_receipts(block, writer)).map(drop)
+            };
+            match make() {
                 // They only save time, and the snapshot may be what makes room.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EDQUOT)) => {}
-                made => drop(made?),
+                made => made?,
             }
         }
         Ok(())
@@ -88,8 +97,8 @@ impl Records {
     /// Comes before a process's first record or claim.
     pub(crate) fn mark(&self) -> io::Result<()> {
         if !self.is_marked()? {
-            make_directory(&self.directory)?;
-            rustix::fs::ftruncate(open_or_create(&self.marker())?, 1)?;
+            self.way.make_directory(&self.directory)?;
+            rustix::fs::ftruncate(self.way.reopen(&self.marker())?, 1)?;
         }
         Ok(())
     }
@@ -97,6 +106,16 @@ impl Records {
     /// Whether some process has cut for this epoch, and may have changed a file since.
     pub fn is_marked(&self) -> io::Result<bool> {
         Ok(unless_absent(Status::fresh(&self.marker()))?.is_some_and(|marker| marker.size_bytes() > 0))
+    }
+
+    /// Says that a rank has given this epoch's snapshot up, having used a file that another had changed after its cut.
+    pub fn note_spoiled(&self) -> io::Result<()> {
+        self.create(&Key::of_file(FileId(0), "spoiled"), &()).map(drop)
+    }
+
+    /// Whether the files may never have been as this epoch's records say. Ask only when all ranks have cut.
+    pub fn is_spoiled(&self) -> io::Result<bool> {
+        Ok(self.read::<()>(&Key::of_file(FileId(0), "spoiled"))?.is_some())
     }
 
     pub(crate) fn shard(&self, key: &Key) -> PathBuf {
@@ -128,17 +147,10 @@ impl Records {
     pub(crate) fn create_with(
         &self,
         key: &Key,
-        create: impl Fn(&Path) -> rustix::io::Result<()>,
+        create: impl Fn(BorrowedFd, &Path) -> rustix::io::Result<()>,
     ) -> io::Result<bool> {
-        let create = || is_first(create(&Anchor::private(&self.path(key))?));
-        match create() {
-            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::EACCES)) => {
-                make_directory(&self.directory)?;
-                make_directory(&self.shard(key))?;
-                create()
-            }
-            result => result,
-        }
+        let path = self.path(key);
+        self.way.with_parents(&path, 2, &|| self.way.change(&path, |from, path| is_first(create(from, path))))
     }
 
     /// Stores `value` atomically, unless something is stored under `key` already. True if it was the first.
@@ -148,23 +160,27 @@ impl Records {
         let mut target = [b"=", &cobs::encode_vec(&bytes)[..]].concat();
         if target.len() > INLINE_BYTES_MAX {
             let name = format!("long.{:x}", random()?);
-            let file = open_or_create(&self.directory.join(&name))?;
+            let file = self.way.open_or_create(&self.directory.join(&name))?;
             disk::write_all_at(&file, &bytes, 0)?;
             rustix::fs::fsync(file)?;
             disk::sync(&self.directory)?;
             target = name.into_bytes();
         }
-        self.create_with(key, |path| rustix::fs::symlink(OsStr::from_bytes(&target), path))
+        self.create_with(key, |from, path| rustix::fs::symlinkat(OsStr::from_bytes(&target), from, path))
     }
 
     /// False if nothing was stored under `key`.
     pub(crate) fn remove(&self, key: &Key) -> io::Result<bool> {
-        let record = Anchor::private(&self.path(key));
-        Ok(unless_absent(record.and_then(|it| std::fs::remove_file(&*it)))?.is_some())
+        self.way.remove(&self.path(key))
     }
 
     /// Makes a network client forget that it once found nothing under `key`.
     pub(crate) fn refresh(&self, key: &Key) -> io::Result<()> {
+        // An epoch's directories are never made twice, so those above matter only if the shard seems to be missing.
+        let is_epoch = self.directory.file_name().is_some_and(|it| it.as_bytes().starts_with(b"epoch."));
+        if is_epoch && Status::fresh(&self.shard(key)).is_ok() {
+            return Ok(());
+        }
         let directories = [disk::parent(&self.directory), &self.directory, &self.shard(key)];
         directories.into_iter().try_for_each(|it| unless_absent(Status::fresh(it)).map(drop))
     }
@@ -174,7 +190,7 @@ impl Records {
     }
 
     fn read_at<T: DeserializeOwned>(&self, path: &Path, name: &str) -> io::Result<Option<T>> {
-        let target = match unless_absent(read_link(CWD, path)) {
+        let target = match unless_absent(self.way.read_link(path)) {
             // Another client of the file server has just removed it.
             Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle && is_passing(name) => None,
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Err(damaged(path.display())),
@@ -189,6 +205,8 @@ impl Records {
     }
 
     pub(crate) fn place(&self, name: &str) -> String {
+        // The one record that is renamed (see `taken::turns`).
+        let name = name.strip_suffix("changing").or(name.strip_suffix("left")).unwrap_or(name);
         format!("epoch.{}.{}/{name}", self.epoch, self.incarnation)
     }
 
@@ -204,31 +222,36 @@ impl Records {
     }
 
     /// Every record of the given [`Record::KINDS`], in no order.
-    pub(crate) fn all<T: DeserializeOwned>(&self, kinds: &[&str]) -> io::Result<Vec<T>> {
-        let mut records = Vec::new();
-        for entry in self.listing()? {
-            if entry.name().split('.').nth(1).is_some_and(|kind| kinds.contains(&kind)) {
-                records.extend(self.read_at::<T>(&entry.path, entry.name())?);
-            }
-        }
-        Ok(records)
-    }
-
-    /// What is in all the shards.
-    pub(crate) fn listing(&self) -> io::Result<Vec<disk::Entry>> {
-        let shards = entries(&self.directory)?.into_iter().filter(|entry| entry.name().len() == 2);
-        Ok(shards
-            .map(|shard| entries(&shard.path))
-            .collect::<io::Result<Vec<_>>>()?
+    pub(crate) fn all<T: DeserializeOwned + Send>(&self, kinds: &[&str]) -> io::Result<Vec<T>> {
+        let listing = self.listing()?;
+        let wanted =
+            listing.iter().filter(|it| it.name().split('.').nth(1).is_some_and(|kind| kinds.contains(&kind)));
+        Ok(crate::parallel::look(wanted, |it| self.read_at(&it.path, it.name()))?
             .into_iter()
             .flatten()
             .collect())
+    }
+
+    /// The same records, for which one listing serves from now on.
+    pub(crate) fn as_listed_now(&self) -> io::Result<Self> {
+        Ok(Self { listed: Some(self.listing()?), ..self.clone() })
+    }
+
+    /// What is in all the shards.
+    pub(crate) fn listing(&self) -> io::Result<Arc<[disk::Entry]>> {
+        if let Some(listed) = &self.listed {
+            return Ok(listed.clone());
+        }
+        let shards = entries(&self.directory)?.into_iter().filter(|entry| entry.name().len() == 2);
+        Ok(crate::parallel::look(shards, |it| entries(&it.path))?.into_iter().flatten().collect())
     }
 }
 
 /// Whether the job removes such records while it runs.
 fn is_passing(name: &str) -> bool {
-    [".left", ".changing", ".arriving", ".emptied", ".awaited"].iter().any(|kind| name.ends_with(kind))
+    [".left", ".changing", ".arriving", ".emptied", ".awaited", ".readback"]
+        .iter()
+        .any(|kind| name.ends_with(kind))
 }
 
 pub(crate) fn random() -> io::Result<u64> {

@@ -101,6 +101,12 @@ pub fn unpin(journal: &Path, path: &Path) -> io::Result<()> {
     }
 }
 
+/// The time of change that the file with the status `now` had before its last pins, whatever its name is by now.
+pub(crate) fn before_pins_ns(journal: &Path, now: Status) -> u64 {
+    let note = Note::read(&note_path(journal, now.inode().1)).filter(|it| it.holds_for(now, it.name));
+    note.map_or(now.changed_ns(), |it| it.shown_ns)
+}
+
 /// What to show for a file with this inode number and time of change. `open` is called only if a note may apply.
 pub fn shown_ns(
     journal: &Path,

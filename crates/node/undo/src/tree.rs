@@ -71,10 +71,11 @@ impl Tree {
                 grant_to_owner(&self.open(directory)?)?;
             }
             let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
-            for name in
-                BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten()))
-            {
-                let Some(occupant) = Occupant::at(&path.join(&**name))? else { continue };
+            let names =
+                BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten()));
+            let occupants = crate::parallel::look(&names, |name| Occupant::at(&path.join(&***name)))?;
+            for (name, occupant) in names.into_iter().zip(occupants) {
+                let Some(occupant) = occupant else { continue };
                 let name = Name { directory, name: name.clone() };
                 if past.locations.contains_key(&occupant.id) && !self.places.contains_key(&occupant.id) {
                     self.places.insert(occupant.id, Location::In(name.clone()));

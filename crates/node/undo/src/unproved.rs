@@ -10,16 +10,17 @@ use crate::disk::{
 };
 use crate::identity::{Inode, RawPath, Status, hash_path};
 use crate::journal::Journal;
+use crate::parallel::lock;
 use crate::receipts::{Account, Bytes, log};
 use cutline_private::Anchor;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
 const STEP_BYTES: u64 = 256 << 10;
@@ -47,8 +48,8 @@ struct Entry {
 pub(crate) struct Copier {
     journal: Journal,
     directory: PathBuf,
-    pub made: RefCell<BTreeSet<PathBuf>>,
-    unsynced: RefCell<BTreeSet<PathBuf>>,
+    pub made: Mutex<BTreeSet<PathBuf>>,
+    unsynced: Mutex<BTreeSet<PathBuf>>,
 }
 
 impl Copier {
@@ -58,12 +59,7 @@ impl Copier {
             Keeping::In(directory) => directory.clone(),
             Keeping::Nowhere => return None,
         };
-        Some(Self {
-            journal: journal.clone(),
-            directory,
-            made: RefCell::default(),
-            unsynced: RefCell::default(),
-        })
+        Some(Self { journal: journal.clone(), directory, made: Mutex::default(), unsynced: Mutex::default() })
     }
 
     /// Copies `parts` of the file at `path` into one file. It is named after its bytes, so another attempt makes no second.
@@ -102,14 +98,14 @@ impl Copier {
                 write_all_at(open_or_create(&at)?, &encode(&self.journal.key, "doubtful", &entry), 0)
             });
         }
-        self.unsynced.borrow_mut().extend(copy.ancestors().take(4).map(PathBuf::from));
-        self.made.borrow_mut().insert(copy);
+        lock(&self.unsynced).extend(copy.ancestors().take(4).map(PathBuf::from));
+        lock(&self.made).insert(copy);
         Ok(())
     }
 
     pub(crate) fn remove_all_but(&self, staying: BTreeSet<PathBuf>) -> io::Result<()> {
-        let made = self.made.replace(staying);
-        made.difference(&self.made.borrow()).try_for_each(|copy| remove(&[copy, &self.entry_path(copy)]))
+        let made = std::mem::replace(&mut *lock(&self.made), staying);
+        made.difference(&lock(&self.made)).try_for_each(|copy| remove(&[copy, &self.entry_path(copy)]))
     }
 
     fn entry_path(&self, copy: &Path) -> PathBuf {
@@ -117,7 +113,9 @@ impl Copier {
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
-        disk::sync_all(&self.unsynced.take(), &mut Default::default()).map_err(|it| self.explain(it))
+        // Locked throughout, since another thread may be about to destroy what it has just copied.
+        let mut unsynced = lock(&self.unsynced);
+        disk::sync_all(&std::mem::take(&mut unsynced), &mut Default::default()).map_err(|it| self.explain(it))
     }
 
     fn explain(&self, error: io::Error) -> io::Error {

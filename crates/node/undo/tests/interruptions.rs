@@ -47,8 +47,20 @@ impl Writer for Troubles {
         !self.has_lease_lapsed.load(SeqCst)
     }
 
-    fn keep(&self, file: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+    fn keep(&self, file: OwnedFd) -> io::Result<Box<dyn AsFd + Send + Sync>> {
         Ok(Box::new(Notes { file, full: File::create("/dev/full")?, troubles: self.clone() }))
+    }
+}
+
+/// Lets a test count steps in a `Cell`.
+struct OnOneThread<T>(T);
+
+// SAFETY: `roll_back` starts no thread.
+unsafe impl<T> Sync for OnOneThread<T> {}
+
+impl<T: Fn() -> R, R> OnOneThread<T> {
+    fn call(&self) -> R {
+        self.0()
     }
 }
 
@@ -102,7 +114,8 @@ impl Job {
     }
 
     fn roll_back(&self, incarnation: u64, may_go_on: impl Fn() -> bool) -> Result<(), RollbackError> {
-        let permit = || if may_go_on() { Ok(()) } else { Err(RollbackError::Superseded) };
+        let may_go_on = OnOneThread(may_go_on);
+        let permit = || if may_go_on.call() { Ok(()) } else { Err(RollbackError::Superseded) };
         roll_back(
             &self.journal,
             Epoch(0),
@@ -248,6 +261,17 @@ fn a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_des
     job.roll_back(3, || true).unwrap();
     let kept = fs::read_dir(job.journal.directory.join("doubtful")).unwrap();
     assert_eq!(Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path()).unwrap())), ["theirs\n"]);
+}
+
+/// B1027.
+#[test]
+fn lines_that_another_writer_adds_during_a_rollback_do_not_stop_the_next() {
+    let job = Job::new();
+    job.append(&mut job.recorder(0, &Troubles::default()), &"a step of the model\n".repeat(100), None);
+    job.roll_back(2, || job.open_log().write_all(b"theirs\n").is_ok()).unwrap();
+    let text = fs::read_to_string(job.work.join("log")).unwrap();
+    job.roll_back(3, || true).unwrap();
+    job.has_only_the_log(&text);
 }
 
 /// The job has found the log there or has begun it, and a power cut may have taken the notes that say that it is one.
@@ -559,4 +583,67 @@ fn nor_does_the_interrupted_removal_of_a_directory() {
             }
         }
     }
+}
+
+/// B4. The script comes at any step before the lost work's bytes have gone, or between two attempts.
+#[test]
+fn a_file_that_is_emptied_while_it_is_being_repaired_stops_the_run() {
+    use std::os::unix::fs::FileExt;
+    let works =
+        ["append", "append to nothing", "append beside another", "overwrite", "overwrite beside a reader"];
+    let mut missed = Vec::new();
+    for (work, later_steps) in works.into_iter().flat_map(|it| [0, 1, 1000].map(|by| (it, by))) {
+        for step in 0.. {
+            let mut job = Job::new();
+            job.journal = job.journal.stopping_if_taken(true);
+            let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("log"));
+            if work.starts_with("append") {
+                work.ends_with("nothing").then(|| fs::write(&path, "").unwrap());
+                job.append(&mut recorder, "x\n", None);
+                work.ends_with("another").then(|| job.open_log().write_all(b"theirs\n").unwrap());
+            } else {
+                fs::write(&path, vec![b'o'; (1 << 20) + 9]).unwrap();
+                let data = File::options().read(true).write(true).open(&path).unwrap();
+                let file = Inode::new(data.as_fd()).unwrap();
+                recorder.record_inode(&file, None).unwrap();
+                let _ = recorder.save_bytes(file.id, &(0..2 << 20), Reach::Exact, || Ok(&data)).unwrap();
+                recorder.begin_change(file.id, file.fd, false).unwrap();
+                let reader = || Ok(Box::new(data.as_fd()) as Box<dyn AsFd>);
+                let to = Changing {
+                    file: file.id,
+                    fd: file.fd,
+                    is_remote: false,
+                    is_only_thread: true,
+                    reader: &reader,
+                };
+                for at in [0, 1 << 20] {
+                    recorder.expect_write(to, at, &[b"x"], WriteKind::ByRank).unwrap();
+                    data.write_all_at(b"x", at).and_then(|()| recorder.note_made(to, at..at + 1)).unwrap();
+                }
+            }
+            drop(recorder);
+            let _reader =
+                work.ends_with("reader").then(|| File::open(&path).inspect(|it| it.lock().unwrap()));
+
+            let (count, is_taken) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let first = job.roll_back(2, || {
+                if count.replace(count.get() + 1) == step
+                    && fs::read(&path).is_ok_and(|it| it.contains(&b'x'))
+                {
+                    is_taken.set(fs::write(&path, "").is_ok());
+                }
+                count.get() <= step + later_steps
+            });
+            let second = job.roll_back(3, || true);
+            if !is_taken.get() {
+                assert!(step > 0 && second.is_ok(), "{work} {later_steps} {step}: {second:?}");
+            } else if first.is_ok() || !matches!(second, Err(RollbackError::Taken(_))) {
+                missed.push(format!("{work} {later_steps} {step}: {second:?}"));
+            }
+            if count.get() <= step {
+                break;
+            }
+        }
+    }
+    assert!(missed.is_empty(), "{missed:#?}");
 }

@@ -5,8 +5,8 @@
 //! - [`pointers`] finds out whether an address that the program gives can be used.
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
-//! - [`identity`] is the process id that the program keeps through restores.
-//! - work in the [`background`] takes short turns with the program.
+//! - [`identity`] has the process ids that the program keeps through restores, and [`unsavable`] why it cannot have one.
+//! - work in the [`background`] comes in doses, on all cores at once.
 //! - [`delays`] adds up for how long our code keeps the program's threads.
 //! - [`stack`] moves our code off a small signal stack.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
@@ -18,6 +18,7 @@ pub mod background;
 pub mod c_library;
 pub mod delays;
 pub mod detour;
+pub mod fd_owner;
 pub mod fence;
 mod heap;
 pub mod identity;
@@ -28,6 +29,9 @@ pub mod private;
 mod shield;
 pub mod stack;
 mod syscall;
+pub mod taken;
+pub mod unsavable;
+pub mod vfork;
 
 pub use heap::Heap;
 pub use origin::{Origin, is_system_file};
@@ -54,6 +58,8 @@ pub const SENDERS: std::ops::Range<usize> = (16 << 20)..(20 << 20);
 pub const SHARED_COPY_FD: i32 = 1003;
 /// The job's library, which a rank and all that it starts preload from [`LIBRARY_PATH`].
 pub const LIBRARY_FD: i32 = 1004;
+/// A socket on which any process of a rank can send to the one that leads it.
+pub const TREE_FD: i32 = 1005;
 /// This path stays in the image, and leads to the job's own library on any machine, wherever cutline is installed.
 pub const LIBRARY_PATH: &str = "/proc/self/fd/1004";
 /// The environment variable that holds the folder of a swapped-in MPI, and then the files that were found to fit it.

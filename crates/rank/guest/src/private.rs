@@ -41,6 +41,7 @@ pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
 /// The first thing to do in a restored process.
 pub fn begin_new_life() {
     crate::fence::forget_all();
+    crate::fd_owner::begin_new_life();
     with_registry(|registry| {
         registry.life += 1;
         registry.fds.clear();
@@ -49,7 +50,7 @@ pub fn begin_new_life() {
 }
 
 pub fn is_ours(fd: RawFd) -> bool {
-    [crate::AGENT_FD, crate::JOURNAL_FD, crate::LIBRARY_FD].contains(&fd)
+    [crate::AGENT_FD, crate::JOURNAL_FD, crate::LIBRARY_FD, crate::TREE_FD].contains(&fd)
         || (fd >= LOWEST_FD.load(Relaxed) && with_registry(|registry| registry.fds.contains(&fd)))
 }
 

@@ -3,13 +3,14 @@
 use crate::Machine;
 use crate::continuity::handlers;
 use crate::kernel::{call, change_signal_mask, give_up};
-use crate::memory::{Backings, Memory, Reserve, Writer, huge_pages_disabled};
+use crate::memory::{Backings, Memory, Writer, huge_pages_disabled};
 use crate::process::{Process, Timers};
 use crate::threads::bookmark::Life;
 use crate::threads::park::{self, ARRIVALS};
 use crate::threads::thread::Thread;
 use crate::threads::{self, Frozen};
 use cutline_restorer::{HOME, Header, MAGIC, VERSION};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -60,8 +61,14 @@ static MACHINE: Mutex<Option<Machine>> = Mutex::new(None);
 /// A rank that has never been cloned is refused after this many. One that has may have a commit, and never is.
 static CLONE_ATTEMPTS_LEFT: AtomicU32 = AtomicU32::new(3);
 
-pub(crate) fn install() {
-    *MACHINE.lock().unwrap() = Some(Machine::here());
+/// Comes before a process's first capture, behind a shield.
+pub fn note_machine() {
+    MACHINE.lock().unwrap().get_or_insert_with(Machine::here);
+}
+
+pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    let _machine = MACHINE.lock();
+    work()
 }
 
 /// Lies on the checkpointer's stack, and so in the image.
@@ -72,22 +79,25 @@ struct Notes {
 }
 
 impl Frozen {
-    /// Starts writing the process's image to `sink`, a pipe, as a stream of chunks: each a length (`u32`,
-    /// little-endian) and that many bytes, ended by a length of zero. Memory that has not changed gives the
-    /// same chunks as last time. Returns here, and once more in every process restored from the image,
-    /// where the ranges in `leave_out` are reserved and inaccessible. The clone takes the `reserve`.
+    /// Starts writing the process's image as chunks, into the ring that the other end of `sink` grants. That is a
+    /// [`cutline_ring::socket`]. Memory that has not changed gives the same chunks as last time. Returns here, and once
+    /// more in every process restored from the image, where the ranges in `leave_out` are reserved and inaccessible.
+    /// A thread that has other processors than `rank_processors` is bound again there.
     pub fn capture(
         &mut self,
         sink: BorrowedFd,
         leave_out: &[Range<usize>],
-        reserve: &mut Reserve,
+        rank_processors: CpuSet,
     ) -> Result<Captured, CaptureError> {
         let memory = Memory::note(leave_out);
         // Even after a failure, there may be fences.
         handlers::expect_faults().map_err(io::Error::from)?;
-        let (memory, timers) = (memory?, Timers::note()?);
+        let (memory, timers) = (memory?, Timers::note(self.is_by_program)?);
         threads::note_pending_signals()?;
         let notes = Notes { checkpointer: Thread::this(), process: Process::note()?, memory };
+        if self.is_by_program {
+            notes.checkpointer.note_pending_signals();
+        }
         let waking_stack = Vec::<u128>::with_capacity(WAKING_STACK_BYTES / 16);
         let header = Header {
             magic: MAGIC,
@@ -103,7 +113,7 @@ impl Frozen {
                 .attributes
                 .numa_policy,
         };
-        let plan = notes.memory.plan(header, sink, reserve)?;
+        let plan = notes.memory.plan(header, sink)?;
 
         let keepers_mask = change_signal_mask(libc::SIG_BLOCK, 0);
         let mut clone = Err(io::ErrorKind::Other.into());
@@ -115,17 +125,16 @@ impl Frozen {
                 CLONE_ATTEMPTS_LEFT.store(attempts_left.saturating_sub(1), SeqCst);
                 return Err(CaptureError::NoRoomToClone { is_hopeless: attempts_left <= 1 });
             }
-            let writer = notes.memory.into_writer(clone?);
-            // Only now can the clone write there without making copies.
-            *reserve = Reserve::default();
-            return Ok(Captured::Original(writer));
+            return Ok(Captured::Original(notes.memory.into_writer(clone?)));
         }
         plan.forget();
         notes.checkpointer.settle_in();
         change_signal_mask(libc::SIG_SETMASK, keepers_mask);
         // This includes the waking thread, whose stack is about to be freed.
         threads::await_all().unwrap_or_else(|error| give_up("count the threads", error));
-        park::parked().for_each(|thread| thread.bind_again(&notes.checkpointer));
+        let now = sched_getaffinity(None).unwrap_or_default();
+        park::parked().for_each(|thread| thread.bind_again(rank_processors, now));
+        self.is_by_program.then(|| notes.checkpointer.bind_again(rank_processors, now));
         self.stopped_timers = Some(timers);
         Ok(Captured::Restored(notes.memory.into_backings()))
     }
@@ -148,11 +157,11 @@ extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
     notes.process.put_back(vdso);
 
     ARRIVALS.store(0, SeqCst);
-    let main = park::parked().find(|thread| thread.is_main);
+    let threads = || park::parked().map(|thread| thread as &Thread).chain([&notes.checkpointer]);
+    let main = threads().find(|thread| thread.is_main);
     // SAFETY: each thread of the image is made exactly once. Without a main thread this one just ends.
     unsafe {
-        park::parked().filter(|thread| !thread.is_main).for_each(|thread| thread.respawn());
-        notes.checkpointer.respawn();
+        threads().filter(|thread| !thread.is_main).for_each(|thread| thread.respawn());
         match main {
             Some(main) => main.take_over(),
             None => loop {

@@ -16,13 +16,16 @@ mod process;
 mod rounding;
 mod threads;
 
-pub use capture::{CaptureError, Captured};
+pub use capture::{CaptureError, Captured, note_machine};
 pub use machine::{Lacking, Machine};
 pub use memory::{
-    Backings, Packing, Pressure, Reserve, WriteError, Writer, madvise, memory_limit_bytes, scratch,
+    Backings, Brake, Headroom, Packing, Preparation, Pressure, WriteError, Writer, find_sharing, madvise,
+    memory_limit_bytes, scratch, try_fault_events,
 };
+pub use process::retitle;
 pub use threads::{
-    FreezeError, Frozen, freeze, lease_stop, lease_timer, on_thread_restored, rseq, spawn_checkpointer,
+    FreezeError, Frozen, forbid_parking_in, freeze, lease_stop, lease_timer, on_summons, on_thread_restored,
+    rseq, spawn_checkpointer,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -31,20 +34,10 @@ pub enum InstallError {
     Kernel(std::io::Error),
 }
 
-/// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
-pub fn install_in_descendant() {
-    continuity::host_name::install();
-    cutline_guest::identity::inherit();
-    loader::thread_local_bytes();
-    process::vdso::install();
-    continuity::handlers::install_in_descendant();
-}
-
 /// Prepares this process for being saved. Call it once, while there is only one thread.
 pub fn install() -> Result<(), InstallError> {
     threads::install().map_err(InstallError::Kernel)?;
     process::vdso::install();
-    capture::install();
     loader::install();
     process::libraries::install();
     memory::install();

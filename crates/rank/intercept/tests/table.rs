@@ -1,9 +1,9 @@
-//! The table is whole, and `docs/system-calls.md` shows it. `REWRITE=1` renews the page.
+//! The table is whole, and `docs/reference/system-calls.md` shows it. `REWRITE=1` renews the page.
 
 use cutline_intercept::table::{Action, CALLS, Commands, Group, Row, Rule, Scope, look_up};
 use std::fmt::Write;
 
-const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/system-calls.md");
+const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/reference/system-calls.md");
 /// What comes before this line is written by hand.
 const MARK: &str = "<!-- The rest is generated from crates/rank/intercept/src/table: REWRITE=1 cargo test -p cutline-intercept -->\n";
 

@@ -4,17 +4,20 @@ use crate::cut::{Miss, Outcome, Program};
 use crate::load::LoadObserver;
 use crate::record::RecordPipe;
 use crate::streams::Streams;
+use crate::tree::{self, succession};
 use crate::wait_observer::WaitObserver;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
+use cutline_guest::fd_owner::OurThread;
 use cutline_guest::private::Fd;
-use cutline_guest::{delays, fence};
-use cutline_image::{Packing, Pressure, Writer, lease_stop};
+use cutline_guest::{background, delays, fence};
+use cutline_image::{Brake, Packing, Preparation, Pressure, Writer, lease_stop};
 use cutline_protocol::Epoch;
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 const RETRY_EVERY: Duration = Duration::from_millis(1);
@@ -24,7 +27,7 @@ const CUT_PATIENCE: Duration = Duration::from_secs(1);
 /// Among thousands of ranks on a busy file server, one is always in a call that takes a second. It could not use its
 /// peers' messages meanwhile anyway, and giving up would only add the next snapshot's work to the server's.
 const FILE_CALL_PATIENCE: Duration = Duration::from_secs(30);
-/// A program that runs one command after another was prepared between two of them, and can cut only after the next.
+/// A program whose commands cannot be saved was prepared between two of them, and can cut only after the next.
 /// This holds while it does not ask for messages, since until then it does not miss those that wait.
 const CHILD_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a rank may go on holding a descriptor that cannot be saved, before it is refused. The C library opens some
@@ -37,12 +40,9 @@ const UNSUPPORTED_ATTEMPTS_MIN: u32 = 100;
 /// How long a late peer may be kept from sending, before the snapshot gives way: half the pause that is promised.
 const THROTTLING_PATIENCE: Duration = Duration::from_millis(50);
 
-/// The newest epoch that the program has met in a shared file.
-static CUT_WANTED: AtomicU64 = AtomicU64::new(0);
-
 pub(crate) fn want_cut(epoch: Epoch) {
-    CUT_WANTED.fetch_max(epoch.0, SeqCst);
-    endpoint().wake_checkpointer();
+    files::tree_state().cut_wanted.fetch_max(epoch.0, SeqCst);
+    crate::wake_checkpointer();
 }
 
 /// The program has asked for a snapshot since the checkpointer last looked.
@@ -50,7 +50,7 @@ static SNAPSHOT_WANTED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn want_snapshot() {
     if !SNAPSHOT_WANTED.swap(true, SeqCst) {
-        endpoint().wake_checkpointer();
+        crate::wake_checkpointer();
     }
 }
 
@@ -58,6 +58,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
     static HANDOVER: Mutex<Option<(Epoch, Streams)>> = Mutex::new(None);
     *HANDOVER.lock().unwrap() = Some((epoch, streams));
     cutline_image::spawn_checkpointer(|| {
+        OurThread::Checkpointer.work();
         let (epoch, streams) = HANDOVER.lock().unwrap().take().expect("it was just put there");
         let mut checkpointer = Checkpointer {
             program: Program::new(streams),
@@ -70,6 +71,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
             throttling_since: None,
             connection: None,
             pressure: Pressure::None,
+            brake: Brake::default(),
             packing: None,
             waits: WaitObserver::default(),
             load: LoadObserver::default(),
@@ -95,6 +97,7 @@ struct Checkpointer {
     /// The connection that last cost a snapshot, as it was described, and when it first did.
     connection: Option<(String, Instant)>,
     pressure: Pressure,
+    brake: Brake,
     /// Only between snapshots.
     packing: Option<Packing>,
     waits: WaitObserver,
@@ -111,16 +114,16 @@ enum Step {
     /// Waiting for a moment at which a cut would be possible, such as the end of a child process.
     Preparing {
         image: Fd,
-        packing: Packing,
+        preparation: Preparation,
     },
     Prepared {
         image: Fd,
-        packing: Packing,
+        preparation: Preparation,
     },
     Cutting {
         image: Fd,
         since: Instant,
-        packing: Packing,
+        preparation: Preparation,
     },
     Recording {
         writer: Option<Writer>,
@@ -154,18 +157,22 @@ impl Checkpointer {
                     Step::Preparing { .. } | Step::Cutting { .. } | Step::Sealing { writer: None }
                 )
             });
-            let is_busy = fence::any_stands() || self.pressure > Pressure::None || self.packing.is_some();
+            let is_busy = fence::any_stands() || self.pressure >= Pressure::High || self.packing.is_some();
             let rest = if is_retrying || is_busy {
                 RETRY_EVERY
+            } else if self.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.writer().is_some()) {
+                Brake::rest()
             } else if self.snapshot.is_some() {
-                RETRY_EVERY * 5
+                background::until_next(background::PERIOD)
             } else if lease_stop::is_imposed() {
                 lease_stop::KEEP_EVERY
             } else {
                 REST
             };
             lease_stop::keep();
+            OurThread::Checkpointer.rest();
             endpoint().checkpointer_wait(agent::socket(), rest);
+            OurThread::Checkpointer.work();
             while let Some((order, descriptors)) = agent::poll() {
                 self.handle_order(order, descriptors);
             }
@@ -175,16 +182,21 @@ impl Checkpointer {
             self.waits.look(self.program.is_lingering());
             self.load.look(self.program.is_lingering());
             self.tend_channels();
-            self.want_cut(Epoch(CUT_WANTED.load(SeqCst)));
+            self.want_cut(Epoch(files::tree_state().cut_wanted.load(SeqCst)));
             fence::advance();
             if let Some(snapshot) = self.snapshot.take() {
                 let epoch = snapshot.epoch;
                 self.advance(snapshot).unwrap_or_else(|reason| self.fail(epoch, reason));
             }
             self.mind_memory();
+            self.program.slow(&self.brake);
             self.packing.take_if(|packing| self.snapshot.is_some() || packing.advance());
             if ending::has_finished() && !self.program.is_lingering() {
                 self.program.lay_to_rest();
+                if self.program.is_lingering() && !tree::is_root() {
+                    self.give_up("its program has just exited");
+                    succession::leave_heir(ending::exit_code());
+                }
                 self.tell_if_finished();
             }
         }
@@ -198,13 +210,29 @@ impl Checkpointer {
             ToRank::Cut(epoch) => self.want_cut(epoch),
             ToRank::Seal(epoch) => self.seal(epoch).unwrap_or_else(|reason| self.fail(epoch, reason)),
             ToRank::Hurry => {
-                if let Some(Step::Preparing { packing, .. }) = self.snapshot.as_mut().map(|it| &mut it.step) {
-                    packing.hurry();
+                if let Some(Step::Preparing { preparation, .. }) =
+                    self.snapshot.as_mut().map(|it| &mut it.step)
+                {
+                    preparation.hurry();
                 }
             }
             ToRank::Abandon(epoch) => self.close(epoch),
-            ToRank::Welcome(_) | ToRank::Run => {}
+            ToRank::Yield(claimant) if succession::must_yield(claimant) => {
+                self.give_up("another of its processes is starting MPI");
+                succession::step_down(claimant);
+                OurThread::Checkpointer.rest();
+                crate::stores::stand_in()
+            }
+            ToRank::Welcome(_) | ToRank::Run | ToRank::Yield(_) | ToRank::Processes(_) => {}
         }
+    }
+
+    /// Comes before another process takes the lead.
+    fn give_up(&mut self, reason: &str) {
+        if let Some(epoch) = self.snapshot.as_ref().map(|it| it.epoch) {
+            self.fail(epoch, reason.into());
+        }
+        self.packing = None;
     }
 
     fn prepare(&mut self, epoch: Epoch, descriptors: Vec<Fd>) -> Result<(), String> {
@@ -219,8 +247,11 @@ impl Checkpointer {
         files::prepare(epoch);
         self.unsupported_since = None;
         self.attempts = self.attempts.saturating_add(1);
-        self.snapshot =
-            Some(Snapshot { epoch, record, step: Step::Preparing { image, packing: Packing::before_cut() } });
+        self.snapshot = Some(Snapshot {
+            epoch,
+            record,
+            step: Step::Preparing { image, preparation: Preparation::begin() },
+        });
         Ok(())
     }
 
@@ -229,11 +260,11 @@ impl Checkpointer {
             return;
         }
         match self.snapshot.take_if(|snapshot| snapshot.epoch == epoch) {
-            Some(Snapshot { step: Step::Prepared { image, packing }, record, .. }) => {
+            Some(Snapshot { step: Step::Prepared { image, preparation }, record, .. }) => {
                 self.snapshot = Some(Snapshot {
                     epoch,
                     record,
-                    step: Step::Cutting { image, since: Instant::now(), packing },
+                    step: Step::Cutting { image, since: Instant::now(), preparation },
                 });
             }
             Some(cutting @ Snapshot { step: Step::Cutting { .. }, .. }) => self.snapshot = Some(cutting),
@@ -284,21 +315,25 @@ impl Checkpointer {
     fn advance(&mut self, Snapshot { epoch, mut record, step }: Snapshot) -> Result<(), String> {
         let is_flushed = record.flush().map_err(|error| error.to_string())?;
         let step = match step {
-            Step::Preparing { image, mut packing } => {
-                if packing.advance() && files::hold().is_ok() {
+            Step::Preparing { image, mut preparation } => {
+                let is_ready = preparation
+                    .advance(image.as_fd())
+                    .map_err(|error| format!("it got no room for its image: {error}"))?;
+                if is_ready && self.program.tree.is_ready(epoch) && files::hold().is_ok() {
                     // A long search is better made now than while other ranks have cut.
                     files::find_names();
                     agent::tell(&FromRank::Prepared(epoch));
-                    Step::Prepared { image, packing }
+                    Step::Prepared { image, preparation }
                 } else {
-                    Step::Preparing { image, packing }
+                    Step::Preparing { image, preparation }
                 }
             }
-            Step::Cutting { image, since, mut packing } => {
+            Step::Cutting { image, since, preparation } => {
                 let wait = self.waits.before_cut(self.program.is_lingering());
-                match self.program.cut(epoch, &image, &mut packing.reserve) {
+                match self.program.cut(epoch, &image) {
                     Ok(Outcome::Taken(writer, facts)) => {
                         (self.epoch, self.has_been_cut) = (epoch, true);
+                        self.brake = preparation.into_brake();
                         agent::tell(&FromRank::Cut(epoch, CutFacts { wait, ..facts }));
                         Step::Recording { writer: Some(writer) }
                     }
@@ -311,20 +346,20 @@ impl Checkpointer {
                         return Ok(());
                     }
                     Err(Miss::Busy(_)) if since.elapsed() < CUT_PATIENCE => {
-                        Step::Cutting { image, since, packing }
+                        Step::Cutting { image, since, preparation }
                     }
-                    Err(Miss::HasChild) if since.elapsed() < self.child_patience() => {
-                        Step::Cutting { image, since, packing }
+                    Err(Miss::Obstacle(_)) if since.elapsed() < self.child_patience() => {
+                        Step::Cutting { image, since, preparation }
                     }
-                    Err(Miss::HasChild) => return Err(files::Busy::Child.to_string()),
+                    Err(Miss::Obstacle(reason)) => return Err(reason),
                     Err(Miss::InFileCall) if since.elapsed() < FILE_CALL_PATIENCE => {
-                        Step::Cutting { image, since, packing }
+                        Step::Cutting { image, since, preparation }
                     }
                     Err(Miss::InFileCall) => return Err(files::Busy::Operation.to_string()),
                     Err(Miss::UnsupportedDescriptor(_) | Miss::Connection(_))
                         if self.may_yet_be_closed(epoch) =>
                     {
-                        Step::Cutting { image, since, packing }
+                        Step::Cutting { image, since, preparation }
                     }
                     Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => return Err(reason),
                     Err(
@@ -344,7 +379,7 @@ impl Checkpointer {
                 Step::Sealing { writer }
             }
             Step::Sealing { writer } => match still_writing(writer)? {
-                None if is_flushed => {
+                None if is_flushed && self.program.tree.have_all_written()? => {
                     self.mind_memory();
                     agent::tell(&FromRank::Sealed(epoch, delays::end()));
                     self.packing = Some(Packing::after_snapshot());
@@ -364,7 +399,8 @@ impl Checkpointer {
 
     fn may_yet_be_closed(&mut self, epoch: Epoch) -> bool {
         // A file operation that waits for this very cut goes on after a second, and only then can its thread close anything.
-        let patience = UNSUPPORTED_PATIENCE * if CUT_WANTED.load(SeqCst) >= epoch.0 { 3 } else { 1 };
+        let patience =
+            UNSUPPORTED_PATIENCE * if files::tree_state().cut_wanted.load(SeqCst) >= epoch.0 { 3 } else { 1 };
         let (since, attempts) = self.unsupported_since.get_or_insert_with(|| (Instant::now(), 0));
         *attempts += 1;
         since.elapsed() < patience || *attempts < UNSUPPORTED_ATTEMPTS_MIN
@@ -378,14 +414,11 @@ impl Checkpointer {
     }
 
     fn mind_memory(&mut self) {
-        if let Some(
-            Step::Preparing { packing, .. } | Step::Prepared { packing, .. } | Step::Cutting { packing, .. },
-        ) = self.snapshot.as_mut().map(|it| &mut it.step)
-        {
-            packing.mind_memory();
-        }
         let writer = self.snapshot.as_ref().and_then(|snapshot| snapshot.step.writer());
         self.pressure = writer.map_or(Pressure::None, Writer::pressure);
+        if writer.is_none() {
+            self.brake = Brake::default();
+        }
         if let Some(held) = self.program.heed(self.pressure) {
             agent::tell(&FromRank::Held(self.epoch, held.as_micros() as u64));
         }
@@ -401,6 +434,7 @@ impl Checkpointer {
         self.snapshot.take_if(|snapshot| snapshot.epoch <= epoch);
         if self.snapshot.is_none() {
             (_, self.program.missed) = (delays::end(), Duration::ZERO);
+            self.program.tree.abandon();
         }
         self.mind_memory();
         self.epoch = self.epoch.max(epoch);
@@ -411,8 +445,10 @@ impl Checkpointer {
     }
 
     fn tell_if_finished(&self) {
-        if self.program.is_lingering() {
-            agent::tell(&FromRank::Finished);
+        match self.program.is_lingering() {
+            true if tree::is_root() => agent::tell(&FromRank::Finished),
+            true => tree::tell(cutline_protocol::processes::TreeNews::LeaderFinished),
+            false => {}
         }
     }
 }

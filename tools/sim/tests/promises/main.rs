@@ -16,4 +16,5 @@ mod requests;
 mod restore;
 mod scale;
 mod seeds;
+mod signals;
 mod stalls;

@@ -1,7 +1,7 @@
 //! A command's request is granted or visibly void, whatever else is asked for or lost meanwhile.
 
 use cutline_protocol::{Interval, Step, Then};
-use cutline_sim::{Group, Setup, secs};
+use cutline_sim::{Group, Part, Setup, secs};
 
 fn job_without_snapshots() -> Group {
     let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
@@ -44,4 +44,36 @@ fn a_node_that_a_drain_would_not_use_is_not_shown_as_a_spare() {
     group.pass(secs(1));
     assert_eq!(group.spare(), failing);
     assert!(!group.desired_state_on(group.worker()).unwrap().has_spare());
+}
+
+#[test]
+fn a_drain_leaves_the_job_running_while_the_only_spare_is_slow() {
+    let mut group = Setup { steps: 30_000, ..Setup::of(3, 1) }.running();
+    let (worker, spare) = (group.worker(), group.spare());
+    group.slow_down(spare, Part::Disk, 10);
+    group.pass(secs(20));
+    group.user_request(worker, Then::Drain(worker.to_string()));
+    group.pass(secs(20));
+    assert_eq!(group.rollbacks(), 0);
+    group.add_machine();
+    group.next_restore();
+    group.next_commit();
+    assert!(!group.hosts().contains(&worker));
+    assert_eq!(group.rollbacks(), 1);
+}
+
+#[test]
+fn a_drain_leaves_the_job_running_until_a_spare_has_the_right_processor() {
+    let mut group = Setup::of(3, 0).running();
+    let worker = group.worker();
+    group.add_older_machine();
+    group.pass(secs(2));
+    group.user_request(worker, Then::Drain(worker.to_string()));
+    group.next_warning(&format!("{worker} keeps its ranks"));
+    group.next_commit();
+    assert_eq!(group.rollbacks(), 0);
+    group.add_machine();
+    group.next_restore();
+    assert!(!group.hosts().contains(&worker));
+    group.finish();
 }

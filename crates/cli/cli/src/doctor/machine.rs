@@ -4,7 +4,6 @@ use super::Finding;
 use crate::nfs::Nfs4Mount;
 use crate::units;
 use rustix::process::{Resource, getrlimit};
-use std::io::Read;
 use std::path::Path;
 
 /// The last commit and the next, each of this machine and of a partner.
@@ -13,7 +12,7 @@ const DISK_PER_STATE_BYTE: u64 = 4;
 const MEMORY_PER_STATE_BYTE: u64 = 2;
 const OPEN_FILES_MIN: u64 = 4096;
 const OLDEST_LINUX: [u32; 2] = [4, 18];
-/// See docs/supported.md.
+/// See docs/reference/supported.md.
 const NEWEST_GLIBC_TRIED: [u32; 2] = [2, 42];
 
 pub(super) fn check(folder: &Path, state_bytes: u64) -> Vec<Finding> {
@@ -37,22 +36,7 @@ pub(super) fn program(path: &Path) -> Finding {
         Err(flaw) => (None, Some(flaw)),
     };
     Finding::new("program", format!("{}{}", path.display(), mpi.unwrap_or_default()))
-        .warns_if(
-            is_wrapper_without_exec(path),
-            "if this script starts the MPI program, it must do so with `exec`, as in `exec ./model \"$@\"`",
-        )
         .fails_if(flaw.is_some(), flaw.map_or(String::new(), |flaw| flaw.to_string()))
-}
-
-/// Only a guess, since what a script does shows when it runs.
-fn is_wrapper_without_exec(path: &Path) -> bool {
-    const SCRIPT_BYTES_MAX: u64 = 1 << 20;
-    let read = |file: std::fs::File| std::io::read_to_string(file.take(SCRIPT_BYTES_MAX));
-    let text = std::fs::File::open(path).and_then(read).unwrap_or_default();
-    let is_shell = |line: &str| line.starts_with("#!") && line.split(' ').any(|word| word.ends_with("sh"));
-    let mut code =
-        text.lines().filter(|line| !line.trim_start().starts_with('#')).flat_map(str::split_whitespace);
-    text.lines().next().is_some_and(is_shell) && !code.any(|word| word == "exec")
 }
 
 /// As `[2, 28]` of "2.28", or `[4, 18]` of "4.18.0-553.el8".
@@ -171,6 +155,11 @@ fn memory(state_bytes: u64) -> Finding {
     )
     .warns_if(
         total_bytes < needed_bytes,
-        format!("a snapshot may need {} in all; use more machines", units::bytes(needed_bytes)),
+        format!(
+            "a snapshot is cheap with {} in all. With less, a program that rewrites its state waits for the disk: \
+             up to {:.0} s for each snapshot at 1 GB/s; use more machines",
+            units::bytes(needed_bytes),
+            (needed_bytes.saturating_sub(total_bytes).min(state_bytes) as f64 / 1e9).ceil()
+        ),
     )
 }

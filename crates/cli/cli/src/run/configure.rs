@@ -1,11 +1,11 @@
 //! From the command line to the configuration that every node of the job is given.
 
 use super::programs;
-use crate::arguments::{DEFAULT_DIR, IfTaken, LedgerKind, Output, Run};
+use crate::arguments::{DEFAULT_DIR, IfTaken, LedgerKind, Links, Output, Run};
 use anyhow::{Context, ensure};
 use cutline_agent::binding::Topology;
 use cutline_agent::output::{OutputMode, RankFiles};
-use cutline_agent::{Archive, Config, Layout, LedgerChoice, Program};
+use cutline_agent::{Archive, Config, Layout, LedgerChoice, Program, proxy};
 use cutline_protocol::{Interval, Settings, Shape};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -85,6 +85,12 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
     );
     super::volatile::check(&layout.0, run.allow_memory_store)?;
     cutline_agent::runtime::own().context("cannot load cutline's own files")?;
+    ensure!(
+        run.links != Links::Direct || run.fabric == proxy::FabricChoice::Tcp,
+        "direct links are always TCP; leave out --links direct or --fabric {}",
+        run.fabric
+    );
+    let has_fabric = !is_for_hosts && proxy::check_fabric(&run.fabric, Ipv4Addr::LOCALHOST.into())?;
     let kept_files = match &run.files.kept_files {
         Some(place) => std::path::absolute(place)?,
         None => cutline_agent::kept_files::default_place(
@@ -137,7 +143,16 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         excluded_paths: run.files.exclude.clone(),
         ip: Ipv4Addr::LOCALHOST.into(),
         ports: run.ports.unwrap_or_default(),
+        links: match run.links {
+            Links::Auto => proxy::Links::Auto,
+            Links::Direct => proxy::Links::Direct,
+            Links::Mixed => proxy::Links::Mixed,
+            Links::Proxy => proxy::Links::Proxy,
+        },
+        fabric: run.fabric.clone(),
+        has_fabric,
         local_printer: None,
+        local_shared_copy: None,
         is_fresh: run.fresh,
         ended: Vec::new(),
         earlier_end: Default::default(),
@@ -147,7 +162,6 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         input_file: find_file("/proc/self/fd/0"),
         output_file: find_file("/proc/self/fd/1"),
         binding,
-        do_signals_reach_ranks: false,
         are_ranks_slurm_tasks: run.local_nodes.is_none() && std::env::var_os("SLURM_JOB_ID").is_some(),
         ignored_variables: run.ignore_env.clone(),
         rank_files: rank_files.map(|directory| RankFiles { directory, ranks }),

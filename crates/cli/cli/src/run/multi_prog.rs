@@ -30,7 +30,7 @@ struct Run {
 
 fn parse(text: &str, ranks: u32) -> anyhow::Result<Vec<Run>> {
     let mut ranges: Vec<(RangeInclusive<u32>, Vec<String>)> = Vec::new();
-    for line in text.replace("\\\n", " ").lines() {
+    for line in text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace("\\\n", " ").lines() {
         let words = shlex::split(line).with_context(|| format!("a quote is not closed in `{line}`"))?;
         let Some((list, words)) = words.split_first() else { continue };
         ensure!(!words.is_empty(), "`{line}` names no program");
@@ -73,5 +73,12 @@ mod tests {
         assert!(reason("0-4 a").contains("in a job of 4 ranks"));
         assert!(reason("0-3").contains("names no program"));
         assert!(reason("* a 'b").contains("not closed"));
+    }
+
+    #[test]
+    fn a_file_that_was_saved_on_windows_reads_like_a_clean_one() {
+        let clean = "0 ./ocean \\\n 200\n* ./atmosphere\n";
+        let saved = format!("\u{feff}{}", clean.replace('\n', "\r\n"));
+        assert_eq!(parse(&saved, 4).unwrap(), parse(clean, 4).unwrap());
     }
 }

@@ -7,10 +7,11 @@ use super::configure;
 use crate::arguments::Run;
 use crate::{exit, handover, runtime};
 use anyhow::{Context, ensure};
-use cutline_agent::signals::Forwarded;
 use cutline_protocol::Ending;
+use cutline_protocol::signals::Recipients;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, IsTerminal, PipeReader, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -88,7 +89,10 @@ pub(super) fn run(mut run: Run, nodes: u32) -> anyhow::Result<i32> {
     }
     // SAFETY: between `fork` and `exec` this makes one system call.
     unsafe { srun.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?)) };
-    runtime::block_on(attend(srun, messages, token, run.rank_timeout))?
+    // Not through `srun`, which would signal the ranks before anything is noted.
+    let archive = run.archive.as_ref().context("a job on several nodes of an allocation needs --archive")?;
+    let step = attend(srun, messages, token, run.rank_timeout);
+    runtime::block_on(super::signals::forward_during(archive, Recipients::All, step))?
 }
 
 async fn attend(
@@ -97,7 +101,7 @@ async fn attend(
     token: String,
     patience: Duration,
 ) -> anyhow::Result<i32> {
-    let (mut interrupt, mut forwarded) = (signal(SignalKind::interrupt())?, Forwarded::listen()?);
+    let mut interrupt = signal(SignalKind::interrupt())?;
     let (mut usr1, mut term) = (signal(SignalKind::user_defined1())?, signal(SignalKind::terminate())?);
     let mut srun = (tokio::process::Command::from(srun).spawn())
         .context("cannot run srun, which starts the job on the allocation's nodes; put it on PATH")?;
@@ -124,7 +128,6 @@ async fn attend(
                 asked_for = Some(exit::INTERRUPTED);
                 tell(Signal::INT);
             }
-            signal = forwarded.next() => tell(signal),
             _ = ticks.tick() => {
                 // `srun` waits for ever for a node that hangs. But it may also be holding lines for a slow reader.
                 if !verdicts.iter().any(|it| it.is_the_jobs) || is_output_held_up() {
@@ -163,6 +166,7 @@ fn is_output_held_up() -> bool {
 
 fn pass_on_messages(messages: PipeReader, token: &str, verdicts: &mpsc::UnboundedSender<Verdict>) {
     let (mut messages, mut line) = (BufReader::new(messages), Vec::new());
+    let mut notices = HashSet::new();
     while let Ok(1..) = messages.read_until(b'\n', &mut line) {
         if let Some((start, verdict)) = find_verdict(&line, token) {
             line.truncate(start);
@@ -170,12 +174,20 @@ fn pass_on_messages(messages: PipeReader, token: &str, verdicts: &mpsc::Unbounde
                 return;
             }
         }
-        if line == NEEDLESS_NOTICE {
+        if line == NEEDLESS_NOTICE || is_repeated_notice(&line, &mut notices) {
             line.clear();
         }
         // The exit code matters more than whether anybody still listens.
         let _ = std::io::stderr().write_all(&std::mem::take(&mut line));
     }
+}
+
+/// Every node ends with the same notices, and one of each is enough. Any other line may be the job's own.
+fn is_repeated_notice(line: &[u8], seen: &mut HashSet<String>) -> bool {
+    let notice = str::from_utf8(line).ok().and_then(|it| it.strip_prefix("cutline: ")?.strip_suffix('\n'));
+    notice
+        .filter(|it| *it == Ending::Suspended.to_string() || it.ends_with(cutline_agent::kept_files::NOTICE))
+        .is_some_and(|it| !seen.insert(it.to_owned()))
 }
 
 /// It may follow a line of the job's that has no end.
@@ -196,6 +208,19 @@ fn conclude(verdicts: &[Verdict]) -> Option<i32> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_nodes_last_notices_are_passed_on_once_and_other_lines_each_time() {
+        let kept = |place| format!("cutline: {place} {}\n", cutline_agent::kept_files::NOTICE);
+        let mut seen = HashSet::new();
+        let mut twice = |line: &str| [(); 2].map(|()| is_repeated_notice(line.as_bytes(), &mut seen));
+        for notice in [format!("cutline: {}\n", Ending::Suspended), kept("/a"), kept("/b")] {
+            assert_eq!(twice(&notice), [false, true]);
+        }
+        for line in ["step 1\n", "cutline: lost n0\n"] {
+            assert_eq!(twice(line), [false, false]);
+        }
+    }
 
     #[test]
     fn the_exit_code_is_the_jobs_whatever_single_nodes_have_returned() {

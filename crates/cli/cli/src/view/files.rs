@@ -15,10 +15,7 @@ use std::time::{Duration, Instant};
 const ENDING_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
-    let (job, dir) = (Job::find_here(about)?, about.dir.display());
-    if job.is_from_archive {
-        bail!("{dir} is the job's archive; give the --dir of its `cutline run` on one of its machines");
-    }
+    let (job, dir) = (Job::find_here(about)?.require_node_directory(about)?, about.dir.display());
     // After the job's end, its nodes take a moment to write the list.
     let deadline = Instant::now() + ENDING_PATIENCE;
     while job.record.exit_code == Some(0)

@@ -35,12 +35,14 @@ impl Agent {
     }
 
     /// Gets the pieces of this node's blocks that no node holds.
-    pub(super) fn unarchive(&self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+    pub(super) fn unarchive(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        self.unarchiving.clear();
         let Some(commit) = &desired_state.record.commit else { return };
         for block in self.blocks(desired_state) {
             let piece = &commit.pieces[block.0 as usize];
             if piece.holders.is_empty() {
                 let name = PieceName { snapshot: commit.snapshot, block };
+                self.unarchiving.push((name, piece.digest));
                 work(Task::Unarchive(self.facts.incarnation, (name, piece.digest)));
             }
         }

@@ -3,6 +3,7 @@
 mod fetches;
 mod keeping;
 
+use crate::signals::{Note, Recipients};
 use crate::tree::ReportPriority;
 use crate::{Action, Block, BlockNews, BlockReport, BlockState, DesiredState, Direction, Epoch, NodeReport};
 use crate::{
@@ -24,10 +25,14 @@ pub(crate) struct Agent {
     fetches: Fetches,
     keep: Option<Keep>,
     archiving: Option<Stamp>,
+    /// The pieces that this incarnation takes from the archive.
+    unarchiving: Vec<(crate::PieceName, crate::Digest)>,
     witnessing: Option<Vec<String>>,
     /// The newest of [`crate::Orders::printed`].
     printed: Epoch,
     prints_rest: bool,
+    /// The id of the last signal that this node has dealt with.
+    last_signal: Option<u64>,
     /// This incarnation's ranks have been told to stop, because the node is cut off.
     is_abandoned: bool,
     is_leaving: bool,
@@ -57,6 +62,7 @@ impl Agent {
             user_requests: Vec::new(),
             archived: None,
             noted: None,
+            noted_signal: None,
         };
         Self {
             facts: Arc::new(facts),
@@ -65,9 +71,11 @@ impl Agent {
             fetches: Fetches::default(),
             keep: None,
             archiving: None,
+            unarchiving: Vec::new(),
             witnessing: None,
             printed: Epoch(0),
             prints_rest: false,
+            last_signal: None,
             is_hurried: false,
             is_abandoned: false,
             is_leaving: false,
@@ -84,6 +92,7 @@ impl Agent {
         }
         let facts = Arc::make_mut(&mut self.facts);
         let current = facts.incarnation;
+        let lacks_archived = self.unarchiving.iter().any(|piece| !facts.holdings.contains(piece));
         match report {
             Report::Stopped(of) if of == current => facts.progress = facts.progress.max(Progress::Stopped),
             Report::Rewound(of) if of == current => facts.progress = facts.progress.max(Progress::Rewound),
@@ -97,7 +106,9 @@ impl Agent {
                 facts.run_failure.get_or_insert(run_failure);
                 return ReportPriority::AtOnce;
             }
-            Report::NotUnarchived(of, run_failure) if of == current && self.begun == Stage::Fetch => {
+            Report::NotUnarchived(of, run_failure)
+                if of == current && self.begun.may_fetch() && lacks_archived =>
+            {
                 return self.handle_report(Report::RunFailure(of, run_failure));
             }
             // The piece has come from a peer meanwhile, or is no longer needed.
@@ -140,6 +151,10 @@ impl Agent {
                 return ReportPriority::WithNextHeartbeat;
             }
             Report::Noted(outcome) => facts.noted = Some(outcome),
+            Report::NotedSignal(id) => {
+                facts.noted_signal = Some(id);
+                return ReportPriority::AtOnce;
+            }
             Report::Left => facts.progress = Progress::Left,
         }
         ReportPriority::WhenSettled
@@ -181,6 +196,7 @@ impl Agent {
             if desired_state.orders.prints_rest && !std::mem::replace(&mut self.prints_rest, true) {
                 work(Task::Direct(Direction::PrintRest));
             }
+            self.pass_on_signals(desired_state, &mut work);
             self.advance_snapshot(desired_state.orders.snapshot, &mut work);
             if desired_state.orders.is_urgent && !std::mem::replace(&mut self.is_hurried, true) {
                 work(Task::Direct(Direction::Hurry));
@@ -213,8 +229,7 @@ impl Agent {
                 .all(|block| block.saving.as_ref().is_some_and(|(of, saving)| *of == epoch && done(saving)))
         };
         match (desired_state.orders.stage, desired_state.orders.snapshot) {
-            (Stage::Wait, _) => facts.progress >= Progress::Stopped,
-            (Stage::Fetch, _) => facts.progress >= Progress::Stopped && has_fetched,
+            (Stage::Wait | Stage::Fetch, _) => facts.progress >= Progress::Stopped,
             (Stage::Rewind, _) => {
                 facts.progress >= Progress::Rewound || self.blocks(desired_state).next().is_none()
             }
@@ -234,6 +249,7 @@ impl Agent {
             Report::Holdings(holdings) => self.facts.has_listed_holdings && *holdings == self.facts.holdings,
             Report::UserRequest(user_request) => self.facts.user_requests.contains(user_request),
             Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
+            Report::NotedSignal(id) => self.facts.noted_signal == Some(*id),
             Report::Rates(rates) => rates.resemble(&self.facts.rates),
             _ => false,
         }
@@ -276,15 +292,17 @@ impl Agent {
         if stage <= self.begun {
             return;
         }
-        self.begun = stage;
+        // A host that has stopped already may never hear of the first stage.
+        if std::mem::replace(&mut self.begun, stage) < Stage::Fetch && stage.may_fetch() {
+            self.unarchive(desired_state, work);
+        }
         if stage == Stage::Run && !self.facts.has_seen_job_run {
             Arc::make_mut(&mut self.facts).has_seen_job_run = true;
         }
         // The coordinator orders a stage only after every host has reported the one before.
         let Some(first) = self.blocks(desired_state).next() else { return };
         match stage {
-            Stage::Wait => {}
-            Stage::Fetch => self.unarchive(desired_state, work),
+            Stage::Wait | Stage::Fetch => {}
             Stage::Rewind => {
                 let (snapshot, precedent) = (record.restore_point(), record.history.precedent());
                 work(Task::Rewind { incarnation, snapshot, shared: first.0 == 0, precedent })
@@ -325,11 +343,32 @@ impl Agent {
                         is_printed,
                         is_new_command: !self.facts.has_seen_job_run,
                         is_new_command_everywhere: record.is_new_command,
+                        given_up_before: record.retreats.given_up_before,
                     };
                     work(Task::Load(launch, record.first_inputs.get(&block).cloned()));
                 }
             }
             Stage::Run => work(Task::Direct(Direction::Run)),
+        }
+    }
+
+    /// A note is dropped only after a commit that has its signal, so no host can miss one.
+    fn pass_on_signals(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        if self.begun != Stage::Run {
+            return;
+        }
+        let notes = &desired_state.record.signals.0;
+        let done = notes.iter().rposition(|it| Some(it.signal.id) == self.last_signal).map_or(0, |it| it + 1);
+        for Note { signal, .. } in notes[done..].iter().take_while(|note| note.is_released) {
+            self.last_signal = Some(signal.id);
+            let is_for_me = match &signal.to {
+                Recipients::All => true,
+                Recipients::On(name) => *name == self.facts.member.name,
+                Recipients::Nobody => false,
+            };
+            if is_for_me && signal.incarnation == Some(self.facts.incarnation) {
+                work(Task::Direct(Direction::Signal(signal.number)));
+            }
         }
     }
 

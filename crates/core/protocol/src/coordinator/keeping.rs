@@ -59,6 +59,7 @@ impl Coordinator {
                 self.retreat(now, snapshot, format!("the job goes back to snapshot {snapshot}"));
                 // The user may have mended what `--step-back` could not.
                 (self.record.retreats.asked, self.record.retreats.cured_at_ms) = (snapshot, 0);
+                self.record.give_up_lost_work();
             }
             Err(shortage) => self.refuse(now, since, shortage),
         }

@@ -45,10 +45,13 @@ impl Coordinator {
         (record.is_suspended, record.is_refused) = (false, false);
         if roster.is_none() {
             // Only a job that the user asked to retry gets this far with an exit code.
-            record.exit_code = None;
+            let has_failed = record.exit_code.take().is_some();
             record.archive = settings.has_archive.then(|| record.archive.take().unwrap_or_default());
             claim_again(&mut record, &settings, me);
             skip_used_incarnations(&mut record, &settings);
+            if has_failed {
+                record.give_up_lost_work();
+            }
             if settings.retry {
                 record.setbacks = Default::default();
             }
@@ -77,6 +80,7 @@ impl Coordinator {
             doubt: None,
             exit_heartbeat: None,
             restore_at: now,
+            signal_held_since: None,
             waited_to_stop: Default::default(),
             shutdowns: Default::default(),
             hindrance_named_until: now,
@@ -203,6 +207,7 @@ fn first_record(
         is_refused: false,
         setbacks: Default::default(),
         stalls: Default::default(),
+        signals: Default::default(),
         slow_nodes: Vec::new(),
         exit_code: None,
         left_files: Default::default(),

@@ -44,6 +44,20 @@ struct Entry {
     is_given_up: bool,
 }
 
+impl Entry {
+    fn new(now: Time) -> Self {
+        Self {
+            status: None,
+            heard_at: now,
+            avoided_until: now,
+            failed_at: None,
+            is_drained: false,
+            is_left_out: false,
+            is_given_up: false,
+        }
+    }
+}
+
 impl Members {
     pub(super) fn inherit(
         now: Time,
@@ -59,20 +73,7 @@ impl Members {
         if let Some(place) = place_of(&kept, predecessor).filter(|_| predecessor != me) {
             events.push(Event::NodeLost { node: kept.swap_remove(place).name });
         }
-        let entries = kept.iter().map(|member| {
-            (
-                member.life,
-                Entry {
-                    status: None,
-                    heard_at: now,
-                    avoided_until: now,
-                    failed_at: None,
-                    is_drained: false,
-                    is_left_out: false,
-                    is_given_up: false,
-                },
-            )
-        });
+        let entries = kept.iter().map(|member| (member.life, Entry::new(now)));
         Self {
             me,
             entries: entries.collect(),
@@ -168,9 +169,9 @@ impl Members {
         self.entries.get_mut(&life)?.failed_at.replace(now)
     }
 
-    /// Avoids it for good.
-    pub(super) fn drain(&mut self, life: AgentInstance) {
-        self.entries.entry(life).and_modify(|entry| entry.is_drained = true);
+    /// Avoids it for good, and returns whether that is new.
+    pub(super) fn drain(&mut self, life: AgentInstance) -> bool {
+        self.entries.get_mut(&life).is_some_and(|entry| !std::mem::replace(&mut entry.is_drained, true))
     }
 
     /// Gives it no ranks for as long as this life of it lasts, even if the job has to wait.
@@ -328,18 +329,7 @@ impl Members {
             self.remove(now, earlier, events);
         }
         events.push(node_up(member));
-        self.entries.insert(
-            member.life,
-            Entry {
-                status: None,
-                heard_at: now,
-                avoided_until: now,
-                failed_at: None,
-                is_drained: false,
-                is_left_out: false,
-                is_given_up: false,
-            },
-        );
+        self.entries.insert(member.life, Entry::new(now));
         let place = if member.life == self.me { 0 } else { self.roster.len() };
         Arc::make_mut(&mut self.roster).insert(place, member.clone());
         self.changed_at = now;

@@ -24,6 +24,7 @@ mod redundancy;
 mod restore;
 mod schedule;
 mod shutdowns;
+mod signals;
 mod slowness;
 mod snapshot;
 mod stalls;
@@ -91,6 +92,8 @@ pub(crate) struct Coordinator {
     exit_heartbeat: Option<Stamp>,
     /// After transient errors, no restore begins before this.
     restore_at: Time,
+    /// Since when a signal has waited for its note in the archive.
+    signal_held_since: Option<Time>,
     /// How long a suspension has waited for a snapshot that was not being written.
     waited_to_stop: Duration,
     /// The nodes that are being shut down, and since when.
@@ -284,6 +287,10 @@ impl Coordinator {
         self.copies.review(now, &self.members, &mut self.events);
         self.record.commit.iter_mut().for_each(|commit| commit.announced = true);
         self.tend_shutdowns(now);
+        self.tend_signals(now);
+        if self.ending.is_some() && !self.record.signals.are_released() {
+            return;
+        }
         self.tend_ranks(now, dead);
         self.hurry_suspension(now, now - self.reviewed_at);
         self.tend_snapshot(now);

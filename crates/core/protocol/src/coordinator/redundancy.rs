@@ -17,7 +17,7 @@ impl Coordinator {
         let spread = Spread::new(&self.settings, &self.members);
         let mut planner = Planner::new(now, &self.record, &self.members, spread, &mut self.copies);
         planner.drop_finished(&drafts);
-        if self.phase.stage() == Stage::Fetch {
+        if self.phase.stage().may_fetch() {
             planner.bring_pieces_to_hosts();
         }
         // Until everybody has reported, a missing copy may only be a late report.

@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use super::phase::Phase;
-use crate::{AgentInstance, Ending, Host, Rank, RunFailure, Stage, Stamp, Time};
+use crate::{AgentInstance, Ending, Host, Rank, RunFailure, Stamp, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ impl Coordinator {
                 self.members.avoid(life, now + AVOIDANCE);
                 self.warn(format!("{reason}; moving its ranks"));
                 self.fence(now, reason);
-            } else if self.phase.stage() != Stage::Fetch && now >= self.hindrance_named_until {
+            } else if !self.phase.stage().may_fetch() && now >= self.hindrance_named_until {
                 self.hindrance_named_until = now + AVOIDANCE;
                 self.warn(format!("{reason}, and there is no spare to move its ranks to"));
             }
@@ -55,7 +55,7 @@ impl Coordinator {
     /// the rest of the group is well.
     fn find_hindrance(&self, now: Time) -> Option<(AgentInstance, String)> {
         let hosts = || self.record.hosts.iter().filter_map(|host| self.host_facts(host));
-        if self.phase.stage() == Stage::Fetch {
+        if self.phase.stage().may_fetch() {
             let full = hosts().find(|facts| self.copies.cannot_store_own_piece(facts.member.life))?;
             return Some((full.member.life, format!("{} cannot store its snapshot", full.member.name)));
         }

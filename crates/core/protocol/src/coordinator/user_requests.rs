@@ -1,8 +1,8 @@
 //! What users have asked for on any node: a snapshot, a suspension, or the draining of a machine.
 
-use super::Coordinator;
+use super::{Coordinator, placement};
 use crate::time::SILENCE;
-use crate::{Ending, Then, Time, UserRequest};
+use crate::{AgentInstance, Ending, Then, Time, UserRequest};
 use std::time::Duration;
 
 /// How long a job that is to stop waits for a last snapshot, not counting the time in which one is being written.
@@ -10,13 +10,16 @@ const LAST_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Coordinator {
     pub(super) fn is_snapshot_wished(&self) -> bool {
-        self.user_requests().any(|user_request| user_request.after >= self.record.restore_point())
+        self.user_requests()
+            .filter(|it| !matches!(it.then, Then::Signal(_)))
+            .any(|user_request| user_request.after >= self.record.restore_point())
             || self.does_move_await_commit()
     }
 
     pub(super) fn is_snapshot_urgent(&self) -> bool {
-        let is_leaving =
-            |user_request: &&UserRequest| !matches!(user_request.then, Then::Continue | Then::Prune);
+        let is_leaving = |user_request: &&UserRequest| {
+            !matches!(user_request.then, Then::Continue | Then::Prune | Then::Signal(_))
+        };
         self.user_requests()
             .filter(is_leaving)
             .any(|user_request| user_request.after >= self.record.restore_point())
@@ -69,7 +72,7 @@ impl Coordinator {
             self.user_requests().filter(|user_request| user_request.after < self.record.restore_point());
         for then in Vec::from_iter(ripe.map(|user_request| user_request.then.clone())) {
             match then {
-                Then::Continue => {}
+                Then::Continue | Then::Signal(_) => {}
                 Then::Vouch => {
                     self.record.stalls.vouched =
                         self.record.stalls.vouched.max(self.record.oldest_restore_point())
@@ -84,12 +87,24 @@ impl Coordinator {
                 Then::Drain(name) => {
                     let host = self.record.hosts.iter().find(|host| host.name == name);
                     if let Some(life) = host.map(|host| host.life).filter(|_| self.has_idle_node(now)) {
-                        self.members.drain(life);
-                        return self.fence(now, format!("{name} is being drained"));
+                        let is_new = self.members.drain(life);
+                        if self.would_restore_vacate(now, life) {
+                            return self.fence(now, format!("{name} is being drained"));
+                        } else if is_new {
+                            self.warn(format!(
+                                "{name} keeps its ranks until a spare is fit to take them; add a healthy one like it"
+                            ));
+                        }
                     }
                 }
             }
         }
+    }
+
+    /// A restore prefers a drained node to a spare that is slow, hangs, or lacks processor features.
+    fn would_restore_vacate(&self, now: Time, life: AgentInstance) -> bool {
+        placement::plan(now, &self.settings, &self.record, &self.members, None)
+            .is_ok_and(|hosts| hosts.iter().all(|host| host.life != life))
     }
 
     fn suspensions(&self) -> impl Iterator<Item = &UserRequest> {
@@ -99,7 +114,7 @@ impl Coordinator {
         })
     }
 
-    fn user_requests(&self) -> impl Iterator<Item = &UserRequest> {
+    pub(super) fn user_requests(&self) -> impl Iterator<Item = &UserRequest> {
         self.members.all_facts().flat_map(|facts| &facts.user_requests)
     }
 }

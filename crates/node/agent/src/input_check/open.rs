@@ -6,11 +6,11 @@
 
 use super::fingerprint::{Fingerprint, Hashing, SMALL_BYTES, open};
 use super::hashes::{self, Urgency};
-use cutline_files::{FileId, FileManager, InputPin, OpenFile, OpenFor, RawPath};
+use cutline_files::{FileId, FileManager, InputPin, MappedInput, OpenFile, OpenFor, RawPath};
 use cutline_protocol::{Block, Epoch, FileVersion, RunFailure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -44,9 +44,17 @@ struct OpenInput {
     fingerprint: Fingerprint,
     /// The image has the bytes of a private mapping, and relies on the file only if it is the very same.
     is_only_mapped: bool,
+    /// The lost work may have seen any later version through a mapping, so its hash does not suffice.
+    mapped: Option<MappedInput>,
     /// Its name was taken away before it could be looked at. A rank that had not cut yet may have written to it first.
     had_lost_its_name: bool,
     pin: Option<InputPin>,
+}
+
+/// A library that was being loaded at a cut looks like data by its mappings, also after a restore from that cut.
+fn is_elf(path: &Path) -> bool {
+    let mut magic = [0; 4];
+    open(path).and_then(|mut it| it.read_exact(&mut magic)).is_ok() && magic == *b"\x7fELF"
 }
 
 impl OpenInputs {
@@ -60,22 +68,33 @@ impl OpenInputs {
         deadline: Instant,
         is_worth_hashing: impl Fn(&Path, FileVersion) -> bool,
     ) -> io::Result<Self> {
-        let mut files = BTreeMap::new();
+        let (mut files, mut is_data) = (BTreeMap::new(), BTreeMap::new());
         for OpenFile { path, file, version, purpose } in file_manager.open_inputs(block, epoch)? {
             files.entry(RawPath::from(&path)).or_insert((file, version, true)).2 &=
-                purpose == OpenFor::PrivateMapping;
+                matches!(purpose, OpenFor::PrivateMapping | OpenFor::Code);
+            if matches!(purpose, OpenFor::PrivateMapping | OpenFor::SharedMapping) {
+                is_data.entry(file).or_insert_with(|| !is_elf(path.as_ref()));
+            }
         }
         let large = files.values().filter(|it| it.1.bytes > SMALL_BYTES).map(|it| it.0).collect();
         let lately_changed = file_manager.changed_since(Epoch(0), &large)?;
         let describe = |(name, (id, version, is_only_mapped)): (RawPath, (FileId, FileVersion, bool))| {
             let (path, is_very_file) = (&*name, |now: &Fingerprint| now.version.id == version.id);
             // First, because a new link counts as touching the file.
-            let pins_now = !is_only_mapped && version.bytes <= SMALL_BYTES;
-            let pin = pins_now.then(|| file_manager.pin_input(path, id, epoch, false)).flatten();
+            let (pins_now, is_mapped) =
+                (!is_only_mapped && version.bytes <= SMALL_BYTES, is_data.get(&id) == Some(&true));
+            let pin = pins_now.then(|| file_manager.pin_input(path, id, epoch, is_mapped)).flatten();
+            let mapped = (is_data.contains_key(&id) || is_only_mapped)
+                .then(|| MappedInput::at(path, (id, version.modified_ns as u64), !is_mapped, pin.is_some()));
             // If it has been written since this block's cut, then a restored rank is to find it as it is now.
             let now = Fingerprint::at(path).filter(is_very_file);
             lately_changed.contains(&id).then(|| hashes::forget(version));
             now.inspect(|now| hashes::follow_pin(file_manager, path, *now));
+            let is_new =
+                |it: Fingerprint| it.version.bytes <= SMALL_BYTES && hashes::latest(it.version).is_none();
+            if lately_changed.contains(&id) || now.is_some_and(is_new) {
+                hashes::evict_pages(path);
+            }
             let fingerprint = now.map_or(version.into(), |now| match now.version.bytes <= SMALL_BYTES {
                 true if Instant::now() < deadline => hashes::take_anew(path, now).unwrap_or(now),
                 false if !is_worth_hashing(path, now.version) => now,
@@ -83,7 +102,7 @@ impl OpenInputs {
                 _ => hashes::complete_or_request(path, now, Urgency::InUse),
             });
             let mut input =
-                OpenInput { id, fingerprint, is_only_mapped, had_lost_its_name: now.is_none(), pin };
+                OpenInput { id, fingerprint, is_only_mapped, mapped, had_lost_its_name: now.is_none(), pin };
             hashes::latest(fingerprint.version).inspect(|_| input.pin_large(file_manager, path, epoch));
             (name, input)
         };
@@ -129,9 +148,13 @@ impl OpenInputs {
         }
     }
 
-    /// Also those that may have been written between the rank's look and the loss of their names.
+    /// Also those that are mapped, or may have been written between the rank's look and the loss of their names.
     fn unhashed(&self) -> impl Iterator<Item = (&Path, Option<FileId>)> {
-        let unhashed = self.0.iter().filter(|(_, it)| it.fingerprint.hash.is_none() || it.had_lost_its_name);
+        let unhashed = self.0.iter().filter(|(_, it)| {
+            it.fingerprint.hash.is_none()
+                || it.had_lost_its_name
+                || it.mapped.is_some_and(MappedInput::is_data)
+        });
         unhashed.map(|(path, input)| (&**path, Some(input.id)))
     }
 
@@ -148,8 +171,16 @@ impl OpenInputs {
         (block, epoch): (Block, Epoch),
         locate: impl Fn(&Path) -> Option<PathBuf>,
     ) -> io::Result<Option<Changed>> {
-        let mut changed = None;
+        let (mut changed, mut doubted) = (None, None);
         for (path, input) in self.0.iter().filter_map(|(path, it)| Some((locate(path)?, it))) {
+            if input.mapped.map_or(Ok(false), |it| file_manager.may_have_shown_edit(&path, it, epoch))? {
+                let reason = format!(
+                    "the job had {} mapped at the snapshot, and that file has grown, or been changed or touched since, so \
+                     the lost work may have seen other bytes there; add --resume if it has not, or start anew with --fresh",
+                    path.display()
+                );
+                doubted = Some(Changed { reason, is_another_file: false });
+            }
             let now = match open(&path) {
                 Ok(file) => Fingerprint::of(&file),
                 Err(error)
@@ -199,7 +230,8 @@ impl OpenInputs {
                 }
                 Some(_) if is_very_file => "has been edited since",
                 Some(_) if is_in_doubt => {
-                    "has been replaced since, and has no hash to compare (if it is a true copy, name it with --exclude)"
+                    "has been replaced since, and has no hash to compare (if it is a true copy that the job does not write, \
+                     name it with --exclude)"
                 }
                 Some(_) => "has been replaced since",
             };
@@ -218,7 +250,7 @@ impl OpenInputs {
                 changed.get_or_insert(Changed { reason, is_another_file: false });
             }
         }
-        Ok(changed)
+        Ok(changed.or(doubted))
     }
 }
 

@@ -2,25 +2,24 @@
 
 use super::pipe::{Widening, ranks_per_machine};
 use super::process::{LaunchResources, Process};
-use super::saving::{FILES_PART, StreamOffsets, part_name};
+use super::saving::{FILES_PART, StreamOffsets, member_parts, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
 use crate::failure;
 use crate::input_check::{self, InputRecord};
 use crate::output::{Log, Stream};
 use crate::worker::JobContext;
+use cutline_protocol::processes::Tree;
 use cutline_protocol::{
     BlockNews, InputCheck, Launch, Rank, Report, RunFailure, describe_changed_inputs, is_io_failure,
 };
-use cutline_restorer::{SHARED_COPY_BYTES, SHARED_COPY_NAME};
 use cutline_store::PartReader;
-use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
-use rustix::process::{Resource, getrlimit};
 use std::error::Error;
 use std::io::{self, BufRead, Read, Write};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -31,6 +30,8 @@ struct RankResources {
     journal: OwnedFd,
     temporary_directory: Option<PathBuf>,
     snapshot: Option<(PartReader, PartReader)>,
+    tree: Tree,
+    members: Vec<PartReader>,
 }
 
 /// Adds each process as it is made, so that the caller can end them even if a later one fails.
@@ -48,19 +49,22 @@ pub(super) async fn load(
             &*error,
         )
     };
-    let (record, inputs) = (inputs, inputs.clone());
+    let (record, inputs, listener) = (inputs, inputs.clone(), inbox.clone());
     let gathering = tokio::task::spawn_blocking(move || {
         crate::room::wait_for(
             &for_thread,
             |error: &Failure| &**error,
-            || gather(&for_thread, launch, &inputs),
+            || gather(&for_thread, launch, &inputs, &listener),
         )
         .inspect_err(|_| for_thread.storage.report_holdings())
     });
     let all_rank_resources = gathering.await.expect("a panic ends the process").map_err(failed)?;
 
-    let shared_copy =
-        launch.piece.map(|_| shared_copy()).transpose().map_err(|error| failed(error.into()))?;
+    let shared_copy = launch
+        .piece
+        .map(|_| crate::shared_copy::for_block(config))
+        .transpose()
+        .map_err(|error| failed(error.into()))?;
     for (rank, rank_resources) in config.settings.shape.ranks_of(launch.block).zip(all_rank_resources) {
         let start = || {
             let input = Input {
@@ -79,6 +83,10 @@ pub(super) async fn load(
                     .snapshot
                     .map(|(image, record)| io::Result::Ok((pour(image)?, pour(record)?)))
                     .transpose()?,
+                tree: (
+                    rank_resources.tree,
+                    rank_resources.members.into_iter().map(pour).collect::<io::Result<_>>()?,
+                ),
                 shared_copy: shared_copy.as_ref().map(OwnedFd::try_clone).transpose()?,
             };
             Process::spawn(config, rank, launch_resources, processes.len(), inbox)
@@ -106,32 +114,29 @@ fn bind(job_context: &JobContext, rank: Rank) -> Option<Arc<crate::binding::Proc
     processors
 }
 
-/// An empty file in memory, which the restorers fill. A limit on the size of files holds for it too.
-fn shared_copy() -> io::Result<OwnedFd> {
-    let limit_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
-    let copy = memfd_create(SHARED_COPY_NAME, MemfdFlags::CLOEXEC)?;
-    ftruncate(&copy, limit_bytes.min(SHARED_COPY_BYTES as u64))?;
-    Ok(copy)
-}
-
 fn gather(
-    job_context: &JobContext,
+    job_context: &Arc<JobContext>,
     launch: Launch,
     inputs: &InputRecord,
+    inbox: &Inbox,
 ) -> Result<Vec<RankResources>, Failure> {
     let config = &job_context.site.config;
     let part = |name: &str| {
-        launch.piece.map(|(piece, digest)| job_context.storage.store.read(piece, digest, name)).transpose()
+        let (context, inbox) = (job_context.clone(), inbox.clone());
+        let is_wanted = move || !context.is_stopping.load(SeqCst) && !inbox.0.is_closed();
+        launch
+            .piece
+            .map(|piece| job_context.storage.store.read_as_it_arrives(piece, name, is_wanted))
+            .transpose()
     };
     match launch.piece.zip(part(FILES_PART)?) {
         Some(((piece, _), files)) => job_context.file_manager.load(launch.block, piece.snapshot, files)?,
         None => job_context.file_manager.begin(launch.block)?,
     }
-    if launch.is_new_command && !config.accepts_changed_inputs {
-        match launch.piece.map(|(piece, _)| piece.snapshot) {
-            None => job_context.file_manager.note_begun_anew(launch.block),
-            from if from == config.settings.from => job_context.file_manager.note_gone_back(launch.block),
-            Some(_) => {}
+    if !config.accepts_changed_inputs {
+        job_context.file_manager.note_given_up(launch.block, launch.given_up_before);
+        if launch.is_new_command && launch.piece.is_none() {
+            job_context.file_manager.note_begun_anew(launch.block);
         }
     }
     match part(input_check::PART)? {
@@ -168,7 +173,10 @@ fn gather(
             }
             Ok::<_, Failure>(Arc::new(log))
         };
+        let members = member_parts(rank, &bookmark.tree).filter_map(|name| part(&name).transpose());
         Ok(RankResources {
+            members: members.collect::<Result<_, _>>()?,
+            tree: bookmark.tree.clone(),
             logs: [log(Stream::Out)?, log(Stream::Err)?],
             input_bytes: bookmark.input_bytes,
             journal: job_context.file_manager.attach(rank, launch.block, launch.incarnation, launch.epoch)?,
@@ -228,7 +236,9 @@ mod fuzz {
     #[test]
     fn bookmark_and_log() {
         let folder = cutline_fuzz::scratch_folder();
-        let bookmark = postcard::to_stdvec(&StreamOffsets { input_bytes: 3, printed_bytes: [8, 0] }).unwrap();
+        let bookmark =
+            postcard::to_stdvec(&StreamOffsets { input_bytes: 3, printed_bytes: [8, 0], tree: Tree::new() })
+                .unwrap();
         cutline_fuzz::check("bookmark_and_log", &[[&bookmark[..], b"day 1\nday 2\n"].concat()], |bytes| {
             let Ok((bookmark, saved)) = postcard::take_from_bytes::<StreamOffsets>(bytes) else {
                 return false;

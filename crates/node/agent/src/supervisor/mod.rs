@@ -2,6 +2,7 @@
 
 mod children;
 mod finishing;
+mod forking;
 mod gauge;
 mod loading;
 mod pipe;
@@ -9,30 +10,28 @@ mod process;
 mod saving;
 mod socket;
 mod streams;
-mod throttle;
+mod tree;
 
 pub(crate) use process::withhold_inherited_descriptors;
 
 use crate::input_check::InputRecord;
 use crate::output::{Log, OutputMode};
 use crate::worker::JobContext;
-use children::RankProcess;
 use cutline_protocol::rank::{FromRank, ToRank, Welcome};
 use cutline_protocol::wait::RankWait;
 use cutline_protocol::{
     BlockNews, BlockState, Direction, Epoch, Launch, Rank, Report, RunFailure, Saving, Step,
 };
-use cutline_protocol::{Interval, SnapshotStats, Then, UserRequest, Waiting};
+use cutline_protocol::{SnapshotStats, Then, UserRequest};
 use finishing::Finishing;
 use gauge::{Gauge, Reading};
 use process::Process;
 use saving::Saver;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -54,9 +53,8 @@ enum News {
     /// The ranks have exited, and no snapshot will need their processes any more.
     EndRanks,
     Dismissed,
-    Signal(rustix::process::Signal),
     /// From the rank at this index in the block.
-    Said(usize, FromRank),
+    Said(usize, FromRank, Vec<OwnedFd>),
     Exited(usize, ExitStatus),
     Saving(Epoch, Saving),
     RunFailure(RunFailure),
@@ -152,11 +150,13 @@ impl SupervisorTask {
                     }
                     self.report_once_printed(snapshot)
                 }
-                News::Overdue(epoch) => self.report_children_in_the_way(epoch),
-                News::Tick => self.read_gauge(),
+                News::Overdue(epoch) => self.report_obstacle(epoch),
+                News::Tick => {
+                    self.check_leaders();
+                    self.read_gauge()
+                }
                 News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
-                News::Signal(signal) => self.processes.iter().for_each(|process| process.signal(signal)),
-                News::Said(index, message) => self.handle_message(index, message),
+                News::Said(index, message, descriptors) => self.handle_message(index, message, descriptors),
                 News::Exited(index, status) => self.handle_exit(index, status),
                 News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
                     let figures = SnapshotStats { toll: self.gauge.handle_saved(self.reading()), ..figures };
@@ -167,6 +167,7 @@ impl SupervisorTask {
             }
             while self.tasks.try_join_next().is_some() {}
         }
+        crate::scheduler::end_snapshot();
         self.tasks.abort_all();
         self.saver = None;
         self.processes.iter_mut().for_each(Process::kill);
@@ -180,7 +181,7 @@ impl SupervisorTask {
         match direction {
             Direction::Run => {
                 self.tell_all(&ToRank::Run);
-                self.forward_signals();
+                crate::scheduler::start_counting();
                 self.announce_offsets();
                 self.gauge = Gauge::start(self.processes.len() as u32, self.reading());
                 self.read_gauge_later();
@@ -214,42 +215,29 @@ impl SupervisorTask {
                 self.tell_all(&ToRank::Seal(epoch));
             }
             Direction::Hurry => {
-                if let Some(saver) = &mut self.saver {
-                    saver.hurry();
+                crate::scheduler::stop_pacing();
+                if self.saver.is_some() {
                     self.tell_all(&ToRank::Hurry);
                 }
             }
             Direction::Close(epoch) => {
+                crate::scheduler::end_snapshot();
                 self.gauge.handle_close(self.reading());
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }
+            Direction::Signal(number) => self.processes.iter().for_each(|process| process.signal(number)),
             Direction::PrintRest => _ = self.have_all_exited.send_replace(true),
         }
     }
 
-    fn forward_signals(&mut self) {
-        let (site, inbox) = (&self.job_context.site, self.inbox.clone());
-        let mut signals = site.signals.subscribe();
-        let snapshot = self.launch.piece.map_or(Epoch(0), |(piece, _)| piece.snapshot);
-        if let Some(reason) = site.signals.missed_by(snapshot) {
-            self.report_run_failure(RunFailure::InDoubt(reason));
-        }
-        self.tasks.spawn(async move {
-            loop {
-                match signals.recv().await {
-                    Ok(signal) => inbox.send(News::Signal(signal)),
-                    Err(RecvError::Lagged(_)) => {}
-                    Err(RecvError::Closed) => return,
-                }
-            }
-        });
-    }
-
-    fn handle_message(&mut self, index: usize, message: FromRank) {
+    fn handle_message(&mut self, index: usize, message: FromRank, descriptors: Vec<OwnedFd>) {
         let rank = self.processes[index].rank;
         if let FromRank::Cut(epoch, _) = message {
             self.processes[index].last_cut = epoch;
+            if self.has_lost_orphan(rank) {
+                return;
+            }
         }
         match message {
             FromRank::Hello => {
@@ -280,6 +268,7 @@ impl SupervisorTask {
                 self.processes[index].pid,
                 cutline_protocol::Load { rank, busy_percent },
             ),
+            FromRank::Tree(news) => self.handle_tree(index, news, descriptors),
             FromRank::Loaded => self.handle_loaded(index),
             FromRank::Finished => self.handle_finished(index),
             FromRank::SnapshotWanted { after } => {
@@ -350,7 +339,8 @@ impl SupervisorTask {
         descriptors.extend(process.streams.descriptors());
         descriptors.extend(record.as_ref().map(AsFd::as_fd));
         process.is_loaded = false;
-        process.socket.send(&ToRank::Welcome(welcome), &descriptors)
+        process.socket.send(&ToRank::Welcome(welcome), &descriptors)?;
+        process.restored_pids.take().map_or(Ok(()), |pids| process.socket.send(&ToRank::Processes(pids), &[]))
     }
 
     fn handle_loaded(&mut self, index: usize) {
@@ -373,6 +363,9 @@ impl SupervisorTask {
         match (status.code(), status.signal()) {
             (Some(_), _) if self.state < BlockState::Running => {
                 self.report_run_failure(self.stillbirth(rank, status))
+            }
+            (Some(0), _) if self.processes[index].branches.has_passed_lead() => {
+                self.handle_tree(index, cutline_protocol::processes::TreeNews::RootFinished, Vec::new())
             }
             (Some(0), _) => self.handle_finished(index),
             (Some(code), _) => self.report_failed_exit(rank, code),
@@ -416,7 +409,7 @@ impl SupervisorTask {
             job_context: self.job_context.clone(),
             launch: self.launch,
             inputs: self.inputs.clone(),
-            ranks: self.rank_processes(|_| true),
+            ranks: self.processes.iter().map(|process| process.identity.clone()).collect(),
             streams: self.processes.iter().map(|process| process.streams.clone()).collect(),
             have_all_exited: self.have_all_exited.subscribe(),
         };
@@ -451,7 +444,7 @@ impl SupervisorTask {
     }
 
     fn reading(&self) -> Reading {
-        let pids = self.processes.iter().map(|process| process.pid);
+        let pids = self.processes.iter().map(|process| process.branches.leader().unwrap_or(process.pid));
         Reading::take(pids, self.job_context.site.link_broker.messages_sent())
     }
 
@@ -478,40 +471,6 @@ impl SupervisorTask {
             tokio::time::sleep(children::PATIENCE).await;
             inbox.send(News::Overdue(epoch));
         });
-    }
-
-    /// A rank cannot be saved while it has a child, so it does not get ready for the snapshot.
-    fn report_children_in_the_way(&mut self, epoch: Epoch) {
-        let Some(saver) = self.saver.as_ref().filter(|_| epoch == self.epoch) else { return };
-        let late = self.rank_processes(|index| !saver.is_prepared(index));
-        if late.is_empty() {
-            return;
-        }
-        let (job_context, launch, inbox) = (self.job_context.clone(), self.launch, self.inbox.clone());
-        let may_refuse = !self.has_commit && job_context.site.config.settings.interval != Interval::Off;
-        self.tasks.spawn(async move {
-            let found = children::find(late.clone()).await;
-            let Some(child) = found.first() else {
-                tokio::time::sleep(children::PATIENCE).await;
-                return inbox.send(News::Overdue(epoch));
-            };
-            let waiting = Waiting { snapshot: epoch, rank: child.rank, reason: child.why_no_snapshot() };
-            job_context.report(Report::Block(launch.incarnation, launch.block, BlockNews::Waiting(waiting)));
-            let patience = job_context.site.config.settings.rank_timeout.saturating_mul(2);
-            let polls = || job_context.file_manager.child_polls(child.rank);
-            if may_refuse && children::stays(child, late, polls, patience).await {
-                inbox.send(News::RunFailure(RunFailure::Unsupported(format!(
-                    "the job has never been saved, because of rank {}: {}; or run unprotected, with --interval off",
-                    child.rank,
-                    child.why_no_snapshot()
-                ))));
-            }
-        });
-    }
-
-    fn rank_processes(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<RankProcess> {
-        let wanted = self.processes.iter().enumerate().filter(|(index, _)| is_wanted(*index));
-        wanted.map(|(_, process)| process.identity.clone()).collect()
     }
 
     fn tell_all(&self, message: &ToRank) {

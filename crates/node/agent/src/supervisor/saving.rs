@@ -1,20 +1,21 @@
 //! Makes one block's piece of one snapshot.
 //!
 //! For each rank the piece has its image, its recorded messages, its two logs, and a bookmark; and for the
-//! block, the files that travel with it. Images and records stream in through pipes from the moment of the
-//! cut, each on a thread of its own. The rest is added once every rank has cut.
+//! block, the files that travel with it. Images come in through rings, and records through pipes, from the
+//! moment of the cut, each on a thread of its own. The rest is added once every rank has cut.
 
 use super::pipe::{Widening, ranks_per_machine};
 use super::process::Process;
 use super::streams::Streams;
-use super::throttle::{Limit, Throttled};
 use super::{Inbox, News};
 use crate::input_check::{self, InputRecord};
+use crate::scheduler::{self, Work};
 use crate::storage::Storage;
 use crate::worker::JobContext;
 use crate::yielding::Yielding;
 use cutline_files::ChunkHash;
 use cutline_protocol::audit::Tally;
+use cutline_protocol::processes::{Role, Tree};
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
 use cutline_protocol::{
     Block, Epoch, PieceName, Rank, RunFailure, Saving, SnapshotStats, causes, is_io_failure,
@@ -23,9 +24,10 @@ use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
 use std::io::{self, PipeWriter};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Instant;
 
 pub(super) const FILES_PART: &str = "files";
 
@@ -37,21 +39,33 @@ pub(super) fn part_name(rank: Rank, what: &str) -> String {
     format!("rank-{rank}.{what}")
 }
 
+/// The names of the images of a rank's members, in the tree's order.
+pub(super) fn member_parts(rank: Rank, tree: &Tree) -> impl Iterator<Item = String> {
+    let members = tree.iter().enumerate().filter(|(_, branch)| branch.role == Role::Member);
+    members.map(move |(index, _)| part_name(rank, &format!("image.{index}")))
+}
+
 /// How far a rank's input had been read, and its output and error printed.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct StreamOffsets {
     pub(super) input_bytes: u64,
     pub(super) printed_bytes: [u64; 2],
+    pub(super) tree: Tree,
 }
+
+/// A rank's processes at its cut, and the images of the members.
+type Members = (Tree, Vec<Absorption>);
+/// Begins to fill the part of this name from a stream that a rank has made.
+type Receiver = Box<dyn Fn(&str, OwnedFd) -> Result<Absorption, Failure> + Send + Sync>;
 
 /// Collects what the ranks say. Dropping it abandons the piece.
 pub(super) struct Saver {
     pub(super) is_relayed: bool,
     ranks: Vec<RankProgress>,
     streams: Vec<Arc<Streams>>,
-    /// For each rank's image, until there is a hurry.
-    limits: Vec<Limit>,
     all_cut: mpsc::Sender<Vec<CutFacts>>,
+    receiver: Receiver,
+    members: mpsc::Sender<(Rank, Members)>,
     /// Signalled when the order to seal comes, and again when the ranks have sealed, with their pauses so far.
     sealing: mpsc::Sender<Vec<u64>>,
 }
@@ -71,7 +85,8 @@ struct Assembly {
     job_context: Arc<JobContext>,
     inbox: Inbox,
     name: PieceName,
-    draft: Draft,
+    draft: Arc<Draft>,
+    members: mpsc::Receiver<(Rank, Members)>,
     inputs: InputRecord,
     is_relayed: bool,
     ranks: Vec<RankParts>,
@@ -98,31 +113,35 @@ impl Saver {
                 format!("rank {} is between two programs, or has left without a word", absent.rank).into()
             );
         }
+        // Buffers that took the last of the memory would make the ranks give the snapshot up.
+        cutline_store::limit_buffers(cutline_image::Headroom::survey().spare_bytes() / 8);
         let name = PieceName { snapshot: epoch, block };
         let Storage { store, overflow, .. } = &*job_context.storage;
         let is_relayed = overflow.should_relay(block, || store.room_bytes())
             || job_context.site.is_relaying.load(std::sync::atomic::Ordering::SeqCst);
+        let (members, their_images) = mpsc::channel();
         let mut assembly = Assembly {
             job_context: job_context.clone(),
             inbox: inbox.clone(),
             name,
             inputs: inputs.clone(),
-            draft: if is_relayed { store.relay(name) } else { store.draft(name)? },
+            draft: Arc::new(if is_relayed { store.relay(name) } else { store.draft(name)? }),
+            members: their_images,
             is_relayed,
             ranks: Vec::new(),
         };
-        let limits = Vec::from_iter(processes.iter().map(|_| Limit::default()));
-        for (Process { rank, socket, streams, .. }, limit) in processes.iter().zip(&limits) {
+        scheduler::begin_snapshot(ranks_per_machine(&job_context.site.config), is_relayed);
+        for Process { rank, socket, streams, .. } in processes {
             let part = |what| assembly.draft.part(&part_name(*rank, what));
-            let absorb = |what, limit| absorb(part(what), limit, name, job_context, inbox.clone());
-            let ((image_pipe, image), (record_pipe, record)) =
-                (absorb("image", limit.clone())?, absorb("record", Limit::default())?);
-            let image = begin_at_once(image)?;
+            let (ours, image_socket) = cutline_ring::socket::pair()?;
+            let image = begin_at_once(receive_image(ours, part("image"), name, job_context, inbox.clone()))?;
+            let (record_pipe, record) = absorb(part("record"), name, job_context, inbox.clone())?;
             // A crowded machine is short of threads, and a rank can keep its record until the seal.
             let record = if crate::crowd::is_crowded() { record } else { begin_at_once(record)? };
-            socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
+            socket.send(&ToRank::Prepare(epoch), &[image_socket.as_fd(), record_pipe.as_fd()])?;
             assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
         }
+        let receiver = assembly.receiver();
         let ((all_cut, cuts), (sealing, seal), inbox) = (mpsc::channel(), mpsc::channel(), inbox.clone());
         thread::Builder::new().name("assemble".into()).spawn(move || {
             let saving =
@@ -134,19 +153,26 @@ impl Saver {
             is_relayed,
             ranks: vec![RankProgress::default(); processes.len()],
             streams,
-            limits,
             all_cut,
+            receiver,
+            members,
             sealing,
         })
+    }
+
+    /// Comes before the rank's word of its cut.
+    pub(super) fn add_members(&self, rank: Rank, tree: Tree, streams: Vec<OwnedFd>) -> Result<(), Failure> {
+        let mut streams = streams.into_iter();
+        let receive = |name: String| {
+            (self.receiver)(&name, streams.next().ok_or("too few descriptors; raise `ulimit -n`")?)
+        };
+        let images = member_parts(rank, &tree).map(receive).collect::<Result<_, _>>()?;
+        Ok(self.members.send((rank, (tree, images))).map_err(|_| "the piece has been given up")?)
     }
 
     /// The order to seal shows that every rank of the job has cut.
     pub(super) fn handle_seal(&self) {
         let _ = self.sealing.send(self.pauses_us());
-    }
-
-    pub(super) fn hurry(&mut self) {
-        self.limits.drain(..).for_each(|limit| limit.lift());
     }
 
     pub(super) fn is_prepared(&self, index: usize) -> bool {
@@ -183,7 +209,6 @@ impl Saver {
             }
             FromRank::Cut(_, facts) => {
                 self.ranks[index].cut = Some(facts);
-                self.limits.get(index).inspect(|limit| limit.impose(facts.staged_bytes));
                 // The logs now reach the cut.
                 self.streams[index].drain();
                 let _ = self.all_cut.send(self.ranks.iter().map(|rank| rank.cut).collect::<Option<_>>()?);
@@ -194,7 +219,7 @@ impl Saver {
                 self.ranks.iter().map(|rank| rank.tally).sum::<Option<Tally>>().map(Saving::Counted)
             }
             FromRank::Held(_, held_us) => {
-                self.hurry();
+                scheduler::stop_pacing();
                 self.ranks[index].held_us = self.ranks[index].held_us.saturating_add(held_us);
                 None
             }
@@ -210,18 +235,35 @@ impl Saver {
 }
 
 impl Assembly {
+    fn receiver(&self) -> Receiver {
+        let (draft, piece) = (Arc::downgrade(&self.draft), self.name);
+        let (job_context, inbox) = (self.job_context.clone(), self.inbox.clone());
+        Box::new(move |name, stream| {
+            let part = draft.upgrade().ok_or("the piece has been given up")?.part(name);
+            Ok(begin_at_once(receive_image(stream, part, piece, &job_context, inbox.clone()))?)
+        })
+    }
+
     fn finish(
         self,
         cuts: &mpsc::Receiver<Vec<CutFacts>>,
         seal: &mpsc::Receiver<Vec<u64>>,
     ) -> Result<Saving, Failure> {
+        let mut since = Instant::now();
+        let mut lap_ms = || std::mem::replace(&mut since, Instant::now()).elapsed().as_millis() as u64;
         let cuts = cuts.recv()?;
+        let prepare_and_cut_ms = lap_ms();
+        let (mut members, mut member_images) =
+            (std::collections::BTreeMap::from_iter(self.members.try_iter()), Vec::new());
         for (parts, cut) in self.ranks.iter().zip(&cuts) {
-            self.save_streams(parts.rank, &parts.streams, cut)?;
+            let (tree, images) = members.remove(&parts.rank).unwrap_or_default();
+            member_images.extend(images);
+            self.save_streams(parts.rank, &parts.streams, cut, tree)?;
         }
         let PieceName { snapshot, block } = self.name;
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
         seal.recv()?;
+        let audit_ms = lap_ms();
         self.save_part(FILES_PART, |part| Ok(self.save_files(block, snapshot, part)?))?;
         let site = &self.job_context.site;
         crate::fault::reach(&site.config.layout, &site.name, "files_saved", snapshot.0);
@@ -229,6 +271,7 @@ impl Assembly {
         self.save_part(input_check::PART, |part| {
             Ok(inputs.chunks(1 << 18).try_for_each(|it| part.write(it))?)
         })?;
+        let files_ms = lap_ms();
         let recorded = Vec::from_iter(self.ranks.into_iter().map(|it| (it.rank, it.image, (it.record)())));
         let pauses_us = seal.recv()?;
         let mut figures = SnapshotStats::default();
@@ -242,8 +285,22 @@ impl Assembly {
                 ..SnapshotStats::default()
             });
         }
-        let storage = &self.job_context.storage;
-        let digest = self.draft.seal().inspect_err(|error| storage.handle_save_error(block, error))?;
+        for image in member_images {
+            figures.state_bytes += image()?;
+        }
+        let draft = Arc::into_inner(self.draft).expect("no rank adds a part after its cut");
+        let (storage, images_ms) = (&self.job_context.storage, lap_ms());
+        let digest = draft.seal().inspect_err(|error| storage.handle_save_error(block, error))?;
+        let sync_ms = lap_ms();
+        tracing::info!(
+            prepare_and_cut_ms,
+            audit_ms,
+            files_ms,
+            images_ms,
+            sync_ms,
+            "stages of {}:",
+            self.name
+        );
         if self.is_relayed {
             storage.overflow.handle_relayed(self.name, figures.state_bytes + figures.channel_bytes);
         }
@@ -262,7 +319,7 @@ impl Assembly {
         })
     }
 
-    fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts) -> Result<(), Failure> {
+    fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts, tree: Tree) -> Result<(), Failure> {
         let ([input_bytes, output_bytes @ ..], logs) = (streams.positions(cut.stream_bytes), streams.logs());
         for (log, len_bytes) in logs.iter().zip(output_bytes) {
             if log.len_bytes() < len_bytes {
@@ -274,7 +331,8 @@ impl Assembly {
         if rank == Rank(0) {
             self.inputs.note_standard_input(input_bytes)?;
         }
-        let bookmark = StreamOffsets { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
+        let bookmark =
+            StreamOffsets { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()), tree };
         self.save_part(&part_name(rank, "bookmark"), |part| Ok(part.write(&postcard::to_stdvec(&bookmark)?)?))
     }
 
@@ -315,33 +373,46 @@ impl cutline_files::Sink for Part<'_> {
 /// Returns a pipe, and the work of putting its chunks into `part`.
 fn absorb(
     mut part: PartWriter,
-    limit: Limit,
     piece: PieceName,
     job_context: &JobContext,
     inbox: Inbox,
 ) -> io::Result<(PipeWriter, Absorption)> {
     let (reader, writer) = io::pipe()?;
     let mut reader = Widening::new(reader, ranks_per_machine(&job_context.site.config));
-    let storage = job_context.storage.clone();
-    let absorbing = Box::new(move || {
-        // Said before the pipe closes, since the rank would know only that it broke.
-        let complain = |error: &StoreError| {
-            storage.handle_save_error(piece.block, error);
-            if error.is_disk_trouble() {
-                inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
-            }
-        };
-        part.absorb(Yielding::new(Throttled::new(&mut reader, limit)))
+    let complain = complainer(piece, job_context, inbox);
+    let absorbing = move || {
+        part.absorb(Yielding::new(&mut reader, Work::Record))
             .and_then(|()| part.finish())
             .inspect_err(complain)
-    });
-    Ok((writer, absorbing))
+    };
+    Ok((writer, Box::new(absorbing)))
+}
+
+/// Returns the work of putting an image into `part`. The process has the other end of `socket`.
+fn receive_image(
+    socket: OwnedFd,
+    part: PartWriter,
+    piece: PieceName,
+    job_context: &JobContext,
+    inbox: Inbox,
+) -> Absorption {
+    let (key, ranks) = (job_context.storage.store.chunk_key(), ranks_per_machine(&job_context.site.config));
+    let (socket, complain) = (Arc::new(socket), complainer(piece, job_context, inbox));
+    Box::new(move || scheduler::receive_image(&socket, part, key, ranks).inspect_err(complain))
+}
+
+/// It must be called before the stream closes, since the rank would know only that it broke.
+fn complainer(piece: PieceName, job_context: &JobContext, inbox: Inbox) -> impl Fn(&StoreError) + use<> {
+    let storage = job_context.storage.clone();
+    move |error| {
+        storage.handle_save_error(piece.block, error);
+        if error.is_disk_trouble() {
+            inbox.send(News::Saving(piece.snapshot, Saving::Failed(error.to_string())));
+        }
+    }
 }
 
 fn begin_at_once(absorption: Absorption) -> io::Result<Absorption> {
-    let absorbing = thread::Builder::new().name("save".into()).spawn(move || {
-        cutline_guest::background::step_back();
-        absorption()
-    })?;
+    let absorbing = thread::Builder::new().name("save".into()).spawn(absorption)?;
     Ok(Box::new(move || absorbing.join().expect("a panic ends the process")))
 }

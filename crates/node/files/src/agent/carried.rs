@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 /// What the agent remembers of a block's files from one snapshot to the next.
 #[derive(Clone, Default)]
 pub(super) struct BlockFiles {
+    /// See [`Watch::names`](cutline_undo::Watch::names).
+    pub watched: std::sync::Arc<BTreeSet<u16>>,
     /// What the block did in earlier epochs is accounted for, and durable.
     pub next_epoch: Epoch,
     pub has_moved: bool,
@@ -30,7 +32,7 @@ pub(super) struct BlockFiles {
     /// Those of the open files that have come from the piece.
     pub placed: BTreeSet<RawPath>,
     pub is_begun_anew: bool,
-    pub has_gone_back: bool,
+    pub given_up_before: cutline_protocol::Incarnation,
     pub chunks: StoredChunks,
     /// The files that were open at the last cut.
     pub open: BTreeSet<RawPath>,

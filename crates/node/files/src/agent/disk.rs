@@ -6,7 +6,7 @@
 //! arrived.7.2       those files came from the piece, and were not made here
 //! ended.3.2         block 2 ran to its end here in incarnation 3, so these may be the only results
 //! listed.0.2        the node on which block 2 ended has read the lists of outputs
-//! outputs.3.2       see `outputs`; folding.3.2 is about to replace it
+//! lists.0.2/        block 2's outputs.3.2, see `outputs`; folding.3.2 is about to replace it
 //! made.0.0          the directory itself did not exist before the job
 //! lock.3            held to change the files or the originals in incarnation 3
 //! new-names          see `NewNames`; new-names.id shows whether the journal is a copy
@@ -51,6 +51,11 @@ impl Disk {
         Self { path: journal.entrance().join("disk") }
     }
 
+    /// Each block has its own, so that it need not list the others'.
+    pub(super) fn lists_of(&self, block: Block) -> PathBuf {
+        self.path.join(format!("lists.0.{block}"))
+    }
+
     /// Only one of the nodes that share the disk has it at a time. One that is frozen in an earlier incarnation
     /// holds nobody up: the wait ends when `permit` fails, since the waiter holds what its own next restore needs.
     pub(super) fn lock(&self, incarnation: Incarnation, permit: Permit) -> io::Result<DiskLock> {
@@ -86,7 +91,7 @@ impl Disk {
 
     /// Whether any block has ever been here.
     pub(super) fn is_used(&self) -> io::Result<bool> {
-        Ok(!self.notes("runs")?.is_empty())
+        self.refresh().and_then(|()| cutline_undo::disk::has_entry(&self.path, |it| it.starts_with(b"runs.")))
     }
 
     /// The blocks that have come here in `incarnation`.
@@ -102,6 +107,11 @@ impl Disk {
     /// The blocks whose files of snapshot `epoch` are here.
     pub(super) fn held(&self, epoch: Epoch) -> io::Result<BTreeSet<Block>> {
         self.blocks("holds", epoch.0)
+    }
+
+    pub(super) fn holds(&self, epoch: Epoch, block: Block) -> io::Result<bool> {
+        self.refresh()?;
+        Ok(unless_absent(Status::at(&self.path.join(format!("holds.{epoch}.{block}"))))?.is_some())
     }
 
     /// Whether every block that has been here has gone on elsewhere. It has if it was not here in `last`, the incarnation
@@ -126,13 +136,26 @@ impl Disk {
         locks.try_for_each(|(_, path)| unless_absent(fs::remove_file(path)).map(drop))
     }
 
+    /// Likewise in the journal of shared files. Every block comes there, so the first tidies up for all.
+    pub(super) fn note_running_among_all(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        node: &str,
+    ) -> io::Result<()> {
+        self.add(&format!("runs.{incarnation}.{block}.{node}"))?;
+        if block == Block(0) { self.remove("runs", |it| it.number < incarnation.0) } else { Ok(()) }
+    }
+
     /// Keeps a purge of old files away from the block's lasting notes. One that is gone stays so, since that is how
     /// the deletion of a journal shows.
     pub(super) fn renew(&self, incarnation: Incarnation, block: Block, node: &str) {
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
         let place = format!("{incarnation}.{block}");
-        for name in [format!("runs.{place}.{node}"), format!("outputs.{place}"), "made.0.0".into()] {
+        for name in
+            [format!("runs.{place}.{node}"), format!("lists.0.{block}/outputs.{place}"), "made.0.0".into()]
+        {
             let _ = rustix::fs::utimensat(CWD, self.path.join(name), &times, AtFlags::SYMLINK_NOFOLLOW);
         }
     }

@@ -13,7 +13,7 @@ use cutline_protocol::{Block, Epoch, FileVersion, Incarnation, Rank, RunFailure}
 use cutline_undo::gate::Machine;
 use cutline_undo::identity::{Inode, kernel_name};
 use cutline_undo::unproved::Keeping;
-use cutline_undo::{Missing, Notice, Outputs};
+use cutline_undo::{Missing, Notice, Outputs, Threads};
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::time::ClockId;
 use std::io;
@@ -44,16 +44,6 @@ pub struct FileManager {
     disks: Mutex<()>,
     /// What rollbacks have to tell the user, and have not yet.
     notices: Arc<Mutex<Vec<Notice>>>,
-}
-
-/// How often a rank has asked in vain whether a child is done.
-#[derive(Clone, Copy, Default)]
-pub struct ChildPolls {
-    pub all: u64,
-    /// Those of them that were not made by its first thread.
-    pub by_threads: u64,
-    /// Not among those: its looks for a file that was not there.
-    pub for_files: u64,
 }
 
 impl FileManager {
@@ -103,14 +93,15 @@ impl FileManager {
         epoch: Epoch,
     ) -> io::Result<OwnedFd> {
         let fd = Page::create()?;
-        let watched = self.watched_names(incarnation)?;
+        let watched = self.roster().blocks.get(&block).map(|it| (*it.watched).clone()).unwrap_or_default();
         let working = &self.places.working_folder;
         let (substitutes, checked, is_begun_anew, former_temporaries) = (self.roster().blocks.get(&block))
             .map(|it| {
                 (it.substitutes.clone(), it.checked.clone(), it.is_begun_anew, it.former_temporaries.clone())
             })
             .unwrap_or_default();
-        let has_gone_back = self.roster().blocks.get(&block).is_some_and(|it| it.has_gone_back);
+        let given_up_before =
+            self.roster().blocks.get(&block).map(|it| it.given_up_before).unwrap_or_default();
         Note::Settings.write(
             fd.as_fd(),
             &Settings {
@@ -122,7 +113,7 @@ impl FileManager {
                 substitutes,
                 checked,
                 is_begun_anew,
-                has_gone_back,
+                given_up_before,
                 is_unprotected: self.is_unprotected,
                 stops_if_taken: self.places.stops_if_taken,
                 former_temporaries,
@@ -147,9 +138,9 @@ impl FileManager {
         self.roster().blocks.entry(block).and_modify(|it| it.is_begun_anew = true);
     }
 
-    /// For a block that has been loaded. See `Settings::has_gone_back`.
-    pub fn note_gone_back(&self, block: Block) {
-        self.roster().blocks.entry(block).and_modify(|it| it.has_gone_back = true);
+    /// For a block that has been loaded. See `Settings::given_up_before`.
+    pub fn note_given_up(&self, block: Block, before: Incarnation) {
+        self.roster().blocks.entry(block).and_modify(|it| it.given_up_before = before);
     }
 
     /// Leaves the hash of a large input where redone work and the other nodes find it.
@@ -218,16 +209,6 @@ impl FileManager {
         }
     }
 
-    /// How often `rank` has asked after its children without waiting for them.
-    pub fn child_polls(&self, rank: Rank) -> ChildPolls {
-        let count = |page: &Page| ChildPolls {
-            all: page.child_polls.load(SeqCst),
-            by_threads: page.child_polls_by_threads.load(SeqCst),
-            for_files: page.vain_looks.load(SeqCst),
-        };
-        self.roster().ranks.get(&rank).map(|it| count(Page::within(&it.page))).unwrap_or_default()
-    }
-
     /// The job has ended with 0, so nothing will be rolled back: the ranks' children need no lease and no journal.
     pub fn release_children(&self) {
         for attached in std::mem::take(&mut self.roster().ranks).values() {
@@ -235,6 +216,11 @@ impl FileManager {
             page.has_job_ended.store(1, SeqCst);
             page.lease_end_ns.store(u64::MAX, SeqCst);
         }
+    }
+
+    /// None unless `rank` is attached.
+    pub fn with_tree<T>(&self, rank: Rank, look: impl FnOnce(&crate::TreeState) -> T) -> Option<T> {
+        self.roster().ranks.get(&rank).map(|it| look(&Page::within(&it.page).tree))
     }
 
     /// What ranks are waiting for that a person could put right, such as a full disk.
@@ -310,13 +296,46 @@ impl FileManager {
             let outputs: Outputs =
                 if has_outputs && incarnation != AFTER_THE_END { Some(&list) } else { None };
             let permit = || self.await_lease(incarnation);
-            cutline_undo::roll_back(journal, epoch, incarnation, (missing, outputs), &permit)
+            let threads: Threads = &|count, work| self.on_threads(journal, incarnation, count, work);
+            cutline_undo::roll_back_on(threads, journal, (epoch, incarnation), (missing, outputs), &permit)
         });
         let notices = rolled_back.map_err(|error| {
             self.await_lease(incarnation).err().unwrap_or(RollbackError::at(&journal.directory)(error))
         })??;
         self.link_to_copies(&notices);
         self.add_notices(notices);
+        Ok(())
+    }
+
+    /// For a thread that is [`under_lease`](Self::under_lease). Each of the others gets its own timer and place in the gate.
+    fn on_threads(
+        &self,
+        journal: &Journal,
+        incarnation: Incarnation,
+        count: usize,
+        work: &(dyn Fn() + Sync),
+    ) -> io::Result<()> {
+        let run = || {
+            self.under_lease(incarnation, [journal.clone()], || self.permit(incarnation).map(|()| work()))?
+        };
+        // They may wait for a lease, and this thread must then hold up no other node's rollback.
+        let mut started = 0;
+        lease_timer::check(|| {
+            lease_timer::leave_gates();
+            std::thread::scope(|scope| {
+                let threads = Vec::from_iter(
+                    (0..count).map_while(|_| std::thread::Builder::new().spawn_scoped(scope, run).ok()),
+                );
+                started = threads.len();
+                threads
+                    .into_iter()
+                    .try_for_each(|it| it.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            })
+        })
+        .and(self.permit(incarnation))?;
+        if started == 0 {
+            work();
+        }
         Ok(())
     }
 

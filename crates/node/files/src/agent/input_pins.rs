@@ -9,17 +9,20 @@
 //!
 //! ```text
 //! ID.0.0        a link to BEFORE.AFTER, the file's times of change around the making of its pin
-//! ID.1.EPOCH    that snapshot has no hash of the file
+//! ID.1.EPOCH    that snapshot has no hash of the file, or has it mapped
 //! ID.2.EPOCH    and the job itself has written, renamed or removed it around that cut or since
+//! ID.3.EPOCH    in work that has been rolled back
 //! ```
 
 use super::file_manager::FileManager;
+use super::outputs::{has_handled, is_any_output};
 use super::undo_log::{create_private, parent, sync_path, unless_absent};
 use crate::places::Domain;
 use cutline_private::{Anchor, Missing, is_numbered};
 use cutline_protocol::{Block, Epoch};
 use cutline_undo::disk::{entries, make_directory};
 use cutline_undo::identity::{FileId, Inode, RawPath, Status};
+use cutline_undo::reads::{Fate, MappedInput};
 use cutline_undo::{Journal, times};
 use rustix::fd::AsFd;
 use rustix::fs::{AtFlags, CWD};
@@ -38,11 +41,12 @@ pub struct InputPin {
 const PIN_TIMES: &str = "0.0";
 const UNHASHED: u8 = 1;
 const CHANGED_BY_JOB: u8 = 2;
+const ROLLED_BACK: u8 = 3;
 
 impl FileManager {
     /// Pins `file` for the snapshot of `epoch`. None if it is no longer at `path`, or no link can be made, as to another file
     /// system or to a colleague's file. A pin is not synced, since without it a restore only stops where it could have gone on.
-    pub fn pin_input(&self, path: &Path, file: FileId, epoch: Epoch, is_large: bool) -> Option<InputPin> {
+    pub fn pin_input(&self, path: &Path, file: FileId, epoch: Epoch, needs_times: bool) -> Option<InputPin> {
         let inode = Inode::open(path).ok()?.filter(|it| it.id == file)?;
         let domain = self.layout.domain(path, inode.file_system.medium());
         let journal = self.layout.journal(domain).filter(|_| domain != Domain::Local)?;
@@ -56,7 +60,7 @@ impl FileManager {
             || rustix::fs::linkat(CWD, inode.magic_link(), directory.as_fd(), name, AtFlags::SYMLINK_FOLLOW);
         let before = inode.status().ok()?;
         match times::pin(&journal.entrance(), &inode, link) {
-            Ok(()) if is_large => _ = note_pin_times(&pin, before, &inode),
+            Ok(()) if needs_times => _ = note_pin_times(&pin, before, &inode),
             Ok(()) | Err(Errno::EXIST) => {}
             Err(_) => return None,
         }
@@ -105,6 +109,23 @@ impl FileManager {
     pub fn is_changed_by_job(&self, path: &Path, epoch: Epoch) -> bool {
         let find = |(journal, file): (_, Option<_>)| Some(mark_path(&journal, file?, CHANGED_BY_JOB, epoch));
         self.find_input(path).and_then(find).is_some_and(|it| Status::fresh(&it).is_ok())
+    }
+
+    /// After the rollback, for an input that was mapped at the cut of `epoch`: whether the lost work may have seen an edit.
+    pub fn may_have_shown_edit(&self, path: &Path, then: MappedInput, epoch: Epoch) -> io::Result<bool> {
+        let journal = self.find_input(path).map_or_else(|| self.layout.nearest(Domain::Local).1, |it| it.0);
+        let has_mark = |kind| Status::fresh(&mark_path(&journal, then.file(), kind, epoch)).is_ok();
+        let is_shared =
+            self.layout.journal(Domain::Shared).is_some_and(|it| it.directory == journal.directory);
+        // A restore puts the job's files on a machine's own disk in place again.
+        let may_be_ours = match journal.fate_of(path, then, is_shared && has_mark(UNHASHED))? {
+            Fate::Unedited => return Ok(false),
+            Fate::Written(now) => return Ok(!is_any_output(&journal, now)?),
+            Fate::Touched { may_be_by_pin } => may_be_by_pin || !is_shared,
+            Fate::Gone(_) => !is_shared,
+        };
+        let is_ours = may_be_ours && (has_mark(CHANGED_BY_JOB) || has_handled(&journal, then.file())?);
+        Ok(!is_ours && !has_mark(ROLLED_BACK))
     }
 
     /// The journal for what `path` leads to, and the file that is there.
@@ -164,7 +185,11 @@ pub(super) fn note_changes_since(journal: &Journal, epoch: Epoch) {
     let unhashed = Vec::from_iter(all.iter().filter_map(|it| parse(&it.path)));
     let changed = journal.recorded_from(epoch, &unhashed.iter().map(|it| it.0).collect()).unwrap_or_default();
     let changed = unhashed.into_iter().filter(|(file, _)| changed.contains(file));
-    let marked = changed.filter_map(|(file, snapshot)| mark(journal, file, CHANGED_BY_JOB, snapshot));
+    let marked = changed
+        .flat_map(|(file, snapshot)| {
+            [CHANGED_BY_JOB, ROLLED_BACK].map(|kind| mark(journal, file, kind, snapshot))
+        })
+        .flatten();
     BTreeSet::from_iter(marked).iter().for_each(|it| _ = sync_path(it));
 }
 

@@ -59,7 +59,7 @@ mod watch_poller;
 pub use chunks::{ChunkHash, Sink};
 pub use earlier_runs::read_earlier_runs;
 pub use error::DiskError;
-pub use file_manager::{ChildPolls, FileManager};
+pub use file_manager::FileManager;
 pub use input_pins::InputPin;
 pub use made_again::KEPT_FILES_ROOM_TIMEOUT;
 pub(crate) use outputs::written_by;

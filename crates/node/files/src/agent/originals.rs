@@ -10,9 +10,9 @@ use super::manifest::{Item, Items, stays_inside};
 use super::placing::{Permit, Placer};
 use super::room::keep_room;
 use super::tree::Tree;
-use super::undo_log::{Entry, create_private, parent, sync_path, unless_absent};
+use super::undo_log::{Entry, create_private, numbered, parent, sync_path, unless_absent};
 use cutline_private::OFlags;
-use cutline_protocol::{Block, Epoch};
+use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::identity::{FileId, Inode, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +23,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-const DRAFT: &str = "list.new";
+/// `draft.INCARNATION` is to replace the list. Each incarnation has its own, since a frozen node may have an older one open.
+const DRAFT: &str = "draft";
 
 /// Changed only under [`Disk::lock`].
 pub(super) struct Originals {
@@ -54,6 +55,20 @@ impl Originals {
         Ok(Self { directory, by_path, is_saved: true })
     }
 
+    /// For changing the list. Older drafts are removed first, so that a node which thaws cannot put one in its place.
+    pub(super) fn take_over(disk: &Disk, incarnation: Incarnation) -> io::Result<Self> {
+        let directory = disk.path.join("originals");
+        let is_taken_over = draft_path(&directory, incarnation).exists();
+        let mut older = if is_taken_over { Vec::new() } else { numbered(&directory, DRAFT)? };
+        older.retain(|it| it.0 < incarnation.0);
+        older.iter().try_for_each(|it| unless_absent(fs::remove_file(&it.1)).map(drop))?;
+        let originals = Self::read(disk)?;
+        if !older.is_empty() {
+            originals.make_room(incarnation);
+        }
+        Ok(originals)
+    }
+
     pub(super) fn has(&self, path: &Path) -> bool {
         self.by_path.contains_key(path)
     }
@@ -72,10 +87,11 @@ impl Originals {
         block: Block,
         paths: &BTreeSet<RawPath>,
         before: &mut Tree,
+        lease: (Incarnation, Permit),
     ) -> io::Result<()> {
         for path in paths {
             if !self.has(path) {
-                let original = self.copy(path, before)?;
+                let original = self.copy(path, before, lease)?;
                 self.by_path.insert(path.clone(), original);
             }
             let users = &mut self.by_path.get_mut(path).expect("it has just been added").users;
@@ -119,6 +135,7 @@ impl Originals {
         &mut self,
         root: &Path,
         blocks: &BTreeSet<Block>,
+        incarnation: Incarnation,
         permit: Permit,
     ) -> io::Result<()> {
         let theirs = self.by_path.iter().filter(|(_, it)| it.users.keys().all(|user| blocks.contains(user)));
@@ -143,55 +160,66 @@ impl Originals {
             !original.users.is_empty()
         });
         self.is_saved = false;
-        permit().and_then(|()| self.save())?;
+        self.save(incarnation, permit)?;
         let mut files = items.iter().filter(|(_, item)| matches!(item, Item::File(..)));
         files.try_for_each(|(path, _)| fs::remove_file(self.copy_path(path)))
     }
 
-    pub(super) fn save(&mut self) -> io::Result<()> {
+    pub(super) fn save(&mut self, incarnation: Incarnation, permit: Permit) -> io::Result<()> {
+        permit()?;
         if self.is_saved {
             return Ok(());
         }
         let mut body = postcard::to_stdvec(&self.by_path).map_err(io::Error::other)?;
         cutline_private::directory(&self.directory, cutline_private::Missing::Create)?;
-        let (file, used_bytes) = (self.open_draft()?, 8 + body.len() as u64);
+        let (file, used_bytes) = (self.open_draft(incarnation)?, 8 + body.len() as u64);
         // Emptying the draft would give up its room.
         body.resize(body.len().max((file.metadata()?.len() as usize).saturating_sub(8)), 0);
         file.write_all_at(&[&xxh3_64(&body).to_le_bytes()[..], &body].concat(), 0)
             .and_then(|()| file.sync_data())?;
         // The copies must have their names before a list speaks of them.
         sync_path(&self.directory)?;
-        fs::rename(self.directory.join(DRAFT), self.directory.join("list"))?;
+        // An incarnation that begins after this check finds the draft, and removes it.
+        permit()?;
+        fs::rename(draft_path(&self.directory, incarnation), self.directory.join("list"))?;
         sync_path(&self.directory).and_then(|()| sync_path(parent(&self.directory)))?;
         self.is_saved = true;
         // At once, while the blocks of the last list are still free.
-        let _ = self.open_draft().map(|draft| keep_room(&draft, used_bytes));
+        let _ = self.open_draft(incarnation).map(|draft| keep_room(&draft, used_bytes));
         Ok(())
     }
 
     /// For when the disk is likely to have room: before the ranks start, and after a commit.
-    pub(super) fn make_room(&self) {
+    pub(super) fn make_room(&self, incarnation: Incarnation) {
         // Not the journal too, which may just have been removed for good.
         let _ = cutline_undo::disk::make_directory(&self.directory);
         let used_bytes = postcard::to_stdvec(&self.by_path).map_or(0, |it| it.len() as u64);
-        let _ = self.open_draft().map(|draft| keep_room(&draft, used_bytes));
+        let _ = self.open_draft(incarnation).map(|draft| keep_room(&draft, used_bytes));
     }
 
-    fn open_draft(&self) -> io::Result<fs::File> {
-        create_private(&self.directory.join(DRAFT))
+    fn open_draft(&self, incarnation: Incarnation) -> io::Result<fs::File> {
+        create_private(&draft_path(&self.directory, incarnation))
     }
 
-    fn copy(&self, path: &Path, before: &mut Tree) -> io::Result<Original> {
+    fn copy(
+        &self,
+        path: &Path,
+        before: &mut Tree,
+        (incarnation, permit): (Incarnation, Permit),
+    ) -> io::Result<Original> {
         let entry = before.look_up(path)?;
         let mut original =
             Original { item: Item::from(&entry), file: None, users: BTreeMap::new(), saved: None };
         if let Entry::File(contents) = &entry {
-            let copy = cutline_private::create_file(&self.copy_path(path))?;
+            // Like the list, so that a node which thaws cannot overwrite its successor's copy.
+            let draft = self.directory.join(format!("{DRAFT}.{incarnation}.0"));
+            let copy = cutline_private::create_file(&draft)?;
             for_each_chunk(contents.shape, |offset, chunk| {
                 before.read(contents, offset, chunk)?;
                 if chunk.iter().any(|byte| *byte != 0) { copy.write_all_at(chunk, offset) } else { Ok(()) }
             })?;
             copy.set_len(contents.shape.size_bytes).and_then(|()| copy.sync_data())?;
+            permit().and_then(|()| fs::rename(draft, self.copy_path(path)))?;
             original.file = Some(contents.id);
         }
         Ok(original)
@@ -202,10 +230,54 @@ impl Originals {
     }
 }
 
+fn draft_path(directory: &Path, incarnation: Incarnation) -> PathBuf {
+    directory.join(format!("{DRAFT}.{incarnation}"))
+}
+
 /// `checksum: u64 | list | zeros`
 fn decode(bytes: &[u8]) -> Option<BTreeMap<RawPath, Original>> {
     let (_, body) =
         bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body))?;
     let list: BTreeMap<RawPath, Original> = postcard::from_bytes(body).ok()?;
     list.keys().all(|path| stays_inside(path)).then_some(list)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    fn list(disk: &Disk, name: &str, incarnation: u64, permit: Permit) -> io::Result<()> {
+        let mut originals = Originals::take_over(disk, Incarnation(incarnation))?;
+        let original = Original { item: Item::Absent, file: None, users: BTreeMap::new(), saved: None };
+        originals.by_path.insert(Path::new(name).into(), original);
+        originals.is_saved = false;
+        originals.save(Incarnation(incarnation), permit)
+    }
+
+    #[test]
+    fn a_draft_that_a_frozen_node_has_open_never_becomes_its_successors_list() {
+        let place = tempfile::tempdir().unwrap();
+        let disk = Disk { path: place.path().into() };
+        list(&disk, "first", 1, &|| Ok(())).unwrap();
+        let stale = Originals::read(&disk).unwrap().open_draft(Incarnation(1)).unwrap();
+        list(&disk, "newer", 2, &|| Ok(())).unwrap();
+        keep_room(&stale, 1 << 20);
+        assert!(Originals::read(&disk).unwrap().has("newer".as_ref()));
+    }
+
+    #[test]
+    fn a_node_that_freezes_just_after_a_check_of_its_lease_does_not_replace_its_successors_list() {
+        for last_valid in 1..=2 {
+            let (place, checks) = (tempfile::tempdir().unwrap(), Cell::new(0));
+            let disk = Disk { path: place.path().into() };
+            let permit = || match checks.replace(checks.get() + 1) + 1 {
+                check if check < last_valid => Ok(()),
+                check if check == last_valid => list(&disk, "newer", 2, &|| Ok(())),
+                _ => Err(io::ErrorKind::Interrupted.into()),
+            };
+            assert!(list(&disk, "stale", 1, &permit).is_err());
+            assert!(Originals::read(&disk).unwrap().paths().eq([Path::new("newer")]));
+        }
+    }
 }

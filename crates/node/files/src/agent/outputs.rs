@@ -108,7 +108,8 @@ pub(super) fn append(
         return Err(error);
     }
     keep_room(&file, end + frame.len() as u64);
-    if end == 0 { sync_path(&Disk::of(journal).path) } else { Ok(()) }
+    let directories = [Disk::of(journal).lists_of(block), Disk::of(journal).path];
+    directories.iter().filter(|_| end == 0).try_for_each(|it| sync_path(it))
 }
 
 /// For when the disk is likely to have room: before the ranks start, and after a commit.
@@ -120,8 +121,11 @@ pub(super) fn make_room(journal: &Journal, incarnation: Incarnation, block: Bloc
 
 /// A block's list, and where its entries end. The journal is not made anew, since it may just have been removed for good.
 fn open(journal: &Journal, incarnation: Incarnation, block: Block) -> io::Result<(fs::File, u64)> {
-    let path = Disk::of(journal).path.join(format!("outputs.{incarnation}.{block}"));
-    let (mut file, mut bytes) = (undo_log::create_private(&path)?, Vec::new());
+    let path = Disk::of(journal).lists_of(block).join(format!("outputs.{incarnation}.{block}"));
+    let create = || undo_log::create_private(&path);
+    let mut file =
+        create().or_else(|_| cutline_undo::disk::make_directory(parent(&path)).and_then(|()| create()))?;
+    let mut bytes = Vec::new();
     io::Read::read_to_end(&mut file, &mut bytes)?;
     let (mut rest, mut end) = (&bytes[..], 0);
     while take_entry(&mut rest).is_some() {
@@ -138,7 +142,7 @@ pub(super) fn fold(
     (block, cut): (Block, Epoch),
     folded_bytes: &mut u64,
 ) -> io::Result<()> {
-    let directory = Disk::of(journal).path;
+    let directory = Disk::of(journal).lists_of(block);
     let [list, draft] =
         ["outputs", "folding"].map(|kind| directory.join(format!("{kind}.{incarnation}.{block}")));
     if unless_absent(Status::at(&list))?.is_none()
@@ -148,7 +152,8 @@ pub(super) fn fold(
     }
     // A node that thaws must leave the lists of its successors alone.
     let is_ours = |it: &List| it.block == block && it.incarnation <= incarnation;
-    let (floor, mut entries) = (journal.floor()?, read(journal, is_ours)?.remove(&block).unwrap_or_default());
+    let (floor, mut entries) =
+        (journal.floor()?, read_of(journal, Some(block), is_ours)?.remove(&block).unwrap_or_default());
     let (recent, mut old) =
         (entries.split_off(entries.partition_point(|it| it.cut <= floor)), Entry::default());
     for entry in entries {
@@ -185,7 +190,9 @@ pub(super) fn fold(
     written.and_then(|()| fs::rename(&draft, &list)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
     sync_path(&directory)?;
     *folded_bytes = bytes.len() as u64;
-    let all = [lists(journal, "outputs")?, lists(journal, "folding")?].into_iter().flatten();
+    let all = [lists(journal, Some(block), "outputs")?, lists(journal, Some(block), "folding")?]
+        .into_iter()
+        .flatten();
     let mut spent = all.filter(|it| is_ours(it) && it.path != list);
     spent.try_for_each(|it| unless_absent(fs::remove_file(it.path)).map(drop))
 }
@@ -197,13 +204,21 @@ struct List {
     path: PathBuf,
 }
 
-/// The files called `kind.INCARNATION.BLOCK`, oldest first.
-fn lists(journal: &Journal, kind: &str) -> io::Result<Vec<List>> {
+/// The files called `kind.INCARNATION.BLOCK` of one block or of all, oldest first.
+fn lists(journal: &Journal, block: Option<Block>, kind: &str) -> io::Result<Vec<List>> {
     let parse = |(number, path): (u64, PathBuf)| {
         let block = Block(path.extension()?.to_str()?.parse().ok()?);
         Some(List { incarnation: Incarnation(number), block, path })
     };
-    Ok(numbered(&Disk::of(journal).path, kind)?.into_iter().filter_map(parse).collect())
+    let (disk, mut found) = (Disk::of(journal), Vec::new());
+    let directories = match block {
+        Some(block) => vec![disk.lists_of(block)],
+        None => numbered(&disk.path, "lists")?.into_iter().map(|it| it.1).collect(),
+    };
+    for directory in directories {
+        found.extend(numbered(&directory, kind)?.into_iter().filter_map(parse));
+    }
+    Ok(found)
 }
 
 /// Those that may still have records in the journal.
@@ -213,12 +228,17 @@ fn incarnations(journal: &Journal) -> io::Result<BTreeSet<Incarnation>> {
 
 /// Whether `block` has listed anything under `journal`.
 pub(super) fn exist(journal: &Journal, block: Block) -> io::Result<bool> {
-    Ok(read(journal, |it| it.block == block)?.values().any(|entries| !entries.is_empty()))
+    Ok(read_of(journal, Some(block), |_| true)?.values().any(|entries| !entries.is_empty()))
 }
 
 /// The entries of each block in the lists that are `wanted`, without those that a restore has undone.
 fn read(journal: &Journal, wanted: impl Fn(&List) -> bool) -> io::Result<ByBlock> {
-    let listing = || io::Result::Ok(Vec::from_iter(lists(journal, "outputs")?.into_iter().filter(&wanted)));
+    read_of(journal, None, wanted)
+}
+
+fn read_of(journal: &Journal, block: Option<Block>, wanted: impl Fn(&List) -> bool) -> io::Result<ByBlock> {
+    let listing =
+        || io::Result::Ok(Vec::from_iter(lists(journal, block, "outputs")?.into_iter().filter(&wanted)));
     let mut listed = listing()?;
     loop {
         let mut blocks = ByBlock::new();

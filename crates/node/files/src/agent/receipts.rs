@@ -8,7 +8,7 @@ use crate::places::Domain;
 use cutline_private::Missing;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::{Notice, disk, receipts, unproved};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 impl FileManager {
@@ -22,11 +22,33 @@ impl FileManager {
     ) -> io::Result<()> {
         let lease = || self.permit(incarnation);
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            // That snapshot cannot commit, and the next is checked in its place.
+            if cut.map_or(Ok(false), |cut| journal.records(incarnation, cut).is_spoiled())? {
+                continue;
+            }
             let journal = journal.stopping_if_taken(self.places.stops_if_taken);
             let all = || Disk::of(&journal).running(incarnation);
+            let is_left_to_first = cut.is_some() && domain == Domain::Shared && block != Block(0);
+            // A running client of a file server may not have sent its receipts, so each looks at its own.
+            if !is_left_to_first || journal.is_remote()? {
+                let is_excluded = |it: &Path| self.layout.excludes(it);
+                let appended = receipts::find_appended(
+                    &journal,
+                    (incarnation, cut),
+                    (block, &all),
+                    (&is_excluded, &lease),
+                )?;
+                for path in &appended {
+                    // Without a lease, it may have seen the work of the next rollback.
+                    lease().and_then(|()| journal.note_taken(path))?;
+                }
+                if !appended.is_empty() {
+                    super::taken::check(&journal, true, (&Default::default(), &Default::default()))?;
+                }
+            }
             match cut {
                 None => receipts::check_at_end(&journal, incarnation, (block, &all), &lease)?,
-                Some(_) if domain == Domain::Shared && block != Block(0) => continue,
+                Some(_) if is_left_to_first => continue,
                 Some(cut) => receipts::check_at_cut(&journal, incarnation, cut, &lease)?,
             }
             // If this fails, needless copies stay.

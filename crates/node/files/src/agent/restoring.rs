@@ -276,6 +276,9 @@ impl FileManager {
         if holds && !holds_rolled_back(&journal, incarnation, block, epoch)? {
             return Err(io::Error::other(RollbackError::Lost(journal.directory)));
         }
+        if !holds && epoch > Epoch(0) {
+            cutline_undo::receipts::forget_read_back(&journal, incarnation)?;
+        }
         if directory.role == Role::Temporary {
             if !holds {
                 disk.forget_held(|_, held| held == block)?;
@@ -311,7 +314,7 @@ impl FileManager {
         let (journal, permit) = (directory.journal(), || self.permit(incarnation));
         let disk = Disk::of(&journal);
         permit().and_then(|()| disk.forget_held(|_, block| !staying.contains(&block)))?;
-        let mut originals = Originals::read(&disk)?;
+        let mut originals = Originals::take_over(&disk, incarnation)?;
         let leaving = &originals.users() - staying;
         if leaving.is_empty() {
             return Ok(());
@@ -321,7 +324,7 @@ impl FileManager {
         // And so would the watch.
         Watch::read(&journal, incarnation)?.end_all()?;
         journal.end_all_awaiting(incarnation)?;
-        originals.restore(&directory.path, &leaving, &permit)
+        originals.restore(&directory.path, &leaving, incarnation, &permit)
     }
 
     /// Notes what the directory holds at the paths that the block brings, and returns the items that are to be placed.
@@ -350,7 +353,7 @@ impl FileManager {
                 wanted.clear();
             }
         } else if directory.role != Role::Temporary {
-            let mut originals = Originals::read(&Disk::of(&directory.journal()))?;
+            let mut originals = Originals::take_over(&Disk::of(&directory.journal()), incarnation)?;
             let may_be_linked = |path: &&RawPath| {
                 !originals.has(path) && present(path).is_some_and(|it| it.is_regular() && it.links() > 1)
             };
@@ -362,8 +365,13 @@ impl FileManager {
                 }
             }
             let mut now = Tree::at(&self.layout, directory, incarnation, Epoch(u64::MAX));
-            originals.add(block, &wanted.keys().cloned().collect(), &mut now)?;
-            self.permit(incarnation).and_then(|()| originals.save())?;
+            originals.add(
+                block,
+                &wanted.keys().cloned().collect(),
+                &mut now,
+                (incarnation, &|| self.permit(incarnation)),
+            )?;
+            originals.save(incarnation, &|| self.permit(incarnation))?;
         }
         Ok(wanted)
     }
@@ -395,7 +403,7 @@ impl FileManager {
         incarnation: Incarnation,
         block: Block,
         epoch: Epoch,
-        files: BlockFiles,
+        mut files: BlockFiles,
         brought: &BTreeSet<PathBuf>,
     ) -> io::Result<()> {
         for (_, journal) in self.layout.journals() {
@@ -403,9 +411,10 @@ impl FileManager {
         }
         if let Some(journal) = self.layout.journal(Domain::Shared) {
             cutline_undo::forget_cached(&journal, incarnation)?;
-            Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;
+            Disk::of(&journal).note_running_among_all(incarnation, block, &self.places.signature())?;
         }
         self.list_restore(incarnation, block, epoch, &files, brought)?;
+        files.watched = self.watched_names(incarnation)?.into();
         self.make_room(incarnation, block);
         self.start_patrols(incarnation, block)?;
         let note = Self::hosting_note(&self.places);
@@ -491,11 +500,11 @@ fn holds_rolled_back(
     epoch: Epoch,
 ) -> io::Result<bool> {
     // By name first, which refreshes what a network client knows.
-    if !Disk::of(journal).held(epoch)?.contains(&block) {
+    if !Disk::of(journal).holds(epoch, block)? {
         return Ok(false);
     }
     let journal = journal.hold()?;
-    Ok(Disk::of(&journal).held(epoch)?.contains(&block) && journal.is_rolled_back_for(incarnation)?)
+    Ok(Disk::of(&journal).holds(epoch, block)? && journal.is_rolled_back_for(incarnation)?)
 }
 
 /// Whether the error says nothing about what the directory holds, so that another attempt may succeed.

@@ -66,7 +66,9 @@ impl FileManager {
             if domain.travels() && disk.held(epoch)?.is_empty() {
                 continue;
             }
-            disk.forget_held(|held, _| held < epoch)?;
+            if domain != Domain::Shared || self.roster().blocks.contains_key(&Block(0)) {
+                disk.forget_held(|held, _| held < epoch)?;
+            }
             journal.forget_before(epoch).and(input_pins::forget_before(&journal, epoch))?;
             self.command_marker.sign(&journal)?;
             if domain.travels() {
@@ -89,14 +91,18 @@ impl FileManager {
 
     /// See [`super::room`]. The disks are locked.
     pub(super) fn make_room(&self, incarnation: Incarnation, block: Block) {
+        // The lock of a superseded incarnation may have been removed, and then keeps nobody out.
+        let is_leased =
+            || Some(self.roster()).is_some_and(|it| it.incarnation == incarnation && it.lease.is_valid());
         let has_begun = |journal: &Journal| journal.has_begun(incarnation).is_ok_and(|it| it);
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| has_begun(it)) {
             outputs::make_room(&journal, incarnation, block);
             let disk = Disk::of(&journal);
             if domain.travels()
                 && let Some(_lock) = disk.try_lock(incarnation)
+                && is_leased()
             {
-                let _ = Originals::read(&disk).map(|it| it.make_room());
+                let _ = Originals::take_over(&disk, incarnation).map(|it| it.make_room(incarnation));
             }
         }
     }
@@ -215,8 +221,7 @@ impl FileManager {
             receipts::sync(&journal, incarnation, block, epochs.clone())?;
         }
         for (domain, journal) in self.layout.journals() {
-            undo_log::sync(&journal, incarnation, block, epochs.clone())?;
-            let changes = undo_log::changes(&journal, incarnation, block, epochs.clone())?;
+            let changes = undo_log::sync(&journal, incarnation, block, epochs.clone())?;
             // This reads the records of all ranks, which a job whose files are all shared can do without.
             if !files.chunks.is_empty() {
                 files.chunks.invalidate(&undo_log::changed_files(
@@ -334,11 +339,16 @@ impl FileManager {
             let (journal, paths) = (directory.journal(), &files.directories[&directory.role].paths);
             let disk = Disk::of(&journal);
             let _lock = disk.lock(incarnation, &|| self.permit(incarnation))?;
-            let mut originals = Originals::read(&disk)?;
-            originals.add(block, paths, &mut self.oldest_tree(directory, incarnation)?)?;
+            let mut originals = Originals::take_over(&disk, incarnation)?;
+            originals.add(
+                block,
+                paths,
+                &mut self.oldest_tree(directory, incarnation)?,
+                (incarnation, &|| self.permit(incarnation)),
+            )?;
             originals.retain(block, paths, epoch, journal.floor()?);
             originals.note_digests(files.digests(&directory.role));
-            self.permit(incarnation).and_then(|()| originals.save())?;
+            originals.save(incarnation, &|| self.permit(incarnation))?;
         }
         self.list_outputs(incarnation, block, &files, changes)?;
         for (domain, journal) in outputs::journals(&self.layout) {
@@ -350,10 +360,12 @@ impl FileManager {
                 files.folded_bytes.entry(domain).or_default(),
             );
         }
-        for (_, journal) in self.layout.journals().filter(|(domain, _)| *domain != Domain::Local) {
+        for (domain, journal) in self.layout.journals().filter(|(domain, _)| *domain != Domain::Local) {
             Disk::of(&journal).note_held(epoch, block)?;
             Disk::of(&journal).renew(incarnation, block, &self.places.signature());
-            journal.renew(incarnation);
+            if domain != Domain::Shared || block == Block(0) {
+                journal.renew(incarnation);
+            }
         }
         if let Some(mut roster) = Some(self.roster()).filter(|it| it.incarnation == incarnation) {
             roster.blocks.insert(block, files);

@@ -63,13 +63,13 @@ pub(super) fn changes(
     block: Block,
     epochs: Range<Epoch>,
 ) -> io::Result<Changes> {
-    let changes = cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?;
-    Ok(Changes {
-        names: changes.names(),
-        modified: changes.modified(),
-        emptied: changes.emptied(),
-        handled: changes.handled(),
-    })
+    cutline_undo::changes::Changes::read(journal, incarnation, block, epochs).map(Changes::from)
+}
+
+impl From<cutline_undo::changes::Changes> for Changes {
+    fn from(it: cutline_undo::changes::Changes) -> Self {
+        Self { names: it.names(), modified: it.modified(), emptied: it.emptied(), handled: it.handled() }
+    }
 }
 
 /// What any block has done to the bytes of files.
@@ -88,9 +88,10 @@ pub(super) fn sync(
     incarnation: Incarnation,
     block: Block,
     epochs: Range<Epoch>,
-) -> io::Result<()> {
-    cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?.sync()?;
-    cutline_undo::synced::check_failures(journal, incarnation)
+) -> io::Result<Changes> {
+    let changes = cutline_undo::changes::Changes::read(journal, incarnation, block, epochs)?;
+    changes.sync()?;
+    cutline_undo::synced::check_failures(journal, incarnation).map(|()| changes.into())
 }
 
 /// What was at a path.

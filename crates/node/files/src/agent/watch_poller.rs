@@ -26,7 +26,7 @@ impl FileManager {
     pub(super) fn watched_names(&self, incarnation: Incarnation) -> io::Result<BTreeSet<u16>> {
         let mut names = BTreeSet::new();
         for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
-            names.extend(Watch::read(&journal, incarnation)?.names().map(|hash| hash as u16));
+            names.extend(Watch::names(&journal, incarnation)?);
         }
         Ok(names)
     }
@@ -73,7 +73,7 @@ impl FileManager {
     /// Comes when a block has ended, since it may be the last.
     pub(super) fn finish_watched(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
         let permit = || self.permit(incarnation);
-        for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+        for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
             let list = journal.read_redone()?;
             if !list.is_empty()
                 && journal
@@ -87,6 +87,9 @@ impl FileManager {
             } else if list.is_empty() {
                 // A rank may have noted something under a name at which the lost work had left no file.
                 taken::check(&journal, self.places.stops_if_taken, (&Survey::default(), &list))?;
+            } else if domain == Domain::Shared {
+                // The last block to end looks at all marks.
+                continue;
             }
             let watch = Watch::read(&journal, incarnation)?;
             let brought = self

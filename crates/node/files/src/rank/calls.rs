@@ -9,8 +9,8 @@ use super::kernel::{Arguments, as_path, blocking, outcome, raw};
 use super::operation::{self, JOB_HAS_ENDED};
 use super::process::{has_job_ended, hooks};
 use super::{
-    children, closing, emptying, foreign, former_temporary, input_replay, known, listings, locks, mappings,
-    names, rank_entry, sizes, sockets, temporary_links, transfer, unseen, virtual_stat, watched,
+    children, closing, emptying, foreign, former_temporary, heirs, input_replay, known, listings, locks,
+    mappings, names, rank_entry, sizes, sockets, temporary_links, transfer, unseen, virtual_stat, watched,
 };
 use cutline_guest::{CriticalSection, private};
 use libc::*;
@@ -113,9 +113,12 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
     }
     let is_look = matches!(number, SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2);
     let result = match is_look.then(|| path(b)).flatten() {
-        Some(path) => input_replay::look(a as RawFd, path, follows, |path| {
-            make(number, [a, path.as_ptr() as usize, c, d, e, 0])
-        }),
+        Some(path) => {
+            let call = |path: &CStr| make(number, [a, path.as_ptr() as usize, c, d, e, 0]);
+            // SAFETY: it is only asked after a success.
+            let seen = || unsafe { sizes::version_told(number, arguments) };
+            input_replay::look(a as RawFd, path, follows, call, &seen)
+        }
         None => make(number, arguments),
     };
     // A restore in between has changed the kernel's ids, so the call may have gone to a process that is no more.
@@ -126,13 +129,14 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
         return sort(number, given);
     }
     super::held_room::await_commit();
-    if result == -ENOENT as isize && (is_look || number == SYS_openat) {
-        children::note_vain_look();
-    }
     if result == -EACCES as isize
         && let Some((from, new)) = new_name(number, arguments)
     {
         names::refuse_clash(from, as_path(new));
+    }
+    if result == -ETXTBSY as isize && matches!(number, SYS_openat | SYS_truncate) {
+        let (from, name) = if number == SYS_openat { (a, b) } else { (CWD, a) };
+        path(name).inspect(|it| heirs::refuse_if_running(from as RawFd, it));
     }
     result
 }

@@ -6,7 +6,7 @@ use super::operation;
 use super::process::{is_rank, owns_memory, page, settings};
 use super::readers::{self, Reason};
 use super::{contents, locks, recorders};
-use cutline_guest::{CriticalSection, private};
+use cutline_guest::{CriticalSection, fd_owner, private};
 use cutline_undo::identity::Inode;
 use rustix::fd::{AsRawFd, RawFd};
 use rustix::fs::OFlags;
@@ -45,6 +45,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         if was_locked {
             locks::claim(subject, &(0..u64::MAX))?;
         }
+        super::mapped_locks::note_closing(fd, subject.file)?;
         if is_writable {
             // It may have been open at the cut, and the checkpointer would come too late to pin it.
             let is_unsealed = page().epoch().0 > 0 && page().prepared.load(SeqCst) == page().epoch().0;
@@ -108,9 +109,12 @@ pub(super) fn close_range(first: u32, last: u32, flags: usize) -> isize {
     };
     let Ok(open) = open else { return -libc::ENOMEM as isize };
     let inside = open.iter().map(AsRawFd::as_raw_fd).filter(|fd| (first..=last).contains(&(*fd as u32)));
-    for fd in inside.filter(|fd| !private::is_ours(*fd)) {
+    for fd in inside.filter(|fd| !private::is_ours(*fd) && !fd_owner::is_unclaimed(*fd)) {
         match flags as u32 & libc::CLOSE_RANGE_CLOEXEC {
-            0 => close(fd),
+            0 => {
+                fd_owner::note_closing(fd);
+                close(fd)
+            }
             _ => raw(
                 libc::SYS_fcntl,
                 [fd as usize, libc::F_SETFD as usize, libc::FD_CLOEXEC as usize, 0, 0, 0],

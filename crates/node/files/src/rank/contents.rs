@@ -135,8 +135,10 @@ fn erase(
     range: &Range<u64>,
     call: &impl Fn() -> isize,
 ) -> Result<isize, Stall> {
-    let (erased, _erasing) = receipts::changing(subject, fd, |file| recorder.expect_erasure(file, range))?;
+    let (erased, lock) = receipts::changing(subject, fd, |file| recorder.expect_erasure(file, range))?;
     let result = super::gates::change_inode(fd, subject, call);
+    // If this fails, the job's next first write shares the length.
+    let _ = lock.map(|it| receipts::changing(subject, fd, |file| recorder.end_shortening(file, it)));
     let has_filled =
         || range.end == u64::MAX && !Status::cached(fd).is_ok_and(|it| it.size_bytes() <= range.start);
     let unknown = match result {
@@ -147,5 +149,7 @@ fn erase(
     };
     // The receipt has kept room for this.
     let _ = recorder.note_unknown(subject.file, &unknown);
+    // Without this, any size passes for the job's doing.
+    let _ = receipts::changing(subject, fd, |file| recorder.note_resized(file));
     result
 }

@@ -4,7 +4,7 @@
 //! if `--dir` is on it too, no snapshot can be stored. So the rank asks for the snapshot now, and waits while there is room.
 
 use super::kernel::nap_ns;
-use super::process::{has_descendants, hooks, is_rank, page, settings};
+use super::process::{hooks, is_rank, page, settings};
 use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use rustix::fd::BorrowedFd;
@@ -42,9 +42,6 @@ pub(super) fn await_commit() {
 fn wait() {
     let shield = CriticalSection::raise();
     let (epoch, incarnation) = (page().epoch(), settings().incarnation);
-    if has_descendants() {
-        return;
-    }
     (hooks().snapshot_wanted)();
     drop(shield);
     let mut looks = 0;
@@ -53,6 +50,7 @@ fn wait() {
         let _shield = CriticalSection::raise();
         let mut journals = settings().layout.journals().filter(|(domain, _)| *domain != Domain::Local);
         if settings().incarnation != incarnation
+            || page().tree.is_obstructed.load(SeqCst)
             || journals.any(|(_, it)| it.floor().is_ok_and(|it| it > epoch))
         {
             return;

@@ -7,7 +7,7 @@ use cutline_guest::{AGENT_FD, CriticalSection};
 use cutline_protocol::rank::{FromRank, PACKET_BYTES_MAX};
 use cutline_protocol::{Access, FileVersion};
 use rustix::fd::{BorrowedFd, RawFd};
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, StatxFlags, StatxTimestamp};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
 use rustix::net::SendFlags;
 use std::ffi::{CStr, OsStr, c_int, c_void};
 use std::os::fd::AsFd;
@@ -33,25 +33,21 @@ const SYSTEM_PREFIXES: [&str; 10] = [
 /// Hashes of what has been told. A collision only makes something be told again.
 static TOLD: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 
-/// Takes the result and the arguments of the program's `openat`, and returns that result.
-pub(super) fn noted(result: isize, directory: RawFd, path: &CStr, flags: usize) -> isize {
-    note(result, directory, path, OFlags::from_bits_retain(flags as u32));
-    result
-}
-
-fn note(result: isize, directory: RawFd, path: &CStr, flags: OFlags) {
+/// Takes the result and the arguments of the program's `openat`. Returns the file's status, if it has had to ask.
+pub(super) fn note(result: isize, directory: RawFd, path: &CStr, flags: OFlags) -> Option<Statx> {
     let name = path.to_bytes();
     if let Some(source) = source_of_cache(name).filter(|_| result >= 0) {
         let _shield = CriticalSection::raise();
         note_unopened(directory, &source);
     }
     if result < 0 || flags.intersects(OFlags::PATH | OFlags::DIRECTORY) || is_system_file(name) {
-        return;
+        return None;
     }
     let _shield = CriticalSection::raise();
     // SAFETY: the call that opened it has not returned to the program yet.
     let file = unsafe { BorrowedFd::borrow_raw(result as RawFd) };
-    let Some(version) = version_of(file) else { return };
+    let status = status_of(file, AtFlags::empty())?;
+    let version = version_in(status)?;
     let access = match flags & OFlags::RWMODE {
         OFlags::RDONLY => Access::Read,
         OFlags::RDWR if version.bytes > 0 => Access::ReadWrite,
@@ -59,11 +55,11 @@ fn note(result: isize, directory: RawFd, path: &CStr, flags: OFlags) {
     };
     let modified_ns = if access == Access::Write { 0 } else { version.modified_ns as u64 };
     let hash = xxh3_64_with_seed(name, version.id ^ modified_ns ^ access as u64);
-    if is_told(hash) {
-        return;
+    if !is_told(hash) {
+        let path = (access != Access::Write).then(|| absolute(directory, name)).flatten();
+        tell(&FromRank::Opened { path, version, access });
     }
-    let path = (access != Access::Write).then(|| absolute(directory, name)).flatten();
-    tell(&FromRank::Opened { path, version, access });
+    Some(status)
 }
 
 /// Whether what has this hash has been told lately. From now on it counts as told.
@@ -132,21 +128,24 @@ pub(super) fn tell(message: &FromRank) {
 
 /// `None` unless it is a regular file.
 pub fn version_of(file: impl AsFd) -> Option<FileVersion> {
-    version_with(file, AtFlags::empty())
+    status_of(file, AtFlags::empty()).and_then(version_in)
 }
 
 /// Likewise, as far as this machine knows without asking a file server.
 pub(super) fn cached_version_of(file: impl AsFd) -> Option<FileVersion> {
-    version_with(file, AtFlags::STATX_DONT_SYNC)
+    status_of(file, AtFlags::STATX_DONT_SYNC).and_then(version_in)
 }
 
 pub(super) fn is_system_file(path: &[u8]) -> bool {
     SYSTEM_PREFIXES.iter().any(|prefix| path.starts_with(prefix.as_bytes()))
 }
 
-fn version_with(file: impl AsFd, flags: AtFlags) -> Option<FileVersion> {
+fn status_of(file: impl AsFd, flags: AtFlags) -> Option<Statx> {
     let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-    let status = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, wanted).ok()?;
+    rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, wanted).ok()
+}
+
+fn version_in(status: Statx) -> Option<FileVersion> {
     let nanoseconds =
         |time: StatxTimestamp| time.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into());
     let born =
@@ -158,12 +157,25 @@ fn version_with(file: impl AsFd, flags: AtFlags) -> Option<FileVersion> {
     })
 }
 
+/// With room for a name to be added. The library's function would give that back, for two more calls of the allocator.
+fn working_directory() -> Option<Vec<u8>> {
+    let mut path = vec![0; 240];
+    match super::kernel::raw(libc::SYS_getcwd, [path.as_mut_ptr() as usize, path.len(), 0, 0, 0, 0]) {
+        len @ 1.. => path.truncate(len as usize - 1),
+        _ => path = rustix::process::getcwd(path).ok()?.into_bytes(),
+    }
+    Some(path)
+}
+
 /// Symbolic links are not resolved: pointing one at another file is a change too.
 pub(super) fn absolute(directory: RawFd, name: &[u8]) -> Option<Vec<u8>> {
-    let base = match directory {
+    let mut path = match directory {
         _ if name.starts_with(b"/") => Vec::new(),
-        libc::AT_FDCWD => rustix::process::getcwd(Vec::new()).ok()?.into_bytes(),
+        libc::AT_FDCWD => working_directory()?,
         _ => rustix::fs::readlink(format!("/proc/thread-self/fd/{directory}"), Vec::new()).ok()?.into_bytes(),
     };
-    Some([&base, &b"/"[..], name].concat()).filter(|path| path.len() < PACKET_BYTES_MAX / 2)
+    path.reserve(name.len() + 1);
+    path.extend((!name.starts_with(b"/")).then_some(b'/'));
+    path.extend_from_slice(name);
+    Some(path).filter(|path| path.len() < PACKET_BYTES_MAX / 2)
 }

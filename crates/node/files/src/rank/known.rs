@@ -9,7 +9,7 @@ use cutline_guest::CriticalSection;
 use cutline_undo::identity::{FileId, Inode, Medium, Status, kernel_name};
 use cutline_undo::search;
 use rustix::fd::{AsFd, RawFd};
-use rustix::fs::FileType;
+use rustix::fs::{FileType, OFlags};
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Acquire, Ordering::Relaxed, Ordering::Release};
@@ -33,6 +33,8 @@ const UNKNOWN: u32 = 0;
 const OTHER: u32 = 1 << 20;
 const SUBJECT: u32 = 2 << 20;
 const REMOTE: u32 = 4 << 20;
+/// See [`is_readable_file`].
+const READABLE_FILE: u32 = 8 << 20;
 
 /// Higher descriptors are looked up every time.
 static SLOTS: [Slot; 4096] = [const { Slot { class: AtomicU32::new(UNKNOWN), file: AtomicU64::new(0) } }; _];
@@ -98,6 +100,28 @@ pub(super) fn subject(fd: RawFd) -> io::Result<Option<Subject>> {
         Err(error) if error.raw_os_error() == Some(libc::EBADF) => Ok(None),
         inode => classify(&inode?).inspect(|subject| remember(fd, *subject)),
     }
+}
+
+/// Whether `fd` is open for reading a regular file. That cannot change while it stays open.
+pub(super) fn is_readable_file(fd: RawFd) -> io::Result<bool> {
+    let known =
+        SLOTS.get(fd as usize).map(|slot| (slot, slot.class.load(Acquire))).filter(|it| it.1 & SUBJECT != 0);
+    if known.is_some_and(|(_, class)| class & READABLE_FILE != 0) {
+        return Ok(true);
+    }
+    let is_readable = Status::glance(borrow(fd))?.is_regular()
+        && !rustix::fs::fcntl_getfl(borrow(fd))?.intersects(OFlags::WRONLY | OFlags::PATH);
+    if let Some((slot, class)) = known.filter(|_| is_readable && owns_memory()) {
+        // It fails if the descriptor has been forgotten meanwhile.
+        let _ = slot.class.compare_exchange(class, class | READABLE_FILE, Release, Relaxed);
+    }
+    Ok(is_readable)
+}
+
+/// For a descriptor that has just been opened for reading a regular file.
+pub(super) fn remember_reader(fd: RawFd, subject: Subject) {
+    remember(fd, Some(subject));
+    SLOTS.get(fd as usize).filter(|_| owns_memory()).map(|it| it.class.fetch_or(READABLE_FILE, Release));
 }
 
 fn has_contents(status: Status) -> bool {

@@ -78,6 +78,7 @@ fn alarm_interrupts() -> bool {
 
 /// Comes before the first lock on a file.
 pub(super) fn note_locking(fd: BorrowedFd, file: FileId) {
+    super::mapped_locks::note_locking(file);
     if owns_memory() {
         // If the file cannot be read now, nor can its old bytes later, so no descriptor of ours will drop the lock.
         let _ = readers::keep(file, fd, Reason::Locked);
@@ -132,6 +133,7 @@ pub(super) fn listed_in(fdinfo: &str) -> Vec<Held> {
 impl Held {
     /// The holder from the last life may take a while to die, or a file server to give up on it.
     pub(super) fn take_again(self, fd: BorrowedFd) -> io::Result<()> {
+        EVER_LOCKED.store(true, SeqCst);
         let kind = if self.is_exclusive { libc::F_WRLCK } else { libc::F_RDLCK };
         let lock =
             libc::flock { l_type: kind as i16, l_whence: 0, l_start: self.start, l_len: self.len, l_pid: 0 };

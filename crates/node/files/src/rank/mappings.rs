@@ -39,7 +39,7 @@ fn protect(fd: BorrowedFd, range: &Range<u64>) -> Result<(), Stall> {
         contents::record(recorder, fd, subject)?;
         contents::save(recorder, (subject.file, fd), range, Reach::Exact)?;
         recorder.begin_change(subject.file, fd, false)?;
-        Ok(recorder.note_unknown(subject.file, range)?)
+        Ok(recorder.expect_stores(subject.file, range)?)
     })
 }
 
@@ -90,6 +90,10 @@ pub(super) fn mmap(arguments: Arguments) -> isize {
     let (fd, call) = (borrow(fd as RawFd), || raw(libc::SYS_mmap, arguments));
     if flags as i32 & libc::MAP_ANONYMOUS != 0 {
         return call();
+    }
+    let is_by_loader = flags as i32 & libc::MAP_DENYWRITE != 0;
+    if let error @ ..0 = super::input_replay::handle_mapping(arguments[4] as RawFd, is_by_loader) {
+        return error;
     }
     let bytes = offset as u64..(offset as u64).saturating_add(len as u64);
     let is_shared = flags as i32 & libc::MAP_SHARED != 0;

@@ -16,8 +16,13 @@ use rustix::fs::OFlags;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 
+/// `others` are those of the rank's other processes.
+pub(super) fn announce(captured: &Captured, others: Vec<OpenFile>, epoch: Epoch) -> io::Result<()> {
+    Note::OpenFiles.write(journal_fd(), &(epoch, [list(captured), others].concat()))
+}
+
 /// This is part of the pause, so it asks no file server.
-pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
+pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
     let describe = |fd: BorrowedFd, whereabouts: &Whereabouts, purpose| match whereabouts {
         Whereabouts::Named(path)
             if !is_system_file(path.as_os_str().as_bytes()) && !settings().layout.excludes(path) =>
@@ -27,7 +32,8 @@ pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
         }
         _ => None,
     };
-    let opened = captured.descriptors.iter().filter_map(|descriptor| {
+    let own = captured.descriptors.iter().filter(|it| !captured.borrowed.contains(&it.number));
+    let opened = own.filter_map(|descriptor| {
         let Object::File { whereabouts, output, .. } = &descriptor.object else { return None };
         let purpose = match descriptor.flags.intersects(OFlags::WRONLY | OFlags::APPEND | OFlags::PATH) {
             _ if output.is_some() => OpenFor::Writing,
@@ -36,13 +42,16 @@ pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
         };
         describe(borrow(descriptor.number), whereabouts, purpose)
     });
+    let executable = captured.views.iter().filter(|it| it.0.access.contains(rustix::mm::ProtFlags::EXEC));
+    let code = std::collections::BTreeSet::from_iter(executable.map(|it| it.0.file));
     let mapped = captured.views.iter().filter_map(|(view, whereabouts)| {
         let purpose = match view.is_shared {
             true if view.is_writable() => OpenFor::Writing,
-            true => OpenFor::Reading,
+            true => OpenFor::SharedMapping,
+            false if code.contains(&view.file) => OpenFor::Code,
             false => OpenFor::PrivateMapping,
         };
         describe(readers::kept(view.file)?, whereabouts, purpose)
     });
-    Note::OpenFiles.write(journal_fd(), &(epoch, Vec::from_iter(opened.chain(mapped))))
+    opened.chain(mapped).collect()
 }

@@ -149,7 +149,7 @@ pub(super) fn note_listing(directory: RawFd) -> io::Result<()> {
 /// Call this, behind a shield, with the result of an open, or of a call that `only_looks`.
 pub(super) fn note_look(name: &Path, result: isize, only_looks: bool) {
     match -result as i32 {
-        _ if is_all_shared() => {}
+        _ if is_in_working_directory(name) || is_all_shared() => {}
         libc::ENOENT | libc::ENOTDIR => tell_of_look(name, Look::Absent),
         ..=0 if only_looks => tell_of_look(name, Look::Present),
         _ => {}
@@ -161,11 +161,17 @@ fn is_all_shared() -> bool {
     settings().layout.domain("/".as_ref(), Medium::Attached) == Domain::Shared
 }
 
+/// `name` has no `.` and no double slash, so bytes can be compared.
+fn is_in_working_directory(name: &Path) -> bool {
+    let top = settings().working_directory.as_os_str().as_bytes();
+    let rest = name.as_os_str().as_bytes().strip_prefix(top.strip_suffix(b"/").unwrap_or(top));
+    rest.is_some_and(|it| matches!(it, [] | [b'/', ..]) && it.split(|it| *it == b'/').all(|it| it != b".."))
+}
+
 fn tell_of_look(name: &Path, look: Look) {
-    let is_inside = name.starts_with(&*settings().working_directory) && name.iter().all(|it| it != "..");
     // Each incarnation has another agent.
     let kind = u64::from(look == Look::Absent) + 2 * u64::from(look == Look::Listed);
-    if is_inside
+    if is_in_working_directory(name)
         || inputs::is_system_file(name.as_os_str().as_bytes())
         || inputs::is_told(hash_path(name) ^ (4 * settings().incarnation.0 + kind))
     {

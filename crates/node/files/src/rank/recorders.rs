@@ -7,7 +7,7 @@ use cutline_guest::private::Fd;
 use cutline_protocol::{Epoch, Rank};
 use cutline_undo::{Journal, Recorder, Writer, WriterState};
 use rustix::fd::{AsFd, OwnedFd};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -39,11 +39,15 @@ impl Writer for ThisProcess {
         Some(&settings().machine)
     }
 
+    fn watched_names(&self) -> Option<&'static BTreeSet<u16>> {
+        Some(&settings().watched)
+    }
+
     fn confirm_gate(&self) -> io::Result<()> {
         gates::confirm_open(self.0)
     }
 
-    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send + Sync>> {
         Ok(if owns_memory() { Box::new(Fd::adopt(fd)?) } else { Box::new(fd) })
     }
 }
@@ -61,7 +65,7 @@ impl Writer for Ahead {
         self.1.is_leased()
     }
 
-    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send + Sync>> {
         self.1.keep(fd)
     }
 }

@@ -1,10 +1,12 @@
 //! The calls that tell the size of an open file. Redone work gets the answers that the lost work got.
 
 use super::conflicts::Target;
-use super::input_replay::{End, handle_size};
-use super::kernel::raw;
+use super::input_replay::{End, Stamp, handle_size, version_seen};
+use super::kernel::{Arguments, raw};
+use super::virtual_stat::nanoseconds;
 use rustix::fd::RawFd;
-use std::ffi::c_int;
+use rustix::fs::{FileType, Statx};
+use std::ffi::{c_int, c_long};
 
 const SECOND_NS: u64 = 1_000_000_000;
 
@@ -34,6 +36,31 @@ pub(super) fn in_statx<'a>(
             ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as u32);
         Some(result)
     })
+}
+
+/// The version of a file that a call of the `stat` family has shown to the program. None for any other call, and for a
+/// symbolic link.
+///
+/// # Safety
+/// The call must just have succeeded.
+pub(super) unsafe fn version_told(number: c_long, arguments: Arguments) -> Option<Stamp> {
+    let (mode, stamp) = match number {
+        libc::SYS_newfstatat => {
+            // SAFETY: the kernel has filled it in.
+            let it = unsafe { (arguments[2] as *const libc::stat).read_unaligned() };
+            let (modified_ns, changed_ns) =
+                (nanoseconds(it.st_mtime, it.st_mtime_nsec), nanoseconds(it.st_ctime, it.st_ctime_nsec));
+            (it.st_mode, ((it.st_dev, it.st_ino), it.st_size as u64, modified_ns, changed_ns))
+        }
+        libc::SYS_statx => {
+            // SAFETY: likewise.
+            let it = unsafe { (arguments[4] as *const Statx).read_unaligned() };
+            (it.stx_mask & libc::STATX_BASIC_STATS == libc::STATX_BASIC_STATS).then_some(())?;
+            (it.stx_mode.into(), super::input_replay::stamp(it.into()))
+        }
+        _ => return None,
+    };
+    (!FileType::from_raw_mode(mode).is_symlink()).then(|| version_seen(mode, stamp))
 }
 
 /// For an `lseek` from the end, or to data or a hole.

@@ -38,6 +38,7 @@ pub(super) struct VirtualStats {
     kept_alive: BTreeSet<InodeNumber>,
     /// When each journal was created.
     journals_created_ns: BTreeMap<Domain, u64>,
+    first_journal_ns: Option<u64>,
     /// Each journal that has notes of [`times`]: its device, when it was created, and its directory.
     timed_journals: Option<Vec<(u64, u64, PathBuf)>>,
     /// The last few files that the program has looked at, each in the slot of its inode number.
@@ -82,6 +83,7 @@ impl VirtualStats {
             numbers: BTreeMap::new(),
             kept_alive: BTreeSet::new(),
             journals_created_ns: BTreeMap::new(),
+            first_journal_ns: None,
             timed_journals: None,
             sightings: [None; _],
             directories: Vec::new(),
@@ -206,6 +208,22 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
     journals.iter().find_map(ask).map(|it| ((it / 1_000_000_000) as i64, (it % 1_000_000_000) as i64))
 }
 
+/// A file that has not changed since then has no link in any journal. One that is missing can only be made later.
+fn first_journal_ns() -> u64 {
+    if let Some(known) = VIRTUAL_STATS.lock().first_journal_ns {
+        return known;
+    }
+    let created_ns = |(_, journal): (_, cutline_undo::Journal)| {
+        cutline_undo::disk::unless_absent(journal.created_ns()).unwrap_or(Some(0))
+    };
+    let first_ns = settings()
+        .layout
+        .journals()
+        .filter_map(created_ns)
+        .fold(crate::page::now_ns(rustix::time::ClockId::RealtimeCoarse), u64::min);
+    *VIRTUAL_STATS.lock().first_journal_ns.insert(first_ns)
+}
+
 /// The count of links without the journal's. `follows` says whether the call has followed a last symbolic link.
 fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
     let is_kept_alive = || ANY.load(SeqCst) && VIRTUAL_STATS.lock().kept_alive.contains(&seen.real);
@@ -213,6 +231,7 @@ fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
     let has_lost_its_name = |fd| {
         let name = || cutline_undo::identity::kernel_name(super::kernel::borrow(fd));
         FileType::from_raw_mode(seen.mode) == FileType::RegularFile
+            && seen.changed_ns >= first_journal_ns()
             && name().is_ok_and(|it| it.as_os_str().as_encoded_bytes().ends_with(b" (deleted)"))
     };
     let may_count_ours = seen.links > 1
@@ -256,7 +275,7 @@ pub(super) fn forget_times() {
     VIRTUAL_STATS.lock().sightings = [None; _];
 }
 
-fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
+pub(super) fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds).max(0) as u64
 }
 
@@ -326,6 +345,10 @@ pub(super) fn note_executable() {
     let _ = rustix::fs::readlink(c"/proc/self/exe", Vec::new()).map(|path| EXECUTABLE.set(path));
 }
 
+pub(super) fn executable() -> Option<std::path::PathBuf> {
+    EXECUTABLE.get().map(|path| super::kernel::as_path(path).into())
+}
+
 pub(super) fn is_cutline() -> bool {
     EXECUTABLE.get().is_some_and(|path| path.as_bytes().ends_with(b"/cutline"))
 }
@@ -344,6 +367,10 @@ pub(super) fn own_proc_path(path: &CStr, follows: bool) -> Option<CString> {
     translate(&mut parts[0], real_pid_in_proc);
     // `realpath` first turns "self" into the kernel's number.
     let is_self = parts[0] == "self" || parts[0].parse() == Ok(rustix::process::getpid().as_raw_pid());
+    // `pidof` would take our copies for the model by this link. No process has the number 0.
+    if !is_self && parts[1..] == ["exe"] && super::heirs::is_copy(format!("/proc/{}", parts[0]).as_ref()) {
+        return Some(c"/proc/0/exe".into());
+    }
     match &mut parts[1..] {
         [exe] if exe == "exe" && follows && is_self && is_restored() => return EXECUTABLE.get().cloned(),
         [task, thread, ..] if task == "task" && is_self => translate(thread, hooks().real_thread_id),

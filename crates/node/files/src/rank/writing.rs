@@ -2,17 +2,18 @@
 
 use super::conflicts::{Target, describe};
 use super::contents;
-use super::kernel::{borrow, nap_ns};
+use super::kernel::{borrow, is_writable, nap_ns};
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
 use super::outcome::record_outcome;
-use super::process::{is_rank, owns_memory, settings, spoil};
+use super::process::{owns_memory, settings, spoil};
 use super::{readers, receipts, recorders};
 use crate::page::now_ns;
 use cutline_protocol::Epoch;
+use cutline_undo::appends::find_line;
 use cutline_undo::identity::Status;
 use cutline_undo::{Access, COPY_BYTES_MAX, Progress, Reach, Recorder, WriteKind};
-use rustix::fd::{BorrowedFd, RawFd};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::OFlags;
 use rustix::time::ClockId;
 use std::cell::Cell;
@@ -148,12 +149,10 @@ impl Write<'_> {
         let known = self.memory.iter().map(|it| it.iov_len).reduce(usize::saturating_add);
         let len = len.min(known.unwrap_or(len)).min(super::appending::CALL_BYTES_MAX);
         let range = offset..offset.saturating_add(len as u64);
-        match receipts::readable(self.memory, len) {
-            Some(parts) => receipts::changing(subject, borrow(self.fd), |to| {
-                recorder.expect_write(to, offset, &parts, kind)
-            }),
-            None => recorder.note_unknown(subject.file, &range),
-        }
+        receipts::changing(subject, borrow(self.fd), |to| match receipts::readable(self.memory, len) {
+            Some(parts) => recorder.expect_write(to, offset, &parts, kind),
+            None => recorder.expect_unknown(to, &range),
+        })
         .map(|()| range)
     }
 
@@ -171,7 +170,11 @@ impl Write<'_> {
         // The receipt has kept room for this.
         let _ = recorder.note_unknown(subject.file, &doubtful);
         // Without this, a rollback only keeps a needless copy. As for an append, nothing relies on the offset.
-        let _ = self.log(recorder, subject, (start, count as usize), WriteKind::Append);
+        let _ = self.log(recorder, subject, (start, count as usize), WriteKind::Astray);
+    }
+
+    fn note_made(self, recorder: &mut Recorder, subject: Subject, range: Range<u64>) -> io::Result<()> {
+        receipts::changing(subject, borrow(self.fd), |to| recorder.note_made(to, range))
     }
 
     /// Notes in `start` where the bytes go, unless they are appended.
@@ -191,24 +194,63 @@ impl Write<'_> {
         Ok(result)
     }
 
+    /// For a call that appends, if only by `RWF_APPEND`.
+    pub(super) fn attempt_append(self, call: &impl Fn() -> isize) -> Result<isize, Stall> {
+        let (subject, fd) = (known::subject(self.fd)?, borrow(self.fd));
+        let Some(subject) = subject.filter(|_| is_writable(fd)) else { return Ok(call()) };
+        self.append(fd, subject, call).inspect(|_| contents::send_to_server(fd, subject))
+    }
+
     /// Notes where the bytes land, so that a rollback can tell them from those that another job appends.
     fn append(self, fd: BorrowedFd, subject: Subject, call: &impl Fn() -> isize) -> Result<isize, Stall> {
         recorders::with(subject.domain, |recorder| {
             contents::record(recorder, fd, subject)?;
             recorder.claim_end(subject.file)?;
             // A call with an offset of its own appends too, but does not tell where.
-            recorder.begin_change(subject.file, fd, self.offset.is_none())?;
-            if subject.is_remote {
-                return self.append_in_turn(recorder, subject, call);
-            }
-            recorder.begin_append_turn(subject.file)?;
-            let result = self.append_in_turn(recorder, subject, call);
-            record_outcome(|| describe(&[Target::Fd(self.fd)]), || recorder.end_append_turn(subject.file));
-            result
+            let is_log = self.offset.is_none() && rustix::fs::fcntl_getfl(fd)?.contains(OFlags::APPEND);
+            recorder.begin_change(subject.file, fd, is_log)?;
+            self.in_turn(recorder, subject, |recorder| self.append_in_turn(recorder, subject, call))
         })
     }
 
-    /// On a local disk, no other process of the job appends meanwhile, so none moves the offset of a shared descriptor.
+    fn in_turn<T>(
+        self,
+        recorder: &mut Recorder,
+        subject: Subject,
+        work: impl FnOnce(&mut Recorder) -> Result<T, Stall>,
+    ) -> Result<T, Stall> {
+        let family = subject.is_remote.then(super::process::journal_fd);
+        recorder.begin_append_turn(subject.file, family)?;
+        let result = work(recorder);
+        record_outcome(
+            || describe(&[Target::Fd(self.fd)]),
+            || recorder.end_append_turn(subject.file, family),
+        );
+        result
+    }
+
+    /// Where an append of `count` bytes has ended, which was made when the file had at least `start`.
+    fn end_of_append(self, subject: Subject, start: u64, count: u64) -> io::Result<u64> {
+        let (fd, unraced) = (borrow(self.fd), start + count);
+        let position = self.offset.is_none().then(|| rustix::fs::tell(fd)).transpose()?;
+        if count == 0 || position == Some(unraced) {
+            return Ok(unraced);
+        }
+        // Whoever shares the descriptor may seek with it. But if the file has grown by just so much, the bytes are there.
+        let size_bytes = Status::cached(fd)?.size_bytes();
+        if let Some(end) = (size_bytes == unraced).then_some(unraced).or(position) {
+            return Ok(end);
+        }
+        // A call with an offset of its own does not tell, so its bytes are looked for. If they are nowhere, somebody has
+        // changed them already, and a receipt that stays where it is shows that.
+        let line = receipts::readable(self.memory, count as usize).unwrap_or_default().concat();
+        match readers::lend(subject.file, fd) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(unraced),
+            reader => Ok(find_line(reader?.as_fd(), &line, start..size_bytes)?.unwrap_or(start) + count),
+        }
+    }
+
+    /// No process that shares the descriptor appends meanwhile, so none moves its offset.
     fn append_in_turn(
         self,
         recorder: &mut Recorder,
@@ -216,37 +258,20 @@ impl Write<'_> {
         call: &impl Fn() -> isize,
     ) -> Result<isize, Stall> {
         let (fd, name) = (borrow(self.fd), || describe(&[Target::Fd(self.fd)]));
-        let size_now = || Status::cached(fd).map(|it| it.size_bytes());
-        let expected = self.log(recorder, subject, (size_now()?, self.len), WriteKind::Append)?;
+        let size_bytes = Status::cached(fd)?.size_bytes();
+        let expected = self.log(recorder, subject, (size_bytes, self.len), WriteKind::Append)?;
         let result = recorder.expect_append(subject.file, self.len as u64).map_err(Stall::from);
         let result = result.and_then(|()| leased(call));
-        let (count, position) =
-            (count_of(&result), self.offset.is_none().then(|| rustix::fs::tell(fd).ok()).flatten());
-        // Whoever shares the descriptor may seek with it. But if the file has grown by just so much, the bytes are there.
-        let unraced = expected.start + count;
-        let end = if position == Some(unraced)
-            || (!subject.is_remote && (count == 0 || size_now().ok() == Some(unraced)))
-        {
-            Some(unraced)
-        } else {
-            position
-        };
-        match end.filter(|_| !subject.is_remote) {
-            Some(end) => self.confirm_append(recorder, subject, &expected, end.saturating_sub(count)..end),
-            None => {
-                let end = end.or_else(|| size_now().ok()).unwrap_or(expected.end);
-                if (end.saturating_sub(count)..end) != expected {
-                    self.amend(recorder, subject, expected, (count, end));
-                }
-            }
-        }
+        let (count, mut end) = (count_of(&result), expected.end);
+        record_outcome(name, || self.end_of_append(subject, expected.start, count).map(|it| end = it));
+        self.confirm_append(recorder, subject, &expected, end.saturating_sub(count)..end);
         let byte = |piece: libc::iovec| {
             // SAFETY: only the first `count` bytes are looked at, and the kernel has just read those.
             (0..piece.iov_len).map(move |at| unsafe { &*piece.iov_base.cast::<u8>().add(at) })
         };
         let mut note = || {
             let bytes = self.memory.iter().copied().flat_map(byte);
-            end.map_or(Ok(()), |end| recorder.note_append(subject.file, (end, count), bytes))
+            recorder.note_append(subject.file, (end, count), bytes)
         };
         if count > 0 && !subject.is_remote {
             record_outcome(name, note);
@@ -275,8 +300,13 @@ impl Write<'_> {
             let place = (landed.start, (landed.end - landed.start) as usize);
             record_outcome(name, || self.log(recorder, subject, place, WriteKind::Append).map(drop));
         }
-        if !landed.is_empty() {
-            record_outcome(name, || recorder.note_made(subject.file, landed.clone()));
+        if !landed.is_empty() && !subject.is_remote {
+            record_outcome(name, || self.note_made(recorder, subject, landed.clone()));
+        } else if !landed.is_empty() {
+            // The bytes may be in the client's cache, so this only says that the call is over.
+            record_outcome(name, || {
+                receipts::changing(subject, borrow(self.fd), |to| recorder.note_resized(to))
+            });
         }
     }
 
@@ -299,7 +329,7 @@ impl Write<'_> {
                 // The bytes may be in this client's cache alone.
                 None if subject.is_remote => {}
                 // The receipt has kept room for this.
-                None => drop(recorder.note_made(subject.file, expected)),
+                None => drop(self.note_made(recorder, subject, expected)),
             }
         };
         let (expected, done) = recorders::with(subject.domain, |recorder| {
@@ -314,14 +344,19 @@ impl Write<'_> {
             recorder.note_write(subject.file, &range);
             start.set(Some(offset));
             // With the recorder still held, no other thread's write moves the descriptor's offset or changes the old bytes.
-            let is_exclusive = (self.offset.is_none() && offset < size_at_cut)
+            let is_log = recorder.is_checked_log(subject.file)?;
+            let is_exclusive = is_log
+                || (self.offset.is_none() && offset < size_at_cut)
                 || recorder.is_checked(subject.file)?
                 || !owns_memory();
-            let kind = if is_rank() { WriteKind::ByRank } else { WriteKind::ByChild };
-            let expected = self.log(recorder, subject, (offset, self.len), kind)?;
-            let done = is_exclusive.then(|| leased(call));
-            done.as_ref().inspect(|it| settle(recorder, expected.clone(), it));
-            Ok::<_, Stall>((expected, done))
+            let kind = if owns_memory() { WriteKind::ByRank } else { WriteKind::ByChild };
+            let write = |recorder: &mut Recorder| {
+                let expected = self.log(recorder, subject, (offset, self.len), kind)?;
+                let done = is_exclusive.then(|| leased(call));
+                done.as_ref().inspect(|it| settle(recorder, expected.clone(), it));
+                Ok::<_, Stall>((expected, done))
+            };
+            if is_log { self.in_turn(recorder, subject, write) } else { write(recorder) }
         })?;
         done.unwrap_or_else(|| {
             let result = leased(call);

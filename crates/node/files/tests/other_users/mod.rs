@@ -162,12 +162,13 @@ fn a_rollback_changes_nothing_through_a_link_that_takes_a_name_at_any_of_its_ste
                 Ok(())
             };
             let journal = Journal::at(&journal_of(&stage), Secret::default());
+            let exchange = OnOneThread(exchange);
             let result = cutline_undo::roll_back(
                 &journal,
                 Epoch(0),
                 Incarnation(2),
                 (Missing::IsAnError, Some(&|| Ok(Default::default()))),
-                &exchange,
+                &|| exchange.call(),
             );
             assert_eq!((private.tree(), mode(&private.path(""))), before, "{name} at step {step}");
             if steps.get() <= step {
@@ -362,7 +363,10 @@ fn a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the
             Ok(())
         };
         let roll_back = |permit: &dyn Fn() -> _| {
-            cutline_undo::roll_back(&journal, Epoch(0), Incarnation(2), (Missing::IsAnError, None), permit)
+            let permit = OnOneThread(permit);
+            cutline_undo::roll_back(&journal, Epoch(0), Incarnation(2), (Missing::IsAnError, None), &|| {
+                permit.call()
+            })
         };
         let outcome = roll_back(&permit);
         (steps.get() == step + 1).then(exchange);
@@ -432,5 +436,17 @@ fn a_resolved_path_of_a_temporary_file_follows_it_when_the_name_has_been_taken()
             }
         }
         assert_eq!(fs::read(remembered).unwrap(), b"what they have planted");
+    }
+}
+
+/// Lets a test count steps in a `Cell`.
+struct OnOneThread<T>(T);
+
+// SAFETY: `roll_back` starts no thread.
+unsafe impl<T> Sync for OnOneThread<T> {}
+
+impl<T: Fn() -> R, R> OnOneThread<T> {
+    fn call(&self) -> R {
+        self.0()
     }
 }

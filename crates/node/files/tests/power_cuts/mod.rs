@@ -519,3 +519,79 @@ fn so_does_one_that_the_job_goes_on_writing() {
         }
     }
 }
+
+/// B4. The job's next calls leave no trace in the file, whichever rank makes them.
+#[test]
+fn a_rank_notices_that_a_file_has_been_emptied_before_it_fills_or_truncates_it() {
+    for (writes, left_bytes, then) in [
+        (&["edit output", "put 0 result"][..], 0, (0, "put 0 result")),
+        (&["edit output", "put 0 one", "put 3 two"], 3, (0, "put 3 two")),
+        (&["edit output", "put 0 result"], 0, (0, "shorten 0")),
+        (&["patch output 0 result"], 0, (1, "patch output 0 result")),
+        (&["patch output 0 result"], 0, (1, "truncate output")),
+        (&["edit output", "put 0 one", "put 3 two"], 3, (1, "patch output 3 two")),
+        (&["edit output", "put 0 one", "put 3 two"], 3, (1, "truncate output")),
+        (&["open output", "write tick"], 0, (0, "write tick")),
+    ] {
+        for (emptier, loses_power) in
+            ["a script", "the job"].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let stage = Stage::with_inputs(0);
+            let mut node = stage.sharing_node();
+            let mut ranks = node.start(3, Epoch(0));
+            writes.iter().for_each(|it| drop(ranks[0].ask(it)));
+            if emptier == "the job" {
+                ["edit output", &format!("shorten {left_bytes}")]
+                    .iter()
+                    .for_each(|it| drop(ranks[2].ask(it)));
+            } else {
+                fs::File::options()
+                    .write(true)
+                    .open(stage.path("output"))
+                    .unwrap()
+                    .set_len(left_bytes)
+                    .unwrap();
+            }
+            ranks[then.0].ask(then.1);
+            drop(ranks);
+            loses_power.then(|| stage.lose_power_after_sync(Duration::from_secs(30), true));
+            match node.rewind(Epoch(0)) {
+                Err(RollbackError::Taken(_)) => assert_eq!(emptier, "a script", "{then:?}"),
+                outcome => {
+                    assert!(outcome.is_ok() && emptier == "the job", "{then:?} {loses_power}: {outcome:?}")
+                }
+            }
+        }
+    }
+}
+
+/// B4. So a file looks that was cut between a rank's look at its size and the write. No rank sees that.
+#[test]
+fn synced_bytes_that_have_become_zeros_stop_the_restore_after_a_power_cut() {
+    for (gap, is_taken) in [(1, true), (2, false)] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.sharing_node();
+        let mut rank = node.start(1, Epoch(0)).remove(0);
+        ["patch output 1 b", "resize output 1"].iter().for_each(|it| drop(rank.ask(it)));
+        let deadline = std::time::Instant::now() + Duration::from_secs(60);
+        let note = loop {
+            match stage.journal_paths().into_iter().find(|it| it.extension().is_some_and(|it| it == "done")) {
+                Some(note) => break note,
+                None => assert!(std::time::Instant::now() < deadline, "the agent has noted nothing"),
+            }
+            std::thread::sleep(Duration::from_millis(20));
+        };
+        // The agent syncs no more, so the power cut may take the next write.
+        let agents_lock = fs::File::open(note.parent().unwrap()).unwrap();
+        agents_lock.lock().unwrap();
+        rank.ask("patch output 2 c");
+        drop(rank);
+        let file = fs::File::options().write(true).open(stage.path("output")).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&file, &[0], gap).unwrap();
+        stage.lose_power_after_sync(Duration::from_secs(30), false);
+        match node.rewind(Epoch(0)) {
+            Err(RollbackError::Taken(_)) => assert!(is_taken),
+            outcome => assert!(outcome.is_ok() && !is_taken, "{outcome:?}"),
+        }
+    }
+}

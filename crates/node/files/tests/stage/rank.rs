@@ -7,6 +7,7 @@ use cutline_protocol::Epoch;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -188,6 +189,7 @@ const MAPPED_BYTES: usize = 1 << 20;
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
     let hooks = Hooks {
+        leader_killed: |_| {},
         snapshot_wanted: || (),
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
@@ -208,6 +210,7 @@ extern "C" fn play_role() {
     };
     let (input, output, errors) = (std::io::stdin(), std::io::stdout(), std::io::stderr());
     let standard = (role == "rank").then(|| [input.as_fd(), output.as_fd(), errors.as_fd()]);
+    cutline_image::install().unwrap();
     cutline_files::install(standard, hooks).unwrap();
     cutline_intercept::install(cutline_intercept::Hooks {
         file_call: cutline_files::file_call,
@@ -237,6 +240,9 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["consult", name] => open.push(File::open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
+        ["empty", "read-only", name] => {
+            File::options().read(true).custom_flags(libc::O_TRUNC).open(name).unwrap();
+        }
         ["shorten", len] => open[0].set_len(number(len)).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
         ["try", "rename", from, to] => drop(std::fs::rename(from, to)),
@@ -267,6 +273,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
             let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();
             return format!("{}.{}", status.ctime(), status.ctime_nsec());
         }
+        ["obstruct"] => cutline_files::tree_state().is_obstructed.store(true, SeqCst),
         ["wants", "cut"] => return (CUT_WANTED.load(SeqCst) > 0).to_string(),
         ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
         ["list", name] => {

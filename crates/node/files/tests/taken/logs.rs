@@ -1,6 +1,7 @@
 //! Logs whose appends race, are interrupted, or are followed by the job's own truncation.
 
 use super::Scene;
+use crate::scripts::{FUSE, Mounted};
 use crate::stage::Stage;
 use cutline_protocol::{Block, Epoch};
 use std::io::Write;
@@ -8,7 +9,11 @@ use std::time::Duration;
 
 /// The job is about to make `out` again, which has `12` and had `123456`.
 fn redoing_a_log() -> Scene {
-    let mut scene = Scene::new(Stage::sharing_node, "append out 12", "open out; write 3456");
+    redoing_a_log_on(Stage::with_inputs(0))
+}
+
+fn redoing_a_log_on(stage: Stage) -> Scene {
+    let mut scene = Scene::on(stage, Stage::sharing_node, "append out 12", "open out; write 3456");
     scene.restore();
     scene.obey("open out");
     scene
@@ -80,6 +85,58 @@ fn and_in_what_the_jobs_own_truncation_leaves_of_a_log() {
             let mut scene = redoing_a_log();
             scene.obey("write 345");
             assert_eq!(finds_edit(scene, offset, later), offset.is_some(), "{later}, {offset:?}");
+        }
+    }
+}
+
+#[test]
+fn and_beside_bytes_that_the_job_overwrites() {
+    for overwrite in ["patch out 1 a", "patch out 1 abc; child patch out 2 d; patch out 1 e"] {
+        for (before, after) in [("idle 0", overwrite), (overwrite, "idle 0")] {
+            for offset in [None, Some(0), Some(4)] {
+                let mut scene = redoing_a_log();
+                scene.obey(&format!("write 345; {before}"));
+                assert_eq!(
+                    finds_edit(scene, offset, after),
+                    offset.is_some(),
+                    "{before}, {offset:?}, {after}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn and_in_a_line_that_has_raced_although_its_call_had_an_offset() {
+    for offset in [None, Some(3)] {
+        let mut scene = redoing_a_log();
+        let mut log = std::fs::File::options().append(true).open(scene.stage.path("out")).unwrap();
+        scene.ranks[0].hold_before("put 0 3", libc::SYS_pwrite64, || log.write_all(b"-").unwrap());
+        assert_eq!(finds_edit(scene, offset, "write 456"), offset.is_some());
+    }
+}
+
+#[test]
+fn and_in_the_lines_of_several_processes_on_one_client_of_a_file_server() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    for offset in [None, Some(2), Some(3)] {
+        let mut scene = redoing_a_log_on(Stage::within(mounted.0.path(), 0));
+        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        other.ask("open out");
+        scene.ranks[0].hold_before("write 4", libc::SYS_write, || drop(other.ask("write 3")));
+        assert_eq!(finds_edit(scene, offset, "write 56"), offset.is_some());
+    }
+}
+
+#[test]
+fn a_line_that_is_taken_from_among_theirs_stops_the_run_even_if_one_has_the_log_open() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    for lost in ["append out 56", "open out; write 56"] {
+        for script in ["", "printf 12ab56 >out"] {
+            let lost = format!("child append out 12; append out 34; {lost}");
+            let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), Stage::sharing_node, "", &lost);
+            scene.script(script);
+            if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
         }
     }
 }

@@ -19,7 +19,10 @@ struct Scene {
 impl Scene {
     /// The job has obeyed `saved` before snapshot 1, and `lost` after it.
     fn new(node_of: fn(&Stage) -> Node, saved: &str, lost: &str) -> Self {
-        let stage = Stage::with_inputs(0);
+        Self::on(Stage::with_inputs(0), node_of, saved, lost)
+    }
+
+    fn on(stage: Stage, node_of: fn(&Stage) -> Node, saved: &str, lost: &str) -> Self {
         let node = node_of(&stage);
         let mut scene =
             Self { ranks: node.start(1, Epoch(0)), node, stage, piece: Vec::new(), commit: Epoch(0) };
@@ -37,7 +40,13 @@ impl Scene {
         self.commit = Epoch(self.commit.0 + 1);
         stage::cut(&mut self.ranks, self.commit);
         self.piece = self.node.save(self.commit);
-        self.node.file_manager.committed(self.commit).unwrap();
+        let result = self.node.file_manager.committed(self.commit);
+        // FUSE renames a deleted file that is still open, so its directory stays until the next commit.
+        let is_not_empty =
+            result.as_ref().is_err_and(|it| it.kind() == std::io::ErrorKind::DirectoryNotEmpty);
+        if !(is_not_empty && self.stage.journal_files().iter().any(|it| it.starts_with(".fuse_hidden"))) {
+            result.unwrap();
+        }
     }
 
     fn script(&self, line: &str) {

@@ -51,6 +51,10 @@ impl Machine {
         host.chars().filter(|it| it.is_ascii_graphic() && *it != '/').take(100).collect()
     }
 
+    pub(crate) fn boot(&self) -> u64 {
+        self.boot
+    }
+
     /// Whether this process can look at the threads of `other`.
     pub(super) fn sees(&self, other: &Self) -> bool {
         (self.boot, self.namespaces) == (other.boot, other.namespaces)

@@ -110,15 +110,7 @@ impl Gap {
 
     /// A directory's entries move both its times, and a rename of it only one.
     pub fn has_come_since_cut(&self, file: &Inode, status: Status) -> bool {
-        let since_ns = match status.is_directory() && status.changed_ns() == status.modified_ns() {
-            true => status.born_ns().unwrap_or(status.changed_ns()),
-            false if status.is_regular() || status.is_directory() => {
-                self.journal.changed_ns_without_pins(file, status)
-            }
-            // Nothing accounts for the pins of a symbolic link.
-            false => status.born_ns().unwrap_or(status.modified_ns()),
-        };
-        since_ns >= self.cut_ns
+        self.journal.named_since_ns(file, status) >= self.cut_ns
     }
 
     /// A time ahead of the time of change has been set, and not left by a write.

@@ -1,19 +1,21 @@
 //! The names and the files that the job has itself changed since some work was lost.
 //!
-//! Commits and rollbacks drop the records that show this. Where redone work has no note of one path to go by, but a whole
-//! listing or a baseline, `lost/7.3/handled` keeps what those records said.
+//! Commits and rollbacks drop the records that show this. `lost/7.3/handled` keeps what those records said.
 
 use super::{Lost, Own, hash_at, name_at, name_hash};
 use crate::codec::{decode, encode};
 use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
-use crate::identity::{FileId, Status};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Entry, Key, KeyHash, Name};
 use crate::records::{Records, random};
+use crate::taken::turns::{State, Story};
 use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 
@@ -24,6 +26,68 @@ pub struct Handled {
     files: BTreeSet<FileId>,
     /// What the last rollback has left under each name that no later work has changed before a cut.
     left: BTreeMap<KeyHash, Entry>,
+    /// What the last call of such later work has left under the others.
+    called: BTreeMap<KeyHash, State>,
+    /// Those that have the names, oldest first. A rollback that rebuilds one gives it another identity.
+    directories: Vec<FileId>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Left {
+    ByCall(State),
+    ByRollback(Option<FileId>),
+}
+
+/// The [`Handled`] of some lost work, read again whenever a commit has added to it.
+pub struct HandledNames<'a> {
+    lost: &'a Lost,
+    /// The identity of the stored list, its contents, and the present identity of each of its directories.
+    known: RefCell<(Option<FileId>, Handled, Vec<FileId>)>,
+}
+
+impl HandledNames<'_> {
+    pub(super) fn left_at(&self, name: &Name) -> io::Result<Option<Left>> {
+        let (lost, mut known) = (self.lost.records(), self.known.borrow_mut());
+        unless_absent(Status::fresh(&lost.directory))?;
+        let version = Inode::open(&lost.directory.join("handled"))?.map(|it| it.id);
+        let present = |id| self.lost.present_id(id);
+        if known.0 != version {
+            let handled = Handled::read(&lost)?;
+            let directories = handled.directories.iter().map(|it| present(*it)).collect::<io::Result<_>>()?;
+            *known = (version, handled, directories);
+        }
+        let (_, handled, directories) = &*known;
+        for (directory, _) in
+            handled.directories.iter().zip(directories).rev().filter(|it| *it.1 == name.directory)
+        {
+            let then = Name { directory: *directory, ..name.clone() };
+            return Ok(Some(match handled.called.get(&name_hash(&then)) {
+                Some(State::Filled(Some(file))) => Left::ByCall(State::Filled(Some(present(*file)?))),
+                Some(state) => Left::ByCall(*state),
+                None if !handled.left.contains_key(&name_hash(&then)) => continue,
+                None => Left::ByRollback(handled.left_at(&then).map(present).transpose()?),
+            }));
+        }
+        Ok(None)
+    }
+
+    /// As of the last question about a name.
+    pub fn has_file(&self, file: FileId) -> bool {
+        let known = self.known.borrow();
+        known.1.has_file(file) || known.2.contains(&file)
+    }
+
+    pub(super) fn has_directory(&self, directory: FileId) -> bool {
+        self.known.borrow().2.contains(&directory)
+    }
+
+    pub(super) fn has_name(&self, name: &Name) -> bool {
+        self.known.borrow().1.names.contains(&name_hash(name))
+    }
+
+    pub fn has_name_in(&self, directory: FileId, name: &OsStr) -> io::Result<bool> {
+        Ok(self.left_at(&Name { directory, name: name.into() })?.is_some())
+    }
 }
 
 impl Handled {
@@ -35,9 +99,17 @@ impl Handled {
         self.files.contains(&file)
     }
 
-    /// Whether what is `found` at `path` is of another kind than what a rollback has left there.
+    pub fn has_names_in(&self, directory: FileId) -> bool {
+        self.directories.contains(&directory)
+    }
+
+    /// Whether what is `found` at `path` is of another kind than what a rollback has left there, or the job has emptied it since.
     pub fn differs_from_rollback(&self, path: &Path, found: Option<Status>) -> bool {
-        hash_at(path).and_then(|it| self.left.get(&it)).is_some_and(|left| match left {
+        let name = hash_at(path);
+        if name.and_then(|it| self.called.get(&it)) == Some(&State::Unclaimed) {
+            return found.is_some();
+        }
+        name.and_then(|it| self.left.get(&it)).is_some_and(|left| match left {
             Entry::Absent => found.is_some(),
             Entry::File(_) => found.is_none_or(|it| it.is_directory()),
             Entry::Directory(_) => found.is_none_or(|it| !it.is_directory()),
@@ -54,13 +126,18 @@ impl Handled {
 
     /// For `epochs` that are about to be rolled back.
     pub(super) fn of(journal: &Journal, epochs: Vec<Records>) -> io::Result<Self> {
-        let past = Past::read(journal, epochs, &Own::KINDS)?;
+        Past::read(journal, epochs, &Own::KINDS).map(|it| Self::of_past(&it))
+    }
+
+    fn of_past(past: &Past) -> Self {
         let files = past.originals.iter().filter(|(_, it)| it.is_some()).map(|(file, _)| *file);
-        Ok(Self {
+        Self {
             names: past.all_names().map(|(name, _)| name_hash(&name)).collect(),
             files: files.collect(),
             left: past.all_names().map(|(name, entry)| (name_hash(&name), entry)).collect(),
-        })
+            called: BTreeMap::new(),
+            directories: past.names.keys().copied().collect(),
+        }
     }
 
     pub(super) fn read(lost: &Records) -> io::Result<Self> {
@@ -72,14 +149,24 @@ impl Handled {
     /// Durably.
     pub(super) fn add_to(&self, lost: &Records) -> io::Result<()> {
         let mut all = Self::read(lost)?;
-        let is_known = |name| all.names.contains(name) && all.left.get(name) == self.left.get(name);
+        let is_known = |name| {
+            all.names.contains(name)
+                && (all.left.get(name), all.called.get(name)) == (self.left.get(name), self.called.get(name))
+        };
         if self.names.iter().all(is_known) && self.files.is_subset(&all.files) {
             return Ok(());
         }
         all.names.extend(&self.names);
         all.files.extend(&self.files);
-        all.left.retain(|name, _| !self.names.contains(name));
+        // A call that has failed leaves a record, and the name as it was. So does one that takes over a kept directory.
+        all.left.retain(|name, it| {
+            !self.called.contains_key(name) && (*it != Entry::Absent || !self.names.contains(name))
+        });
         all.left.extend(&self.left);
+        all.called.retain(|name, _| !self.left.contains_key(name));
+        all.called.extend(&self.called);
+        all.directories.retain(|it| self.directories.binary_search(it).is_err());
+        all.directories.extend(&self.directories);
         let draft = lost.directory.join(format!("handled.{:x}", random()?));
         let file = open_or_create(&draft)?;
         write_all_at(&file, &encode(&lost.key, &lost.place("handled"), &all), 0)?;
@@ -93,15 +180,21 @@ impl Handled {
         if !is_first(rustix::fs::symlink("held", lost.directory.join(format!("held.{epoch}.handled"))))? {
             return Ok(());
         }
-        Self { left: BTreeMap::new(), ..Self::of(journal, journal.epochs_from(lost.epoch)?)? }
-            .add_to(lost)?;
+        // The redone work begins at the snapshot, which may be older than the epoch of this log.
+        let mut epochs = journal.epochs_from(Epoch(0))?;
+        epochs.retain(|it| it.incarnation > lost.incarnation);
+        let past = Past::read(journal, epochs, &Own::KINDS)?;
+        let stories = Story::all(&past)?;
+        let called =
+            stories.iter().filter_map(|(name, it)| Some((name_hash(name), it.last_state()?))).collect();
+        Self { left: BTreeMap::new(), called, ..Self::of_past(&past) }.add_to(lost)?;
         disk::sync(&lost.directory)
     }
 }
 
 impl Lost {
-    pub fn handled(&self) -> io::Result<Handled> {
-        Handled::read(&self.records())
+    pub fn handled(&self) -> HandledNames<'_> {
+        HandledNames { lost: self, known: RefCell::default() }
     }
 
     /// Keeps [`Self::handled`] complete through the commit of `epoch`.

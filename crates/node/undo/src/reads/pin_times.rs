@@ -42,12 +42,26 @@ impl Journal {
         Ok(noted.and_then(|it| it.to_str()?.parse().ok()))
     }
 
-    /// For a large file that is pinned now, the times of change that an agent has noted just before and just after that.
+    /// For a large or mapped file that is pinned now, the times of change that an agent has noted just before and just after that.
     pub(super) fn times_around_pin(&self, file: FileId) -> Option<[u64; 2]> {
         let pin = Some(self.input_pin_path(file)).filter(|it| it.exists())?;
         let note = std::fs::read_link(pin.with_extension("0.0")).ok()?;
         let (before, after) = note.to_str()?.split_once('.')?;
         Some([before.parse().ok()?, after.parse().ok()?])
+    }
+
+    /// Whether our pins explain all that has happened to its time of change since that was `then_ns`.
+    pub(super) fn is_only_pinned_since(&self, file: &Inode, now: Status, then_ns: u64) -> io::Result<bool> {
+        if crate::times::before_pins_ns(&self.entrance(), now) <= then_ns {
+            return Ok(true);
+        }
+        Ok(match self.times_around_pin(file.id) {
+            Some([before, after]) if after != now.changed_ns() || before <= then_ns => {
+                after == now.changed_ns()
+            }
+            // There, the removal of a pin leaves no note.
+            _ => file.file_system.is_remote() && self.changed_ns_before_pins(file, now)?.is_some(),
+        })
     }
 
     /// Its real time of change, unless it is certain that only pins have moved that.

@@ -118,9 +118,15 @@ pub(crate) struct Account {
     found: BTreeMap<u64, Vec<Vec<u8>>>,
     /// A process has erased bytes while others may have been writing.
     has_raced_erasure: bool,
+    /// A power cut may have taken the writes that have returned since.
+    synced_at: Option<crate::synced::Moment>,
 }
 
 impl Account {
+    pub(crate) fn after_power_cut(synced_at: crate::synced::Moment) -> Self {
+        Self { synced_at: Some(synced_at), ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, writer: u64, change: Change) {
         let previous = Turn { writer, number: self.count };
         self.count += 1;
@@ -130,9 +136,12 @@ impl Account {
                 let piece = |(range, (new, old))| Piece { range, new, old, by, how, is_erasure: false };
                 self.pieces.extend(shares(&range).zip(cells).map(piece));
             }
-            Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range)
+            Change::Erase { range, .. }
+            | Change::Unknown(range)
+            | Change::Mapped(range)
+            | Change::Made(range, _)
                 if range.is_empty() => {}
-            Change::Erase { range, is_summed, is_alone } => {
+            Change::Erase { range, is_summed, is_alone, .. } => {
                 self.has_raced_erasure |= !is_alone;
                 let last = self.pieces.iter_mut().rev().take_while(|it| it.by == previous);
                 last.for_each(|it| it.is_erasure = range.contains(&it.range.start));
@@ -144,12 +153,15 @@ impl Account {
                 self.erased.insert(range, Some(by));
                 contested.into_iter().for_each(|range| self.erased.insert(range, None));
             }
-            Change::Unknown(range) => self.unknown.insert(range),
-            Change::Made(range) => self.made.entry(writer).or_default().insert(range, by.number),
+            Change::Unknown(range) | Change::Mapped(range) => self.unknown.insert(range),
+            Change::Made(_, at) if self.synced_at.is_some_and(|it| it <= at) => {}
+            Change::Closed if self.synced_at.is_some() => {}
+            Change::Made(range, _) => self.made.entry(writer).or_default().insert(range, by.number),
             Change::Withdrawn => {
                 while self.pieces.pop_if(|it| it.by == previous && it.how.is_append).is_some() {}
             }
             Change::Found { start, bytes } => self.found.entry(start).or_default().push(bytes),
+            Change::Resized { .. } | Change::Sent => {}
             Change::Closed => drop(self.closes.insert(writer, by.number)),
             Change::Created | Change::Baseline { .. } => self.origins += 1,
         }
@@ -252,6 +264,11 @@ impl Account {
             }
         }
         Ok(false)
+    }
+
+    /// Whether somebody else has replaced bytes that the job had written. The receipts must be all since some cut.
+    pub(crate) fn was_overwritten(&self, bytes: &mut Bytes) -> io::Result<bool> {
+        Ok(self.origins <= 1 && self.lacks_writes(bytes, |it| !it.how.is_append && self.has_returned(it))?)
     }
 
     fn has_returned(&self, piece: &Piece) -> bool {

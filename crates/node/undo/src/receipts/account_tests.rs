@@ -25,8 +25,10 @@ impl Model {
 
     fn truncate(&mut self, writer: u64, start: usize) {
         self.write(writer, start, &vec![0; self.bytes.len() - start]);
-        self.account
-            .add(writer, Change::Erase { range: start as u64..u64::MAX, is_summed: true, is_alone: false });
+        self.account.add(
+            writer,
+            Change::Erase { range: start as u64..u64::MAX, found_bytes: 0, is_summed: true, is_alone: false },
+        );
     }
 
     /// The offsets of the unproved bytes other than zeros, and whether each of the two rules finds an edit.

@@ -110,7 +110,7 @@ pub(super) fn read_into(
     let all = log::numbered(journal, incarnation, PREFIX)?;
     for (snapshot, path) in all.into_iter().filter(|(it, _)| snapshots.contains(it)) {
         let mut changes = Vec::new();
-        for Receipt { file, change } in log::read_log(&journal.rollback_records(incarnation), &path)? {
+        for (_, Receipt { file, change }) in log::read_log(&journal.rollback_records(incarnation), &path)? {
             changes.push(change);
             let Some(&Change::Baseline { is_by_rollback }) = changes.last() else { continue };
             // After the rollback, the agent may have filled the file from the snapshot. That ends the count of writers.

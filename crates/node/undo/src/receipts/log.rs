@@ -8,22 +8,24 @@
 //!
 //! They lie beside the epoch's records, because they outlast those by one commit.
 
-use super::{Account, Receipt};
+use super::clock::{Comparison, Offset};
+use super::{Account, Change, Receipt};
 use crate::codec::{decode, encode};
-use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
+use crate::disk::{self, entries, is_first, unless_absent, write_all_at};
 use crate::identity::{FileId, Status};
 use crate::journal::{Journal, remove_tree};
 use crate::past::Successors;
 use crate::records::Records;
 use cutline_protocol::{Block, Epoch, Incarnation, Secret};
 use rustix::fd::{AsFd, AsRawFd, OwnedFd};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 /// Zeros after the last receipt. They hold the room in which a write is declared made or unknown on a full disk.
-const RESERVE_BYTES: usize = 128;
+const RESERVE_BYTES: usize = 256;
 
 pub(crate) struct Log {
     file: Box<dyn AsFd + Send>,
@@ -31,16 +33,49 @@ pub(crate) struct Log {
     /// Signed with each receipt, so that none can be replayed in another epoch.
     place: String,
     len_bytes: u64,
+    pub(crate) call_began_ns: u64,
+    /// Only on a file server.
+    pub(crate) clock: Option<Comparison>,
+}
+
+/// When a receipt was logged. Its call has looked at the file at most `lead_ns` before.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct At {
+    pub at_ns: u64,
+    pub lead_ns: u64,
+    pub offset: Offset,
+}
+
+pub(crate) fn now_ns() -> u64 {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
 }
 
 impl Log {
     pub(crate) fn new(file: Box<dyn AsFd + Send>, records: &Records) -> Self {
-        Self { file, key: records.key, place: records.place("receipt"), len_bytes: 0 }
+        Self {
+            file,
+            key: records.key,
+            place: records.place("receipt"),
+            len_bytes: 0,
+            call_began_ns: 0,
+            clock: None,
+        }
     }
 
-    /// `length: u32 | receipt`
+    pub(crate) fn renew_clock(&mut self) -> io::Result<()> {
+        self.clock.map(|it| it.renewed(self.file.as_fd())).transpose().map(|it| self.clock = it)
+    }
+
+    /// `length: u32 | time | receipt`
     pub(crate) fn append(&mut self, receipt: &Receipt, keeps_reserve: bool) -> io::Result<()> {
-        let body = encode(&self.key, &self.place, receipt);
+        let at_ns = now_ns();
+        let offset = self.clock.map(|it| it.offset_at(at_ns)).unwrap_or_default();
+        let body = encode(
+            &self.key,
+            &self.place,
+            &(At { at_ns, lead_ns: at_ns.saturating_sub(self.call_began_ns), offset }, receipt),
+        );
         let reserve = &[0; RESERVE_BYTES][..if keeps_reserve { RESERVE_BYTES } else { 0 }];
         let frame = [&(body.len() as u32).to_le_bytes()[..], &body, reserve].concat();
         write_all_at(self.file.as_fd(), &frame, self.len_bytes)?;
@@ -53,15 +88,22 @@ impl Log {
     }
 }
 
-/// The receipts in the log at `path`, up to the first that is not whole.
-pub(super) fn read_log(records: &Records, path: &Path) -> io::Result<impl Iterator<Item = Receipt> + use<>> {
+/// The receipts in the log at `path` with their times, up to the first that is not whole.
+pub(super) fn read_log(
+    records: &Records,
+    path: &Path,
+) -> io::Result<impl Iterator<Item = (At, Receipt)> + use<>> {
     let bytes = unless_absent(Status::fresh(path).and_then(|_| std::fs::read(path)))?.unwrap_or_default();
+    Ok(parse(records, bytes))
+}
+
+fn parse<B: AsRef<[u8]>>(records: &Records, bytes: B) -> impl Iterator<Item = (At, Receipt)> + use<B> {
     let (key, place, mut at) = (records.key, records.place("receipt"), 0);
-    Ok(std::iter::from_fn(move || {
-        let (len, rest) = bytes[at..].split_first_chunk()?;
+    std::iter::from_fn(move || {
+        let (len, rest) = bytes.as_ref()[at..].split_first_chunk()?;
         let body = rest.get(..u32::from_le_bytes(*len) as usize)?;
         decode(&key, &place, body).ok().inspect(|_| at += 4 + body.len())
-    }))
+    })
 }
 
 impl Records {
@@ -70,12 +112,8 @@ impl Records {
     }
 
     pub(crate) fn create_receipts(&self, block: Block, writer: u64) -> io::Result<OwnedFd> {
-        let directory = self.receipts_directory().join(block.0.to_string());
-        let open = || open_or_create(&directory.join(format!("{writer:x}")));
-        open().or_else(|_| {
-            make_directory(&self.receipts_directory())?;
-            make_directory(&directory).and_then(|()| open())
-        })
+        let path = self.receipts_directory().join(format!("{}/{writer:x}", block.0));
+        self.way.with_parents(&path, 2, &|| self.way.open_or_create(&path))
     }
 }
 
@@ -87,7 +125,7 @@ pub(super) fn fresh_entries(directory: &Path) -> io::Result<Vec<disk::Entry>> {
 /// The epochs that have receipts and have not been undone, oldest first.
 pub(crate) fn epochs(journal: &Journal) -> io::Result<Vec<Records>> {
     unless_absent(Status::fresh(&journal.directory))?;
-    Ok(journal.partition(journal.listed("receipts")?)?.0)
+    Ok(journal.top()?.partition("receipts").0)
 }
 
 /// Adds the receipts of `epochs` to those of `accounts` that they speak of, and makes these ready for use.
@@ -96,26 +134,42 @@ pub(crate) fn read_into(
     epochs: &[Records],
     successors: &Successors,
 ) -> io::Result<()> {
-    for records in if accounts.is_empty() { &[] } else { epochs } {
-        for block in fresh_entries(&records.receipts_directory())? {
-            for log in fresh_entries(&block.path)? {
-                let Ok(writer) = u64::from_str_radix(log.name(), 16) else { continue };
-                for Receipt { file, change } in read_log(records, &log.path)? {
-                    if let Some(account) = accounts.get_mut(&successors.of(file, records.incarnation))
-                        && records.epoch >= account.first_epoch
-                    {
-                        account.add(writer, change);
-                    }
-                }
+    for_each(
+        if accounts.is_empty() { &[] } else { epochs },
+        successors,
+        |records, (writer, _), file, change| {
+            if let Some(account) = accounts.get_mut(&file).filter(|it| records.epoch >= it.first_epoch) {
+                account.add(writer, change);
             }
-        }
-    }
+        },
+    )?;
     accounts.values_mut().for_each(Account::sort);
     Ok(())
 }
 
+/// Each receipt of `epochs`, with its writer, its time and its file's present identity.
+pub(super) fn for_each(
+    epochs: &[Records],
+    successors: &Successors,
+    mut take: impl FnMut(&Records, (u64, At), FileId, Change),
+) -> io::Result<()> {
+    for records in epochs {
+        let directory = records.receipts_directory();
+        let read = |path: &Path| Status::fresh(path).and_then(|_| std::fs::read(path));
+        let logs = crate::parallel::read_once(&directory, || {
+            disk::read_logs(fresh_entries(&directory)?, fresh_entries, read)
+        })?;
+        for (writer, bytes) in logs.iter() {
+            for (at, Receipt { file, change }) in parse(records, bytes) {
+                take(records, (*writer, at), successors.of(file, records.incarnation), change);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// The incarnation of the last rollback that was completed.
-pub(super) fn last_restored(journal: &Journal) -> io::Result<Incarnation> {
+pub(crate) fn last_restored(journal: &Journal) -> io::Result<Incarnation> {
     Ok(Incarnation(journal.numbered("undone")?.last().map_or(0, |([by, _], _)| *by)))
 }
 
@@ -148,12 +202,32 @@ pub fn sync(
         let is_due = records.incarnation == incarnation && epochs.contains(&records.epoch);
         let logs = if is_due { entries(&directory)? } else { Vec::new() };
         if !logs.is_empty() {
-            logs.iter().for_each(|it| start_writing(&it.path));
+            if !journal.is_remote()? {
+                logs.iter().for_each(|it| start_writing(&it.path));
+            }
             paths.extend(logs.into_iter().map(|it| it.path));
             paths.extend([directory, records.receipts_directory(), journal.directory.clone()]);
         }
     }
     disk::sync_all(&paths, &mut Default::default())
+}
+
+/// The logs of these `writers`, each with its epoch.
+pub(crate) fn paths(
+    journal: &Journal,
+    incarnation: Incarnation,
+    writers: &BTreeSet<(Epoch, u64)>,
+) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for epoch in BTreeSet::from_iter(writers.iter().map(|it| it.0)) {
+        let is_wanted = |log: &disk::Entry| {
+            u64::from_str_radix(log.name(), 16).is_ok_and(|it| writers.contains(&(epoch, it)))
+        };
+        for block in entries(&journal.records(incarnation, epoch).receipts_directory())? {
+            paths.extend(entries(&block.path)?.into_iter().filter(is_wanted).map(|it| it.path));
+        }
+    }
+    Ok(paths)
 }
 
 /// Each child process has a log. Once all are on their way to the disk, one commit of the file system serves them all.

@@ -50,7 +50,7 @@ impl Checked {
     fn open(&self) -> io::Result<Option<File>> {
         for path in [&self.path, &self.pin] {
             let inode = Inode::open(path).map(|it| it.filter(|it| it.id == self.file));
-            match inode.and_then(|it| it.map(|it| disk::open_unseen(&it.magic_link())).transpose()) {
+            match inode.and_then(|it| it.map(|it| disk::open_uncached(&it.magic_link())).transpose()) {
                 Err(error)
                     if matches!(error.raw_os_error(), Some(libc::EACCES | libc::ENOENT | libc::ESTALE)) => {}
                 Ok(None) => {}
@@ -93,7 +93,7 @@ impl Checked {
 
     /// If the copy from the job's last close is right, the edit came afterwards, as it could in a plain run.
     fn was_edited_at(&self, at: (&Journal, Epoch), account: &Account) -> io::Result<bool> {
-        let copy = self.copy.iter().map(|path| unless_absent(disk::open_unseen(path)));
+        let copy = self.copy.iter().map(|path| unless_absent(disk::open_uncached(path)));
         let mut is_edited = false;
         for file in std::iter::once(self.open()).chain(copy).filter_map(Result::transpose) {
             let file = file?;
@@ -208,14 +208,23 @@ pub fn check_at_end(
     (block, all): (Block, &dyn Fn() -> io::Result<BTreeSet<Block>>),
     lease: Lease,
 ) -> io::Result<()> {
-    if Watch::read(journal, incarnation)?.is_empty() {
+    if !Watch::has_any(journal)? || !is_last_to_end(journal, incarnation, (block, all))? {
         return Ok(());
     }
+    check_at_cut(journal, incarnation, END, lease)
+}
+
+/// Notes that `block` has ended.
+pub(super) fn is_last_to_end(
+    journal: &Journal,
+    incarnation: Incarnation,
+    (block, all): (Block, &dyn Fn() -> io::Result<BTreeSet<Block>>),
+) -> io::Result<bool> {
     let own = journal.incarnation_directory(incarnation);
     is_first(rustix::fs::symlink("ended", own.join(format!("ended.{}", block.0))))?;
     let ended = |it: disk::Entry| it.name().strip_prefix("ended.")?.parse().ok().map(Block);
     let blocks = BTreeSet::from_iter(fresh_entries(&own)?.into_iter().filter_map(ended));
-    if all()?.is_subset(&blocks) { check_at_cut(journal, incarnation, END, lease) } else { Ok(()) }
+    Ok(all()?.is_subset(&blocks))
 }
 
 /// At the end of a rollback to `target`: an unfinished file that it has not `restored`, and that somebody has edited.
@@ -241,12 +250,21 @@ pub(crate) fn write_baseline(
         return Ok(());
     }
     let mut draft = Draft::begin(journal, incarnation, true)?;
-    for it in checked {
-        let Some(file) = it.open()? else { continue };
-        lease()?;
-        let size_bytes = Status::of(&file)?.size_bytes();
-        if it.needs_baseline(size_bytes) {
-            draft.add((it.file, &file), Bytes::of(&file, size_bytes), &RangeSet::new())?;
+    // Each takes a descriptor.
+    for some in checked.chunks(128) {
+        let open = |it: &Checked| {
+            it.open()?.map(|file| Status::of(&file).map(|now| (file, now.size_bytes()))).transpose()
+        };
+        for (it, opened) in some.iter().zip(crate::parallel::look(some, open)?) {
+            let Some((file, size_bytes)) = opened else { continue };
+            lease()?;
+            // The next rollback compares only what this one has recorded, and a colleague may have appended since.
+            let recorded =
+                journal.records(incarnation, target).original(it.file)?.flatten().filter(|_| it.is_log);
+            let size_bytes = recorded.map_or(size_bytes, |it| it.attributes.size_bytes.min(size_bytes));
+            if it.needs_baseline(size_bytes) {
+                draft.add((it.file, &file), Bytes::of(&file, size_bytes), &RangeSet::new())?;
+            }
         }
     }
     draft.publish(target, lease)

@@ -10,15 +10,22 @@
 //! - `account` compares a file's receipts with its bytes.
 //! - `account::lines` does that for a log.
 //! - `made_again` does that for the files that the job makes again after a rollback, starting from a `baseline`.
+//! - `sizes` tells whether another program has lengthened a file, and `appended` asks that of those that lost work has read.
+//! - `timeline` orders the calls for that, and `clock` relates the times of several machines.
 
 mod account;
+pub(crate) mod appended;
 pub(crate) mod baseline;
 pub(crate) mod checksum;
+pub(crate) mod clock;
 pub(crate) mod log;
 pub(crate) mod made_again;
+pub(crate) mod sizes;
+mod timeline;
 
 use crate::identity::FileId;
 pub(crate) use account::{Account, Bytes, Rule};
+pub use appended::{find_appended, forget_read_back};
 use checksum::Checksum;
 pub use log::sync;
 pub use made_again::{check_at_cut, check_at_end};
@@ -36,20 +43,26 @@ pub(crate) enum Change {
     /// For the share of `range` in each cell: the checksum of the new bytes, and of those that they replace, if known.
     Write { range: Range<u64>, cells: Vec<(Checksum, Option<Checksum>)>, how: How },
     /// A truncation or a hole. If it `is_summed`, a write of zeros before it has accounted for all that it erases.
-    Erase { range: Range<u64>, is_summed: bool, is_alone: bool },
-    /// These bytes may become anything, as under a mapping or a call that has failed. It proves nothing.
+    Erase { range: Range<u64>, found_bytes: u64, is_summed: bool, is_alone: bool },
+    /// The file's size after that call. Another thread's write may have its receipt before, and still be to come.
+    Resized { size_bytes: u64, is_only_thread: bool },
+    /// These bytes may become anything, as in a call that has failed. It proves nothing.
     Unknown(Range<u64>),
-    /// The write of these bytes has returned.
-    Made(Range<u64>),
+    /// Likewise under a mapping. A store never lengthens a file, so this explains no size.
+    Mapped(Range<u64>),
+    /// The write of these bytes has returned, so a sync that begins later covers them.
+    Made(Range<u64>, crate::synced::Moment),
     /// The file is new and empty.
     Created,
     /// The process has closed the file, so others may edit what it has written.
     Closed,
+    /// The file server has all that the process has written to the file, so none of that can lengthen it any more.
+    Sent,
     /// The writes before this one describe the whole file, as a rollback has left it or as a check has found it.
     Baseline { is_by_rollback: bool },
     /// The append of the receipt before this one was not made there.
     Withdrawn,
-    /// A log's cell at `start`, just before the job cuts it in two. The lines that straddle the cut are compared with this.
+    /// A log's cell at `start`, just before the job overwrites or erases a part of it. The rest is compared with this.
     Found { start: u64, bytes: Vec<u8> },
 }
 
@@ -64,4 +77,7 @@ pub(crate) struct How {
     pub may_race: bool,
     /// It is no write of the job's, but a part of a baseline.
     pub is_baseline: bool,
+    /// The file's size just before.
+    pub found_bytes: Option<u64>,
+    pub client: crate::appends::Client,
 }

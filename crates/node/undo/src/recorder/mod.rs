@@ -2,6 +2,7 @@
 //! otherwise. An error of the kind `Interrupted` means that the method should be called again, once there is a lease.
 
 mod append_turns;
+mod lengths;
 mod name_events;
 mod old_bytes;
 mod output;
@@ -69,6 +70,8 @@ pub struct Recorder {
     /// Those of them that it has only had open for writing at a cut.
     unwritten: BTreeSet<FileId>,
     receipts: Receipts,
+    call_began_ns: u64,
+    lengths: lengths::Lengths,
 }
 
 struct FileState {
@@ -114,8 +117,20 @@ impl Recorder {
         (incarnation, rank, block): (Incarnation, Rank, Block),
         writer: Box<dyn Writer>,
     ) -> io::Result<Self> {
+        let watch = match writer.watched_names() {
+            Some(names) => Watch::by_names(&journal, incarnation, names)?,
+            None => Watch::read(&journal, incarnation)?,
+        };
+        Self::with_watch((journal, watch), (incarnation, rank, block), writer)
+    }
+
+    pub(crate) fn with_watch(
+        (journal, watch): (Journal, Watch),
+        (incarnation, rank, block): (Incarnation, Rank, Block),
+        writer: Box<dyn Writer>,
+    ) -> io::Result<Self> {
         Ok(Self {
-            watch: Watch::read(&journal, incarnation)?.on(writer.machine()),
+            watch: watch.on(writer.machine()),
             new_names: NewNames::find(&journal),
             output: Output::new(journal, incarnation, rank, writer)?,
             sessions: Sessions::new(block),
@@ -129,6 +144,8 @@ impl Recorder {
             open_outputs: BTreeMap::new(),
             unwritten: BTreeSet::new(),
             receipts: Receipts::new(block),
+            call_began_ns: 0,
+            lengths: Default::default(),
         })
     }
 
@@ -145,6 +162,7 @@ impl Recorder {
             (self.sessions, self.old_bytes) = (self.sessions.next_epoch(), OldBytes::default());
             self.previous = (own, std::mem::take(&mut self.files));
             self.receipts.begin_epoch();
+            self.lengths = Default::default();
             self.names.clear();
             self.located.clear();
             self.name_events.clear();
@@ -462,6 +480,8 @@ impl Recorder {
             self.output.claim_range(file, Access::Write, &copy)?;
             let mut bytes = vec![0; (copy.end - copy.start) as usize];
             read_or_zeros(reader.as_fd(), &mut bytes, copy.start)?;
+            // A rollback may have left them there.
+            crate::page_cache::evict(&reader, copy.clone())?;
             // A script's bytes must not be saved as the snapshot's. A write stamps the file before it changes any, so
             // a look after the reading sees every edit that the reading has met.
             if !self.watch.is_empty() && !self.open_outputs.contains_key(&file) {
@@ -521,6 +541,7 @@ impl Recorder {
 
     /// Comes before every change to a recorded file, so that the change is known for the job's, and is synced.
     pub fn begin_change(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
+        self.call_began_ns = crate::receipts::log::now_ns();
         if self.files.get(&file).is_some_and(|it| !it.is_new && !it.is_noted_as_written) {
             self.sessions.add(&mut self.output, &Note::Written(file))?;
             self.files.entry(file).and_modify(|it| it.is_noted_as_written = true);
@@ -651,9 +672,12 @@ impl Recorder {
     pub fn end_change(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         // Without this, a later edit by somebody else only counts as one of an open file.
         let _ = self.log_close(file);
+        self.lengths.open.remove(&file);
         let Some(is_append) = self.open_outputs.remove(&file) else { return Ok(()) };
         self.sessions.open(&mut self.output, (file, fd), is_append, (false, self.unwritten.remove(&file)))?;
         self.sessions.close(&mut self.output, (file, fd))?;
+        // Without this, its writes count as under way, like those of a process that has died.
+        let _ = self.log_sent(file);
         match self.watch.is_empty() {
             true => Ok(()),
             false => self.watch.note_close(&Inode::new(fd)?, &|| self.output.check_lease()),
@@ -787,6 +811,7 @@ impl Recorder {
             self.files.remove(&file);
         }
         self.sessions.add(&mut self.output, &Note::Deleted(file))?;
+        self.forget_length(file)?;
         if directory.has_handle { Ok(()) } else { self.note_unknown(file, &(0..u64::MAX)) }
     }
 
@@ -804,6 +829,9 @@ impl Recorder {
         // One that comes from elsewhere may have been here before, and have been changed since.
         let is_empty = Status::cached(fd)?.size_bytes() == 0
             && !rustix::fs::fcntl_getfl(fd)?.contains(rustix::fs::OFlags::PATH);
+        if !is_empty {
+            self.void_length(file)?;
+        }
         self.log(file, if is_empty { Change::Created } else { Change::Unknown(0..u64::MAX) })
     }
 

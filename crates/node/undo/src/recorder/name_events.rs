@@ -37,10 +37,10 @@ impl Recorder {
         let call = first.map_or_else(crate::records::random, |it| Ok(it.call()))?;
         let is_ordered = self.is_ordered_with(directory);
         Turn::begin(
-            (lock, records),
+            (lock, self.output.writer.machine(), records),
             (directory, name.clone(), &look),
             (call, self.output.records.epoch, intent),
-            (is_ordered, &mut self.waiting),
+            (is_ordered, !self.output.file_system.is_remote(), &mut self.waiting),
         )
     }
 

@@ -4,14 +4,16 @@
 //! names and sizes in order, so a record on the file's own disk is durable no later than the change that follows it.
 //! Only overwritten bytes, and a journal on another disk or another kind of file system, have to be waited for.
 
+use crate::appends::Client;
 use crate::claims::Access;
 use crate::disk::{self, parent};
-use crate::identity::{FileId, FileSystem, Inode};
+use crate::identity::{FileId, FileSystem, Inode, Status};
 use crate::journal::Journal;
 use crate::record::{Key, KeyHash, Record};
 use crate::records::Records;
+use crate::way::Way;
 use cutline_protocol::{Epoch, Incarnation, Rank};
-use rustix::fd::{AsFd, OwnedFd};
+use rustix::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
@@ -26,13 +28,17 @@ pub trait Writer: Send {
     fn machine(&self) -> Option<&'static crate::gate::Machine> {
         None
     }
+    /// See [`Watch::names`](crate::Watch::names). Without them, the process lists all that is watched.
+    fn watched_names(&self) -> Option<&'static BTreeSet<u16>> {
+        None
+    }
     /// Fails unless the file server says that no rollback has begun. See [`Gate::confirm_open`](crate::gate::Gate::confirm_open).
     fn confirm_gate(&self) -> io::Result<()> {
         Ok(())
     }
 
     /// Takes a descriptor that stays open between the program's calls.
-    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>>;
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send + Sync>>;
 }
 
 /// Where the process stands among the snapshots, at this instant.
@@ -101,6 +107,8 @@ impl Output {
     }
 
     pub(super) fn begin_epoch(&mut self, epoch: Epoch) {
+        // So the journal's directory is checked again in each epoch.
+        self.journal.way = Way::default();
         (self.records, self.is_marked) = (self.journal.records(self.records.incarnation, epoch), false);
         self.shards.clear();
         self.unnoted.clear();
@@ -110,6 +118,8 @@ impl Output {
     pub(super) fn mark(&mut self) -> io::Result<()> {
         self.check_lease()?;
         if !self.is_marked {
+            self.journal.way = Way::holding(&self.journal.entrance(), |fd| self.writer.keep(fd))?;
+            self.records.way = self.journal.way.clone();
             self.records.mark()?;
             self.is_marked = true;
         }
@@ -155,6 +165,13 @@ impl Output {
     pub(super) fn due_for(&self, file: &Inode<impl AsFd>) -> Due {
         let is_ordered = self.file_system.orders_metadata() && file.glance.inode().0 == self.device;
         if is_ordered { Due::Never } else { Due::BeforeChange }
+    }
+
+    /// Through which this process writes to the file `fd`, which has that `status`.
+    pub(super) fn client(&self, fd: BorrowedFd, status: Status) -> io::Result<Client> {
+        let (device, _) = status.inode();
+        let file_system = if device == self.device { self.file_system } else { Inode::new(fd)?.file_system };
+        Ok(Client::of(file_system, device, self.writer.machine()))
     }
 
     /// True if it was the first under its key.

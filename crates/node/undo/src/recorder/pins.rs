@@ -5,7 +5,7 @@
 //! The rank makes a small copy itself, and its agent a large one (see [`crate::copies`]).
 
 use crate::disk::{
-    is_first, open_or_create, open_unseen, parent, read_or_zeros, unless_absent, write_all_at,
+    is_first, open_or_create, open_uncached, parent, read_or_zeros, unless_absent, write_all_at,
 };
 use crate::identity::{FileId, FileSystem, Inode, kernel_name};
 use crate::journal::Journal;
@@ -25,7 +25,9 @@ const COPY_BYTES_MAX: [u64; 2] = [32 << 20, 8 << 20];
 
 /// False if no link can be made, as to another file system or to a colleague's file.
 pub(crate) fn pin(records: &Records, file: &Inode<impl AsFd>) -> io::Result<bool> {
-    let link = |path: &Path| rustix::fs::linkat(CWD, file.magic_link(), CWD, path, AtFlags::SYMLINK_FOLLOW);
+    let link = |from: rustix::fd::BorrowedFd, path: &Path| {
+        rustix::fs::linkat(CWD, file.magic_link(), from, path, AtFlags::SYMLINK_FOLLOW)
+    };
     match times::pin(parent(&records.directory), file, || {
         records.create_with(&Key::of_file(file.id, "pin"), link)
     }) {
@@ -117,7 +119,7 @@ pub(crate) fn copy_if_small(
     if let Some(newest) = lacking.last().filter(|_| is_small)
         && let Some(draft) = pinned.claim_draft(newest)?
     {
-        write_copy(&open_unseen(&file.magic_link())?, pinned.len_bytes, &draft)?;
+        write_copy(&open_uncached(&file.magic_link())?, pinned.len_bytes, &draft)?;
         pinned.publish(&draft, &lacking)?;
     }
     Ok(Some(pinned))

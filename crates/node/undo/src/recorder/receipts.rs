@@ -5,12 +5,14 @@
 
 use super::Recorder;
 use super::output::Due;
+use crate::appends::Client;
 use crate::disk::read_or_zeros;
 use crate::identity::{FileId, Inode, Status};
 use crate::receipts::checksum::{CELL_BYTES, Checksum, of_cells, shares};
-use crate::receipts::log::Log;
+use crate::receipts::clock::Comparison;
+use crate::receipts::log::{Log, now_ns};
 use crate::receipts::{Bytes, Change, How, Receipt, baseline};
-use crate::synced::Erasing;
+use crate::synced::lengths::Lock;
 use cutline_protocol::Block;
 use rangemap::RangeSet;
 use rustix::fd::{AsFd, BorrowedFd};
@@ -39,6 +41,8 @@ pub struct Changing<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WriteKind {
     Append,
+    /// It has been made, elsewhere than its receipt had said.
+    Astray,
     /// By a process that may have the file open at a cut.
     ByRank,
     ByChild,
@@ -59,8 +63,11 @@ pub(super) struct Receipts {
 struct FileUse {
     /// Whether it is being made again, and whether by this process alone. None until that is needed after an open.
     check: Option<(bool, bool)>,
+    is_checked_log: Option<bool>,
+    client: Option<Client>,
     /// Kept only on a file server.
     written: RangeSet<u64>,
+    is_changed: bool,
 }
 
 impl Receipts {
@@ -93,21 +100,64 @@ impl Recorder {
         // The kernel refuses the second.
         if range.is_empty() || range.end > i64::MAX as u64 {
             return Ok(());
+        } else if matches!(kind, WriteKind::ByRank | WriteKind::ByChild) {
+            self.copy_edges(to, &range)?;
         }
-        let size_bytes = if kind == WriteKind::Append { 0 } else { Status::cached(to.fd)?.size_bytes() };
+        let size_bytes = match kind {
+            WriteKind::Append | WriteKind::Astray => 0,
+            WriteKind::ByRank | WriteKind::ByChild => Status::cached(to.fd)?.size_bytes(),
+        };
+        if kind != WriteKind::Astray {
+            self.check_length(to, if kind == WriteKind::Append { offset } else { size_bytes }, range.end)?;
+        }
         self.log_write((to, size_bytes), range, of_cells(offset, parts), kind)
     }
 
+    /// Comes before a write whose bytes cannot be had.
+    pub fn expect_unknown(&mut self, to: Changing, range: &Range<u64>) -> io::Result<()> {
+        self.copy_edges(to, range).and_then(|()| self.note_unknown(to.file, range))
+    }
+
+    /// Comes before `range` is overwritten or erased. A checksum proves nothing of a line that has lost a part, so of a log
+    /// that is being made again, this logs the cells in which the range begins and ends.
+    fn copy_edges(&mut self, to: Changing, range: &Range<u64>) -> io::Result<()> {
+        if !self.is_checked_log(to.file)? {
+            return Ok(());
+        }
+        let edges =
+            [range.start, range.end].into_iter().filter(|it| it % CELL_BYTES > 0 && *it < i64::MAX as u64);
+        for start in BTreeSet::from_iter(edges.map(|it| it / CELL_BYTES * CELL_BYTES)) {
+            let mut bytes = vec![0; CELL_BYTES as usize];
+            match (to.reader)() {
+                // A file that the job cannot read is not compared.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
+                reader => read_or_zeros(reader?.as_fd(), &mut bytes, start)?,
+            }
+            self.log(to.file, Change::Found { start, bytes })?;
+        }
+        Ok(())
+    }
+
+    /// Whether the file is a log that is being made again. Then the job's processes take turns to overwrite it too.
+    pub fn is_checked_log(&mut self, file: FileId) -> io::Result<bool> {
+        let known = &mut self.receipts.files.entry(file).or_default().is_checked_log;
+        known.map_or_else(|| self.watch.is_checked_log(file), Ok).map(|it| *known.insert(it))
+    }
+
     /// Comes after such a write. Bytes that are missing from then on have been taken. It uses room that the receipt has kept.
-    pub fn note_made(&mut self, file: FileId, range: Range<u64>) -> io::Result<()> {
-        let receipt = Receipt { file, change: Change::Made(range) };
-        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
+    pub fn note_made(&mut self, to: Changing, range: Range<u64>) -> io::Result<()> {
+        // A write of no bytes does not lengthen a file.
+        let noted = if range.is_empty() { Ok(()) } else { self.note_length(to, range.end) };
+        let receipt = Receipt { file: to.file, change: Change::Made(range, crate::synced::Moment::now()) };
+        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))?;
+        // The next write tries again. Nothing waits for room in the middle of a call.
+        noted.or_else(|error| if crate::disk::is_full(&error) { Ok(()) } else { Err(error) })
     }
 
     /// Takes back the receipt of an append that has failed, or landed elsewhere. It uses the same room.
     pub fn withdraw_append(&mut self, file: FileId) -> io::Result<()> {
-        let receipt = Receipt { file, change: Change::Withdrawn };
-        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
+        self.doubt_length(file);
+        self.log(file, Change::Withdrawn)
     }
 
     /// Comes before a truncation, or the punching of a hole. Returns the bytes that are unknown if the call does otherwise.
@@ -116,12 +166,11 @@ impl Recorder {
         &mut self,
         to: Changing,
         range: &Range<u64>,
-    ) -> io::Result<(Range<u64>, Option<Erasing>)> {
+    ) -> io::Result<(Range<u64>, Option<Lock>)> {
         let (incarnation, mut erasing) = (self.output.records.incarnation, None);
         if !self.output.file_system.is_remote() {
             let is_ordered = self.output.due_for(&Inode::new(to.fd)?) == Due::Never;
-            erasing = Some(Erasing::begin(&self.output.journal, incarnation)?);
-            crate::synced::keep_if_short(&self.output.journal, incarnation, (to.file, to.fd))?;
+            erasing = Some(self.begin_shortening(to, range.start)?);
             crate::synced::take_back(&self.output.journal, incarnation, to.file, is_ordered)?;
         }
         let (is_checked, is_alone) = self.check_of(to.file)?;
@@ -131,24 +180,38 @@ impl Recorder {
         let end =
             if is_checked { erased.end } else { shares(&erased).next().map_or(erased.end, |it| it.end) };
         if range.start < end {
-            let start = range.start / CELL_BYTES * CELL_BYTES;
-            if start < range.start && self.watch.is_checked_log(to.file)? {
-                let mut bytes = vec![0; CELL_BYTES as usize];
-                // A file that the job cannot read is not compared.
-                if (to.reader)().is_ok_and(|it| read_or_zeros(it.as_fd(), &mut bytes, start).is_ok()) {
-                    self.log(to.file, Change::Found { start, bytes })?;
-                }
-            }
+            self.copy_edges(to, range)?;
             let zeros = Vec::from_iter(shares(&(range.start..end)).map(|_| Checksum::OF_ZEROS));
             self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
         }
         let is_summed = is_checked || (end == erased.end && to.is_only_thread);
-        self.log(to.file, Change::Erase { range: range.clone(), is_summed, is_alone })
-            .map(|()| (erased, erasing))
+        self.receipts.unsent_bytes += 1;
+        let erasure = Change::Erase { range: range.clone(), found_bytes: size_bytes, is_summed, is_alone };
+        self.log(to.file, erasure).map(|()| (erased, erasing))
     }
 
-    /// For bytes that no checksum can be had of: before they are mapped, or after a call has not done as expected.
+    /// Comes after that call. It uses room that the receipt has kept.
+    pub fn note_resized(&mut self, to: Changing) -> io::Result<()> {
+        let size_bytes = Status::cached(to.fd)?.size_bytes();
+        let change = Change::Resized { size_bytes, is_only_thread: to.is_only_thread };
+        self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&Receipt { file: to.file, change }, false))
+    }
+
+    /// Whether the process has changed the file's bytes since its cut.
+    pub fn has_changed(&self, file: FileId) -> bool {
+        self.receipts.files.get(&file).is_some_and(|it| it.is_changed)
+            && self.output.writer.state().epoch == self.output.records.epoch
+    }
+
+    /// Comes before the program can store to `range`.
+    pub fn expect_stores(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
+        self.receipts.unsent_bytes += 1;
+        self.log(file, Change::Mapped(range.clone()))
+    }
+
+    /// For bytes that no checksum can be had of, as after a call that has not done as expected.
     pub fn note_unknown(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
+        self.receipts.unsent_bytes += u64::from(!range.is_empty());
         if range.is_empty() { Ok(()) } else { self.log(file, Change::Unknown(range.clone())) }
     }
 
@@ -186,7 +249,10 @@ impl Recorder {
         kind: WriteKind,
     ) -> io::Result<()> {
         let (is_checked, is_alone) = self.check_of(to.file)?;
-        let written = &mut self.receipts.files.entry(to.file).or_default().written;
+        let FileUse { written, client, .. } = self.receipts.files.entry(to.file).or_default();
+        if to.is_remote && client.is_none() {
+            *client = Some(self.output.client(to.fd, Status::glance(to.fd)?)?);
+        }
         // A read from a file server is slow, unless this client has just written there.
         let is_worth_reading = |it: &Range<u64>| {
             is_checked || (it.end - it.start < CELL_BYTES && (!to.is_remote || written.overlaps(it)))
@@ -194,12 +260,18 @@ impl Recorder {
         let cells = new.into_iter().zip(old_checksums((to, size_bytes), &range, is_worth_reading)).collect();
         written.extend(to.is_remote.then(|| range.clone()));
         let how = How {
-            is_append: kind == WriteKind::Append,
+            is_append: matches!(kind, WriteKind::Append | WriteKind::Astray),
             is_relied_on: kind == WriteKind::ByRank,
             // Another client may have written before, and this one still have older bytes in its cache.
             is_alone: is_alone && !to.is_remote,
             may_race: !is_checked && !to.is_only_thread,
             is_baseline: false,
+            found_bytes: match kind {
+                WriteKind::Append => Some(range.start),
+                WriteKind::Astray => None,
+                WriteKind::ByRank | WriteKind::ByChild => Some(size_bytes),
+            },
+            client: client.unwrap_or_default(),
         };
         self.receipts.relied_on.extend(how.is_relied_on.then_some(to.file));
         self.receipts.unsent_bytes += range.end - range.start;
@@ -207,18 +279,29 @@ impl Recorder {
     }
 
     pub(super) fn log(&mut self, file: FileId, change: Change) -> io::Result<()> {
-        // This one takes a receipt back, so it must need neither a lease nor room.
-        let is_unknown = matches!(change, Change::Unknown(_));
+        // These take a receipt back, so they must need neither a lease nor room.
+        let takes_back = matches!(change, Change::Unknown(_) | Change::Mapped(_) | Change::Withdrawn);
         let (output, receipts) = (&mut self.output, &mut self.receipts);
+        receipts.files.entry(file).or_default().is_changed |= !matches!(change, Change::Closed);
         let log = match &mut receipts.log {
             Some(log) => log,
             none => {
                 output.mark()?;
+                let (asked_ns, machine) =
+                    (now_ns(), output.writer.machine().map_or(0, |it| it.boot() as u32));
                 let fd = output.records.create_receipts(receipts.block, output.writer_id)?;
-                none.insert(Log::new(output.writer.keep(fd)?, &output.records))
+                let compare = || Comparison::of(fd.as_fd(), machine, asked_ns);
+                let clock = output.file_system.is_remote().then(compare).transpose()?;
+                let log = none.insert(Log::new(output.writer.keep(fd)?, &output.records));
+                log.clock = clock;
+                log
             }
         };
-        log.append(&Receipt { file, change }, !is_unknown)?;
+        if !takes_back {
+            log.renew_clock()?;
+        }
+        log.call_began_ns = self.call_began_ns;
+        log.append(&Receipt { file, change }, !takes_back)?;
         // Once all have cut, another machine checks the files that are made again. Preparing has sent what came before.
         let is_awaited =
             !self.watch.is_empty() && output.writer.state().newest_prepared > output.records.epoch;
@@ -230,9 +313,16 @@ impl Recorder {
         self.receipts.log.iter().filter(|_| self.output.file_system.is_remote()).try_for_each(Log::sync)
     }
 
+    /// Comes when the client has sent the file's bytes.
+    pub(super) fn log_sent(&mut self, file: FileId) -> io::Result<()> {
+        let is_written = self.receipts.files.get(&file).is_some_and(|it| !it.written.is_empty());
+        let log = self.receipts.log.as_mut().filter(|_| is_written);
+        log.map_or(Ok(()), |log| log.append(&Receipt { file, change: Change::Sent }, true))
+    }
+
     /// A network client is about to send the file's bytes, so their receipts go first.
     pub(super) fn log_close(&mut self, file: FileId) -> io::Result<()> {
-        self.receipts.files.entry(file).and_modify(|it| it.check = None);
+        self.receipts.files.entry(file).and_modify(|it| (it.check, it.is_checked_log) = (None, None));
         if self.receipts.relied_on.contains(&file) {
             self.log(file, Change::Closed)?;
             self.receipts.relied_on.remove(&file);

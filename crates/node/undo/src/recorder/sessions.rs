@@ -96,7 +96,7 @@ impl Sessions {
         let file = match &mut self.file {
             Some(file) => file,
             none => {
-                none.insert(output.writer.keep(output.records.create_notes(self.block, output.writer_id)?)?)
+                none.insert(output.writer.keep(output.records.open_notes(self.block, output.writer_id)?)?)
             }
         };
         write_all_at(file.as_fd(), bytes, offset)
@@ -152,7 +152,8 @@ impl Sessions {
         // A creation cannot be made again if its note fails, so the first change notes it instead.
         self.unnoted_creations.extend(is_creation.then_some(file));
         let is_creation = self.unnoted_creations.contains(&file);
-        let found = Stamp::from(Status::of(fd)?);
+        let status = Status::of(fd)?;
+        let found = Stamp::from(status);
         // A rollback has to know how much was left of such a file at the first write. A log's runs tell how it has grown.
         let is_stale =
             |then: Stamp| found.size_bytes < then.size_bytes || !(only_appends || found.matches(then));
@@ -169,11 +170,23 @@ impl Sessions {
                 },
                 Some(at),
             ),
-            None => self.put(
-                output,
-                Session { file, found, left: None, is_creation, only_appends, is_unwritten, closes: 0 },
-                None,
-            ),
+            None => {
+                let client = output.client(fd, status)?;
+                self.put(
+                    output,
+                    Session {
+                        file,
+                        found,
+                        left: None,
+                        is_creation,
+                        only_appends,
+                        is_unwritten,
+                        closes: 0,
+                        client,
+                    },
+                    None,
+                )
+            }
         }
     }
 
@@ -185,6 +198,9 @@ impl Sessions {
     pub(super) fn close(&mut self, output: &mut Output, (file, fd): (FileId, BorrowedFd)) -> io::Result<()> {
         let Some((session, at)) = self.sessions.get(&file).copied() else { return Ok(()) };
         let (left, closes) = (Some(Status::of(fd)?.into()), session.closes.saturating_add(1));
+        if let Some((run, at)) = self.runs.get(&file).filter(|_| output.file_system.is_remote()).cloned() {
+            self.put_run(output, Run { at_close: Some((run.range.end, run.digest)), ..run }, Some(at))?;
+        }
         self.put(output, Session { left, closes, ..session }, Some(at))
     }
 

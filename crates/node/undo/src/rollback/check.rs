@@ -45,16 +45,15 @@ pub(super) fn check(
     let mut lost = BTreeMap::from_iter(plans.clone().map(|it| (it.id, Account::default())));
     log::read_into(&mut lost, &names.past.epochs, &names.past.successors).map_err(&failed)?;
 
-    for plan in plans {
+    let foreign = crate::parallel::look(plans, |plan| {
         let path = plan.path(names);
         let failed = RollbackError::at::<io::Error>(&path);
         let subject =
             Subject { names, plan, account: &committed[&plan.id], checked: checked.get(&plan.id).copied() };
-        if verdicts.get(&plan.id) != Some(&Verdict::Foreign) {
-            if !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)? {
-                continue;
-            }
-            verdicts.insert(plan.id, Verdict::Foreign);
+        if verdicts.get(&plan.id) != Some(&Verdict::Foreign)
+            && !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)?
+        {
+            return Ok(None);
         }
         // The job may have closed the file, and so copied it, or have saved some of its bytes, after the edit.
         let copy = plan.open_copy(names).map_err(&failed)?;
@@ -64,8 +63,13 @@ pub(super) fn check(
             if !is_provable || subject.disagrees(copy, false).map_err(&failed)? {
                 return Err(RollbackError::Edited(path.clone()));
             }
-            from_copy.insert(plan.id);
+            return Ok(Some((plan.id, true)));
         }
+        Ok(Some((plan.id, false)))
+    })?;
+    for (file, needs_copy) in foreign.into_iter().flatten() {
+        verdicts.insert(file, Verdict::Foreign);
+        from_copy.extend(needs_copy.then_some(file));
     }
     Ok(from_copy)
 }

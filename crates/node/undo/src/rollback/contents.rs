@@ -1,5 +1,7 @@
 //! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
 
+use super::names::Names;
+use super::repair::{self, Repair};
 use super::seen::STEP_BYTES;
 use super::tails::{Rest, Tails};
 use crate::attributes::{Attributes, Rights, create_private, grant_to_owner};
@@ -16,7 +18,7 @@ use rustix::process::{Flock, FlockType};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 /// Whether the saved bytes are all that is needed beside the first `kept_bytes` of the file.
@@ -76,21 +78,22 @@ impl<'a> Saved<'a> {
     }
 }
 
-/// Restores the bytes and the size of `inode`. `permit` is asked before each write.
-pub(super) fn restore(
-    (past, tails): (&Past, Option<&Tails>),
-    (file, size_bytes): (FileId, u64),
-    inode: &Inode,
-    permit: impl Fn() -> io::Result<()>,
-) -> io::Result<()> {
+/// Restores the bytes and the size of `inode`.
+pub(super) fn restore(names: &Names, (file, size_bytes): (FileId, u64), inode: &Inode) -> io::Result<()> {
+    let (past, tails) = (&names.past, names.tails.as_ref());
+    repair::announce(names, inode, size_bytes)?;
     if !past.extents.contains_key(&file) && inode.status()?.size_bytes() == size_bytes {
         return Ok(());
     }
     let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
     let mut rest = Rest::open(tails, (inode.id, &inode.magic_link()))?;
+    let mut repair = Repair::begin(names, inode.id, &target)?;
     // Also if the size is right, since the call waits for a frozen rank's write, which can outlast the lease.
     if !inode.file_system.is_remote() || target.metadata()?.len() != size_bytes {
-        rest.as_mut().map_or_else(|| target.set_len(size_bytes), |it| it.shorten(&target, size_bytes))?;
+        match &mut rest {
+            Some(rest) => rest.shorten(&mut repair, size_bytes)?,
+            None => repair.set_len(size_bytes)?,
+        }
     }
     each_saved(past, file, size_bytes, |offset, bytes| {
         present.resize(bytes.len(), 0);
@@ -100,12 +103,13 @@ pub(super) fn restore(
             return Ok(());
         }
         for (at, part) in (offset..).step_by(STEP_BYTES as usize).zip(bytes.chunks(STEP_BYTES as usize)) {
-            permit()?;
+            (names.permit)().map_err(io::Error::other)?;
             rest.iter().try_for_each(|it| it.keep_edits(&(at..at + part.len() as u64), true))?;
-            target.write_all_at(part, at)?;
+            repair.write_all_at(part, at)?;
         }
         Ok(())
-    })
+    })?;
+    repair.end()
 }
 
 /// The caller sets the mode afterwards.
@@ -207,21 +211,28 @@ pub(super) fn keep_theirs(
     inode: &Inode,
     judged: &Range<u64>,
     theirs: &[Range<u64>],
-    (saved, tails): (&Path, Option<&Tails>),
+    (saved, names): (&Path, &Names),
 ) -> io::Result<()> {
+    let tails = names.tails.as_ref();
     let done = saved.with_added_extension("done");
     if unless_absent(fs::metadata(&done))?.is_some() {
         return Ok(());
     }
     let at = Anchor::private(saved)?;
     write_once((&at, saved), inode, || read_ranges(tails, inode, theirs))?;
-    let (mut bytes, mut log) = (fs::read(&*at)?, open_to_write(inode, OFlags::APPEND)?);
-    io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
+    let (mut bytes, mut log) = (fs::read(&*at)?, &open_to_write(inode, OFlags::APPEND)?);
+    repair::announce(names, inode, judged.start)?;
+    let mut repair = Repair::begin(names, inode.id, log)?;
+    // The verdict may be an earlier attempt's, since which somebody has emptied the log.
+    let kept_bytes = judged.start.min(log.metadata()?.len());
     // The latest lines are nowhere else between the two calls.
     Tails::keep_rest_during(tails, (inode.id, &inode.magic_link()), || {
-        log.read_to_end(&mut bytes)?;
-        log.set_len(judged.start)?;
+        repair.set_len_after(kept_bytes, || {
+            io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
+            log.read_to_end(&mut bytes).map(drop)
+        })?;
         log.write_all(&bytes).and_then(|()| log.sync_all())
     })?;
+    repair.end()?;
     write_once((&Anchor::private(&done)?, &done), inode, || Ok(Vec::new()))
 }

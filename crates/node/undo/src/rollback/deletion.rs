@@ -69,15 +69,30 @@ pub(super) fn rename(names: &Names, from: &Name, to: &Name) -> io::Result<()> {
         return fs::rename(&*source, &*target);
     }
     let (records, key) = (&names.past.epochs[0], Key::of_name(from, MOVING));
-    let file = Inode::open(&source)?.ok_or(io::ErrorKind::NotFound)?.id;
+    let inode = Inode::open(&source)?.ok_or(io::ErrorKind::NotFound)?;
+    let file = inode.id;
     records.remove(&key).and_then(|_| records.create(&key, &(from, to, file)))?;
     if names.claims.needs_sync(from) {
         disk::sync(&records.shard(&key)).and_then(|()| disk::sync(&records.directory))?;
     }
     let permit = || (names.permit)().map_err(io::Error::other);
     permit().and_then(|()| fs::rename(&*source, &*target)).and_then(|()| permit())?;
+    note_if_cut(names, from, &inode)?;
     withdraw(&names.claims, from, &names.tree.path_of(to))?;
     records.remove(&key).map(drop)
+}
+
+/// Comes when the file has lost `name`, so that no script finds it any more.
+fn note_if_cut(names: &Names, name: &Name, inode: &Inode) -> io::Result<()> {
+    let surveyed = names.tree.occupants.get(name).filter(|it| it.id == inode.id && it.status.is_regular());
+    let Some(surveyed_bytes) = surveyed.map(|it| it.status.size_bytes()) else { return Ok(()) };
+    let least_bytes = names.claims.least_bytes(inode.id).unwrap_or(surveyed_bytes);
+    if inode.status()?.size_bytes() < least_bytes.min(surveyed_bytes)
+        || names.tails.as_ref().is_some_and(|it| it.has_other_lines(inode.id))
+    {
+        names.claims.note_taken(name, &names.tree.path_of(name))?;
+    }
+    Ok(())
 }
 
 /// Says whether the directory is gone. One that holds somebody's files stays.
@@ -106,7 +121,7 @@ pub(super) fn delete(names: &Names, name: &Name, file: FileId) -> io::Result<boo
             to = (names.tree.anchor(&beside)?, names.tree.path_of(&beside));
             match fs::rename(&*from, &*to.0) {
                 // This may be what makes room. If the attempt ends before the claim is withdrawn, the next one stops.
-                Err(error) if is_full(&error) && !inode.glance.is_directory() => {
+                Err(error) if disk::is_full(&error) && !inode.glance.is_directory() => {
                     return Inode::expect(&from, file).and_then(|_| fs::remove_file(&*from)).map(|()| None);
                 }
                 result => result?,
@@ -128,11 +143,7 @@ pub(super) fn delete(names: &Names, name: &Name, file: FileId) -> io::Result<boo
             names.tails.iter().try_for_each(|it| it.keep_unexamined(&inode, &path))?
         }
         Some(then) if then.status.is_regular() => {
-            let is_cut = inode.status()?.size_bytes() < then.status.size_bytes()
-                || names.tails.as_ref().is_some_and(|it| it.has_other_lines(file));
-            if is_cut && !Claims::being_repaired(&names.past)?.contains(&file) {
-                names.claims.note_taken(name, &path)?;
-            }
+            note_if_cut(names, name, &inode)?;
         }
         _ => {}
     }
@@ -140,10 +151,6 @@ pub(super) fn delete(names: &Names, name: &Name, file: FileId) -> io::Result<boo
     drop(inode);
     let Some((at, hidden)) = hidden else { return withdraw(&names.claims, name, &path).map(|()| true) };
     withdraw(&names.claims, name, &hidden).and_then(|()| unlink(&at, || names.tree.anchor(name)))
-}
-
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 /// The file that had `name` is at `now`.

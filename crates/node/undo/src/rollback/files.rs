@@ -7,6 +7,7 @@ use super::contents;
 use super::names::Names;
 use super::notice::Notice;
 use super::ownership::Ownership;
+use super::repair;
 use super::tails::Tails;
 use super::verdict::Verdict;
 use crate::RollbackError;
@@ -41,6 +42,11 @@ pub(super) struct Plan {
     /// The copy that was made when the job closed it is the base, and not the inode.
     uses_copy: bool,
     notice: Option<Notice>,
+    /// Once it has the snapshot's bytes: a path to it and its identity, and the name under which it has been built.
+    restored: Option<(PathBuf, FileId)>,
+    pub built_at: Option<Name>,
+    /// So many of the wanted names lead to that.
+    named_count: usize,
 }
 
 #[derive(Clone)]
@@ -94,6 +100,9 @@ impl Plan {
                 is_rebuilt: false,
                 uses_copy: false,
                 notice: None,
+                restored: None,
+                built_at: None,
+                named_count: 0,
             })
         };
         wanted.into_iter().map(plan).collect()
@@ -289,49 +298,88 @@ impl Plan {
         Ok(())
     }
 
-    /// Restores the file and gives it its names, once the directories are in place. Returns a path to it.
-    pub(super) fn carry_out(
+    /// Where it is to be built, which has to be opened up first.
+    pub(super) fn directory_to_build_in(&self) -> Option<FileId> {
+        self.wanted.first().filter(|_| self.is_rebuilt).map(|it| it.directory)
+    }
+
+    /// Once the directories are in place, does all that touches no other file. As a rule that leaves nothing.
+    pub(super) fn carry_out_alone(
+        &mut self,
+        names: &Names,
+        verdict: &Verdict,
+        is_own: impl Fn(Occupant) -> bool,
+    ) -> Result<(), RollbackError> {
+        (names.permit)()?;
+        let path = self.path(names);
+        let failed = RollbackError::at::<io::Error>(&path);
+        let (source, id) = match self.directory_to_build_in() {
+            Some(directory) => {
+                let temporary = names.record_temporary(directory, "new", self.id)?;
+                self.built_at = Some(temporary.clone());
+                (names.tree.path_of(&temporary), self.build(names, &temporary).map_err(&failed)?)
+            }
+            None => {
+                let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
+                if matches!(verdict, Verdict::Shared { .. })
+                    || (self.as_grown_log(verdict).is_some()
+                        && Some(Status::fresh(&source).map_err(&failed)?.size_bytes())
+                            > self.judged_log_bytes)
+                {
+                    return Ok(());
+                }
+                Inode::expect(&source, self.id).and_then(|it| self.restore(names, &it)).map_err(&failed)?;
+                (source, self.id)
+            }
+        };
+        self.restored = Some((source.clone(), id));
+        for name in &self.wanted {
+            let occupant = self.adopt(names, name, (&source, id))?;
+            match occupant {
+                Some(it) if it.id == id => {}
+                Some(it)
+                    if it.id == self.id
+                        && it.status.is_regular()
+                        && is_own(it)
+                        && names.changed.contains(&name.directory) =>
+                {
+                    (names.permit)()?;
+                    super::deletion::delete(names, name, it.id).map_err(&failed)?;
+                }
+                _ => break,
+            }
+            give_name(names, name, (&source, id), occupant).map_err(&failed)?;
+            self.named_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Does the rest, for one file after another. Returns a path to it.
+    pub(super) fn finish(
         &mut self,
         names: &mut Names,
         verdict: &Verdict,
         is_own: impl Fn(Occupant) -> bool,
     ) -> Result<PathBuf, RollbackError> {
-        (names.permit)()?;
         let path = self.path(names);
-        names.claims.begin_repair(self.id).map_err(RollbackError::at(&path))?;
-        let (source, id) = match self.wanted.first().filter(|_| self.is_rebuilt) {
-            Some(name) => {
-                let temporary = names.temporary(name.directory, "new", self.id)?;
-                let built = names.tree.path_of(&temporary);
-                (built.clone(), self.build(names, &temporary).map_err(RollbackError::at(&path))?)
-            }
+        let failed = RollbackError::at::<io::Error>(&path);
+        let (source, id) = match self.restored.take() {
+            Some(restored) => restored,
             None => {
+                (names.permit)()?;
                 let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
-                let grown = self.grown_log(&source, verdict).map_err(RollbackError::at(&path))?;
-                match grown.as_ref().unwrap_or(verdict) {
-                    verdict @ Verdict::Shared { .. } => {
-                        keep_theirs(names, self.id, &source, self.wanted.first(), verdict)?
-                    }
-                    _ => Inode::expect(&source, self.id)
-                        .and_then(|it| self.restore(names, &it))
-                        .map_err(RollbackError::at(&path))?,
-                }
+                let grown = self.as_grown_log(verdict);
+                keep_theirs(names, self.id, &source, self.wanted.first(), grown.as_ref().unwrap_or(verdict))?;
                 (source, self.id)
             }
         };
         let notices_before = names.notices.len();
-        for name in &self.wanted {
-            let has_reader = matches!(self.notice, Some(Notice::InUse(_)));
-            let adopted = names.watch.adopt(&names.tree.path_of(name), (&source, id), has_reader);
-            adopted.map_err(RollbackError::at(&path))?;
-            if names.occupant(name)?.is_none_or(|it| it.id != id) {
-                names.clear(name, &is_own)?;
-                names.open_up(name.directory)?;
-                names.claims.withdraw(name).map_err(RollbackError::at(&path))?;
-                link((&source, id), names, name).map_err(RollbackError::at(&path))?;
+        for name in &self.wanted[self.named_count..] {
+            let occupant = self.adopt(names, name, (&source, id))?;
+            if occupant.is_none_or(|it| it.id != id) {
+                names.clear(name, &is_own).and_then(|()| names.open_up(name.directory))?;
             }
-            let renewed = names.claims.renew(&names.past, (name, &names.tree.path_of(name)), id);
-            renewed.map_err(RollbackError::at(&path))?;
+            give_name(names, name, (&source, id), occupant).map_err(&failed)?;
         }
         if names.notices.len() == notices_before {
             names.notices.extend(self.notice.take());
@@ -339,32 +387,37 @@ impl Plan {
         Ok(self.wanted.first().map_or(source, |name| names.tree.path_of(name)))
     }
 
+    /// Has the watch expect the file at `name`, and returns what is there now.
+    fn adopt(
+        &self,
+        names: &Names,
+        name: &Name,
+        file: (&Path, FileId),
+    ) -> Result<Option<Occupant>, RollbackError> {
+        let (path, has_reader) = (names.tree.path_of(name), matches!(self.notice, Some(Notice::InUse(_))));
+        names.watch.adopt(&path, file, has_reader).map_err(RollbackError::at(&path))?;
+        names.occupant(name)
+    }
+
     /// The verdict on a log that was all the job's own, if somebody has appended to it since it was judged.
-    fn grown_log(&self, path: &Path, verdict: &Verdict) -> io::Result<Option<Verdict>> {
-        let (Verdict::Own, Some(end)) = (verdict, self.judged_log_bytes) else { return Ok(None) };
-        let shared =
-            Verdict::Shared { theirs: Vec::new(), doubtful: Vec::new(), judged: self.size_bytes()..end };
-        Ok((Status::fresh(path)?.size_bytes() > end).then_some(shared))
+    fn as_grown_log(&self, verdict: &Verdict) -> Option<Verdict> {
+        let end = self.judged_log_bytes.filter(|_| *verdict == Verdict::Own)?;
+        Some(Verdict::Shared { theirs: Vec::new(), doubtful: Vec::new(), judged: self.size_bytes()..end })
     }
 
     fn restore(&self, names: &Names, inode: &Inode) -> io::Result<()> {
         if self.original.attributes.kind() == FileType::RegularFile {
-            let permit = || (names.permit)().map_err(io::Error::other);
-            contents::restore(
-                (&names.past, names.tails.as_ref()),
-                (self.id, self.size_bytes()),
-                inode,
-                permit,
-            )?;
+            contents::restore(names, (self.id, self.size_bytes()), inode)?;
         }
         self.original.attributes.apply(inode)
     }
 
     /// Makes the file anew at `name`, and returns its new identity.
     fn build(&self, names: &Names, name: &Name) -> io::Result<FileId> {
-        let base = match self.source_path(names).filter(|_| !self.uses_copy) {
-            Some(source) => Some(open_regardless(&Inode::expect(&source, self.id)?)?)
-                .map(|file| (file, self.size_bytes())),
+        let source = self.source_path(names).filter(|_| !self.uses_copy);
+        let source = source.map(|it| Inode::expect(&it, self.id)).transpose()?;
+        let base = match &source {
+            Some(source) => Some((open_regardless(source)?, self.size_bytes())),
             None => self.open_copy(names)?,
         };
         if let Some((base, len_bytes)) = base.as_ref().filter(|_| !self.uses_copy) {
@@ -385,8 +438,28 @@ impl Plan {
             disk::sync(path)?;
         }
         disk::sync(disk::parent(path))?;
+        let old = match source {
+            None => self.source_path(names).map(|it| Inode::open(&it)).transpose()?.flatten(),
+            source => source,
+        };
+        if let Some(old) = old.filter(|it| it.id == self.id && it.glance.is_regular()) {
+            repair::announce(names, &old, u64::MAX)?;
+        }
         Successors::record(&names.own, self.id, id).map(|()| id)
     }
+}
+
+/// The name is free, unless the file itself was its `occupant`.
+fn give_name(
+    names: &Names,
+    name: &Name,
+    file: (&Path, FileId),
+    occupant: Option<Occupant>,
+) -> io::Result<()> {
+    if occupant.is_none_or(|it| it.id != file.1) {
+        names.claims.withdraw(name).and_then(|()| link(file, names, name))?;
+    }
+    names.claims.renew(&names.past, (name, &names.tree.path_of(name)), file.1)
 }
 
 /// Where others' lines of a log are while it is rewritten. An interrupted attempt may have added an epoch, by pinning
@@ -405,7 +478,6 @@ pub(super) fn keep_theirs(
     verdict: &Verdict,
 ) -> Result<(), RollbackError> {
     let Verdict::Shared { theirs, doubtful, judged } = verdict else { return Ok(()) };
-    names.claims.begin_repair(id).map_err(RollbackError::at(path))?;
     let saved = theirs_path(&names.past, id);
     let log = Inode::expect(path, id).map_err(RollbackError::at(path))?;
     let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
@@ -422,8 +494,7 @@ pub(super) fn keep_theirs(
         names.notices.push(Notice::SetAside { path: shown.clone(), now: aside });
     }
     names.notices.extend((!theirs.is_empty()).then_some(Notice::LinesKept(shown)));
-    contents::keep_theirs(&log, judged, theirs, (&saved, names.tails.as_ref()))
-        .map_err(RollbackError::at(path))
+    contents::keep_theirs(&log, judged, theirs, (&saved, names)).map_err(RollbackError::at(path))
 }
 
 /// The job may have made the file unreadable. It keeps that mode, since it may be somebody else's copy by now.

@@ -5,6 +5,7 @@
 
 mod check;
 mod contents;
+mod corrections;
 mod deletion;
 mod files;
 mod logs;
@@ -12,6 +13,8 @@ mod names;
 mod notice;
 mod other_names;
 pub(crate) mod ownership;
+mod read_back;
+mod repair;
 mod seen;
 mod tails;
 mod taken;
@@ -23,6 +26,7 @@ use crate::disk::{self, WholeDisks, is_first, open_or_create, sync_all};
 use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::notes::Stamp;
+use crate::parallel::{self, Threads};
 use crate::past::Past;
 use crate::receipts::made_again;
 use crate::record::{Entry, Key, Name, Original, Record};
@@ -65,6 +69,26 @@ pub fn roll_back(
     (missing, outputs): (Missing, Outputs),
     permit: Permit,
 ) -> Result<Vec<Notice>, RollbackError> {
+    hold_and_roll_back(journal, (target, incarnation), (missing, outputs), (permit, parallel::THIS_THREAD))
+}
+
+/// Likewise, with many files at once.
+pub fn roll_back_on(
+    threads: Threads,
+    journal: &Journal,
+    (target, incarnation): (Epoch, Incarnation),
+    how: (Missing, Outputs),
+    permit: Permit,
+) -> Result<Vec<Notice>, RollbackError> {
+    parallel::enable(|| hold_and_roll_back(journal, (target, incarnation), how, (permit, threads)))
+}
+
+fn hold_and_roll_back(
+    journal: &Journal,
+    (target, incarnation): (Epoch, Incarnation),
+    (missing, outputs): (Missing, Outputs),
+    permit: (Permit, Threads),
+) -> Result<Vec<Notice>, RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     let held = journal.begin(incarnation).and_then(|()| journal.hold()).map_err(&failed)?;
     roll_back_held(&held, target, incarnation, (missing, outputs), permit).map_err(|it| it.naming(&held))
@@ -75,7 +99,7 @@ fn roll_back_held(
     target: Epoch,
     incarnation: Incarnation,
     (missing, outputs): (Missing, Outputs),
-    permit: Permit,
+    (permit, threads): (Permit, Threads),
 ) -> Result<Vec<Notice>, RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     let _alone = lock(journal, incarnation, permit)?;
@@ -96,13 +120,15 @@ fn roll_back_held(
     deletion::finish(journal, &epochs, permit).map_err(|error| permit().err().unwrap_or(failed(error)))?;
     journal.keep_reads(&epochs, target).map_err(&failed)?;
     let (mut notices, restored) = match epochs.is_empty() {
-        true => Default::default(),
+        true => read_back::carry_over(journal, (incarnation, target))
+            .map(|()| Default::default())
+            .map_err(&failed)?,
         // An error that comes of losing the lease is no error of the disk's.
-        false => undo(journal, epochs, (incarnation, target), (missing, outputs), permit)
+        false => undo(journal, epochs, (incarnation, target), (missing, outputs), (permit, threads))
             .map_err(|error| permit().err().unwrap_or(error))?,
     };
     permit()?;
-    let watch = Watch::read(journal, incarnation).map_err(&failed)?;
+    let watch = Watch::for_rollback(journal, incarnation).map_err(&failed)?;
     let gone = watch
         .review(&|| permit().map_err(io::Error::other))
         .map_err(|error| permit().err().unwrap_or(failed(error)))?;
@@ -131,6 +157,7 @@ fn roll_back_held(
         permit().map_err(io::Error::other)
     })
     .map_err(|error| permit().err().unwrap_or(failed(error)))?;
+    watch.record_names().map_err(&failed)?;
     crate::taken::awaited::carry_over(journal, incarnation).map_err(&failed)?;
     let named = BTreeSet::from_iter(
         notices
@@ -188,7 +215,7 @@ fn rehearse(journal: &Journal, past: Past, last: Incarnation, outputs: Outputs) 
     if let Some(outputs) = outputs {
         check_directories(&mut names, &plans, || outputs().map_err(&failed))?;
     }
-    decide(journal, &mut names, (&ownership, &earlier), &mut plans, Missing::IsAnError).map(drop)
+    decide((journal, first), &mut names, (&ownership, &earlier), &mut plans, Missing::IsAnError).map(drop)
 }
 
 fn check_reach(journal: &Journal, target: Epoch) -> Result<(), RollbackError> {
@@ -273,33 +300,40 @@ fn undo(
     epochs: Vec<Records>,
     (incarnation, target): (Incarnation, Epoch),
     (missing, outputs): (Missing, Outputs),
-    permit: Permit,
+    (permit, threads): (Permit, Threads),
 ) -> Result<(Vec<Notice>, BTreeSet<PathBuf>), RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     check_complete(journal, &epochs)?;
     let past = Past::read(journal, epochs, &Record::KINDS).map_err(&failed)?;
     let ownership = Ownership::read(journal, &past).map_err(&failed)?;
     permit()?;
-    let watch = Watch::read(journal, incarnation).map_err(&failed)?;
+    let watch = Watch::for_rollback(journal, incarnation).map_err(&failed)?;
     // A process that was killed in the middle of a mark's change may have left a file pointing to a path that does not
     // keep it. Pinning that file again would give it the path's name (B974).
     watch.sweep(&|| permit().map_err(io::Error::other)).map_err(&failed)?;
     let mut names =
         Names::find(past, journal.rollback_records(incarnation), watch, permit).map_err(&failed)?;
     let mut earlier = journal.floor().and_then(|floor| journal.epochs_from(floor)).map_err(&failed)?;
+    names.threads = threads;
     earlier.retain(|records| names.past.epochs.iter().all(|undone| records.epoch < undone.epoch));
     accept_unwritten(&mut names, &ownership)?;
     let mut plans = Plan::all(&mut names, &earlier)?;
     plans.retain(|plan| !plan.wanted.is_empty() || !ownership.is_created(plan.id));
     if other_names::record(journal, &names, &ownership, &plans).map_err(&failed)? {
-        return undo(journal, names.past.epochs, (incarnation, target), (missing, outputs), permit);
+        return undo(
+            journal,
+            names.past.epochs,
+            (incarnation, target),
+            (missing, outputs),
+            (permit, threads),
+        );
     }
     if let Some(outputs) = outputs.filter(|_| missing == Missing::IsAnError) {
         check_directories(&mut names, &plans, || outputs().map_err(&failed))?;
     }
     let logs = names.tree.occupants.iter().filter(|(_, it)| ownership.is_log(it.id));
     let _turn = logs::take_turn(logs.map(|(name, _)| names.tree.path(name.directory)).collect());
-    let verdicts = decide(journal, &mut names, (&ownership, &earlier), &mut plans, missing)?;
+    let verdicts = decide((journal, target), &mut names, (&ownership, &earlier), &mut plans, missing)?;
 
     let verdict = |id: FileId| verdicts.get(&id).unwrap_or(&Verdict::Own);
     let planned = BTreeSet::from_iter(plans.iter().map(|plan| plan.id));
@@ -310,7 +344,7 @@ fn undo(
     };
     if outputs.is_some() {
         permit()?;
-        plans.iter().try_for_each(|plan| plan.pin(&names)).map_err(&failed)?;
+        names.change_each(&plans, |plan| plan.pin(&names).map_err(&failed))?;
         watch_lost_work(&mut names, target, &ownership, &plans).map_err(&failed)?;
         taken::list_lost_work(journal, &mut names, &ownership)?;
     }
@@ -321,8 +355,18 @@ fn undo(
     remove_new_names(&mut names, (&verdicts, &planned), is_own, false)?;
     taken::note_missed(journal, &names.missed)?;
     let mut restored = BTreeSet::new();
-    for plan in &mut plans {
-        match plan.carry_out(&mut names, verdict(plan.id), is_own) {
+    for directory in BTreeSet::from_iter(plans.iter().filter_map(Plan::directory_to_build_in)) {
+        names.open_up(directory)?;
+    }
+    let begun = names.change_each(&mut plans, |plan| {
+        match plan.carry_out_alone(&names, verdict(plan.id), is_own) {
+            Err(error) if has_lost_its_last_pin(plan, &error) => Ok(None),
+            result => result.map(|()| Some(plan)),
+        }
+    })?;
+    for plan in begun.into_iter().flatten() {
+        plan.built_at.iter().for_each(|it| names.add_temporary(it));
+        match plan.finish(&mut names, verdict(plan.id), is_own) {
             Err(error) if has_lost_its_last_pin(plan, &error) => {}
             path => drop(restored.insert(path?)),
         }
@@ -338,7 +382,8 @@ fn undo(
         let named = plans
             .iter()
             .filter_map(|plan| Some((names.tree.path_of(plan.wanted.first()?), may_be_log(plan))));
-        pin_again((journal, &names.watch), (incarnation, target), named, permit).map_err(&failed)?;
+        let pin = |some: &[_]| pin_again((journal, &names.watch), (incarnation, target), some, permit);
+        parallel::change_in_shares(threads, &Vec::from_iter(named), pin).map_err(&failed)?;
     }
     names.restore_directory_attributes()?;
 
@@ -347,7 +392,9 @@ fn undo(
     make_durable(&restored).map_err(&failed)?;
     list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
     drop_outdated_copies(&earlier, &names.past, &planned).map_err(&failed)?;
-    names.notices.extend(names.tails.iter().flat_map(|it| it.copier.made.take()).map(Notice::TailKept));
+    names.notices.extend(
+        names.tails.iter().flat_map(|it| parallel::lock(&it.copier.made).clone()).map(Notice::TailKept),
+    );
     Ok((names.notices, restored))
 }
 
@@ -423,6 +470,7 @@ fn watch_lost_work(
         }
         outputs.entry(path).or_default().push(lost);
     }
+    let mut marks = BTreeMap::new();
     // A restored rank opens these again by name, also if the lost work had not got as far as writing to them.
     for (plan, lost) in plans.iter().filter_map(|it| Some((it, ownership.held_open(it.id)?))) {
         // Somebody may have emptied it since the cut, and the job then has nothing to catch up with.
@@ -434,15 +482,16 @@ fn watch_lost_work(
             && names.tree.has(name.directory)
             && !outputs.contains_key(&*names.tree.path_of(name))
         {
-            names.watch.add(&names.tree.path_of(name), target, &lost)?;
+            marks.entry(names.tree.path_of(name)).or_insert(lost);
         }
     }
     for (path, files) in outputs {
         // Where the job has made one file after another, it counts on a script to take each away.
-        if let [lost] = &files[..] {
-            names.watch.add(path, target, lost)?;
+        if let Ok([lost]) = <[_; 1]>::try_from(files) {
+            marks.insert(path.into(), lost);
         }
     }
+    parallel::change(names.threads, marks, |(path, lost)| names.watch.add(&path, target, &lost))??;
     if ownership.has_lost_power() {
         name_cut_short(names, ownership, plans, &finished);
     }
@@ -453,7 +502,7 @@ fn watch_lost_work(
         names.past.all_names().map(|(name, _)| name).chain(plans.iter().flat_map(|it| it.wanted.clone()));
     let changing =
         changing.filter(|name| names.tree.has(name.directory)).map(|name| names.tree.path_of(&name));
-    names.watch.reset(&ownership.touched, &changing.chain(names.misplaced()).collect())
+    names.watch.reset_on(names.threads, &ownership.touched, &changing.chain(names.misplaced()).collect())
 }
 
 /// A power cut takes the last notes with it, and the last bytes. So any file with a record may have been finished, and
@@ -497,18 +546,15 @@ fn await_new_names(names: &Names, verdicts: &BTreeMap<FileId, Verdict>) -> io::R
             && names.tree.has(name.directory)
             && !names.tree.occupants.get(name).is_some_and(stays)
     };
-    names
-        .past
-        .all_names()
-        .filter(is_new)
-        .try_for_each(|(name, _)| names.watch.await_creation(&names.tree.path_of(&name)))
+    let new = names.past.all_names().filter(is_new).map(|(name, _)| names.tree.path_of(&name));
+    parallel::change(names.threads, new, |path| names.watch.await_creation(&path))?.map(drop)
 }
 
 /// Clears the names at which the snapshot has nothing. The rollback's own temporary names stay until it `is_last`.
 fn remove_new_names(
     names: &mut Names,
     (verdicts, planned): (&BTreeMap<FileId, Verdict>, &BTreeSet<FileId>),
-    is_own: impl Fn(Occupant) -> bool,
+    is_own: impl Fn(Occupant) -> bool + Sync,
     is_last: bool,
 ) -> Result<(), RollbackError> {
     let is_due = |(name, entry): &(Name, Entry)| {
@@ -518,7 +564,8 @@ fn remove_new_names(
             && if names::is_temporary(name) { is_last } else { was_there }
     };
     let mut directories = Vec::new();
-    for (name, _) in Vec::from_iter(names.past.all_names().filter(is_due)) {
+    let due = names.past.all_names().filter(is_due).map(|(name, _)| name).collect();
+    for name in names.delete_own(due, &is_own)? {
         let Some(occupant) = names.expected_occupant(&name)? else { continue };
         match verdicts.get(&occupant.id).filter(|_| !planned.contains(&occupant.id)) {
             _ if occupant.status.is_directory() => directories.push(name),
@@ -553,7 +600,7 @@ impl Writer for AtSnapshot {
         true
     }
 
-    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send + Sync>> {
         Ok(Box::new(fd))
     }
 }
@@ -563,12 +610,15 @@ impl Writer for AtSnapshot {
 fn pin_again(
     (journal, watch): (&Journal, &Watch),
     (incarnation, target): (Incarnation, Epoch),
-    paths: impl Iterator<Item = (PathBuf, bool)>,
+    paths: &[(PathBuf, bool)],
     permit: Permit,
 ) -> io::Result<()> {
-    let mut recorder =
-        Recorder::new(journal.clone(), (incarnation, Rank(0), Block(0)), Box::new(AtSnapshot(target)))?;
-    for (path, may_be_log) in paths {
+    let mut recorder = Recorder::with_watch(
+        (journal.clone(), watch.clone()),
+        (incarnation, Rank(0), Block(0)),
+        Box::new(AtSnapshot(target)),
+    )?;
+    for (path, may_be_log) in paths.iter().cloned() {
         let mut pin = || {
             recorder.mend_watched(&path)?;
             let file = Inode::open(&path)?.filter(|it| it.glance.is_regular());
@@ -629,7 +679,7 @@ fn drop_outdated_copies(earlier: &[Records], past: &Past, restored: &BTreeSet<Fi
 
 /// Completes the plans, and returns the verdicts on the files that are not simply the job's own.
 fn decide(
-    journal: &Journal,
+    (journal, target): (&Journal, Epoch),
     names: &mut Names,
     (ownership, earlier): (&Ownership, &[Records]),
     plans: &mut Vec<Plan>,
@@ -640,52 +690,63 @@ fn decide(
     names.tree.occupants.iter().for_each(|(name, it)| present.entry(it.id).or_default().push(name.clone()));
     let present = |id: FileId| present.get(&id).map_or(&[][..], |it| it);
 
-    let mut judged = BTreeMap::new();
-    for (name, it) in names.tree.occupants.iter().filter(|(_, it)| !names.past.successors.has_replaced(it.id))
-    {
+    let occupants = names.tree.occupants.iter().filter(|(_, it)| !names.past.successors.has_replaced(it.id));
+    let by_name = parallel::look(occupants, |(name, it)| {
         let (original, path) = (names.past.original(it.id), names.tree.path_of(name));
         if names.watch.is_stand_in(&path, *it).map_err(&failed)? {
-            continue;
+            return Ok(None);
         }
         // A log may have changed while we waited for our turn.
         let status = if ownership.is_log(it.id) { Status::fresh(&path) } else { Ok(it.status) };
-        let verdict =
-            disk::unless_absent(status.and_then(|now| ownership.judge(it.id, original, (&path, now))));
-        judged.extend(verdict.map_err(RollbackError::at(&path))?.map(|verdict| (it.id, verdict)));
-    }
-    for plan in plans.iter_mut() {
+        let judge = |now| Ok((it.id, now, ownership.judge(it.id, original, (&path, now))?));
+        disk::unless_absent(status.and_then(judge)).map_err(RollbackError::at(&path))
+    })?;
+    let by_plan = names.change_each(plans.iter_mut(), |plan| {
         plan.find_source(names, present(plan.id), earlier).map_err(&failed)?;
-        if let Some(source) = plan.source_path(names) {
-            let judge =
-                |status| Ok((status, ownership.judge(plan.id, Some(plan.original()), (&source, status))?));
-            let (status, verdict) =
-                match Status::fresh(&source).and_then(judge).map_err(RollbackError::at(&source)) {
-                    Err(error) if has_lost_its_last_pin(plan, &error) => continue,
-                    outcome => outcome?,
-                };
-            let is_unexplained = verdict == Verdict::Foreign && !ownership.was_changed(plan.id);
-            let grown = is_unexplained
-                .then(|| logs::judge_by_ends(&names.past, (plan.id, &source), status.size_bytes()));
-            judged.insert(plan.id, grown.flatten().unwrap_or(verdict));
-            plan.judged_log_bytes = ownership.is_log(plan.id).then_some(status.size_bytes());
-        }
+        let Some(source) = plan.source_path(names) else { return Ok(None) };
+        let judge =
+            |status| Ok((status, ownership.judge(plan.id, Some(plan.original()), (&source, status))?));
+        let (status, verdict) =
+            match Status::fresh(&source).and_then(judge).map_err(RollbackError::at(&source)) {
+                Err(error) if has_lost_its_last_pin(plan, &error) => return Ok(None),
+                outcome => outcome?,
+            };
+        let is_unexplained = verdict == Verdict::Foreign && !ownership.was_changed(plan.id);
+        let grown =
+            is_unexplained.then(|| logs::judge_by_ends(&names.past, (plan.id, &source), status.size_bytes()));
+        plan.judged_log_bytes = ownership.is_log(plan.id).then_some(status.size_bytes());
+        Ok(Some((plan.id, status, grown.flatten().unwrap_or(verdict))))
+    })?;
+    let mut judged = BTreeMap::new();
+    for (file, status, verdict) in by_name.into_iter().chain(by_plan).flatten() {
+        names.judged_sizes.insert(file, names.judged_bytes(file).max(status.size_bytes()));
+        judged.insert(file, verdict);
     }
     judged.retain(|_, verdict| *verdict != Verdict::Own);
 
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
     let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), verdicts_key());
     let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
-    let (verdicts, from_copy) = match first.transpose().map_err(&failed)? {
+    let (verdicts, from_copy, findings) = match first.transpose().map_err(&failed)? {
         Some(first) => first,
-        None => check::check(journal, (names, ownership), plans, &mut judged).map(|it| (judged, it))?,
+        None => {
+            let from_copy = check::check(journal, (names, ownership), plans, &mut judged)?;
+            let examined = read_back::examine((journal, target), (names, ownership), &judged);
+            let (appended, findings) =
+                examined.map_err(|error| (names.permit)().err().unwrap_or(failed(error)))?;
+            if !appended.is_empty() {
+                return Err(RollbackError::Taken(crate::TakenFiles(appended)));
+            }
+            (judged, from_copy, findings)
+        }
     };
     names.past.extents.retain(|id, _| !from_copy.contains(id));
-    for mut plan in std::mem::take(plans) {
-        match plan.decide(
-            (journal, names, ownership),
-            present(plan.id),
-            verdicts.get(&plan.id).unwrap_or(&Verdict::Own),
-        ) {
+    let decided = names.change_each(std::mem::take(plans), |mut plan| {
+        let verdict = verdicts.get(&plan.id).unwrap_or(&Verdict::Own);
+        Ok((plan.decide((journal, names, ownership), present(plan.id), verdict), plan))
+    })?;
+    for (decision, plan) in decided {
+        match decision {
             // A commit may just have removed the pin of a file that had no name.
             Err(RollbackError::Missing(_))
                 if missing == Missing::IsInSnapshot || plan.original().name_count == 0 =>
@@ -711,7 +772,8 @@ fn decide(
     }
     (names.permit)()?;
     names.tails = tails::keep(journal, (names, ownership), &verdicts).map_err(&failed)?;
-    newest.create(&key, &(&verdicts, from_copy)).map_err(&failed)?;
+    newest.create(&key, &(&verdicts, from_copy, &findings)).map_err(&failed)?;
+    findings.hand_over(journal, (names.own.incarnation, target)).map_err(&failed)?;
     disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;
     Ok(verdicts)
 }

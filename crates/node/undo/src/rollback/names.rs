@@ -6,6 +6,7 @@ use crate::RollbackError;
 use crate::attributes::{Attributes, create_private, grant_to_owner};
 use crate::disk;
 use crate::identity::FileId;
+use crate::parallel;
 use crate::past::{Past, Successors};
 use crate::record::{Entry, Location, Name, Original, Record};
 use crate::records::Records;
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 
-pub(super) type Permit<'a> = &'a dyn Fn() -> Result<(), RollbackError>;
+pub(super) type Permit<'a> = &'a (dyn Fn() -> Result<(), RollbackError> + Sync);
 
 /// The job's directories, on their way from how they are to how they were.
 pub(super) struct Names<'a> {
@@ -30,6 +31,7 @@ pub(super) struct Names<'a> {
     pub own: Records,
     pub watch: Watch,
     pub permit: Permit<'a>,
+    pub threads: parallel::Threads<'a>,
     pub notices: Vec<Notice>,
     /// The directories in which a name has changed.
     pub changed: BTreeSet<FileId>,
@@ -42,6 +44,7 @@ pub(super) struct Names<'a> {
     pub is_rehearsal: bool,
     /// Once the files have been judged.
     pub tails: Option<Tails>,
+    pub judged_sizes: BTreeMap<FileId, u64>,
 }
 
 impl<'a> Names<'a> {
@@ -73,6 +76,7 @@ impl<'a> Names<'a> {
             own,
             watch,
             permit,
+            threads: parallel::THIS_THREAD,
             notices: Vec::new(),
             changed: BTreeSet::new(),
             expected: BTreeSet::new(),
@@ -80,6 +84,7 @@ impl<'a> Names<'a> {
             claims: Claims::default(),
             is_rehearsal,
             tails: None,
+            judged_sizes: BTreeMap::new(),
         };
         let unrooted = Vec::from_iter(names.wanted.keys().copied().filter(|id| names.depth(*id).is_none()));
         unrooted.iter().for_each(|id| drop(names.wanted.remove(id)));
@@ -107,6 +112,11 @@ impl<'a> Names<'a> {
         let mut all = Vec::from_iter(self.wanted.clone());
         all.sort_by_cached_key(|(id, _)| self.depth(*id));
         all
+    }
+
+    /// The size that `file` had when this attempt judged it.
+    pub(super) fn judged_bytes(&self, file: FileId) -> u64 {
+        self.judged_sizes.get(&file).copied().unwrap_or(0)
     }
 
     pub(super) fn is_wanted(&self, directory: FileId) -> bool {
@@ -194,15 +204,34 @@ impl<'a> Names<'a> {
         file: FileId,
     ) -> Result<Name, RollbackError> {
         self.open_up(directory)?;
-        let name =
-            Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() };
-        self.add_temporary(&name).map(|()| name)
+        let name = self.record_temporary(directory, purpose, file)?;
+        self.add_temporary(&name);
+        Ok(name)
     }
 
-    fn add_temporary(&mut self, name: &Name) -> Result<(), RollbackError> {
-        self.add_record(&Record::Name(name.clone(), Entry::Absent))?;
+    /// The two halves of that, for a directory that has been opened up.
+    pub(super) fn record_temporary(
+        &self,
+        directory: FileId,
+        purpose: &str,
+        file: FileId,
+    ) -> Result<Name, RollbackError> {
+        let name =
+            Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() };
+        self.add_record(&Record::Name(name.clone(), Entry::Absent)).map(|()| name)
+    }
+
+    pub(super) fn add_temporary(&mut self, name: &Name) {
         self.past.names.entry(name.directory).or_default().insert(name.name.clone(), Entry::Absent);
-        Ok(())
+    }
+
+    /// For changes that have nothing to do with one another.
+    pub(super) fn change_each<I: Send, T: Send>(
+        &self,
+        items: impl IntoIterator<Item = I>,
+        work: impl Fn(I) -> Result<T, RollbackError> + Sync,
+    ) -> Result<Vec<T>, RollbackError> {
+        parallel::change(self.threads, items, work).map_err(RollbackError::at(&self.own.directory))?
     }
 
     pub(super) fn occupant(&self, name: &Name) -> Result<Option<Occupant>, RollbackError> {
@@ -257,6 +286,38 @@ impl<'a> Names<'a> {
         self.open_up(name.directory)?;
         let path = self.tree.path_of(name);
         super::deletion::delete(self, name, file).map(drop).map_err(RollbackError::at(&path))
+    }
+
+    /// Deletes those of `names` that have a regular file which `is_own`, and which was expected there. Returns the others.
+    pub(super) fn delete_own(
+        &mut self,
+        names: Vec<Name>,
+        is_own: impl Fn(Occupant) -> bool + Sync,
+    ) -> Result<Vec<Name>, RollbackError> {
+        let (mut own, mut others) = (Vec::new(), Vec::new());
+        for (occupant, name) in parallel::look(&names, |it| self.occupant(it))?.into_iter().zip(names) {
+            let surveyed = self.tree.occupants.get(&name).map(|it| it.id);
+            let is_expected = |it: &Occupant| Some(it.id) == surveyed || !self.expected.contains(&name);
+            match occupant.filter(|it| it.status.is_regular() && is_expected(it) && is_own(*it)) {
+                Some(it) => self.open_up(name.directory).map(|()| own.push((name, it.id)))?,
+                None => others.push(name),
+            }
+        }
+        let left = self.change_each(own, |(name, file)| {
+            (self.permit)()?;
+            if self.occupant(&name)?.is_none_or(|it| it.id != file) {
+                return Ok(Err(name));
+            }
+            let deleted = super::deletion::delete(self, &name, file);
+            deleted.map_err(RollbackError::at(&self.tree.path_of(&name))).map(|_| Ok(name))
+        })?;
+        for outcome in left {
+            match outcome {
+                Ok(deleted) => drop(self.expected.remove(&deleted)),
+                Err(changed) => others.push(changed),
+            }
+        }
+        Ok(others)
     }
 
     pub(super) fn aside_name(&self, name: &Name) -> Name {

@@ -9,6 +9,7 @@ use crate::journal::Journal;
 use crate::mounts::Mounts;
 use crate::notes::{Note, Run, Session, Stamp};
 use crate::past::Past;
+use crate::reads::Read;
 use crate::receipts::{Account as Receipts, Bytes};
 use crate::record::Original;
 use crate::tree::Occupant;
@@ -36,6 +37,18 @@ struct Account {
 impl Account {
     fn is_open(&self) -> bool {
         self.sessions.last().is_some_and(|it| it.left.is_none())
+    }
+
+    /// As much of its runs as is known to have reached a file server.
+    fn sent_runs(&self) -> Vec<Run> {
+        let mut runs = self.runs.clone();
+        if self.is_open() && !self.has_all_runs {
+            while runs.pop_if(|it| it.at_close.is_none()).is_some() {}
+            if let Some(Run { range, digest, at_close: Some(then), .. }) = runs.last_mut() {
+                (range.end, *digest) = *then;
+            }
+        }
+        runs
     }
 }
 
@@ -128,9 +141,12 @@ impl Ownership {
 
     /// The files that the job has written and left under that name, wherever they are now.
     pub(super) fn outputs(&self) -> impl Iterator<Item = (&Path, LostWork)> {
-        self.written.iter().filter_map(|(key, writers)| {
+        let look =
+            |(_, path): &(_, PathBuf)| Ok::<_, std::convert::Infallible>(Occupant::at(path).ok().flatten());
+        let Ok(occupants) = crate::parallel::look(self.written.keys(), look);
+        self.written.iter().zip(occupants).filter_map(|((key, writers), occupant)| {
             let (file, path, arrival) = (key.0, &key.1, self.arrivals.get(key));
-            let now = Occupant::at(path).ok().flatten().filter(|it| it.id == file).map(|it| it.status);
+            let now = occupant.filter(|it| it.id == file).map(|it| it.status);
             // A file is watched under one name.
             let is_there =
                 |path: &Path| Occupant::at(path).is_ok_and(|it| it.is_some_and(|it| it.id == file));
@@ -267,6 +283,23 @@ impl Ownership {
         (self.was_left_open(file) || self.explains(file, None, then.into())) && !self.has_interruption(file)
     }
 
+    /// Whether the version that `read` has found was written after one of the job's closes, and in none of its sessions.
+    pub(super) fn was_written_while_closed(&self, file: FileId, read: &Read) -> bool {
+        let at_ns = read.modified_ns;
+        let is_within = |it: &Session| {
+            let has_begun =
+                if it.found.modified_ns == at_ns { it.is_creation } else { it.found.changed_ns <= at_ns };
+            it.left.map_or(has_begun, |left| {
+                left.modified_ns == at_ns || (has_begun && at_ns <= left.changed_ns)
+            })
+        };
+        at_ns <= read.changed_ns
+            && self
+                .sessions(file)
+                .any(|it| !it.is_unwritten && it.left.is_some_and(|it| it.changed_ns < at_ns))
+            && !self.sessions(file).any(is_within)
+    }
+
     /// Whether somebody else has emptied the file after the job had written and closed it. The job notes a session before
     /// it empties a file itself. A power cut may lose that note, or the bytes, so after one nothing is proved.
     pub(super) fn was_drained(&self, file: FileId, path: &Path) -> io::Result<bool> {
@@ -308,18 +341,20 @@ impl Ownership {
         let Some(inode) = opened.filter(|_| self.was_changed(file)) else { return Ok(false) };
         let (now, is_open) = (inode.status()?, self.was_left_open(file));
         let is_remote = inode.file_system.is_remote();
-        if self.has_lost_notes || (is_remote && is_open) || self.power_cut_ns_of(path, now)?.is_some() {
+        let may_collide = crate::appends::may_collide(self.sessions(file).map(|it| it.client));
+        let may_lack_any = is_remote && is_open && (may_collide || !self.is_log(file));
+        if self.has_lost_notes || may_lack_any || self.power_cut_ns_of(path, now)?.is_some() {
             return Ok(false);
         }
         let reader = crate::disk::open_unseen(&inode.magic_link())?;
         if !self.is_log(file) {
             return receipts.was_cut_short(&mut Bytes::of(&reader, now.size_bytes()), !is_open);
         }
-        let mut runs = Vec::from_iter(self.accounts(file).flat_map(|it| &it.runs));
-        runs.retain(|it| !it.range.is_empty());
+        let sent = |it: &Account| if is_remote { it.sent_runs() } else { it.runs.clone() };
+        let runs = Vec::from_iter(self.accounts(file).flat_map(sent));
+        let runs = Vec::from_iter(runs.iter().filter(|it| !it.range.is_empty()));
         let size_bytes = now.size_bytes();
-        // Appends from several clients of a file server overwrite one another, but never shorten the log.
-        let may_collide = is_remote && self.accounts(file).count() > 1;
+        // Appends that collide never shorten the log.
         let has_shrunk = runs.iter().any(|it| it.range.end > size_bytes)
             || self.accounts(file).any(|it| it.runs.windows(2).any(|it| it[1].range.start < it[0].range.end));
         if has_shrunk || !may_collide || runs.is_empty() {
@@ -358,6 +393,42 @@ impl Ownership {
             doubtful.sort_by_key(|it| it.start);
         }
         Ok(verdict)
+    }
+
+    /// Whether no power cut and no lost client of a file server can have taken any. `now` is None for a file that has gone.
+    pub(super) fn has_all_receipts(
+        &self,
+        file: FileId,
+        path: &Path,
+        now: Option<Status>,
+    ) -> io::Result<bool> {
+        let power_cut_ns = now.map_or(Ok(self.power_cut_ns), |now| self.power_cut_ns_of(path, now))?;
+        Ok(power_cut_ns.is_none() && !self.has_lost_notes && !(self.is_remote && self.was_left_open(file)))
+    }
+
+    /// Whether the notes behind `verdict` prove that another program has lengthened the file.
+    pub(super) fn proves_append(
+        &self,
+        file: FileId,
+        (path, now): (&Path, Status),
+        verdict: &Verdict,
+    ) -> io::Result<bool> {
+        if self.power_cut_ns_of(path, now)?.is_some_and(|it| is_near_power_cut(now, it)) {
+            return Ok(false);
+        }
+        let has_grown =
+            |pair: &[Session]| pair[0].left.is_some_and(|it| it.size_bytes < pair[1].found.size_bytes);
+        let last =
+            self.sessions(file).filter_map(|it| it.left).max_by_key(|it| (it.changed_ns, it.size_bytes));
+        Ok(match verdict {
+            Verdict::Own => false,
+            Verdict::Shared { theirs, doubtful, .. } => !theirs.is_empty() || !doubtful.is_empty(),
+            Verdict::Foreign => {
+                (!self.was_left_open(file) && last.is_some_and(|it| it.size_bytes < now.size_bytes()))
+                    || (self.accounts(file).count() == 1
+                        && self.accounts(file).any(|it| it.sessions.windows(2).any(has_grown)))
+            }
+        })
     }
 
     /// When the power was cut, if the journal's disk or that of the file at `path` may have lost something by that.

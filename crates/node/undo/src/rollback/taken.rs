@@ -4,13 +4,14 @@ use super::names::Names;
 use super::notice::Notice;
 use super::ownership::Ownership;
 use crate::RollbackError;
-use crate::disk::parent;
+use crate::disk::{open_unseen, parent};
 use crate::identity::Inode;
 use crate::journal::Journal;
 use crate::past::Past;
-use crate::receipts::{Account, log};
+use crate::receipts::{Account, Bytes, log};
 use crate::record::Entry;
 use crate::records::Records;
+use crate::synced::Evidence;
 use crate::taken::claims::Claims;
 use crate::taken::{Redone, Survey, TakenFiles, awaited};
 use crate::tree::Tree;
@@ -47,35 +48,49 @@ fn drained(
     let files = survey.0.values().filter_map(|it| it.occupant);
     let mut receipts = BTreeMap::from_iter(files.map(|it| (it, Account::default())));
     log::read_into(&mut receipts, &past.epochs, &past.successors)?;
-    let mut paths = BTreeSet::new();
-    let (repaired, synced) = (Claims::being_repaired(past)?, crate::synced::notes(journal, past)?);
-    for (name, output) in survey.0.iter().filter(|it| !it.1.is_restored) {
+    let (repaired, synced) = (Claims::of_repairs(past)?, Evidence::read(journal, past)?);
+    let synced_receipts = std::sync::LazyLock::new(|| synced.receipts(past).map_err(std::sync::Arc::new));
+    let aliases = |file| past.aliases.get(&file).into_iter().flatten().copied().chain([file]);
+    let is_repaired = |file| aliases(file).any(|it| repaired.least_bytes(it).is_some());
+    // A successor gets a name only when it is whole.
+    let least_bytes =
+        |file| repaired.least_bytes(file).or(past.original(file).map(|it| it.attributes.size_bytes.min(1)));
+    let found = crate::parallel::look(&survey.0, |(name, output)| {
         let path = tree.hidden.get(name).map_or(&output.path, |it| &it.0);
-        if output.occupant.is_some_and(|it| repaired.contains(&it)) {
-            continue;
+        if output.is_restored || output.occupant.is_some_and(is_repaired) {
+            let is_short =
+                |it: Inode| it.status().is_ok_and(|now| Some(now.size_bytes()) < least_bytes(it.id));
+            // The survey knows of a file that has gone, and the job may have closed its directory.
+            return Ok(Inode::open(path).ok().flatten().is_some_and(is_short));
         }
         for file in output.files.iter().chain(output.occupant.iter().filter(|it| !output.files.contains(it)))
         {
-            paths.extend(ownership.was_drained(*file, path)?.then(|| output.path.clone()));
+            if synced.taken.contains(file) || ownership.was_drained(*file, path)? {
+                return Ok(true);
+            }
         }
-        let Some(file) = output.occupant else { continue };
-        let is_short = || {
-            let lacks_synced = match (synced.get(&file), Inode::open(path)) {
-                (Some(note), Ok(Some(inode))) if inode.id == file => {
-                    ownership.power_cut_ns_of(path, inode.status()?)?.is_some()
-                        && note.is_gone_from(&inode)?
-                }
-                _ => false,
-            };
-            io::Result::Ok(lacks_synced || ownership.was_cut_short(file, path, &receipts[&file])?)
+        let Some(file) = output.occupant else { return Ok(false) };
+        let is_short = || match (synced.notes.get(&file), Inode::open(path)) {
+            (Some(note), Ok(Some(inode)))
+                if inode.id == file && ownership.power_cut_ns_of(path, inode.status()?)?.is_some() =>
+            {
+                let accounts =
+                    (*synced_receipts).as_ref().map_err(|it| io::Error::new(it.kind(), it.clone()))?;
+                let reader = open_unseen(&inode.magic_link())?;
+                let mut bytes = Bytes::of(&reader, inode.status()?.size_bytes());
+                Ok(note.is_gone_from(&inode)? || accounts[&file].was_cut_short(&mut bytes, false)?)
+            }
+            _ => ownership.was_cut_short(file, path, &receipts[&file]),
         };
         match is_short() {
             // The job has made it unreadable, or it has just gone, which the rollback will find.
-            Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {}
-            is_short => paths.extend(is_short?.then(|| output.path.clone())),
+            Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {
+                Ok(false)
+            }
+            is_short => is_short,
         }
-    }
-    Ok(paths)
+    })?;
+    Ok(survey.0.values().zip(found).filter(|it| it.1).map(|it| it.0.path.clone()).collect())
 }
 
 /// Fails if a taken file has been `found` or noted earlier, unless the user has accepted that.

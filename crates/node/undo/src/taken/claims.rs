@@ -6,6 +6,7 @@ use super::turns::{CHANGING, INTERRUPTED, Intent, Interrupted, LEFT, State, Step
 use crate::disk;
 use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
+use crate::parallel::{self, lock};
 use crate::past::Past;
 use crate::record::{Key, Name};
 use crate::records::Records;
@@ -13,6 +14,7 @@ use crate::tree::Tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
+use std::sync::Mutex;
 
 /// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
 pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<()> {
@@ -74,6 +76,10 @@ fn claim(records: &Records, name: &Name, event: Event, step: Step) -> io::Result
 
 const REPAIRING: &str = "repairing";
 
+fn repair_key(file: FileId, least_bytes: u64) -> Key {
+    Key::of_file(file, format_args!("{REPAIRING}.{least_bytes}"))
+}
+
 fn begun_key() -> Key {
     Key::of_file(FileId(0), "surveyed")
 }
@@ -89,6 +95,8 @@ pub(crate) struct Claims {
     names: BTreeMap<FileId, Vec<Name>>,
     /// The names whose changes become durable in order with those of the journal.
     ordered: BTreeSet<Name>,
+    /// Each file whose bytes are being changed, with the sizes down to which that may take it.
+    repairs: Mutex<BTreeSet<(FileId, u64)>>,
     /// None unless a taken file stops the run.
     journal: Option<Journal>,
 }
@@ -111,7 +119,7 @@ impl Claims {
     }
 
     pub(crate) fn read(past: &Past, tree: &Tree) -> io::Result<Self> {
-        let (mut this, mut all_claimed) = (Self::default(), BTreeSet::new());
+        let (mut this, mut all_claimed) = (Self::of_repairs(past)?, BTreeSet::new());
         for records in &past.epochs {
             let claimed = records.all::<(Name, Event)>(&[PLACED, MISSED])?.into_iter().map(|it| it.0);
             let claimed = BTreeSet::from_iter(claimed);
@@ -127,8 +135,9 @@ impl Claims {
         }
         this.records.retain(|name, _| all_claimed.contains(name));
         let journal = Inode::open(&past.epochs[0].directory)?.ok_or(io::ErrorKind::NotFound)?;
-        for name in this.records.keys() {
-            let Look::In(directory, file) = look(past, tree, name)? else { continue };
+        let looks = parallel::look(this.records.keys(), |name| look(past, tree, name))?;
+        for (name, look) in this.records.keys().zip(looks) {
+            let Look::In(directory, file) = look else { continue };
             file.inspect(|it| this.names.entry(*it).or_default().push(name.clone()));
             let is_beside = directory.inode().0 == journal.glance.inode().0;
             if is_beside && (journal.file_system.orders_metadata() || journal.file_system.is_remote()) {
@@ -147,25 +156,39 @@ impl Claims {
         self.has(name) && !self.ordered.contains(name)
     }
 
-    /// Comes before the rollback changes the bytes of `file`. Its names stay claimed.
-    pub(crate) fn begin_repair(&self, file: FileId) -> io::Result<()> {
+    /// Comes before the rollback changes the bytes of `file`, which may leave it as short as this. Its names stay claimed.
+    pub(crate) fn allow_size(&self, file: FileId, least_bytes: u64) -> io::Result<()> {
         let Some(name) = self.names_of(file).next() else { return Ok(()) };
-        let (records, key) = (&self.records[name][0].0, Key::of_file(file, REPAIRING));
-        records.create(&key, &file)?;
+        let (records, key) = (&self.records[name][0].0, repair_key(file, least_bytes));
+        records.create(&key, &(file, least_bytes))?;
         if self.needs_sync(name) {
             disk::sync(&records.shard(&key)).and_then(|()| disk::sync(&records.directory))?;
         }
+        lock(&self.repairs).insert((file, least_bytes));
         Ok(())
     }
 
-    /// The files that an interrupted attempt may have shortened.
-    pub(crate) fn being_repaired(past: &Past) -> io::Result<BTreeSet<FileId>> {
-        let mut files = BTreeSet::new();
+    pub(crate) fn allows_empty(&self, file: FileId) -> bool {
+        lock(&self.repairs).contains(&(file, 0))
+    }
+
+    pub(crate) fn forbid_empty(&self, past: &Past, file: FileId) -> io::Result<()> {
+        lock(&self.repairs).remove(&(file, 0));
+        past.epochs.iter().try_for_each(|it| it.remove(&repair_key(file, 0)).map(drop))
+    }
+
+    /// How short this attempt or an earlier one may have left `file`. None if none has changed it.
+    pub(crate) fn least_bytes(&self, file: FileId) -> Option<u64> {
+        lock(&self.repairs).range((file, 0)..=(file, u64::MAX)).next().map(|it| it.1)
+    }
+
+    /// Knows only the [`least_bytes`](Self::least_bytes) of earlier attempts.
+    pub(crate) fn of_repairs(past: &Past) -> io::Result<Self> {
+        let this = Self::default();
         for records in &past.epochs {
-            let all = records.all::<FileId>(&[REPAIRING])?.into_iter();
-            files.extend(all.map(|it| past.successors.of(it, records.incarnation)));
+            lock(&this.repairs).extend(records.all::<(FileId, u64)>(&[REPAIRING])?);
         }
-        Ok(files)
+        Ok(this)
     }
 
     /// Comes while a hidden name or a record still shows that it is the rollback that has emptied `name`.

@@ -1,7 +1,7 @@
 //! What the job has done with a name in one epoch. There is at most one record of each kind for a name.
 
 use crate::disk::unless_absent;
-use crate::identity::{FileId, Status};
+use crate::identity::FileId;
 use crate::journal::Journal;
 use crate::record::{Entry, Key, Name};
 use crate::records::Records;
@@ -91,7 +91,7 @@ impl Drop for RefillLock {
 
 impl Records {
     pub(crate) fn has_event(&self, name: &Name, kind: &str) -> io::Result<bool> {
-        match Status::at(&self.path(&Key::of_name(name, kind))) {
+        match self.way.status(&self.path(&Key::of_name(name, kind))) {
             // Another client of the file server has just removed it.
             Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => Ok(false),
             status => Ok(unless_absent(status)?.is_some()),

@@ -13,6 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 
+/// So many names are looked at one after the other, through one descriptor of their directory.
+const NAMES_PER_TASK: usize = 16;
+
 /// A name at which the job has made or changed something.
 pub struct Output {
     /// Where it is now, and where it was before the job moved any directory.
@@ -57,7 +60,9 @@ impl Survey {
                 io::Result::Ok(Vec::from_iter(all.filter(|it| it.incarnation == incarnation)))
             };
             let survey = epochs().and_then(|first| {
-                // First, since a directory's location is recorded before any event in it.
+                // A directory's location is recorded before any event in it. So the listing lacks one only for an event
+                // that has come meanwhile, which is then left out.
+                let first = first.iter().map(Records::as_listed_now).collect::<io::Result<Vec<_>>>()?;
                 let mut claims = read(&first, &[PLACED, MISSED, EMPTIED], &Past::default())?;
                 claims.values_mut().for_each(|it| it.retain(|(_, event)| *event != Event::Emptied));
                 let past = Past::read(journal, first.clone(), &["name", "location"])?;
@@ -91,9 +96,20 @@ impl Survey {
         claims: Events,
         live: Option<&dyn Fn() -> io::Result<Vec<Records>>>,
     ) -> io::Result<Self> {
-        let looks = claims.keys().map(|name| look(past, tree, name)).collect::<io::Result<Vec<_>>>()?;
+        // Neighbours mostly lie in one directory.
+        let look_at_all = |names: &[&Name]| {
+            let mut last = None;
+            names.iter().map(|name| look_after(&mut last, (past, tree), name)).collect::<io::Result<Vec<_>>>()
+        };
+        let looks = crate::parallel::look(Vec::from_iter(claims.keys()).chunks(NAMES_PER_TASK), look_at_all)?;
+        let looks = Vec::from_iter(looks.into_iter().flatten());
+        let is_as_placed = |(claims, look): (&Vec<(&Records, Event)>, &Look)| match look {
+            Look::In(_, file @ Some(_)) => claims.iter().any(|it| it.1 == Event::Placed(*file)),
+            _ => false,
+        };
         let epochs = match live {
             _ if claims.is_empty() => Vec::new(),
+            Some(list) if claims.values().zip(&looks).all(is_as_placed) => list()?,
             // One listing may miss both `Refilled`, which is just being made, and `Emptied`, which is then removed.
             Some(list) => [list()?, list()?].concat(),
             None => past.epochs.clone(),
@@ -226,24 +242,35 @@ fn way_to<'a>(past: &'a Past, name: &Name) -> Option<(Vec<&'a Name>, FileId, Pat
 }
 
 pub(super) fn look(past: &Past, tree: &Tree, name: &Name) -> io::Result<Look> {
+    look_after(&mut None, (past, tree), name)
+}
+
+/// `last` is the directory of the look before, with its status. Asking for that refreshes a network client's names.
+fn look_after(
+    last: &mut Option<(Inode, Status)>,
+    (past, tree): (&Past, &Tree),
+    name: &Name,
+) -> io::Result<Look> {
     let is_the_same = |root| tree.has(root) && tree.stand_ins.get(&root).is_none_or(|it| *it == root);
     if !way_to(past, name).is_some_and(|(_, root, _)| is_the_same(root)) {
         return Ok(Look::Impossible);
     } else if !tree.has(name.directory) {
         return Ok(Look::NoDirectory);
     }
-    let attempt = || {
+    let mut attempt = || {
         let id = *tree.stand_ins.get(&name.directory).unwrap_or(&name.directory);
-        let Some(directory) = Inode::open(&tree.path(name.directory))?.filter(|it| it.id == id) else {
-            return Ok(Look::NoDirectory);
-        };
+        if last.as_ref().is_none_or(|it| it.0.id != id) {
+            let directory = Inode::open(&tree.path(name.directory))?.filter(|it| it.id == id);
+            *last = directory.map(|it| it.status().map(|status| (it, status))).transpose()?;
+        }
+        let Some((directory, status)) = last else { return Ok(Look::NoDirectory) };
         // An interrupted rollback may have hidden the file, or have built its successor.
         let file = match tree.hidden.get(name) {
             Some((_, file)) => Some(*file),
             None => Inode::open_in(&directory.fd, &name.name)?.map(|it| it.id),
         };
         let latest = |id| past.epochs.first().map_or(id, |it| past.successors.of(id, it.incarnation));
-        io::Result::Ok(Look::In(directory.status()?.into(), file.map(latest)))
+        io::Result::Ok(Look::In((*status).into(), file.map(latest)))
     };
     attempt().or_else(|error| if is_out_of_reach(&error) { Ok(Look::Impossible) } else { Err(error) })
 }

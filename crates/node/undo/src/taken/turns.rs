@@ -4,9 +4,13 @@
 //! the record `left`. So without `changing`, the name leads to what `left` says, unless another program has been there.
 //! A call that meets another's `changing` waits for it to go, since locks may not reach from one machine to another. If
 //! both calls use one kernel's locks, the other has died. Its record is then kept as `interrupted`, and replaced.
+//!
+//! On a local disk, most calls just rename `changing` to `left`. That says that the call has done what it intended: it has
+//! emptied the name, or filled it with the file of the epoch's `placed`.
 
 use super::events::Event;
 use crate::disk;
+use crate::gate::Machine;
 use crate::identity::{FileId, Inode, hash_path};
 use crate::journal::{DirectoryLock, Journal};
 use crate::past::Past;
@@ -102,6 +106,7 @@ pub struct Turn {
     /// The records may be another call's by now.
     has_ended: bool,
     is_ordered: bool,
+    has_local_journal: bool,
     /// An [event](super::events) that was recorded for this call alone.
     pub(crate) excuse: Option<(Records, Key)>,
     _lock: Option<DirectoryLock>,
@@ -119,13 +124,14 @@ impl Turn {
 
     /// `look` tells what the name leads to. It fails with `Interrupted` while a call on another machine has its turn.
     pub(crate) fn begin(
-        (lock, records): (Option<DirectoryLock>, Records),
+        (lock, machine, records): (Option<DirectoryLock>, Option<&Machine>, Records),
         (directory, name, look): (&Inode, Name, &dyn Fn() -> io::Result<Option<FileId>>),
         (call, epoch, intent): (u64, Epoch, Intent),
-        (is_ordered, waiting): (bool, &mut Waiting),
+        (is_ordered, has_local_journal, waiting): (bool, bool, &mut Waiting),
     ) -> io::Result<Self> {
-        let reach = lock.as_ref().map(DirectoryLock::reach).transpose()?;
-        let (last, found) = (records.step(&name, LEFT)?, look()?);
+        let reach = lock.as_ref().zip(machine).map(|(lock, machine)| lock.reach(machine)).transpose()?;
+        let stored = records.stored_step(&name, LEFT)?;
+        let (last, found) = (stored.map(|it| records.spell_out(&name, LEFT, it)).transpose()?, look()?);
         let missed = last.and_then(|it| it.missed.or(it.lacks_its_file(found).then_some(it.epoch)));
         let first_found = last.map_or(found, |it| it.first_found);
         let (state, is_local) = (State::Changing(intent, found), !directory.file_system.is_remote());
@@ -149,11 +155,12 @@ impl Turn {
             left: None,
             has_ended: false,
             is_ordered,
+            has_local_journal,
             excuse: None,
             _lock: lock,
         };
         // Without a lock that works, a whole call may have come between the look and the record.
-        if turn.records.step(&turn.name, LEFT)? != last {
+        if turn.records.stored_step(&turn.name, LEFT)? != stored {
             return Err(io::ErrorKind::Interrupted.into());
         }
         found.map_or(Ok(()), |_| turn.sync()).map(|()| turn)
@@ -188,12 +195,30 @@ impl Turn {
             disk::sync(&directory.magic_link())?;
         }
         if !self.has_ended {
-            self.records.replace_step(&self.name, Step { state, ..self.step })?;
-            self.found().map_or(Ok(()), |_| self.sync())?;
-            self.records.remove(&Key::of_name(&self.name, CHANGING))?;
+            let [changing, left] = KINDS.map(|kind| Key::of_name(&self.name, kind));
+            if self.is_as_intended(state)? {
+                // So that `placed` is durable first.
+                self.found().filter(|_| state != State::Unclaimed).map_or(Ok(()), |_| self.sync())?;
+                self.records.way.rename(&self.records.path(&changing), left.name.as_ref())?;
+            } else {
+                self.records.replace_step(&self.name, Step { state, ..self.step })?;
+                self.found().map_or(Ok(()), |_| self.sync())?;
+                self.records.remove(&changing)?;
+            }
             self.has_ended = true;
         }
         if state == State::Unclaimed { Ok(()) } else { self.sync() }
+    }
+
+    /// Never on a file server, whose client may repeat a rename when the record is the next call's.
+    fn is_as_intended(&self, state: State) -> io::Result<bool> {
+        Ok(match (self.intent().filter(|_| self.has_local_journal), state) {
+            (Some(Intent::Empty), State::Unclaimed) => true,
+            (Some(Intent::Fill), State::Filled(Some(file))) => {
+                self.records.placed_file(&self.name)? == Some(file)
+            }
+            _ => false,
+        })
     }
 
     /// The record of the name, which comes first, has had the directories above synced.
@@ -217,9 +242,30 @@ impl Drop for Turn {
 
 impl Records {
     fn step(&self, name: &Name, kind: &str) -> io::Result<Option<Step>> {
+        self.stored_step(name, kind)?.map(|it| self.spell_out(name, kind, it)).transpose()
+    }
+
+    fn stored_step(&self, name: &Name, kind: &str) -> io::Result<Option<Step>> {
         let read = || Ok(self.read::<(Name, Step)>(&Key::of_name(name, kind))?.map(|it| it.1));
         // Another client of the file server may just have replaced it.
         read().or_else(|_: io::Error| self.refresh(&Key::of_name(name, kind)).and_then(|()| read()))
+    }
+
+    /// Gives a `changing` that has been renamed the state that it stands for.
+    fn spell_out(&self, name: &Name, kind: &str, step: Step) -> io::Result<Step> {
+        let state = match step.state {
+            State::Changing(Intent::Empty, _) if kind == LEFT => State::Unclaimed,
+            State::Changing(Intent::Fill, _) if kind == LEFT => State::Filled(self.placed_file(name)?),
+            state => state,
+        };
+        Ok(Step { state, ..step })
+    }
+
+    fn placed_file(&self, name: &Name) -> io::Result<Option<FileId>> {
+        match self.read::<(Name, Event)>(&Event::Placed(None).key(name))? {
+            Some((_, Event::Placed(file))) => Ok(file),
+            _ => Ok(None),
+        }
     }
 
     /// Records the end of a call whose process has died. The name has been `found` so since, and `last` is its `left`.
@@ -267,13 +313,14 @@ impl Records {
 
 /// One name's steps, oldest epoch first, each with the name as it was recorded.
 #[derive(Default)]
-pub(super) struct Story<'a>(pub Vec<(&'a Records, Name, Step)>);
+pub(crate) struct Story<'a>(pub Vec<(&'a Records, Name, Step)>);
 
 impl<'a> Story<'a> {
-    pub(super) fn all(past: &'a Past) -> io::Result<BTreeMap<Name, Self>> {
+    pub(crate) fn all(past: &'a Past) -> io::Result<BTreeMap<Name, Self>> {
         let mut all = BTreeMap::<_, Self>::new();
-        for records in &past.epochs {
-            for (name, step) in records.all::<(Name, Step)>(&KINDS)? {
+        for (records, kind) in past.epochs.iter().flat_map(|it| KINDS.map(|kind| (it, kind))) {
+            for (name, step) in records.all::<(Name, Step)>(&[kind])? {
+                let step = records.spell_out(&name, kind, step)?;
                 let directory = past.successors.of(name.directory, records.incarnation);
                 all.entry(Name { directory, ..name.clone() }).or_default().0.push((records, name, step));
             }
@@ -282,7 +329,7 @@ impl<'a> Story<'a> {
     }
 
     /// While the job runs.
-    pub(super) fn of(epochs: &'a [Records], name: &Name) -> io::Result<Self> {
+    pub(crate) fn of(epochs: &'a [Records], name: &Name) -> io::Result<Self> {
         let mut steps = Vec::new();
         for records in epochs {
             records.refresh(&Key::of_name(name, LEFT))?;
@@ -295,6 +342,14 @@ impl<'a> Story<'a> {
 
     pub(super) fn is_same_as(&self, other: &Story) -> bool {
         self.0.iter().map(|it| it.2).eq(other.0.iter().map(|it| it.2))
+    }
+
+    pub(crate) fn has_call_beyond(&self, earlier: &Story) -> bool {
+        self.0.iter().any(|it| earlier.0.iter().all(|known| known.2 != it.2))
+    }
+
+    pub(crate) fn last_state(&self) -> Option<State> {
+        self.latest().last().map(|it| it.2.state)
     }
 
     /// The one that counts in each epoch.

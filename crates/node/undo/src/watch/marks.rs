@@ -1,7 +1,7 @@
 //! What the journal knows of each watched path, in its directory `watched`.
 //!
 //! ```text
-//! PATH.NAME    the mark, under the hashes of the path and of its last part: it holds the path
+//! PATH.path    the mark, under the hash of the path: it holds the path
 //! PATH.state   a `State`, with a number that is new each time
 //! PATH.tally   a `Tally`, which amends the state of that number
 //! PATH.news.N  a notice that the user has not had yet
@@ -12,7 +12,7 @@
 //!
 //! All but the pins and copies are symbolic links with signed contents. Each change is made under a lock on the one mark.
 
-use super::{Lease, Taken, Watch};
+use super::{Lease, Marks, Taken, UNWATCHED, Watch};
 use crate::codec::{decode, encode};
 use crate::disk::{is_first, parent, unless_absent};
 use crate::identity::{FileId, Inode, Medium, RawPath, Status, read_link};
@@ -39,6 +39,9 @@ pub(super) struct Mark {
     edition: u32,
     _lock: Option<DirectoryLock>,
 }
+
+/// A mark's path, edition and state.
+pub(super) type Stored = (PathBuf, u32, State);
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct State {
@@ -160,6 +163,10 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
 }
 
 impl Mark {
+    pub(super) fn stored(&self) -> Stored {
+        (self.path.clone(), self.edition, self.state)
+    }
+
     pub(super) fn occupant(&self) -> io::Result<Option<Occupant>> {
         // For its effect on a network client's cache.
         let _ = Status::fresh(parent(&self.path));
@@ -187,7 +194,7 @@ impl Watch {
     }
 
     pub(super) fn mark_path(&self, hash: u64) -> PathBuf {
-        self.at(hash, &format!("{:016x}", self.hashes[&hash]))
+        self.at(hash, "path")
     }
 
     /// The mark itself comes first.
@@ -217,13 +224,23 @@ impl Watch {
     pub(super) fn set(&self, link: &Path, value: &impl Serialize) -> io::Result<()> {
         let bytes = cobs::encode_vec(&encode(&self.journal.key, &signed_as(link), value));
         let draft = Anchor::private(&self.at(random()?, "draft"))?;
+        // Most of a rollback's are new.
+        let at = draft.with_file_name(link.file_name().unwrap_or_default());
+        if matches!(self.marks, Marks::Held(_))
+            && is_first(rustix::fs::symlink(OsStr::from_bytes(&bytes), &at))?
+        {
+            return Ok(());
+        }
         rustix::fs::symlink(OsStr::from_bytes(&bytes), &*draft)?;
-        fs::rename(&*draft, draft.with_file_name(link.file_name().unwrap_or_default()))
+        fs::rename(&*draft, at)
     }
 
     /// What this returns may be out of date at once.
     pub(super) fn peek(&self, hash: u64) -> io::Result<Option<Mark>> {
-        if !self.hashes.contains_key(&hash) {
+        if let Some(held) = self.held() {
+            let mark = |(path, edition, state)| Mark { hash, path, state, edition, _lock: None };
+            return Ok(held.get(&hash).cloned().map(mark));
+        } else if hash == UNWATCHED || matches!(&self.marks, Marks::Listed(it) if !it.contains(&hash)) {
             return Ok(None);
         }
         unless_absent(Status::fresh(&self.journal.watch_directory()))?;
@@ -244,7 +261,17 @@ impl Watch {
     }
 
     pub(super) fn peek_all(&self) -> impl Iterator<Item = io::Result<Mark>> {
-        self.hashes.keys().filter_map(|hash| self.peek(*hash).transpose())
+        let (hashes, error) =
+            self.hashes().map_or_else(|error| (Vec::new(), Some(Err(error))), |it| (it, None));
+        error.into_iter().chain(hashes.into_iter().filter_map(|hash| self.peek(hash).transpose()))
+    }
+
+    pub(super) fn hashes(&self) -> io::Result<Vec<u64>> {
+        match &self.marks {
+            Marks::Listed(hashes) => Ok(hashes.iter().copied().collect()),
+            Marks::Named(_) => Self::read(&self.journal, self.incarnation)?.hashes(),
+            Marks::Held(_) => Ok(self.held().iter().flat_map(|it| it.keys().copied()).collect()),
+        }
     }
 
     pub(super) fn lock(&self, hash: u64, lease: Lease) -> io::Result<Option<Mark>> {
@@ -252,7 +279,10 @@ impl Watch {
         if self.peek(hash)?.is_none() {
             return Ok(None);
         }
-        let _lock = self.journal.lock_directory(self.incarnation, FileId(hash))?;
+        let _lock = match self.marks {
+            Marks::Held(_) => None,
+            _ => self.journal.lock_directory(self.incarnation, FileId(hash))?,
+        };
         let mark = self.peek(hash)?;
         lease().map(|()| mark.map(|mark| Mark { _lock, ..mark }))
     }
@@ -269,6 +299,7 @@ impl Watch {
             self.set(&self.at(mark.hash, "tally"), &(mark.edition, state.tally()))?;
         }
         mark.state = state;
+        self.held().map(|mut it| it.insert(mark.hash, mark.stored()));
         Ok(())
     }
 
@@ -389,6 +420,7 @@ impl Watch {
     /// It needs no room on the disk.
     pub(super) fn forget(&self, mark: &mut Mark) -> io::Result<()> {
         self.links_of(mark.hash).iter().try_for_each(|it| remove(it))?;
+        self.held().map(|mut it| it.remove(&mark.hash));
         mark.state.kept.take().map_or(Ok(()), |kept| self.discard(kept))
     }
 

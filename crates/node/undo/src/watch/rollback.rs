@@ -1,10 +1,11 @@
 //! What a rollback calls. No process of the job runs meanwhile, so it takes no locks.
 
 use super::giving::gone_directory;
-use super::marks::{Stage, State, remove, version};
+use super::marks::{Stage, State, version};
 use super::{Lease, Watch};
 use crate::disk::{self, make_directory, unless_absent};
 use crate::identity::{FileId, Inode, RawPath, Status, hash_path};
+use crate::parallel;
 use crate::recorder::pins;
 use crate::records::Records;
 use crate::tree::Occupant;
@@ -35,16 +36,16 @@ pub(crate) struct LostWork {
 }
 
 impl Watch {
-    /// Comes before the rollback to `target` changes anything.
-    pub(crate) fn add(&mut self, path: &Path, target: Epoch, lost: &LostWork) -> io::Result<()> {
-        let (hash, name) = (hash_path(path), hash_path(path.file_name().unwrap_or_default().as_ref()));
-        if self.hashes.insert(hash, name).is_none() {
-            make_directory(&self.journal.watch_directory())?;
-            self.links_of(hash).iter().try_for_each(|it| remove(it))?;
-            match self.set(&self.mark_path(hash), &RawPath::from(path)) {
-                Err(error) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => {}
+    /// Comes after a [`sweep`](Self::sweep), and before the rollback to `target` changes anything.
+    pub(crate) fn add(&self, path: &Path, target: Epoch, lost: &LostWork) -> io::Result<()> {
+        let hash = hash_path(path);
+        if self.peek(hash)?.is_none() {
+            let set = || self.set(&self.mark_path(hash), &RawPath::from(path));
+            match set().or_else(|_| make_directory(&self.journal.watch_directory()).and_then(|()| set())) {
+                Err(error) if error.raw_os_error() == Some(libc::ENAMETOOLONG) => return Ok(()),
                 made => made?,
             }
+            self.held().expect("only a rollback adds").insert(hash, (path.into(), 0, State::default()));
         }
         let counted = Some((target, lost.incarnation));
         let Some(mut mark) = self.peek(hash)?.filter(|it| it.state.counted != counted) else { return Ok(()) };
@@ -76,13 +77,19 @@ impl Watch {
 
     /// Comes before a restore changes what is at these `files`, and at or below these `names`.
     pub fn reset(&self, files: &BTreeSet<PathBuf>, names: &BTreeSet<PathBuf>) -> io::Result<()> {
-        for mark in self.peek_all() {
-            let mut mark = mark?;
-            if files.contains(&mark.path) || mark.path.ancestors().any(|it| names.contains(it)) {
-                self.let_go(&mut mark)?;
-            }
-        }
-        Ok(())
+        self.reset_on(parallel::THIS_THREAD, files, names)
+    }
+
+    pub(crate) fn reset_on(
+        &self,
+        threads: parallel::Threads,
+        files: &BTreeSet<PathBuf>,
+        names: &BTreeSet<PathBuf>,
+    ) -> io::Result<()> {
+        let mut marks = self.peek_all().collect::<io::Result<Vec<_>>>()?;
+        marks.retain(|mark| files.contains(&mark.path) || mark.path.ancestors().any(|it| names.contains(it)));
+        marks.retain(|it| it.state.kept.is_some() || it.state.is_awaited);
+        parallel::change(threads, marks, |mut it| self.let_go(&mut it))?.map(drop)
     }
 
     /// For a directory whose files are about to be replaced by a snapshot's, or removed.
@@ -159,9 +166,10 @@ impl Watch {
     /// directories.
     pub(crate) fn review(&self, lease: Lease) -> io::Result<BTreeSet<PathBuf>> {
         let mut gone = BTreeSet::new();
-        for mark in self.peek_all() {
-            let mut mark = mark?;
-            let Some(kept) = mark.missing()? else { continue };
+        for (missing, mut mark) in
+            parallel::look(self.peek_all(), |it| it.and_then(|it| Ok((it.missing()?, it))))?
+        {
+            let Some(kept) = missing else { continue };
             let source = self.source(kept).map(|it| unless_absent(Status::fresh(&it))).transpose()?.flatten();
             let is_homeless = kept.stage == Stage::Unfinished && gone_directory(&mark.path).is_some();
             if source.is_none() && kept.stage == Stage::Finished {

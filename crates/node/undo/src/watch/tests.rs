@@ -29,7 +29,11 @@ impl Scene {
     fn lose(&self, incarnation: u64) {
         let incarnation = Incarnation(incarnation);
         let lost = LostWork { size_bytes: 4, closes: 2, is_closed: true, incarnation, ..LostWork::default() };
-        self.watch(2).add(&self.path("hist"), Epoch(0), &lost).unwrap();
+        self.journal.begin(Incarnation(2)).unwrap();
+        Watch::for_rollback(&self.journal, Incarnation(2))
+            .unwrap()
+            .add(&self.path("hist"), Epoch(0), &lost)
+            .unwrap();
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -171,7 +175,7 @@ impl Writer for Meddler {
         true
     }
 
-    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
+    fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send + Sync>> {
         Ok(Box::new(fd))
     }
 }

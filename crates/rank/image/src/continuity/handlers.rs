@@ -4,7 +4,7 @@
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
 //! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::{cancel, faults, notice};
+use super::{cancel, deaths, faults, notice, restart};
 use crate::kernel;
 use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
@@ -13,20 +13,21 @@ use cutline_guest::detour::Arguments;
 use cutline_guest::{CriticalSection, PARK_SIGNAL, stack};
 use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
 use rustix::io::{self, Errno};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 /// Marks, in [`HANDLERS`], those that the program installed with `SA_SIGINFO`.
 const WANTS_INFO: usize = 1 << 63;
 /// Marks one for faults that has `SA_RESETHAND`. The kernel must not see that, or a fence would use it up.
 const RUNS_ONCE: usize = 1 << 62;
-const MARKS: usize = WANTS_INFO | RUNS_ONCE;
+/// Marks one for a notice's signal that lacks `SA_RESTART`. The kernel must not see that, or a notice would fail a call.
+const INTERRUPTS: usize = 1 << 61;
+const MARKS: usize = WANTS_INFO | RUNS_ONCE | INTERRUPTS;
+const SA_RESTART: u64 = libc::SA_RESTART as u64;
 const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
 /// What parking may need of a stack: a signal frame, a second register area, and our own frames.
 const PARKING_STACK_BYTES: usize = 12 << 10;
 
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
-/// False in a program that a rank has started. A forked child inherits it.
-static IS_RANK: AtomicBool = AtomicBool::new(false);
 
 struct Signals {
     handled: AtomicU32,
@@ -35,22 +36,8 @@ struct Signals {
 
 cutline_guest::per_thread!(unsafe fn this_thread() -> &Signals = "cutline_signals");
 
-pub(super) fn install() {
-    IS_RANK.store(true, SeqCst);
-    wrap_existing();
-}
-
-/// Such a process is never parked, and has no fences.
-pub(crate) fn install_in_descendant() {
-    wrap_existing();
-}
-
-pub(crate) fn is_in_rank() -> bool {
-    IS_RANK.load(SeqCst)
-}
-
 /// `SIGSYS` belongs to whoever traps system calls.
-fn wrap_existing() {
+pub(super) fn install() {
     for signal in catchable_signals().filter(|&signal| signal != libc::SIGSYS) {
         if let Some(action) =
             Action::of(signal).ok().filter(|it| it.has_handler() || notice::SIGNALS.contains(&signal))
@@ -69,14 +56,12 @@ fn wrap_existing() {
 /// interrupted code would have: under its mask, and so with cuts and restores possible. The mask that `call` leaves is
 /// the one that the code goes on with. The context must be complete when `call` returns, since this may not return.
 pub fn outside_handler(context: &mut ucontext_t, call: impl FnOnce(&mut ucontext_t)) {
-    let stamp = is_in_rank().then(Stamp::now);
+    let stamp = Stamp::now();
     let added = if vectors::holds_tiles(context) { bit(PARK_SIGNAL) & !*mask_of(context) } else { 0 };
     kernel::change_signal_mask(libc::SIG_SETMASK, *mask_of(context) | added);
     call(context);
     *mask_of(context) = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX) & !added;
-    if let Some(stamp) = stamp {
-        vectors::leave_handler(context, stamp);
-    }
+    vectors::leave_handler(context, stamp);
 }
 
 /// Whether the interrupted code is the vDSO's, in which no thread may be parked.
@@ -110,7 +95,7 @@ pub(super) fn count() -> u32 {
 /// For a wait that has failed with `EINTR`, and began when [`count`] was `before`: whether only a cut can be the cause.
 /// Our own code must hear even of that, so that it can lower its shield.
 pub(super) fn should_wait_again(before: u32) -> bool {
-    is_in_rank() && count() == before && !CriticalSection::is_raised()
+    count() == before && !CriticalSection::is_raised()
 }
 
 /// Runs the program's handler for a signal that did not come through [`on_signal`].
@@ -146,10 +131,13 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal);
     }
-    notice::unmark(info);
+    notice::unmark(info, cutline_guest::identity::Ids::now());
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
     let handler = HANDLERS[signal as usize].load(SeqCst);
+    if handler & INTERRUPTS != 0 {
+        restart::undo(context);
+    }
     if handler & RUNS_ONCE != 0 {
         let _ = exchange(signal, Some(Action::default()));
     }
@@ -162,30 +150,10 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     vectors::leave_handler(context, stamp);
 }
 
-extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
-    if faults::is_caught_fetch(signal, info, context) {
-        return;
-    }
-    if notice::is_for_the_job(info) {
-        return rearm(signal, on_signal_in_descendant);
-    }
-    if CriticalSection::is_raised() && can_wait(signal, info) {
-        CriticalSection::hold(bit(signal));
-        return defer(signal, info, context, on_signal_in_descendant);
-    }
-    // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
-    let held = CriticalSection::take_held();
-    kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
-    let action = Action::raw(HANDLERS[signal as usize].load(SeqCst) & !MARKS, 0, 0);
-    stack::note_signal_stack(&context.uc_stack);
-    CriticalSection::run_handler(signal, || action.run(signal, info, context));
-    CriticalSection::hold(held);
-    keep_faults_open(context);
-}
-
 /// Stands in for the default action, which is to die.
 extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     if !notice::is_for_the_job(info) && !faults::is_ours(signal, info, context) {
+        notice::SIGNALS.contains(&signal).then(deaths::note_dying);
         let _ = Action::default().set(signal);
         pending::queue_for_this_thread(info);
     }
@@ -225,7 +193,7 @@ fn rearm(signal: i32, ours: Handler) {
 fn can_park_within(context: &ucontext_t) -> bool {
     let room_bytes = (&raw const *context as usize).wrapping_sub(context.uc_stack.ss_sp as usize);
     let is_on_small_stack = room_bytes < context.uc_stack.ss_size.min(PARKING_STACK_BYTES);
-    !is_on_small_stack && !vdso::was_interrupted(context) && !vectors::holds_tiles(context)
+    !is_on_small_stack && crate::threads::park::is_possible(context)
 }
 
 /// Installs the program's action, if any, and returns the one before as the program knows it.
@@ -236,8 +204,8 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         .ok_or(Errno::INVAL)?;
     let _shield = CriticalSection::raise();
     let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
-    let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), is_in_rank());
-    let ours: Handler = if is_rank { on_signal } else { on_signal_in_descendant };
+    let is_notice = notice::SIGNALS.contains(&signal);
+    let ours: Handler = on_signal;
     let was_used_up = old.handler == libc::SIG_DFL && old.mask & bit(PARK_SIGNAL) != 0;
     if old.handler == on_unhandled as *const () as usize {
         old = Action::default();
@@ -245,16 +213,19 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         old.handler = if was_used_up { libc::SIG_DFL } else { handler & !MARKS };
         old.flags |= if handler & RUNS_ONCE != 0 { SA_RESETHAND } else { 0 };
         old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
+        old.flags &= if handler & INTERRUPTS != 0 { !SA_RESTART } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);
     }
+    new.inspect(|new| deaths::note_action(signal, new));
     let is_for_fences = bit(signal) & faults::kept_open() != 0;
     match new {
         Some(new) if new.has_handler() => {
             let hidden = if is_for_fences { new.flags & SA_RESETHAND } else { 0 };
+            let added = if is_notice { SA_RESTART & !new.flags } else { 0 };
             let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
             let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);
-            slot.store(new.handler | marks, SeqCst);
-            Action::new(ours, new.flags & !hidden, new.mask | bit(PARK_SIGNAL)).set(signal)?;
+            slot.store(new.handler | marks | mark(added, INTERRUPTS), SeqCst);
+            Action::new(ours, new.flags & !hidden | added, new.mask | bit(PARK_SIGNAL)).set(signal)?;
         }
         // The slot is left alone: the caller may be a child of `vfork`, in its parent's memory.
         Some(new) if (new.handler == libc::SIG_DFL && is_notice) || is_for_fences => {

@@ -7,6 +7,7 @@ pub mod addressed;
 pub mod cancel;
 pub mod clocks;
 pub mod deadlines;
+pub mod deaths;
 pub mod faults;
 mod group_signal;
 pub mod handlers;
@@ -14,6 +15,8 @@ pub mod host_name;
 pub mod ids;
 pub mod notice;
 pub mod pthread;
+mod restart;
+mod senders;
 pub mod usage;
 pub mod waits;
 

@@ -5,10 +5,11 @@
 //! that rank's. So one that comes from outside the job is held for a moment, and dropped if the agent has had
 //! it too. The agent shows that in the page that it shares with each rank and its children.
 
-use super::cancel;
 use super::handlers::bit;
+use super::{cancel, senders};
 use crate::kernel;
 use crate::threads::vectors;
+use cutline_guest::identity::{Ids, has_aliases};
 use cutline_guest::{CriticalSection, PARK_SIGNAL};
 use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET, SENDERS};
 use libc::siginfo_t;
@@ -61,6 +62,13 @@ pub(super) fn was_taken_for_the_job(info: &siginfo_t, life: Life) -> bool {
 /// many bytes are left.
 #[inline]
 pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
+    let kept_bytes = remove_notices(fd, bytes, life);
+    senders::show_in_read(&mut bytes[..kept_bytes], || is_signalfd(fd));
+    kept_bytes
+}
+
+#[inline]
+fn remove_notices(fd: usize, bytes: &mut [u8], life: Life) -> usize {
     let word = |record: &[u8], index: usize| i32::from_ne_bytes(record.as_chunks().0[index]);
     // The signal, an error number that is always 0, and the code.
     let could_be = |record: &[u8]| {
@@ -100,7 +108,13 @@ pub unsafe fn remove_from_pieces(fd: usize, pieces: &[libc::iovec], len: usize, 
     // SAFETY: the caller's promise.
     unsafe {
         let mut signals = cells().step_by(RECORD_BYTES).take(FIRST_RECORDS).map(|cell| i32::from(*cell));
-        if !len.is_multiple_of(RECORD_BYTES) || !signals.any(|it| SIGNALS.contains(&it)) || !is_signalfd(fd) {
+        // A signal's number takes only the first of its four bytes.
+        let may_have_sender =
+            || has_aliases() && cells().take(4).map(|cell| *cell != 0).eq([true, false, false, false]);
+        if !len.is_multiple_of(RECORD_BYTES)
+            || !(signals.any(|it| SIGNALS.contains(&it)) || may_have_sender())
+            || !is_signalfd(fd)
+        {
             return len;
         }
         let _shield = CriticalSection::raise();
@@ -154,11 +168,13 @@ impl Drop for Blocked {
 pub(crate) fn leave_out_of(saved: &mut Vec<siginfo_t>) {
     saved.retain(|info| !may_be_one(info));
     saved.iter_mut().for_each(|info| set_mark(info, THE_JOBS_OWN));
+    saved.iter_mut().for_each(senders::keep);
 }
 
 /// For a signal that is about to be shown to the program.
-pub(super) fn unmark(info: &mut siginfo_t) {
+pub(super) fn unmark(info: &mut siginfo_t, taken_under: Ids) {
     set_mark(info, 0);
+    senders::show(info, taken_under);
 }
 
 fn set_mark(info: &mut siginfo_t, mark: u64) {

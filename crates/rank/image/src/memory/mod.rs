@@ -5,19 +5,20 @@
 
 mod backing;
 mod copied;
+mod fault_events;
+mod forecast;
 mod headroom;
 mod huge;
-mod image_pipe;
 mod locked;
 mod maps;
 mod oversized;
 mod packing;
 mod pagemap;
+mod preparation;
 mod race;
-mod reserve;
 pub mod scratch;
+mod sink;
 mod sources;
-mod staging;
 mod stream;
 mod unforked;
 mod writer;
@@ -27,7 +28,6 @@ use backing::Backing;
 use copied::Copied;
 use cutline_guest::fence;
 use cutline_restorer::{HOME, Header, PAGE_BYTES, SHARED_COPY_NAME, UNREADABLE_NAME, VDSO_HOME, traits};
-use headroom::Headroom;
 use locked::Locked;
 use maps::Region;
 use rustix::io::Errno;
@@ -42,11 +42,12 @@ use unforked::Unforked;
 use writer::Plan;
 
 pub use backing::Backings;
-pub use headroom::Pressure;
+pub use fault_events::try_fault_events;
 pub use headroom::memory_limit_bytes;
+pub use headroom::{Headroom, Pressure};
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
-pub use reserve::Reserve;
+pub use preparation::{Brake, Preparation};
 pub use unforked::madvise;
 pub use writer::{WriteError, Writer};
 
@@ -125,8 +126,8 @@ impl Memory {
         })
     }
 
-    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd, reserve: &Reserve) -> io::Result<Plan<'_>> {
-        Plan::new(header, sink, reserve.stretches(), self)
+    pub(crate) fn plan(&self, header: Header, sink: BorrowedFd) -> io::Result<Plan<'_>> {
+        Plan::new(header, sink, self)
     }
 
     /// Hands the clone over to its checkpointer.
@@ -199,6 +200,15 @@ fn refuse_mirrors(maps: &[u8]) -> Result<(), CaptureError> {
         true => Err(CaptureError::Unsupported("mapped the same anonymous shared memory twice".into())),
         false => Ok(()),
     }
+}
+
+/// What this process has mapped, if that could not be saved or may be shared with another process of its rank.
+pub fn find_sharing() -> io::Result<Option<String>> {
+    let (maps, ours) = (kernel::read(c"/proc/thread-self/maps")?, cutline_guest::private::mappings());
+    let mut regions =
+        maps::regions(&maps).filter(|it| maps::outside(it.range.clone(), &ours).next().is_some());
+    Ok(regions
+        .find_map(|it| it.is_shared_anonymous().then(|| "mapped shared memory".into()).or(unsupported(&it))))
 }
 
 /// Names the resource, if the region is more than bytes that belong to this process alone.

@@ -39,9 +39,7 @@ pub unsafe fn rseq(number: libc::c_long, arguments: detour::Arguments) -> isize 
     unsafe {
         let own_area =
             RSEQ.get().map(|(offset, _)| (libc::pthread_self() as usize).wrapping_add_signed(*offset));
-        // A process that is never saved has not looked the area up.
-        let is_allowed =
-            !crate::continuity::handlers::is_in_rank() || (own_area == Some(area) && flags as u32 == 0);
+        let is_allowed = own_area == Some(area) && flags as u32 == 0;
         if is_allowed { detour::syscall(number, arguments) } else { -libc::ENOSYS as isize }
     }
 }
@@ -117,7 +115,7 @@ impl Thread {
     }
 
     /// Only the thread itself can read the signals that wait for it.
-    pub(super) fn note_pending_signals(&self) {
+    pub(crate) fn note_pending_signals(&self) {
         let mut signals = pending::take_for_this_thread();
         signals.iter().for_each(pending::queue_for_this_thread);
         crate::continuity::notice::leave_out_of(&mut signals);
@@ -178,21 +176,11 @@ impl Thread {
         self.pending.take().iter().for_each(pending::queue_for_this_thread);
     }
 
-    /// Binds the thread again if the program had bound it. A rank that has moved to as many other processors keeps its
-    /// threads' order on them. Otherwise the thread gets its old ones, if the rank still has those.
-    pub(crate) fn bind_again(&self, checkpointer: &Self) {
-        let (before, now) = (checkpointer.processors, sched_getaffinity(None).unwrap_or_default());
-        let members = |set: CpuSet| (0..CpuSet::MAX_CPU).filter(move |&cpu| set.is_set(cpu));
-        let lies_in = |set: CpuSet| members(self.processors).all(|cpu| set.is_set(cpu));
-        let mut processors = self.processors;
-        if before.count() == now.count() && lies_in(before) {
-            processors.clear();
-            let pairs = members(before).zip(members(now));
-            pairs.filter(|&(old, _)| self.processors.is_set(old)).for_each(|(_, new)| processors.set(new));
-        } else if !lies_in(now) {
-            return;
-        }
+    /// Binds the thread again if the program or a wrapper had bound it. `before` and `now` are its rank's processors.
+    pub(crate) fn bind_again(&self, before: CpuSet, now: CpuSet) {
         if self.processors != before {
+            let processors = super::affinity::after_move(self.processors, before, now);
+            // If this machine allows none of them, the thread keeps its rank's.
             let _ = sched_setaffinity(Pid::from_raw(ids::look_up(self.known_id).real), &processors);
         }
     }

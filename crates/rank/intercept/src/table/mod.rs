@@ -1,6 +1,6 @@
 //! The one table: a row for every system call of x86-64 Linux, and for every command of the calls that have many.
 //!
-//! `calls` has the system calls, and the other files the commands. `docs/system-calls.md` is generated from them, by
+//! `calls` has the system calls, and the other files the commands. `docs/reference/system-calls.md` is generated from them, by
 //! `REWRITE=1 cargo test -p cutline-intercept`. A row is a promise, so change it together with the code that keeps it.
 
 mod calls;

@@ -51,7 +51,7 @@ pub enum Rule {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scope {
-    /// A rank's children may make the call: it changes no file, and no snapshot holds them.
+    /// A rank's children may make the call: it changes no file. Snapshots then wait for their end.
     Rank,
     Everywhere,
 }
@@ -86,7 +86,7 @@ pub struct Commands {
 }
 
 pub const UNKNOWN_REASON: &str = "cutline does not know";
-pub const UNKNOWN_CURE: &str = "run the program without the feature that needs it, or have it added to cutline's table (docs/system-calls.md)";
+pub const UNKNOWN_CURE: &str = "run the program without the feature that needs it, or have it added to cutline's table (docs/reference/system-calls.md)";
 /// For the last row of a call with commands, none of which could change a file.
 pub(super) const UNKNOWN_IN_RANK: Rule = refused(Scope::Rank, UNKNOWN_CURE);
 

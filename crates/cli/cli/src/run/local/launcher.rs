@@ -12,7 +12,7 @@ use cutline_protocol::{Ending, Event, Record};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, kill_process_group, waitpgid, waitpid};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::time::Duration;
@@ -82,6 +82,9 @@ pub(crate) async fn run(
     };
     let mut printing = Network::new(&key).listen(launcher.bind(None)?)?;
     launcher.config.local_printer = Some(printing.address().to_string());
+    let shared_copy =
+        cutline_agent::shared_copy::for_local_nodes().context("cannot make a file in memory")?;
+    launcher.config.local_shared_copy = shared_copy.as_ref().map(AsRawFd::as_raw_fd);
     let control_socket = ControlSocket::open(&launcher.config.layout.launcher_socket())?;
     let mut control_socket = std::pin::pin!(control_socket.serve(move |node| {
         let (reply, started) = oneshot::channel();
@@ -91,7 +94,6 @@ pub(crate) async fn run(
     let [mut interrupt, mut usr1, mut term, mut child] =
         [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate(), SignalKind::child()]
             .map(|kind| signal(kind).expect("these can be handled"));
-    let mut forwarded = cutline_agent::signals::Forwarded::listen()?;
     launcher.start_all(earlier).await?;
 
     loop {
@@ -101,7 +103,6 @@ pub(crate) async fn run(
             _ = child.recv() => launcher.reap(),
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
-            signal = forwarded.next() => launcher.signal_nodes(signal),
             _ = interrupt.recv() => return Ok(exit::interrupted()),
             () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => {
                 // A program that has failed may have left much to print.
@@ -172,9 +173,15 @@ impl Launcher<'_> {
         let (device, inode) = crate::run::folder::pinned_identity();
         command.env(DIR_DEVICE_VARIABLE, device.to_string()).env(DIR_INODE_VARIABLE, inode.to_string());
         command.stdin(OwnedFd::from(listener)).stdout(Stdio::piped()).process_group(0);
-        // SAFETY: between `fork` and `exec` this makes one system call.
+        let shared_copy = self.config.local_shared_copy;
+        // SAFETY: between `fork` and `exec` this makes two system calls. The descriptor is open for as long as nodes are started.
         unsafe {
-            command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?))
+            command.pre_exec(move || {
+                if let Some(fd) = shared_copy {
+                    rustix::io::fcntl_setfd(BorrowedFd::borrow_raw(fd), rustix::io::FdFlags::empty())?;
+                }
+                Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)
+            })
         };
         let mut agent = command.spawn().with_context(|| format!("cannot start node {name}"))?;
         let (pid, output) = (Pid::from_child(&agent), agent.stdout.take().expect("it is piped"));

@@ -36,7 +36,9 @@ impl Hosts {
     /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: ranks are dealt in even blocks.
     fn parse(text: &str) -> anyhow::Result<Self> {
         let mut hosts = Vec::new();
-        for list in text.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next()) {
+        for list in
+            text.split(['\n', '\r']).filter_map(|line| line.split('#').next()?.split_whitespace().next())
+        {
             let bare: Vec<_> = list.split(',').map(|host| host.split(':').next().unwrap_or(host)).collect();
             let named = hostlist_parser::parse(&bare.join(",")).ok();
             hosts.extend(named.with_context(|| format!("`{list}` is not a host or a list of hosts"))?);
@@ -56,6 +58,7 @@ mod tests {
     fn hosts_are_read_as_mpirun_and_slurm_write_them() {
         let hosts = Hosts::parse("# ours\na slots=8\n\nb:4,c:4 # new\nnode[09-10,12]\na\n10.0.0.1").unwrap();
         assert_eq!(hosts.0, ["a", "b", "c", "node09", "node10", "node12", "10.0.0.1"]);
+        assert_eq!(Hosts::parse("a\r\nb\rc\r").unwrap().0, ["a", "b", "c"]);
         assert!(Hosts::parse("# none").is_err());
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! Each ssh runs `cutline tether`, and all that the host needs goes to it on standard input: the command, its
 //! environment and the job's key. From there on the hosts are an ordinary cluster, except that their output and
-//! events come back here, and that they stop when this command is gone.
+//! events come back here, and that they stop when this command hangs up.
 
 mod hosts;
 mod launcher;
 mod line;
+mod outliving;
 mod tether;
 
 pub(super) use hosts::Hosts;
@@ -45,11 +46,16 @@ struct HostConfig {
     seeds: Vec<String>,
     /// Where the last job's blocks ended. The hosts have removed their own records of it.
     last_hosts: cutline_protocol::LastHosts,
+    /// See [`cutline_protocol::Rerun::told`].
+    told: Vec<u64>,
     /// The job, allocation and sequence number of the newest record that any host has left, if it has no exit code.
     unfinished: Option<(cutline_protocol::JobId, (u64, u64))>,
     address: String,
     /// The user has said `--fresh`, and no rank has started yet. After that the files are this job's own.
     is_fresh: bool,
+    /// The hosts go on if the command falls silent. That takes an archive, by which any other command finds them, and
+    /// machines that no batch system takes back.
+    may_outlive: bool,
 }
 
 /// Orders the records of one job.
@@ -68,8 +74,6 @@ enum ToHost {
     Printed(Option<cutline_agent::output::Receipt>),
     /// The job's last record is on the command's disk.
     Remembered,
-    /// For the ranks.
-    Signal(i32),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,7 @@
-//! `cutline tether`: the node that ssh starts on a host. It lives for as long as the command is heard from.
+//! `cutline tether`: the node that ssh starts on a host. [`outliving`] says how long it lives.
 
-use super::{Farewell, FromHost, GREETING, HEARTBEAT_EVERY, HostConfig, ToHost};
+use super::outliving::{self, DESERTED_AFTER};
+use super::{Farewell, FromHost, GREETING, HostConfig, ToHost};
 use crate::answer::answer;
 use crate::arguments::{self, Run};
 use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume, volatile};
@@ -16,12 +17,9 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
-use tokio::io::{AsyncWriteExt, Stdin};
+use tokio::io::AsyncWriteExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, oneshot};
-
-/// sshd may take hours to notice a dead line, and the command has called again long before.
-const DESERTED_AFTER: Duration = HEARTBEAT_EVERY.saturating_mul(15);
 
 type Outbox = mpsc::UnboundedSender<FromHost>;
 
@@ -35,7 +33,7 @@ pub(crate) fn be_tethered() -> anyhow::Result<i32> {
         // SAFETY: this is the only thread.
         unsafe { std::env::set_var(name, value) };
     }
-    let has_succeeded = &Cell::new(false);
+    let (has_succeeded, may_outlive) = (&Cell::new(false), briefing.may_outlive);
     block_on(async {
         let (outbox, mut messages) = mpsc::unbounded_channel();
         let serving = async move {
@@ -52,7 +50,11 @@ pub(crate) fn be_tethered() -> anyhow::Result<i32> {
         let speaking = async {
             let mut up = tokio::io::stdout();
             while let Some(message) = messages.recv().await {
-                send(&mut up, &message).await?;
+                match send(&mut up, &message).await {
+                    // Only the line's other direction can tell whether the command has hung up.
+                    Err(_) if may_outlive => while messages.recv().await.is_some() {},
+                    sent => sent?,
+                }
             }
             up.flush().await
         };
@@ -77,19 +79,23 @@ async fn serve(briefing: HostConfig, outbox: &Outbox) -> anyhow::Result<Option<F
     let key = Key::from(briefing.key);
     let (is_dir_named, is_fresh, last_hosts) =
         (run.dir.is_some(), briefing.is_fresh, briefing.last_hosts.clone());
-    let unfinished = briefing.unfinished;
+    let may_outlive = briefing.may_outlive;
+    let (unfinished, told) = (briefing.unfinished, briefing.told.clone());
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
     config.is_started_together = true;
     let layout = config.layout.clone();
-    if layout.is_in_use() {
+    if !outliving::take_over(&layout)
+        .await
+        .with_context(|| format!("cannot write in {}", layout.0.display()))?
+    {
         // The node of a broken line has yet to notice; the command will call again.
         return Ok(None);
     }
     adopt_key(&config, &key, is_fresh)?;
     limits::check(&config, false)?;
     let place = meeting::Place::find(&run)?;
-    let mut orders = hear(tokio::io::stdin());
+    let mut orders = outliving::hear(tokio::io::stdin(), layout.clone(), may_outlive);
     // This host was away when its failed job was retried. Its node starts, and learns from the ledger how the job stands.
     // The settings stay as they are, so that it retries nothing itself.
     let here = records::newest_on_disk(&layout).ok().flatten();
@@ -99,6 +105,7 @@ async fn serve(briefing: HostConfig, outbox: &Outbox) -> anyhow::Result<Option<F
         resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
             crate::handover::store_runtime(&layout);
+            config.settings.rerun.told = told;
             config.settings.rerun.last_hosts = crate::run::rerun::hosts_to_keep(&config, last_hosts);
             let farewell = be_node(config.clone(), place, &mut orders, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {
@@ -212,9 +219,6 @@ async fn obey(
                     _ = unconfirmed.pop_front().zip(receipt).map(|(printed, receipt)| printed.send(receipt));
                 }
                 Some(ToHost::Suspend) => kill_process(getpid(), Signal::USR1)?,
-                Some(ToHost::Signal(number)) => {
-                    Signal::from_named_raw(number).map_or(Ok(()), |signal| kill_process(getpid(), signal))?;
-                }
                 Some(ToHost::Visit(request)) => _ = outbox.send(FromHost::View(visit(layout, request).await)),
                 Some(ToHost::Input(bytes)) => {
                     spool = tokio::task::spawn_blocking(move || spool.append(&bytes).map(|()| spool)).await??;
@@ -224,17 +228,7 @@ async fn obey(
     }
 }
 
-fn hear(mut down: Stdin) -> mpsc::Receiver<ToHost> {
-    let (sender, orders) = mpsc::channel(1);
-    tokio::spawn(async move {
-        while let Ok(Ok(order)) = tokio::time::timeout(DESERTED_AFTER, receive(&mut down)).await
-            && sender.send(order).await.is_ok()
-        {}
-    });
-    orders
-}
-
-async fn visit(layout: &Layout, request: Request) -> Option<View> {
+pub(super) async fn visit(layout: &Layout, request: Request) -> Option<View> {
     let socket = layout.control_socket_sockets().pop()?;
     let patience = if let Request::Stacks = request { STACKS_PATIENCE } else { Duration::ZERO };
     tokio::task::spawn_blocking(move || ControlClient::enter(&socket)?.ask_within(&request, patience))

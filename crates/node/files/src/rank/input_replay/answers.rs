@@ -104,7 +104,7 @@ pub(super) fn check(
     }
     let is_new = !reads.has_counter(&answer_key(read));
     let is_own = || {
-        let is_written = Own::so_far(journal, settings().incarnation)?.has_written(read.file);
+        let is_written = Own::has_written_so_far(journal, settings().incarnation, read.file)?;
         io::Result::Ok(is_written || is_any_output(journal, status)?)
     };
     // A request is repeated only after a restore. A file server has a clock of its own.
@@ -127,7 +127,8 @@ pub(super) fn check(
         (hooks().doubt)(&format!(
             "has made a file again that a script had taken from the lost work, and now finds {0} with the same bytes for the \
              second time, so that may answer the repeated request and not the next; put the request's number into the \
-             answer's name and start anew with --fresh, or add --exclude {0} if the file is right",
+             answer's name and start anew with --fresh, or add --exclude {0} if the file is right, \
+             provided that the job does not write there",
             read.path.display()
         ));
     }

@@ -4,7 +4,8 @@
 
 use super::super::operation::{self, Stall};
 use super::super::process::settings;
-use super::names::{OwnNames, is_software, resolve};
+use super::authors::Authors;
+use super::names::{is_software, resolve};
 use super::sources::is_placed_by_job;
 use super::{InputReplay, check_replay, is_due, name_of, stop, what_is_named, with};
 use crate::read_counts::CLASHES;
@@ -38,21 +39,27 @@ impl InputReplay {
         self.note_made(name);
         let may_be_redone = is_due(&key) && !settings().is_begun_anew;
         let lost = may_be_redone.then(|| self.covering(&key)).transpose()?.flatten();
-        let Some(lost) = lost.filter(|it| it.entry.read.directory.is_some()) else { return Ok(0) };
-        let (read, own) = (&lost.entry.read, Own::so_far(&lost.journal, settings().incarnation)?);
+        let Some(lost) = lost else { return Ok(0) };
+        let read = &lost.entry.read;
         // Another rank may be ahead or behind this time.
-        if lost.own.has_recorded(read.file)
-            || own.has_moved(name)
-            || own.has_moved(&read.real)
-            || lost.is_overtaken()?
-            || OwnNames::read(&lost)?.has_outputs_in(&read.real)
-        {
+        if lost.own.has_recorded(read.file) || (read.is_own && !read.is_disturbed) {
             return Ok(0);
         }
-        if !lost.own.has_moved(name) && !lost.own.has_moved(&read.real) {
+        let authors = Authors::read(&lost)?;
+        // If the job had not changed the name before the clash, then the name was somebody else's, whatever the rollback has left there.
+        let own = Own::so_far(&lost.journal, settings().incarnation)?;
+        let is_used = read.directory.is_none()
+            || own.has_moved(name)
+            || own.has_moved(&read.real)
+            || lost.is_overtaken()?;
+        if (is_used && authors.has_job_displaced(name)?) || authors.has_outputs_in(&read.real) {
+            return Ok(0);
+        }
+        authors.check_way(name)?;
+        if read.is_disturbed || !(lost.own.has_moved(name) || lost.own.has_moved(&read.real)) {
             return Ok(stop(name, "that has been removed since"));
         }
-        check_replay(name, "gone")?;
+        check_replay(&lost, name, "gone")?;
         self.count_redone(&key);
         Ok(-libc::EEXIST as isize)
     }

@@ -45,6 +45,8 @@ pub(in super::super) struct Watch {
     first_bytes: BTreeMap<FileId, u64>,
     /// Of the files that were mapped at the last cut.
     mapped_bytes: BTreeMap<FileId, u64>,
+    pub(super) covered: BTreeMap<FileId, super::spans::Covered>,
+    pub(super) open_at_cut: BTreeMap<RawFd, FileId>,
 }
 
 impl Watch {
@@ -56,6 +58,8 @@ impl Watch {
             fixed_bytes: BTreeMap::new(),
             first_bytes: BTreeMap::new(),
             mapped_bytes: BTreeMap::new(),
+            covered: BTreeMap::new(),
+            open_at_cut: BTreeMap::new(),
         }
     }
 
@@ -63,6 +67,8 @@ impl Watch {
         *self = Self {
             fixed_bytes: std::mem::take(&mut self.fixed_bytes),
             first_bytes: std::mem::take(&mut self.mapped_bytes),
+            covered: std::mem::take(&mut self.covered),
+            open_at_cut: std::mem::take(&mut self.open_at_cut),
             ..Self::new()
         };
     }
@@ -131,6 +137,18 @@ pub(in super::super) fn watch_restored(
     if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
         return Ok(());
     }
+    let file = identify(fd)?;
+    cut_bytes.map(|it| WATCH.lock().first_bytes.insert(file, it));
+    if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
+        WATCH.lock().fixed_bytes.entry(file).or_insert(cut_bytes);
+    }
+    // First, so that the watch covers whatever comes after the check.
+    watch_present(fd, path, status)?;
+    super::growth::check_restored_reader(fd, path, cut_bytes.unwrap_or(status.size_bytes()))
+}
+
+/// From now on the file must keep all the bytes that it has with `status`.
+pub(super) fn watch_present(fd: BorrowedFd, path: &Path, status: Status) -> io::Result<()> {
     let mut read = Read::of_file(path, path, identify(fd)?, status);
     let fits = {
         let used = &mut WATCH.lock().hashed_bytes;
@@ -138,12 +156,8 @@ pub(in super::super) fn watch_restored(
         *used += if fits { read.size_bytes } else { 0 };
         fits
     };
-    if fits && !flags.contains(OFlags::DIRECT) {
+    if fits && !rustix::fs::fcntl_getfl(fd)?.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
-    }
-    cut_bytes.map(|it| WATCH.lock().first_bytes.insert(read.file, it));
-    if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
-        WATCH.lock().fixed_bytes.entry(read.file).or_insert(cut_bytes);
     }
     handle_open(fd, status, Some(&read))
 }
@@ -183,7 +197,7 @@ pub(in super::super) fn check_unmapped(file: FileId) {
 
 /// Before a commit, and at the exit. A commit drops the records that show which files the job has itself written, so
 /// the watch on those ends here.
-pub(super) fn check_all() -> io::Result<()> {
+pub(in super::super) fn check_all() -> io::Result<()> {
     let mut unseen = BTreeSet::from_iter(WATCH.lock().files.keys().copied());
     // Our own descriptors lead to the mapped files.
     for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
@@ -220,7 +234,7 @@ fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>> {
 /// A rename makes a record too, so the notes decide. Those of another client of a file server may not have arrived.
 pub(super) fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
     Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
-        && (journal.is_remote()? || Own::so_far(journal, settings().incarnation)?.has_written(file)))
+        && (journal.is_remote()? || Own::has_written_so_far(journal, settings().incarnation, file)?))
 }
 
 fn check<'a>(
@@ -285,7 +299,7 @@ fn find_edit<'a>(
         is_too_long.then(|| WATCH.lock().first_bytes.insert(file, now.size_bytes()));
         WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));
     // A file that the job has made has no record, and a child hears of no commit.
-    } else if Own::so_far(&journal, settings().incarnation)?.has_written(file)
+    } else if Own::has_written_so_far(&journal, settings().incarnation, file)?
         || (!is_rank() && is_any_output(&journal, now)?)
     {
         forget(file);

@@ -11,10 +11,13 @@ use super::super::known::{self, Subject};
 use super::super::operation;
 use super::super::process::{page, settings};
 use super::{
-    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, stamp, stop, syncing, with,
+    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, spans, stamp, stop,
+    syncing, with,
 };
 use crate::agent::is_any_output;
+use crate::places::Domain;
 use crate::read_counts::ENDS;
+use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Medium, Status, kernel_name};
 use cutline_undo::reads::{Kept, Lost, Own, Read};
 use rustix::fd::RawFd;
@@ -22,7 +25,7 @@ use rustix::fs::OFlags;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -69,14 +72,18 @@ pub(in super::super) fn read_within(
     let result = call(allowed);
     let Ok(count) = u64::try_from(result) else { return result };
     let is_at_end = count < len as u64 && (count == 0 || kind != Reading::IntoPipe);
+    let is_new = count > 0 && spans::may_need_note(fd);
     let settle = |it: &mut InputReplay, file| {
+        if is_new {
+            it.note_span(fd, file)?;
+        }
         let reached = position(count)?;
         if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {
             return Err(has_grown(fd));
         }
         if is_at_end { it.note_end(fd, file, reached) } else { Ok(()) }
     };
-    match if is_at_end || may_have_lost() { with_input(fd, settle) } else { 0 } {
+    match if is_at_end || is_new || may_have_lost() { with_input(fd, settle) } else { 0 } {
         error @ ..0 => error,
         _ => result,
     }
@@ -106,10 +113,16 @@ pub(in super::super) fn handle_size(
 }
 
 /// The ranks need not be in the same order as they were. A commit lists a file before it drops its records.
-fn is_own(lost: &Lost, file: FileId, now: Status) -> io::Result<bool> {
-    Ok(edits::is_being_written(&lost.journal, file)?
-        || Own::so_far(&lost.journal, settings().incarnation)?.has_written(file)
-        || is_any_output(&lost.journal, now)?)
+pub(super) fn is_own(journal: &Journal, file: FileId, now: Status) -> io::Result<bool> {
+    Ok(edits::is_being_written(journal, file)?
+        || Own::has_written_so_far(journal, settings().incarnation, file)?
+        || is_any_output(journal, now)?)
+}
+
+/// See [`Read::is_unchanged`]. It comes after the look at the file.
+pub(super) fn is_unchanged(domain: Domain, file: FileId) -> io::Result<bool> {
+    let records = settings().layout.nearest(domain).1.records(settings().incarnation, page().epoch());
+    records.has_record_of(file).map(|it| !it)
 }
 
 fn has_grown(fd: RawFd) -> io::Error {
@@ -120,11 +133,13 @@ fn has_grown(fd: RawFd) -> io::Error {
 }
 
 /// Runs `work` if `fd` is open for reading a regular file that is not excluded. An error comes back negated.
-fn with_input(fd: RawFd, mut work: impl FnMut(&mut InputReplay, Subject) -> io::Result<()>) -> isize {
+pub(super) fn with_input(
+    fd: RawFd,
+    mut work: impl FnMut(&mut InputReplay, Subject) -> io::Result<()>,
+) -> isize {
     let mut attempt = || {
         if let Some(file) = known::subject(fd)?
-            && Status::glance(borrow(fd))?.is_regular()
-            && !rustix::fs::fcntl_getfl(borrow(fd))?.intersects(OFlags::WRONLY | OFlags::PATH)
+            && known::is_readable_file(fd)?
         {
             with(|it| work(it, file))?;
         }
@@ -179,7 +194,10 @@ impl InputReplay {
         if let Some((.., answer)) = self.answers.get(&*read.path).filter(|it| (it.0, it.1) == version) {
             return Ok(end.filter(|_| *answer == Answer::Grown));
         }
-        let is_own = is_own(&lost, subject.file, now)?;
+        let is_own = is_own(&lost.journal, subject.file, now)?;
+        if !is_own {
+            super::check_replay(&lost, &read.real, "grown")?;
+        }
         let answer = if is_own { Answer::AsItIs } else { Answer::Grown };
         self.answers.insert(read.path.to_path_buf(), (version.0, version.1, answer));
         Ok(end.filter(|_| !is_own))
@@ -191,19 +209,13 @@ impl InputReplay {
             let now = Status::cached(borrow(fd))?;
             // The rank that had written to it may not have got so far yet.
             let was_own = lost.own.has_written(read.file);
-            if now.size_bytes() < read.size_bytes && !was_own && !is_own(&lost, file, now)? {
+            if now.size_bytes() < read.size_bytes && !was_own && !is_own(&lost.journal, file, now)? {
                 stop(&read.real, "that file was longer then");
             }
             self.count_redone(&read.path);
             return Ok(());
         }
-        self.follow_cut();
-        if let Entry::Vacant(new) = self.end_keys.entry(file) {
-            let real = kernel_name(borrow(fd))?;
-            let domain = domain_of_input(&real, Medium::of(borrow(fd))?).filter(|_| is_input(&real));
-            new.insert(domain.map(|it| (it, real)));
-        }
-        let Some((domain, real)) = self.end_keys[&file].clone() else {
+        let Some((domain, real)) = self.place_of_input(fd, file)? else {
             if settings().incarnation.0 > 1 && !growth::may_see_end(Status::cached(borrow(fd))?) {
                 let original = growth::original_of(Status::cached(borrow(fd))?)?;
                 stop(
@@ -218,11 +230,25 @@ impl InputReplay {
         let size_bytes = size_bytes.min(status.size_bytes());
         page().reads.syncs(domain).mark(|| syncing::logs(domain))?;
         self.note_name(&key, (status.inode(), size_bytes, status.modified_ns(), 0), &[], || {
-            Ok(Some((
-                domain,
-                Read { kept: Kept::End, size_bytes, ..Read::of_file(&key, &real, file, status) },
-            )))
+            let (read, is_unchanged) =
+                (Read::of_file(&key, &real, file, status), is_unchanged(domain, file)?);
+            Ok(Some((domain, Read { kept: Kept::End, size_bytes, is_unchanged, ..read })))
         })
+    }
+
+    /// The journal for the notes of `file`, and its name. None if it is no input.
+    pub(super) fn place_of_input(
+        &mut self,
+        fd: RawFd,
+        file: FileId,
+    ) -> io::Result<Option<(Domain, PathBuf)>> {
+        self.follow_cut();
+        if let Entry::Vacant(new) = self.end_keys.entry(file) {
+            let real = kernel_name(borrow(fd))?;
+            let domain = domain_of_input(&real, Medium::of(borrow(fd))?).filter(|_| is_input(&real));
+            new.insert(domain.map(|it| (it, real)));
+        }
+        Ok(self.end_keys[&file].clone())
     }
 
     /// Passes over the next sightings at `real` for as long as they are obsolete. Returns their number.

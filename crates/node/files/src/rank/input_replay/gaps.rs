@@ -17,7 +17,7 @@ use crate::read_syncs::next_slack_max;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::changes::Handling;
 use cutline_undo::identity::{FileId, RawPath, Status};
-use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read, name_at};
+use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read, Standing, name_at};
 use cutline_undo::{Journal, disk};
 use rustix::fs::FileType;
 use std::cell::Cell;
@@ -293,7 +293,7 @@ impl OpenGap {
             return Ok(self.gap.has_come_since_cut(file, *status) && !self.explains(path, file.id, *status)?);
         }
         if journal.has_record_of_name(path)? {
-            return Ok(false);
+            return Ok(journal.standing(settings().incarnation, path, None)? == Standing::Disturbed);
         }
         let handled = self.gap.handled()?;
         if handled.has_name(path) {
@@ -302,7 +302,16 @@ impl OpenGap {
         // The job may have moved or made a directory above it.
         let has_had_it = |it: &Baseline| it.has_had(path);
         let has_gone = found.is_none() && self.gap.baselines(disk::parent(path))?.iter().any(has_had_it);
-        Ok(has_gone && !is_output(journal, path, false)?)
+        // The job's changes move the stamps too, and so do a rollback's, which may have rebuilt the directory above.
+        let is_explained = |file| {
+            let above = name_at(path).map_or(Ok(false), |it| journal.is_successor(it.directory))?;
+            io::Result::Ok(above || self.is_own_file(file, path)?)
+        };
+        let newcomer = found.filter(|(file, status)| {
+            self.gap.has_come_since_cut(file, *status) && !handled.has_names_in(file.id)
+        });
+        let has_come = !newcomer.map_or(Ok(true), |it| is_explained(it.0.id))?;
+        Ok((has_come || has_gone) && !is_output(journal, path, false)?)
     }
 
     /// Whether the job has put `file` at `path`, and made any change to its bytes since the cut.
@@ -310,7 +319,7 @@ impl OpenGap {
         let (journal, incarnation) = (&self.gap.journal, settings().incarnation);
         if name_at(path).map_or(Ok(false), |it| journal.may_have_filled(incarnation, &it))?
             || edits::is_being_written(journal, file)?
-            || Own::so_far(journal, incarnation)?.has_written(file)
+            || Own::has_written_so_far(journal, incarnation, file)?
             || journal.is_successor(file)?
             || is_any_output(journal, status)?
         {
@@ -367,7 +376,7 @@ impl OpenGap {
         let journal = &self.gap.journal;
         let is_listed = || super::what_is_at(name)?.map_or(Ok(false), |it| is_any_output(journal, it.1));
         Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
-            || Own::so_far(journal, settings().incarnation)?.has_written(file)
+            || Own::has_written_so_far(journal, settings().incarnation, file)?
             || self.gap.handled()?.has_file(file)
             || journal.is_successor(file)?
             || is_listed()?)
@@ -375,7 +384,7 @@ impl OpenGap {
 }
 
 /// Each name through which the kernel goes to resolve `path`. Links that go round in a circle end it.
-fn ways_to(path: &Path) -> BTreeSet<PathBuf> {
+pub(super) fn ways_to(path: &Path) -> BTreeSet<PathBuf> {
     let (mut all, mut pending) = (BTreeSet::new(), vec![path.to_path_buf()]);
     while let Some(path) = pending.pop() {
         for step in path.ancestors() {
@@ -399,6 +408,7 @@ fn is_output(journal: &Journal, path: &Path, is_file: bool) -> io::Result<bool> 
 fn is_ours(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     settings().layout.reserved().contains(path)
+        || path.file_name().is_some_and(|it| settings().layout.reserved().is_temporary(it))
         || name.starts_with(HIDDEN_PREFIX)
         || name.contains(".set-aside-")
         || cutline_undo::search::is_placeholder(path)
@@ -407,7 +417,8 @@ fn is_ours(path: &Path) -> bool {
 fn stop(name: &Path) {
     (hooks().doubt)(&format!(
         "may be redoing lost work that had used {0}, which has been changed since, and a machine has failed before it had \
-         synced its last notes; add --exclude {0} to have the job use what is there now, or start anew with --fresh",
+         synced its last notes; add --exclude {0} to have the job use what is there now, \
+         provided that the job does not write there, or start anew with --fresh",
         name.display()
     ));
 }

@@ -1,11 +1,61 @@
-//! Stops redone work at the end of a copy that stands in for a replaced file, if the original may have grown.
+//! Stops redone work if somebody has appended to a file whose former ends [`super::ends`] cannot show it.
+//!
+//! That is a file which the job writes too, or a copy that stands in for one which has been replaced.
 
-use super::super::process::{page, settings};
+use super::super::process::{hooks, page, settings};
+use super::InputReplay;
+use crate::places::Domain;
+use crate::read_counts::Counts;
+use cutline_protocol::Epoch;
+use cutline_undo::TakenFiles;
 use cutline_undo::identity::Status;
 use cutline_undo::reads::{Entry, Read};
+use rustix::fd::BorrowedFd;
+use std::collections::btree_map;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
+
+/// Before a commit. The agent looks for appends to the job's own files for as long as the logs of lost work are kept,
+/// and an open that is still to come needs its spans.
+pub(super) fn hold(counts: &Counts, epoch: Epoch) -> io::Result<()> {
+    let is_due = |it: &Entry| it.numbers.end > counts.count(&it.read.path);
+    let mut journals = settings().layout.journals().filter(|_| settings().incarnation.0 > 1);
+    journals.try_for_each(|(_, journal)| journal.hold_uses(settings().rank, epoch, is_due))
+}
+
+/// For a file that a restored rank can read without another open. The lost work need not have read it yet.
+pub(in super::super) fn check_restored_reader(fd: BorrowedFd, path: &Path, cut_bytes: u64) -> io::Result<()> {
+    for (_, journal) in settings().layout.journals().filter(|_| !settings().layout.excludes(path)) {
+        if journal.refuses_reader(settings().incarnation, path)? {
+            (hooks().doubt)(&format!(
+                "cannot redo its lost work, since {}",
+                TakenFiles([path.into()].into())
+            ));
+        }
+    }
+    let epoch = Epoch(page().reads.restored_epoch.load(SeqCst));
+    super::with(|it| super::spans::check(it, fd, epoch, (cut_bytes, None))).map(drop)
+}
+
+impl InputReplay {
+    /// Stops a read of a file from which a rollback has taken another program's edit.
+    pub(super) fn check_corrected(&mut self, domain: Domain, read: &Read) -> io::Result<()> {
+        if !read.is_reading() || !settings().stops_if_taken || settings().incarnation.0 <= 1 {
+            return Ok(());
+        }
+        let journal = settings().layout.nearest(domain).1;
+        let paths = match self.corrected.entry(domain) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(new) => new.insert(journal.lost_corrections(settings().incarnation)?),
+        };
+        if paths.contains(&read.real) {
+            journal.note_taken(&read.real)?;
+            (hooks().doubt)(&format!("cannot go on, since {}", TakenFiles([read.real.to_path_buf()].into())));
+        }
+        Ok(())
+    }
+}
 
 /// Of a counter: one more than the number of times for which the end of such a copy may still be seen.
 fn copy_key(size_bytes: u64, modified_ns: u64) -> PathBuf {

@@ -3,17 +3,20 @@
 use super::super::kernel::borrow;
 use super::super::known::Subject;
 use super::super::process::{page, settings};
-use super::names::{OwnNames, is_software};
+use super::authors::Authors;
+use super::names::is_software;
 use super::{InputReplay, check_replay, domain_of_input, is_due, is_input, with};
+use crate::places::Domain;
 use crate::read_counts::LISTINGS;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Medium, hash_path, kernel_name};
 use cutline_undo::reads::{Kept, Lost, Read};
 use rustix::fd::RawFd;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io;
 use std::mem::offset_of;
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,6 +24,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// Once a rank has copied so much since its cut, a listing to which only the job has added counts as a repeat of the last.
 const COPIED_BYTES_MAX: u64 = 64 << 20;
+const OFFSET: Range<usize> = offset_of!(libc::dirent64, d_off)..offset_of!(libc::dirent64, d_reclen);
+const REFILLED: u64 = 0;
 
 /// Takes all entries of a directory as the kernel gives them, and returns those that the program is to get.
 pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -> io::Result<Vec<u8>> {
@@ -31,9 +36,9 @@ pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -
     let Some(domain) = domain_of_input(&directory, medium).filter(|_| is_input) else { return Ok(entries) };
     with(|it| {
         if let Some(lost) = is_due(&key).then(|| it.covering(&key)).transpose()?.flatten() {
-            return as_before(&directory, &lost, entries).inspect(|_| it.count_redone(&key));
+            return as_before((&directory, subject.file), &lost, entries).inspect(|_| it.count_redone(&key));
         }
-        it.note_listing(&key, (domain, &directory), &entries).map(|()| entries)
+        it.note_listing(&key, (domain, &directory, subject.file), &entries).map(|()| entries)
     })
 }
 
@@ -41,21 +46,23 @@ impl InputReplay {
     fn note_listing(
         &mut self,
         key: &Path,
-        (domain, directory): (crate::places::Domain, &Path),
+        (domain, directory, file): (Domain, &Path, FileId),
         entries: &[u8],
     ) -> io::Result<()> {
         self.follow_cut();
-        let (hash, last) = (xxh3_128(entries), self.noted.get(key).map(|it| it.0));
-        let mut version = ((hash as u64, (hash >> 64) as u64), 0, 0, 0);
-        if let Some(last) = last.filter(|it| *it != version)
+        let copy = with_marks(domain, (directory, file), entries)?;
+        let (hash, last) = (xxh3_128(&copy), self.noted.get(key).map(|it| it.0));
+        let mut version = ((hash as u64, (hash >> 64) as u64), file.0, 0, 0);
+        if let Some(last) = last.filter(|it| *it != version && it.1 == file.0)
             && page().reads.listed_bytes.load(SeqCst) > COPIED_BYTES_MAX
             && let added = names_in(entries).filter(|it| !self.has_listed(directory, it))
             && are_own(&settings().layout.nearest(domain).1, directory, added)?
         {
             version = last;
         }
-        let describe = || Ok(Some((domain, Read::without_file(key, directory, 0, Kept::Listing, entries))));
-        self.note_name(key, version, entries, describe)?;
+        let read = || Read { file, ..Read::without_file(key, directory, 0, Kept::Listing, &copy) };
+        let describe = || Ok(Some((domain, read())));
+        self.note_name(key, version, &copy, describe)?;
         if last != Some(version) {
             page().reads.listed_bytes.fetch_add(entries.len() as u64, SeqCst);
         }
@@ -70,6 +77,25 @@ impl InputReplay {
     pub(super) fn has_listed(&self, directory: &Path, name: &Path) -> bool {
         self.listed.get(directory).is_some_and(|it| it.contains(&hash_path(name)))
     }
+}
+
+/// A copy of the `entries` that has [`REFILLED`] for the offset of each that somebody else has put under a name of the job's.
+fn with_marks(domain: Domain, directory: (&Path, FileId), entries: &[u8]) -> io::Result<Vec<u8>> {
+    let (journal, names) = (settings().layout.nearest(domain).1, Vec::from_iter(names_in(entries)));
+    let refilled = journal.refilled(settings().incarnation, directory, &names)?;
+    let offset = |entry| if refilled.contains(Path::new(name_in(entry))) { REFILLED } else { !REFILLED };
+    Ok(join(split(entries).map(|it| (offset(it), it))))
+}
+
+/// Each entry gets the offset that comes with it.
+fn join<'a>(entries: impl Iterator<Item = (u64, &'a [u8])>) -> Vec<u8> {
+    let mut all = Vec::new();
+    for (offset, entry) in entries {
+        let at = all.len();
+        all.extend(entry);
+        all[at..][OFFSET].copy_from_slice(&offset.to_ne_bytes());
+    }
+    all
 }
 
 /// Whether the job has made all of those `names` in this epoch.
@@ -88,7 +114,7 @@ pub(super) fn are_own<'a>(
 }
 
 /// Leaves out the files that others have added, and puts back those that they have removed.
-fn as_before(directory: &Path, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>> {
+fn as_before((directory, id): (&Path, FileId), lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>> {
     let Some(then) = (!settings().is_begun_anew).then(|| lost.copy()).transpose()?.flatten() else {
         return Ok(now);
     };
@@ -96,29 +122,30 @@ fn as_before(directory: &Path, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>>
     if names_then == names_now {
         return Ok(now);
     }
-    // In this order, since a commit drops records only once they are among the handled.
-    let (own, handled) = (OwnNames::read(lost)?, lost.handled()?);
-    let is_own = |entry: &[u8]| {
-        let path = directory.join(name_in(entry));
-        own.include(&path, &path) || path.ancestors().any(|it| handled.has_name(it))
-    };
-    if settings().has_gone_back {
-        for (entries, others, change) in [(&now, &names_then, "come"), (&then, &names_now, "gone")] {
-            if let Some(entry) = split(entries).find(|it| !others.contains(name_in(it)) && !is_own(it)) {
-                check_replay(&directory.join(name_in(entry)), change)?;
-            }
+    let (authors, former) = (Authors::read(lost)?, lost.entry.read.file);
+    let mut foreign = BTreeMap::new();
+    for name in names_now.difference(&names_then) {
+        if !authors.has_job_filled(&directory.join(name))? {
+            foreign.insert(*name, "come");
         }
     }
-    let stays = split(&then).filter(|it| names_now.contains(name_in(it)) || !is_own(it));
-    let added = split(&now).filter(|it| !names_then.contains(name_in(it)) && is_own(it));
-    let mut entries = Vec::new();
-    for (number, entry) in (1u64..).zip(stays.chain(added)) {
-        // The listing is handed out from memory, so any offsets will do as long as they differ.
-        let at = entries.len() + offset_of!(libc::dirent64, d_off);
-        entries.extend(entry);
-        entries[at..at + 8].copy_from_slice(&number.to_ne_bytes());
+    for entry in split(&then).filter(|it| !names_now.contains(name_in(it))) {
+        let name = name_in(entry);
+        let is_own = (former != id && authors.handled.has_name_in(former, name)?)
+            || authors.has_job_emptied(&directory.join(name))?;
+        if !is_own || entry[OFFSET] == REFILLED.to_ne_bytes() {
+            foreign.insert(name, "gone");
+        }
     }
-    Ok(entries)
+    if let Some(name) = foreign.keys().next().filter(|_| former != id) {
+        authors.check_way(&directory.join(name))?;
+    }
+    foreign.iter().try_for_each(|(name, change)| check_replay(lost, &directory.join(name), change))?;
+    let is_foreign = |entry: &[u8]| foreign.contains_key(name_in(entry));
+    let stays = split(&then).filter(|it| names_now.contains(name_in(it)) || is_foreign(it));
+    let added = split(&now).filter(|it| !names_then.contains(name_in(it)) && !is_foreign(it));
+    // The listing is handed out from memory, so any offsets will do as long as they differ.
+    Ok(join((1..).zip(stays.chain(added))))
 }
 
 /// Without `.` and `..`.

@@ -7,34 +7,42 @@
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
 //! [`clashes`] for creations that fail. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
-//! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
+//! [`ends`] hides what has been appended to an open file, and [`growth`] stops where it cannot. [`spans`] stops if it has gone again.
+//! [`mapped`] stops if a file may have been edited under a mapping.
+//! [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
+mod authors;
 mod clashes;
 mod edits;
 mod ends;
 mod gaps;
 mod growth;
 mod listed;
+mod log;
+mod mapped;
 mod names;
 mod noting;
 mod second_answers;
 mod sources;
+mod spans;
 mod syncing;
 mod tasks;
 
 pub(super) use clashes::handle_creation;
 pub(super) use edits::{
-    WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, note_mapped, watch_restored,
-    watch_restored_mappings,
+    WATCH, check_all as check_watched, check_closed, check_read, check_unmapped, handle_kernel_copy,
+    note_mapped, watch_restored, watch_restored_mappings,
 };
 pub(super) use ends::{End, Reading, handle_size, read_within};
 pub(super) use listed::listing;
-pub(super) use names::{enter, look};
+pub(super) use mapped::{check_lost_mappings, handle_mapping};
+pub(super) use names::{enter, look, version_seen};
 pub(super) use noting::handle_emptying;
 pub(super) use sources::{Purpose, handle_source};
+pub(super) use spans::note_open_at_cut;
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
 
@@ -47,20 +55,20 @@ use crate::page::now_ns;
 use crate::places::Domain;
 use crate::read_counts::{Counts, LOADS};
 use cutline_guest::CriticalSection;
-use cutline_guest::private::Fd;
 use cutline_guest::stack::with_room;
 use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::disk::unless_absent;
-use cutline_undo::identity::{FileId, Inode, Medium, Status, identify, kernel_name};
+use cutline_undo::identity::{FileId, Inode, Medium, RawPath, Status, hash_path, identify, kernel_name};
 use cutline_undo::reads::{self, Baseline, Kept, Limit, Lost, Own, Read};
 use names::Call;
 use rustix::fd::{AsFd, RawFd};
 use rustix::fs::{Mode, OFlags};
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, CString, OsStr};
+use std::ffi::{CStr, CString, OsString};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -70,14 +78,18 @@ const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
+pub(super) use growth::check_restored_reader;
+
 pub(super) static INPUT_REPLAY: Part<InputReplay> = Part::new(InputReplay::new());
 /// Spares most calls of `close` the lock.
 static AWAITS_CLOSE: AtomicBool = AtomicBool::new(false);
 
 /// Tells one version of a file from the next, on this machine.
-type Stamp = ((u64, u64), u64, u64, u64);
+pub(super) type Stamp = ((u64, u64), u64, u64, u64);
 
-fn stamp(status: Status) -> Stamp {
+type LostSpan = (Domain, Incarnation, Epoch, Read);
+
+pub(super) fn stamp(status: Status) -> Stamp {
     (status.inode(), status.size_bytes(), status.modified_ns(), status.changed_ns())
 }
 
@@ -87,11 +99,12 @@ pub(super) struct InputReplay {
     cut_in: Incarnation,
     /// Whether the work may still have been redoing anything then.
     was_due_at_cut: bool,
-    /// What the next six belong to.
+    /// What the next eight belong to.
     epoch: Epoch,
-    logs: BTreeMap<Domain, Fd>,
-    /// The last entry for each path. It has no place if the file is excluded.
-    noted: BTreeMap<PathBuf, (Stamp, Option<Place>)>,
+    logs: BTreeMap<Domain, log::Log>,
+    noted: log::Noted,
+    /// What the first open of its present version has found, by the hash of each path.
+    subjects: BTreeMap<u64, known::Subject>,
     /// The descriptors whose entries do not say yet that they have been closed.
     open: BTreeMap<RawFd, (Stamp, Place)>,
     /// None for a directory that cannot be listed.
@@ -100,10 +113,16 @@ pub(super) struct InputReplay {
     listed: BTreeMap<PathBuf, BTreeSet<u64>>,
     /// Where each file was when its end was first seen. None if it is no input.
     end_keys: BTreeMap<FileId, Option<(Domain, PathBuf)>>,
+    /// The files that have a note of [`Kept::MAPPED`].
+    mapped: BTreeSet<FileId>,
     /// The keys under which lost work has seen the end of each file.
     lost_ends: Option<BTreeMap<FileId, BTreeSet<PathBuf>>>,
+    /// What lost work has found added to each file, and in which journal that is noted.
+    lost_spans: Option<BTreeMap<FileId, Vec<LostSpan>>>,
     /// The hashes of names that this process has lately made, in whichever epoch.
     made: BTreeSet<u64>,
+    /// See [`cutline_undo::Journal::lost_corrections`].
+    corrected: BTreeMap<Domain, BTreeSet<RawPath>>,
     gaps: Option<Vec<gaps::OpenGap>>,
     lost: Option<BTreeMap<PathBuf, Vec<Arc<Lost>>>>,
     /// For each path, the last answer, with the entry and the version that it was for.
@@ -122,6 +141,8 @@ struct Place {
     first: u64,
     /// The number after its last.
     end: u64,
+    /// Of the limit that the entry has.
+    limit_end: u64,
     /// See [`Read::is_own`].
     is_own: bool,
 }
@@ -142,10 +163,37 @@ enum Answer {
     Stop(&'static str),
 }
 
+/// What an open has found. Its copies are kept out of the callers' frames, which may lie on a small signal stack.
+struct Opened(Cell<Option<Status>>);
+
+impl Opened {
+    #[inline(never)]
+    fn note(&self, fd: isize, from: RawFd, path: &CStr, flags: OFlags) {
+        let _shield = CriticalSection::raise();
+        with_room(|| self.0.set(inputs::note(fd, from, path, flags).map(Status::from)));
+    }
+
+    #[inline(never)]
+    fn stamp(&self) -> Option<Stamp> {
+        self.0.get().map(stamp)
+    }
+
+    #[inline(never)]
+    fn forget(&self) {
+        self.0.set(None);
+    }
+}
+
 /// `openat`.
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
-    let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
+    let opened = Opened(Cell::new(None));
+    let plain = || {
+        let fd = opening::open(arguments, path);
+        opened.note(fd, from, path, flags);
+        fd
+    };
+    let seen = || opened.stamp();
     if flags.contains(OFlags::CREATE | OFlags::EXCL)
         && let error @ ..0 = handle_creation(from, path)
     {
@@ -168,10 +216,10 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         || (flags.contains(OFlags::CREATE) && flags.intersects(is_no_reading));
     let Some(name) = (!is_making).then(|| name_of(from, path)).flatten() else { return plain() };
     if flags.intersects(is_no_reading) {
-        return names::counted(&name, Call::OtherOpen, plain);
+        return names::counted(&name, Call::OtherOpen, plain, &seen);
     }
-    let open = || open_as_before(arguments, &name, plain);
-    if flags.contains(OFlags::CREATE) { open() } else { names::counted(&name, Call::Reading, open) }
+    let open = || open_as_before(arguments, &name, plain, &opened);
+    if flags.contains(OFlags::CREATE) { open() } else { names::counted(&name, Call::Reading, open, &seen) }
 }
 
 /// Comes before a `rename` or a link puts a file at `path`.
@@ -181,7 +229,8 @@ pub(super) fn handle_filling(from: RawFd, path: &CStr) {
         .inspect(|name| names::note_creation(name, true));
 }
 
-fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) -> isize {
+/// `plain` leaves what it has found in `opened`.
+fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize, opened: &Opened) -> isize {
     let flags = OFlags::from_bits_retain(arguments[2] as u32);
     let (mut unsettled, close) = (None, |fd: isize| _ = closing::close(fd as RawFd));
     loop {
@@ -198,6 +247,7 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
         };
         let fd = match &answer {
             Some(Answer::Instead(kept)) => {
+                opened.forget();
                 let kept = c_path(kept);
                 let flags = (flags - OFlags::CREATE).bits() as usize;
                 match opening::open([arguments[0], kept.as_ptr() as usize, flags, 0, 0, 0], &kept) {
@@ -212,7 +262,10 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
         if fd < 0 && answer.is_none() {
             return fd;
         }
-        let settle = || Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref())))?.into());
+        let settle = || {
+            Ok(with(|it| it.settle(name, (fd, flags, opened.0.get()), (incarnation, answer.as_ref())))?
+                .into())
+        };
         match operation::change(&[], settle) {
             0 => {}
             1.. | operation::JOB_HAS_ENDED => return fd,
@@ -267,11 +320,11 @@ fn source_of(from: RawFd, cache: &CStr) -> Option<PathBuf> {
 pub(super) fn note_code(libraries: &[PathBuf]) {
     // A rank that calls `exec` comes here again.
     if !page().reads.has_begun.swap(true, SeqCst)
-        && let Err(error) = gaps::load(&Counts::new(), Incarnation(0))
+        && let Err(error) = gaps::load(&Counts::new(), Incarnation(0)).and_then(|()| check_lost_mappings())
     {
         (hooks().fail)(&format!("could not read the logs of its lost work: {error}"));
     }
-    let program = std::fs::read_link("/proc/self/exe").ok().filter(|it| !it.starts_with("/usr/bin"));
+    let program = super::virtual_stat::executable().filter(|it| !it.starts_with("/usr/bin"));
     for path in program.iter().chain(libraries).filter_map(|it| name_of(libc::AT_FDCWD, &c_path(it))) {
         let (Ok(file), key) = (std::fs::File::open(&path), path.join(LOADS)) else { continue };
         // No lease is needed yet, since this changes none of the job's files.
@@ -312,7 +365,7 @@ pub(super) fn handle_close(fd: RawFd) {
     });
 }
 
-/// In the pause. The rank has no children.
+/// In the pause, which holds all of the rank's processes.
 pub(super) fn handle_cut() {
     let mut state = INPUT_REPLAY.lock();
     (state.counts, state.was_due_at_cut) = (page().reads.take_counts(), may_have_lost());
@@ -321,11 +374,13 @@ pub(super) fn handle_cut() {
 
 pub(super) fn handle_restore() -> io::Result<()> {
     let mut state = INPUT_REPLAY.lock();
-    page().reads.set_counts(&state.counts);
-    page().reads.has_begun.store(true, SeqCst);
-    page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
-    page().reads.restored_epoch.store(page().epoch().0, SeqCst);
-    gaps::load(&state.counts, state.cut_in)?;
+    if super::process::is_rank() {
+        page().reads.set_counts(&state.counts);
+        page().reads.has_begun.store(true, SeqCst);
+        page().reads.restored_ns.store(now_ns(rustix::time::ClockId::RealtimeCoarse), SeqCst);
+        page().reads.restored_epoch.store(page().epoch().0, SeqCst);
+        gaps::load(&state.counts, state.cut_in)?;
+    }
     WATCH.lock().handle_restore();
     *state = InputReplay {
         taken_in_turns: std::mem::take(&mut state.taken_in_turns),
@@ -342,6 +397,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
+    growth::hold(&counts, epoch)?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }
@@ -359,7 +415,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
             if held.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold(epoch)?;
             }
-            if read.kept == Kept::Listing && listed.insert((domain, lost.incarnation, lost.epoch)) {
+            if !read.is_file() && listed.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold_handled(epoch)?;
             }
             let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
@@ -407,17 +463,25 @@ fn with<T>(work: impl FnOnce(&mut InputReplay) -> T) -> T {
 fn name_of(from: RawFd, path: &CStr) -> Option<PathBuf> {
     let _shield = CriticalSection::raise();
     let name = absolute(from, Some(path.to_bytes()).filter(|it| !is_system_file(it))?)?;
-    let name: PathBuf = Path::new(OsStr::from_bytes(&name)).components().collect();
+    let is_normal =
+        tails(&name).all(|it| !matches!(it, [_] | [_, b'/', ..] | [_, b'.'] | [_, b'.', b'/', ..]));
+    let name = PathBuf::from(OsString::from_vec(name));
+    let name = if is_normal { name } else { name.components().collect() };
     is_input(&name).then_some(name)
 }
 
+/// The rest of `path` from each of its slashes on.
+fn tails(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+    memchr::memchr_iter(b'/', path).map(|it| &path[it..])
+}
+
 fn is_input(name: &Path) -> bool {
-    let text = name.to_string_lossy();
+    let text = name.as_os_str().as_bytes();
     // Inputs are staged in memory, beside the C library's semaphores.
-    let is_staged = text.strip_prefix("/dev/shm/").is_some_and(|it| !it.starts_with("sem."));
-    (is_staged || !text.starts_with("/dev/"))
-        && !NO_INPUTS.iter().any(|part| text.contains(part))
-        && !is_system_file(text.as_bytes())
+    let is_staged = text.strip_prefix(b"/dev/shm/").is_some_and(|it| !it.starts_with(b"sem."));
+    (is_staged || !text.starts_with(b"/dev/"))
+        && !tails(text).any(|tail| NO_INPUTS.iter().any(|part| tail.starts_with(part.as_bytes())))
+        && !is_system_file(text)
 }
 
 /// None unless others may change what is at `real`, and the user cares.
@@ -483,21 +547,28 @@ fn stop(name: &Path, why: &str) -> isize {
     let _shield = CriticalSection::raise();
     (hooks().doubt)(&format!(
         "is redoing lost work that had read {0}, and {why}; put that version back (with cp -p) and run the same \
-         command again, or add --exclude {0} to have it read what is there, or start anew with --fresh",
+         command again, or add --exclude {0} to have it read what is there, \
+         provided that the job does not write there, or start anew with --fresh",
         name.display()
     ));
     -libc::EIO as isize
 }
 
-/// Comes before the program is shown `name` as the lost work saw it, and not as it is. See `Settings::has_gone_back`.
-fn check_replay(name: &Path, change: &str) -> io::Result<()> {
+/// See `Settings::given_up_before`.
+fn is_given_up(lost: &Lost) -> bool {
+    lost.incarnation < settings().given_up_before
+}
+
+/// Comes before the program is shown `name` as the `lost` work saw it, and not as it is.
+fn check_replay(lost: &Lost, name: &Path, change: &str) -> io::Result<()> {
     let _shield = CriticalSection::raise();
-    if !settings().has_gone_back {
+    if !is_given_up(lost) {
         return Ok(());
     }
     (hooks().doubt)(&format!(
-        "is redoing work that --from has given up, and {0} has {change} since that work looked for it; run the command \
-         again with --resume to have it see what it saw then, or with --exclude {0} to have it see what is there now",
+        "is redoing work that --from or --retry has given up, and {0} has {change} since that work looked for it; run \
+         the command again with --resume to have it see what it saw then, or with --exclude {0} to have it see what is \
+         there now, provided that the job does not write there",
         name.display()
     ));
     Err(io::Error::from_raw_os_error(libc::EIO))
@@ -511,13 +582,17 @@ impl InputReplay {
             was_due_at_cut: false,
             epoch: Epoch(0),
             logs: BTreeMap::new(),
-            noted: BTreeMap::new(),
+            noted: log::Noted::new(),
+            subjects: BTreeMap::new(),
             open: BTreeMap::new(),
             baselines: BTreeMap::new(),
             listed: BTreeMap::new(),
             end_keys: BTreeMap::new(),
+            mapped: BTreeSet::new(),
             lost_ends: None,
+            lost_spans: None,
             made: BTreeSet::new(),
+            corrected: BTreeMap::new(),
             gaps: None,
             lost: None,
             answers: BTreeMap::new(),
@@ -530,12 +605,20 @@ impl InputReplay {
     fn follow_cut(&mut self) {
         if std::mem::replace(&mut self.epoch, page().epoch()) != self.epoch {
             self.logs.clear();
-            self.noted.clear();
+            self.noted = log::Noted::new();
+            self.subjects.clear();
             self.open.clear();
             self.baselines.clear();
             self.listed.clear();
             self.end_keys.clear();
+            self.mapped.clear();
         }
+    }
+
+    /// What the last use of `key` since the cut has found.
+    fn last_version(&mut self, key: &Path) -> Option<Stamp> {
+        self.follow_cut();
+        self.noted.get(key).map(|it| it.0)
     }
 
     /// By path, those that are still to come. The first process to ask tells the others which paths those are.
@@ -616,13 +699,15 @@ impl InputReplay {
     fn settle(
         &mut self,
         name: &Path,
-        fd: isize,
+        (fd, flags, opened): (isize, OFlags, Option<Status>),
         (asked_in, answer): (Incarnation, Option<&Answer>),
     ) -> io::Result<bool> {
         if asked_in != settings().incarnation {
             return Ok(false);
         }
-        let found = (fd >= 0).then(|| Status::cached(borrow(fd as RawFd)).ok()).flatten();
+        let repeated = opened.filter(|it| answer.is_none() && self.last_version(name) == Some(stamp(*it)));
+        let found =
+            repeated.or_else(|| (fd >= 0).then(|| Status::cached(borrow(fd as RawFd)).ok()).flatten());
         let found = found.filter(Status::is_regular);
         match (answer, found) {
             (Some(Answer::Same(_)), None) if fd == -libc::ENOENT as isize => return Ok(false),
@@ -646,6 +731,21 @@ impl InputReplay {
                     let is_input = matches!(answer, Answer::Same(_) | Answer::Instead(_) | Answer::Grown);
                     edits::handle_open(borrow(fd as RawFd), now, is_input.then_some(&lost.entry.read))?;
                     let then = &lost.entry.read;
+                    spans::handle_open(fd as RawFd, now, Some(then).filter(|_| *answer == Answer::Grown))?;
+                    // `judge` has dealt with an edit of the file that is still in place.
+                    let is_in_place = matches!(answer, Answer::Instead(_))
+                        && what_is_at(name)?.is_some_and(|it| it.0.id == then.file);
+                    let original = if is_in_place { identify(borrow(fd as RawFd))? } else { then.file };
+                    if is_input
+                        && spans::check(
+                            self,
+                            borrow(fd as RawFd),
+                            lost.epoch,
+                            (then.size_bytes, Some((original, then.modified_ns))),
+                        )?
+                    {
+                        edits::watch_present(borrow(fd as RawFd), &then.path, now)?;
+                    }
                     if !matches!(answer, Answer::Same(_) | Answer::Grown) {
                         let is_copy = matches!(answer, Answer::Instead(_)) && then.kept == Kept::Copy;
                         let version = |it: &Read| (it.file, it.modified_ns, is_copy.then_some(it.size_bytes));
@@ -672,9 +772,32 @@ impl InputReplay {
                     self.skip_ends(&kernel_name(borrow(fd as RawFd))?, |_| true)?;
                 }
                 self.note(name, borrow(fd as RawFd), now, true)?;
+                if repeated.is_none() {
+                    spans::handle_open(fd as RawFd, now, None)?;
+                }
+                if !flags.intersects(OFlags::RWMODE) {
+                    self.classify_reader(name, fd as RawFd, repeated)?;
+                }
             }
         }
         Ok(true)
+    }
+
+    /// Spares the reads that follow a `repeated` open from asking the kernel what they read.
+    fn classify_reader(&mut self, name: &Path, fd: RawFd, repeated: Option<Status>) -> io::Result<()> {
+        let (key, file) = (hash_path(name), repeated.and_then(|it| it.known_id()));
+        match self.subjects.get(&key) {
+            Some(subject) if Some(subject.file) == file => known::remember_reader(fd, *subject),
+            _ if repeated.is_some() => {}
+            _ => {
+                self.subjects.remove(&key);
+                if let Some(subject) = known::subject(fd)? {
+                    known::remember_reader(fd, subject);
+                    self.subjects.insert(key, subject);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A thread or a rank notes a file as the job's only after it has made it, but before it writes to it. So an empty one
@@ -781,11 +904,17 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
         }
         return Ok(Answer::NotYet);
     }
-    if is_in_place && !lost.entry.is_closed {
+    // What has only been appended is left to `growth`, and the job's own changes to the rollback.
+    let is_edited = is_in_place && !has_grown && !lost.own.has_written(read.file);
+    // The spans of a file that has a record are not synced.
+    let may_lack_spans = gaps::has_come_after(lost.incarnation) && lost.own.has_recorded(read.file);
+    if (is_in_place && !lost.entry.is_closed)
+        || (is_edited && (may_lack_spans || lost.journal.may_have_read_edit(settings().rank, read)?))
+    {
         return Ok(Answer::Stop("that file was edited in place while the job had it open"));
     }
     let kept = lost.bring_back(settings().incarnation, settings().rank)?;
-    if kept.is_some() && (settings().is_begun_anew || settings().has_gone_back) {
+    if kept.is_some() && (settings().is_begun_anew || is_given_up(lost)) {
         return Ok(Answer::Stop(
             "that file has been changed since (--resume goes on with the version that was read)",
         ));

@@ -8,6 +8,7 @@
 
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
+use super::authors::{Authors, end_of, is_just_filled};
 use super::{
     Answer, InputReplay, Stamp, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop,
     with,
@@ -17,19 +18,20 @@ use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
 use cutline_undo::disk;
-use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path, real_path};
+use cutline_undo::identity::{FileId, Inode, Status, hash_path, real_path};
 use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
-use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
 const ABSENT: isize = -libc::ENOENT as isize;
-/// Programs search these for what is installed.
-const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
+/// As many as the kernel follows.
+pub(super) const LINKS_MAX: usize = 40;
+/// Programs search these directories of the root for what is installed.
+const SOFTWARE: [&str; 3] = ["usr", "bin", "sbin"];
 
 #[derive(Clone, Copy)]
 pub(super) enum Call<'a> {
@@ -45,22 +47,24 @@ pub(super) enum Call<'a> {
 
 /// `chdir`.
 pub(in super::super) fn enter(path: &CStr, call: impl Fn() -> isize) -> isize {
-    name_of(libc::AT_FDCWD, path).map_or_else(&call, |name| counted(&name, Call::Entering, &call))
+    name_of(libc::AT_FDCWD, path).map_or_else(&call, |name| counted(&name, Call::Entering, &call, &|| None))
 }
 
 /// `stat` or `access`, which must show the file that the next open is going to find. `call` makes it for a path.
+/// After a success, `seen` gives the [`version_seen`], if the call has told that.
 pub(in super::super) fn look(
     from: RawFd,
     path: &CStr,
     follows: bool,
     call: impl Fn(&CStr) -> isize,
+    seen: &dyn Fn() -> Option<Stamp>,
 ) -> isize {
     let Some(name) = name_of(from, path) else {
         let result = call(path);
         let fd = descriptor_in(path).filter(|_| follows);
         return fd.map_or(result, |fd| super::handle_size((fd, result), None, |_| None));
     };
-    counted(&name, Call::Look(&call), || {
+    let as_before = || {
         loop {
             return match if follows { ask(&name).map(|it| it.1) } else { Ok(None) } {
                 Ok(Some(Answer::Instead(kept))) => match call(&c_path(&kept)) {
@@ -73,7 +77,17 @@ pub(in super::super) fn look(
                 Err(error) => error,
             };
         }
-    })
+    };
+    counted(&name, Call::Look(&call), as_before, seen)
+}
+
+/// What tells one answer to a look from another. A directory's time moves with every file in it.
+pub(in super::super) fn version_seen(mode: u32, stamp: Stamp) -> Stamp {
+    if FileType::from_raw_mode(mode).is_file() { stamp } else { (stamp.0, 0, 0, 1) }
+}
+
+fn version_of(status: Status) -> Stamp {
+    version_seen(status.mode(), stamp(status))
 }
 
 /// The descriptor of this process that a path such as `/proc/self/fd/3` stands for.
@@ -91,9 +105,15 @@ fn descriptor_in(path: &CStr) -> Option<RawFd> {
 }
 
 /// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there.
-pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isize {
+pub(super) fn counted(
+    name: &Path,
+    kind: Call,
+    call: impl Fn() -> isize,
+    seen: &dyn Fn() -> Option<Stamp>,
+) -> isize {
     let call_for = if let Call::Look(call_for) = kind { Some(call_for) } else { None };
-    let key = name.join(LOOKS);
+    let mut key = PathBuf::with_capacity(name.as_os_str().len() + 1 + LOOKS.len());
+    key.extend([name, LOOKS.as_ref()]);
     loop {
         let (mut is_hidden, incarnation) = (false, shielded(|| settings().incarnation));
         if is_due(&key) {
@@ -133,7 +153,7 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
             // After a restore in between, the lost work may have had another answer to this very look.
             is_outdated = (result == ABSENT || call_for.is_some()) && incarnation != settings().incarnation;
             if !is_outdated {
-                with(|it| it.note_look(name, &key, (!is_replayed).then_some(result), is_hidden))?;
+                with(|it| it.note_look(name, &key, (!is_replayed).then_some(result), is_hidden, seen))?;
             }
             Ok::<_, Stall>(0)
         };
@@ -149,8 +169,7 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
         }
         let _shield = CriticalSection::raise();
         super::answers::handle_look(name, result == ABSENT);
-        let is_input = may_be_input(name);
-        if is_input && page().reads.count(&key) == 1 {
+        if page().reads.count(&key) == 1 && may_be_input(name) {
             page().reads.names.fetch_add(hash_path(name), SeqCst);
         }
         super::super::own_disk::note_look(name, result, call_for.is_some());
@@ -190,7 +209,7 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
             let read = Read { file: directory.id, ..Read::without_file(&key, &real, 0, Kept::Creation, &[]) };
             it.append(domain, &read, (0, true, Limit::default()), &[])?;
             it.sync(domain)?;
-            it.noted.insert(key, (stamp, None));
+            it.noted.insert(&key, (stamp, None));
         }
         io::Result::Ok(())
     };
@@ -205,7 +224,8 @@ fn shielded<T>(work: impl FnOnce() -> T) -> T {
 }
 
 pub(super) fn is_software(path: &Path) -> bool {
-    SOFTWARE.iter().any(|it| path.starts_with(it))
+    let top = path.as_os_str().as_encoded_bytes().split(|it| *it == b'/').find(|it| !it.is_empty());
+    SOFTWARE.iter().any(|it| top == Some(it.as_bytes()))
 }
 
 /// Whether `name` lies where the job has its inputs.
@@ -241,6 +261,7 @@ impl InputReplay {
         key: &Path,
         result: Option<isize>,
         is_hidden: bool,
+        seen: &dyn Fn() -> Option<Stamp>,
     ) -> io::Result<()> {
         if !is_hidden && is_due(key) {
             self.skip_if_astray(key, result == Some(ABSENT));
@@ -248,15 +269,19 @@ impl InputReplay {
         let is_noted = !is_software(name) || may_be_input(name);
         let found = match result.filter(|_| is_noted) {
             Some(ABSENT) => Some(None),
-            Some(0..) => what_is_seen(name)?.map(Some),
+            Some(0..) => {
+                let now = || seen().or_else(|| Status::behind(name).ok().map(version_of));
+                if self.note_repetition(key, now)? {
+                    return Ok(());
+                }
+                what_is_seen(name)?.map(Some)
+            }
             _ => None,
         };
         let Some(found) = found else {
             self.count_redone(key);
             return Ok(());
         };
-        // A directory's time moves with every file in it.
-        let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
         let describe = |(domain, real): (_, PathBuf)| match &found {
             Some((file, status)) => {
                 (domain, Read { kept: Kept::Presence, ..Read::of_file(key, &real, file.id, *status) })
@@ -275,7 +300,7 @@ impl InputReplay {
         let (read, now) = (&lost.entry.read, super::what_is_at(name)?);
         let was = FileType::from_raw_mode(read.mode);
         if let Some((_, now)) = &now
-            && (!(now.is_regular() && was == FileType::RegularFile)
+            && (!(now.is_regular() || was == FileType::RegularFile)
                 || (now.size_bytes(), now.modified_ns()) == (read.size_bytes, read.modified_ns)
                 || lost.own.has_written(read.file)
                 // The look has shown what the next open is going to find.
@@ -289,41 +314,51 @@ impl InputReplay {
             Some(Answer::AsItIs) => return Ok(None),
             _ => {}
         }
-        let is_own = || {
-            let own = OwnNames::read(&lost)?;
-            let is_written = |(file, status): &(Inode, Status)| {
+        if now.as_ref().is_some_and(|it| it.0.id != read.file)
+            && !read.is_disturbed
+            && is_just_filled(&lost, &end_of(name))?
+        {
+            return Ok(None);
+        }
+        let authors = Authors::read(&lost)?;
+        let is_own = || match &now {
+            Some((file, status)) => {
+                let (journal, is_same_size) = (&lost.journal, status.size_bytes() == read.size_bytes);
+                let handling = crate::agent::handling_of(journal, file.id)?;
+                // That accounts for another time, and not for another size.
+                let is_touched = handling.is_some()
+                    || journal.is_successor(file.id)?
+                    || !journal.recorded_from(Epoch(0), &[file.id].into())?.is_empty();
                 io::Result::Ok(
-                    !lost.journal.recorded_from(Epoch(0), &[file.id].into())?.is_empty()
+                    (is_touched && is_same_size)
+                        || ((file.id != read.file || is_same_size) && authors.has_job_displaced(name)?)
+                        || super::edits::is_being_written(&lost.journal, file.id)?
+                        || Own::has_written_so_far(&lost.journal, settings().incarnation, file.id)?
                         || crate::agent::is_any_output(&lost.journal, *status)?,
                 )
-            };
-            io::Result::Ok(
-                own.include(name, &read.real)
-                    || lost.is_overtaken()?
-                    || now.as_ref().map_or(Ok(false), is_written)?,
-            )
-        };
-        let path = match (kind, was) {
-            _ if is_moved(&lost, name) || (was == FileType::Symlink && name.is_symlink()) || is_own()? => {
-                None
             }
-            (Call::Look(_), FileType::Directory) => Some(settings().working_directory.to_path_buf()),
-            (Call::Look(_), FileType::RegularFile) => Some(lost.stand_in(settings().incarnation)?),
+            None => authors.has_job_displaced(name),
+        };
+        if (was == FileType::Symlink && name.is_symlink()) || is_own()? {
+            self.answers.insert(key.into(), (known.0, known.1, Answer::AsItIs));
+            return Ok(None);
+        }
+        authors.check_way(name)?;
+        let path = match (kind, was) {
+            (Call::Look(_), FileType::Directory) => settings().working_directory.to_path_buf(),
+            (Call::Look(_), FileType::RegularFile) => lost.stand_in(settings().incarnation)?,
             _ => return Err(io::Error::from_raw_os_error(-stop(name, "that has been removed since") as i32)),
         };
-        if path.is_some() {
-            let how = if now.is_some() { "changed" } else { "gone" };
-            check_replay(name, how)?;
-            self.warn(name, || {
-                format!(
-                    "{} has {how} since the lost work saw it; the repeated work still sees it as it was",
-                    name.display()
-                )
-            });
-        }
-        self.answers
-            .insert(key.into(), (known.0, known.1, path.clone().map_or(Answer::AsItIs, Answer::Instead)));
-        Ok(path)
+        let how = if now.is_some() { "changed" } else { "gone" };
+        check_replay(&lost, name, how)?;
+        self.warn(name, || {
+            format!(
+                "{} has {how} since the lost work saw it; the repeated work still sees it as it was",
+                name.display()
+            )
+        });
+        self.answers.insert(key.into(), (known.0, known.1, Answer::Instead(path.clone())));
+        Ok(Some(path))
     }
 
     /// After a look that has come out otherwise than in the lost work, the numbers of the next mean nothing. Going by
@@ -381,10 +416,11 @@ impl InputReplay {
         }
         let is_delivery = self.covering(name)?.is_some_and(|it| it.was_delivered());
         let is_put_back = is_delivery || self.has_come_from_outside(key, file)?;
-        let is_hidden = is_put_back
-            || !(OwnNames::read(&lost)?.include(name, &lost.entry.read.real) || lost.is_overtaken()?);
+        let authors = Authors::read(&lost)?;
+        let is_hidden = is_put_back || !authors.has_job_brought(name)?;
         if is_hidden && !is_put_back {
-            check_replay(name, "come")?;
+            authors.check_way(name)?;
+            check_replay(&lost, name, "come")?;
         }
         // A program that keeps looking will soon find it.
         if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {
@@ -408,39 +444,8 @@ fn is_moved(lost: &Lost, name: &Path) -> bool {
     lost.own.has_moved(name) || lost.own.has_moved(&lost.entry.read.real)
 }
 
-/// The names that the job has made, in the lost work or in any other.
-pub(super) struct OwnNames<'a> {
-    lost: &'a Own,
-    so_far: Own,
-    outputs: BTreeSet<RawPath>,
-}
-
-impl<'a> OwnNames<'a> {
-    pub(super) fn read(lost: &'a Lost) -> io::Result<Self> {
-        // In this order, since a commit drops records only once the lists have their paths.
-        let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
-        Ok(Self { lost: &lost.own, so_far, outputs: crate::agent::outputs_in(&lost.journal)? })
-    }
-
-    pub(super) fn has_outputs_in(&self, path: &Path) -> bool {
-        self.outputs.range(RawPath::from(path)..).next().is_some_and(|it| it.starts_with(path))
-    }
-
-    /// Also if it is a link that the job has made, or one to a file that it has made or has yet to make again.
-    pub(super) fn include(&self, name: &Path, real: &Path) -> bool {
-        let is_own = |it: &Path| {
-            self.lost.has_moved(it)
-                || self.so_far.has_moved(it)
-                || self.has_outputs_in(it)
-                || settings().layout.excludes(it)
-        };
-        is_own(name) || links_from(real).any(|it| is_own(&it))
-    }
-}
-
 /// `path`, and the target of each symbolic link on the way from there to a file, whether or not that exists.
 pub(super) fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> {
-    const LINKS_MAX: usize = 40;
     let target = |link: &PathBuf| {
         let target = disk::parent(link).join(link.read_link().ok()?);
         let real = || Some(real_path(disk::parent(&target)).ok()?.join(target.file_name()?));

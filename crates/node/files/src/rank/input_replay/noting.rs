@@ -2,13 +2,13 @@
 
 use super::super::operation;
 use super::super::process::{is_rank, owns_memory, page, settings};
+use super::log::Log;
 use super::{
     AWAITS_CLOSE, InputReplay, Place, Stamp, answers, domain_of_input, edits, gaps, may_hash, stamp, tasks,
 };
 use crate::places::Domain;
 use crate::read_counts::{CREATIONS, LOADS, READ_FROM, name_in_key};
 use cutline_guest::CriticalSection;
-use cutline_guest::private::Fd;
 use cutline_undo::Journal;
 use cutline_undo::identity::{Inode, Status, kernel_name};
 use cutline_undo::reads::{self, Kept, Limit, Read};
@@ -59,21 +59,25 @@ impl InputReplay {
         is_open: bool,
     ) -> io::Result<()> {
         self.follow_cut();
-        let count = &page().reads.counter(name).count;
+        let counter = page().reads.counter(name);
+        let count = &counter.count;
         match self.noted.get(name).filter(|(then, _)| *then == stamp(status)).map(|(_, place)| *place) {
             Some(None) => return Ok(()),
-            Some(Some(place)) if !Self::needs_baseline(name, place, count.load(SeqCst)) => {
-                return reserving(count, is_open.into(), |number| self.repeat(name, place, number));
+            Some(Some(place)) if !Self::needs_baseline((name, counter), place, count.load(SeqCst)) => {
+                let place = reserving(count, is_open.into(), |number| self.repeat(counter, place, number))?;
+                self.noted.insert(name, (stamp(status), Some(place)));
+                return Ok(());
             }
             _ => {}
         }
         let (file, real) = (Inode::new(fd)?, kernel_name(fd)?);
         let Some(domain) = domain_of_input(&real, file.file_system.medium()) else {
-            self.noted.insert(name.into(), (stamp(status), None));
+            self.noted.insert(name, (stamp(status), None));
             return Ok(());
         };
         let (domain, journal) = settings().layout.nearest(domain);
         let mut read = Read { context: tasks::context(), ..Read::of_file(name, &real, file.id, status) };
+        read.may_write = super::super::kernel::is_writable(fd);
         let copy = self.keep(&mut read, &file, &journal)?;
         if !name.ends_with(LOADS) {
             name.parent().inspect(|it| _ = page().reads.counter(&it.join(READ_FROM)));
@@ -93,7 +97,7 @@ impl InputReplay {
         page().reads.copied_bytes.fetch_add(copy.len() as u64, SeqCst);
         read.is_foreign.then(|| page().reads.note_foreign(name));
         let version = (status.inode(), read.size_bytes, read.modified_ns, read.changed_ns);
-        self.noted.insert(name.into(), (version, Some(place)));
+        self.noted.insert(name, (version, Some(place)));
         if is_open && is_rank() {
             self.open.insert(fd.as_raw_fd(), (stamp(status), place));
             AWAITS_CLOSE.store(true, SeqCst);
@@ -130,7 +134,7 @@ impl InputReplay {
         }
         // A name that the job has emptied may hold the next delivery. Only the other ranks' notes tell.
         if !page().reads.may_have_been_foreign(name)
-            || self.noted.contains_key(&key)
+            || self.noted.get(&key).is_some()
             || records.has_record_of(read.file)?
         {
             return Ok(false);
@@ -139,7 +143,7 @@ impl InputReplay {
         // rollback that has to go by the assumption at worst stops.
         let is_own = !journal.is_remote()? && records.has_written(read.file)?;
         // Another rank fills this name, and the notes are too long to be read for each of its files.
-        is_own.then(|| self.noted.insert(key, (Stamp::default(), None)));
+        is_own.then(|| self.noted.insert(&key, (Stamp::default(), None)));
         Ok(!is_own)
     }
 
@@ -157,6 +161,32 @@ impl InputReplay {
         Ok(!is_foreign)
     }
 
+    /// Counts a use of `key` in the last entry, if that is for the version that the use has `found`, and can take it.
+    pub(super) fn note_repetition(
+        &mut self,
+        key: &Path,
+        found: impl FnOnce() -> Option<Stamp>,
+    ) -> io::Result<bool> {
+        self.follow_cut();
+        let Some(&(version, place)) = self.noted.get(key).filter(|it| Some(it.0) == found()) else {
+            return Ok(false);
+        };
+        let Some(place) = place else {
+            self.count_redone(key);
+            return Ok(true);
+        };
+        let (counter, number) = (page().reads.counter(key), place.end);
+        let exchange = |from, to| counter.count.compare_exchange(from, to, SeqCst, SeqCst).is_ok();
+        // Another of the rank's processes may have come in between.
+        if Self::needs_baseline((key, counter), place, number) || !exchange(number, number + 1) {
+            return Ok(false);
+        }
+        let place = self.repeat(counter, place, number).inspect_err(|_| _ = exchange(number + 1, number))?;
+        self.noted.insert(key, (version, Some(Place { end: number + 1, ..place })));
+        self.pass(key, number);
+        Ok(true)
+    }
+
     /// One entry stands for all the uses of `key` that find the same `version`, one after another. `describe` gives None
     /// for what is excluded.
     pub(super) fn note_name(
@@ -166,23 +196,22 @@ impl InputReplay {
         copy: &[u8],
         describe: impl FnOnce() -> io::Result<Option<(Domain, Read)>>,
     ) -> io::Result<()> {
-        self.follow_cut();
+        if self.note_repetition(key, || Some(version))? {
+            return Ok(());
+        }
         reserving(&page().reads.counter(key).count, 1, |number| {
-            let place = match self.noted.get(key).filter(|it| it.0 == version).map(|it| it.1) {
-                Some(None) => None,
-                Some(Some(place)) if place.end == number && !Self::needs_baseline(key, place, number) => {
-                    self.repeat(key, place, number)?;
-                    Some(Place { end: number + 1, ..place })
-                }
-                _ => match describe()? {
-                    Some((domain, read)) => {
-                        let is_own = self.is_own_name(domain, &read)?;
-                        Some(self.begin(domain, &Read { first: number, is_own, ..read }, true, copy)?)
+            let place = match describe()? {
+                Some((domain, mut read)) => {
+                    if matches!(read.kept, Kept::Absence | Kept::Presence | Kept::Source) {
+                        let journal = settings().layout.nearest(domain).1;
+                        super::authors::complete(&mut read, name_in_key(key), &journal)?;
                     }
-                    None => None,
-                },
+                    let is_own = self.is_own_name(domain, &read)?;
+                    Some(self.begin(domain, &Read { first: number, is_own, ..read }, true, copy)?)
+                }
+                None => None,
             };
-            self.noted.insert(key.into(), (version, place));
+            self.noted.insert(key, (version, place));
             self.pass(key, number);
             Ok(())
         })
@@ -196,6 +225,7 @@ impl InputReplay {
         (count, is_closed, limit): (u64, bool, Limit),
         copy: &[u8],
     ) -> io::Result<u64> {
+        self.check_corrected(domain, read)?;
         let records = settings().layout.nearest(domain).1.records(settings().incarnation, self.epoch);
         let entry = records.read_entry(read, (count, is_closed || !is_rank(), limit), copy);
         reserving(page().reads.log_bytes(domain), entry.len() as u64, |offset| {
@@ -212,7 +242,7 @@ impl InputReplay {
         let open = || journal().records(settings().incarnation, epoch).open_reads(settings().rank);
         match self.logs.get(&domain) {
             Some(log) => write(log.as_fd()),
-            None if owns_memory() => write(self.logs.entry(domain).or_insert(Fd::adopt(open()?)?).as_fd()),
+            None if owns_memory() => write(self.logs.entry(domain).or_insert(Log::new(open()?)?).as_fd()),
             None => write(open()?.as_fd()),
         }
     }

@@ -219,7 +219,9 @@ fn find_delivery(name: &Path, range: Range<Epoch>) -> io::Result<Option<(Journal
     }
     for (_, any) in settings().layout.journals() {
         if any.work(settings().incarnation, range.clone())?.may_have_repeated_a_request()? {
-            return unless_output(journal, path, &file);
+            let Some((journal, path)) = unless_output(journal, path, &file)? else { break };
+            let is_brought = journal.has_come_with_directory(settings().incarnation, &path, &file)?;
+            return Ok((!is_brought).then_some((journal, path)));
         }
     }
     Ok(None)

@@ -7,7 +7,8 @@ use super::super::kernel::as_path;
 use super::super::operation::{self, Stall};
 use super::super::process::{hooks, page, settings};
 use super::super::readers;
-use super::names::{OwnNames, resolve};
+use super::authors::{Authors, is_just_filled};
+use super::names::resolve;
 use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::agent::is_any_output;
 use crate::places::Domain;
@@ -118,31 +119,43 @@ fn compare(
     let read = &lost.entry.read;
     if read.kept == Kept::Absence {
         let is_new = found.is_some() && !settings().is_begun_anew;
-        let is_hidden = is_new && !OwnNames::read(lost)?.include(name, &read.real) && !lost.is_overtaken()?;
-        is_hidden.then(|| super::check_replay(name, "come")).transpose()?;
+        let is_hidden = is_new && !Authors::read(lost)?.has_job_brought(name)?;
+        if is_hidden {
+            Authors::read(lost)?.check_way(name)?;
+            super::check_replay(lost, name, "come")?;
+        }
         return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
     }
     let is_same = match found {
-        // The job had put it there, and the rank that did so may be behind this time.
-        _ if read.directory.is_none() => true,
+        // It was compared when it was delivered again.
+        _ if read.directory.is_none() && lost.was_delivered() => true,
+        Some((file, _)) if file.id == read.file || is_just_filled(lost, name)? => true,
+        // Only an empty directory can be removed, and an agent may have made the job's own anew.
+        Some((_, status))
+            if matches!(purpose, Purpose::Removal)
+                && read.directory.is_none()
+                && status.is_directory()
+                && FileType::from_raw_mode(read.mode).is_dir() =>
+        {
+            true
+        }
         // `--exclude` follows symbolic links to where they lead now.
         _ if real_path(name).is_ok_and(|it| settings().layout.excludes(&it)) => true,
         // Scripts may do as they please with output that the job only clears away.
         _ if matches!(purpose, Purpose::Removal)
             && found.is_none_or(|it| it.0.id != read.file)
-            && OwnNames::read(lost)?.has_outputs_in(&read.real) =>
+            && Authors::read(lost)?.has_outputs_in(&read.real) =>
         {
             true
         }
         // Its bytes are compared when it is read.
-        Some((file, _)) if file.id == read.file || lost.was_rebuilt_as(file.id)? => true,
+        Some((file, _)) if lost.was_rebuilt_as(file.id)? => true,
         Some((file, status)) if status.is_regular() => {
             is_any_output(&lost.journal, *status)? || has_same_bytes(lost, file).unwrap_or(false)
         }
         // On a machine's own disk, a block that comes back brings its directories with it.
         Some((_, status)) if status.is_directory() => {
-            OwnNames::read(lost)?.has_outputs_in(&read.real)
-                && resolve(name)?.is_some_and(|it| it.0.travels())
+            Authors::read(lost)?.has_outputs_in(&read.real) && resolve(name)?.is_some_and(|it| it.0.travels())
         }
         Some(_) => hash_of_link(name) == read.hash,
         None => crate::agent::is_name_of_output(&lost.journal, &read.real)?,
@@ -150,9 +163,11 @@ fn compare(
     // Whatever the job itself has put under this name was compared when it was taken from its last. Ranks need not be in
     // the same order as they were.
     let is_moved = || {
-        let own = Own::so_far(&lost.journal, settings().incarnation)?;
-        let is_written = found.is_some_and(|it| own.has_written(it.0.id));
-        io::Result::Ok(is_written || own.has_moved(name) || own.has_moved(&read.real) || lost.is_overtaken()?)
+        let authors = Authors::read(lost)?;
+        let Some((file, _)) = found else { return authors.has_job_displaced(name) };
+        Ok(authors.has_job_filled(name)?
+            || (!name.is_symlink() && authors.has_job_displaced(name)?)
+            || Own::has_written_so_far(&lost.journal, settings().incarnation, file.id)?)
     };
     Ok((is_same || is_moved()?).then_some(0))
 }
@@ -167,7 +182,8 @@ fn stop(name: &Path, purpose: Purpose) -> isize {
     };
     (hooks().doubt)(&format!(
         "is redoing lost work that had moved or linked {0} to {1}, and somebody has exchanged or removed the first since; put \
-         it back and run the same command again, or add --exclude {0} to have it take what is there, or start anew with --fresh",
+         it back and run the same command again, or add --exclude {0} to have it take what is there, \
+         provided that the job does not write there, or start anew with --fresh",
         name.display(),
         name_of(from, to).as_deref().unwrap_or(as_path(to)).display()
     ));

@@ -57,8 +57,14 @@ impl InputReplay {
         is_closed: bool,
         copy: &[u8],
     ) -> io::Result<Place> {
-        let place =
-            |offset| Place { domain, offset, first: read.first, end: read.first + 1, is_own: read.is_own };
+        let place = |offset| Place {
+            domain,
+            offset,
+            first: read.first,
+            end: read.first + 1,
+            limit_end: 0,
+            is_own: read.is_own,
+        };
         super::second_answers::check_arrival(domain, read)?;
         // Code is loaded before anything else, so work that begins again with other code is a plain run of that.
         if read.is_own || read.path.ends_with(LOADS) {
@@ -107,27 +113,31 @@ impl InputReplay {
         }
         counter.set_limit(limit);
         counter.set_outcome(if is_own_name { Outcome::UNKNOWN } else { outcome });
-        Ok(place(offset))
+        Ok(Place { limit_end: limit.end, ..place(offset) })
     }
 
-    /// Notes that use `number` of `key` has found the same as the entry at `place`.
-    pub(super) fn repeat(&mut self, key: &Path, place: Place, number: u64) -> io::Result<()> {
-        let (Place { domain, offset, first, is_own, .. }, counter) = (place, page().reads.counter(key));
+    /// Notes that use `number` of a path has found the same as the entry at `place`.
+    pub(super) fn repeat(&mut self, counter: &Counter, place: Place, number: u64) -> io::Result<Place> {
+        let (Place { domain, offset, is_own, .. }, count) = (place, number + 1 - place.first);
         let (limit, is_raised) = limit_for(counter, number, domain);
-        self.write(domain, |log| reads::write_count(log, offset, number + 1 - first, limit))?;
+        // The limit of an entry for one of the job's own files counts for nothing.
+        let has_limit = is_own || limit.end == place.limit_end;
+        if !(has_limit && self.logs.get_mut(&domain).is_some_and(|log| log.store_count(offset, count))) {
+            self.write(domain, |log| reads::write_count(log, offset, count, limit))?;
+        }
+        let place = Place { limit_end: limit.end, ..place };
         if is_own {
-            return Ok(());
+            return Ok(place);
         }
         if !(is_raised && self.raise(domain, counter)?) {
             page().reads.syncs(domain).mark(|| logs(domain))?;
         }
         is_raised.then(|| counter.set_limit(limit));
-        Ok(())
+        Ok(place)
     }
 
     /// Whether use `number` of `key` needs an entry of its own, although it finds the same as the last.
-    pub(super) fn needs_baseline(key: &Path, place: Place, number: u64) -> bool {
-        let counter = page().reads.counter(key);
+    pub(super) fn needs_baseline((key, counter): (&Path, &Counter), place: Place, number: u64) -> bool {
         !place.is_own
             && number >= counter.limit().end
             && (!counter.is_own() || key.ends_with(crate::read_counts::LISTINGS))

@@ -106,7 +106,8 @@ fn stop(name: &Path) {
     (hooks().doubt)(&format!(
         "had read {0} in work that was lost, and that file has been changed since; the ranks have shared out the work \
          differently this time, so it is not known which of them is to get which version; give each task's input a name of \
-         its own, keep it until the job has ended, and start anew with --fresh, or add --exclude {0} if any version will do",
+         its own, keep it until the job has ended, and start anew with --fresh, or add --exclude {0} if any version will do, \
+         provided that the job does not write there",
         name.display()
     ));
 }

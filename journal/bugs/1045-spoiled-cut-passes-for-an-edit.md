@@ -1,0 +1,12 @@
+# B1045: A snapshot that was given up made the job's own log pass for edited
+
+**How it showed.** `all_ranks_may_append_to_one_log` failed in 3 of 21 runs at a load of about 140. With no script near, cutline said that another program had edited the log, restored once more, and left `log.set-aside-N`.
+
+**Cause.** A rank that appends before its cut, after another has done so past its own, gives the snapshot up. Only its own agent learns that, at the seal. Meanwhile the first block's agent
+compared the log at that cut with the receipts, and stored a baseline. The late line was in neither the baseline nor the next epoch's receipts, so the next check took it for a stranger's.
+A dump of the receipts showed a gap of one line, right after the baseline of an aborted snapshot. Our first guess, the rule for logs, was wrong: that rule was not even in use.
+
+**Fix.** The rank says in the journal that the cut is spoiled, before it cuts. Agents neither check such a cut nor store a baseline for it.
+Using only the baselines of commits would have left the check of the spoiled cut itself, which can also fail.
+
+**Test.** Only that system test shows it, and only under load.

@@ -1,0 +1,364 @@
+# Bugs
+
+One page for each bug that has been found since 493d1ef. What is open, or left of one that is partly fixed, is among the
+[known issues](../../docs/reference/known-issues.md). [open-bugs.md](../open-bugs.md) says for each of those whether a fix has been shown impossible, was tried and failed, or was not reached.
+A figure on a bug's page is of the code as it was when that bug was found or fixed, unless the page says otherwise.
+
+| Bug | What went wrong | State |
+|---|---|---|
+| [B1](001-archiver-takes-half-a-file.md) | An archiver took half a file after a rollback, and the rest was lost | [a limit](../../docs/reference/limits.md) is left |
+| [B2](002-history-lacks-its-start.md) | A history file lacked its start | fixed |
+| [B3](003-model-writes-into-converted-file.md) | The model wrote into a file that a script had converted | fixed |
+| [B4](004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | fixed |
+| [B5](005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
+| [B6](006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
+| [B7](007-large-appends.md) | Large appends of several ranks were mixed | fixed |
+| [B8](008-full-disk-doubles-lines.md) | A full disk made a later rollback double lines of a log | fixed |
+| [B9](009-overlays.md) | On an overlay, committed output was not synced and files were confused | fixed |
+| [B10](010-repeated-rollback.md) | A repeated rollback turned another writer's lines into zeros | fixed |
+| [B11](011-job-walks-into-its-journal.md) | The job's own `find`, `chmod -R` or `tar` walked into the journal | partly fixed |
+| [B12](012-tar-sees-its-file-change.md) | The job's `tar` failed on a file that had just been closed | [a limit](../../docs/reference/limits.md) is left |
+| [B13](013-thawed-writers.md) | A thawed rank, or a thawed rollback, changed the restored job's files | fixed |
+| [B14](014-purge-by-age.md) | After a purge of old scratch files, commits could not be restored | fixed |
+| [B15](015-settled-lists-half-a-file.md) | `files --settled` listed a half-written file | fixed |
+| [B16](016-python-cache-keeps-a-directory.md) | Python's cache kept a directory through a rollback, and work was skipped | fixed |
+| [B17](017-constructors-writes.md) | What a library's constructor wrote was doubled | fixed |
+| [B18](018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | [a limit](../../docs/reference/limits.md) is left |
+| [B19](019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
+| [B20](020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | partly fixed |
+| [B21](021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | fixed |
+| [B22](022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
+| [B23](023-another-experiment-resumed.md) | Another experiment's command resumed the old job | [a limit](../../docs/reference/limits.md) is left |
+| [B24](024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | fixed |
+| [B25](025-two-runs-on-one-archive.md) | Two allocations ran on one archive, and doubled the output | fixed |
+| [B26](026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | fixed |
+| [B27](027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
+| [B28](028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | fixed |
+| [B29](029-commit-in-memory.md) | A commit that was only in memory was called saved | partly fixed |
+| [B30](030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
+| [B31](031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | fixed |
+| [B32](032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | [a limit](../../docs/reference/limits.md) is left |
+| [B33](033-unsynced-output.md) | A power cut dropped printed lines | [a limit](../../docs/reference/limits.md) is left |
+| [B34](034-first-slurm-node.md) | The death of the first Slurm node lost all later output | fixed |
+| [B35](035-unsynced-hooks.md) | job.sbatch marked unsynced work as done | fixed |
+| [B36](036-chain-submitted-again.md) | The time limit in a hook ended a chain, and submitting it again repeated segments | fixed |
+| [B37](037-job-runs-twice-by-ssh.md) | By ssh, a break near the end ran the whole job twice | fixed |
+| [B38](038-chain-without-its-files.md) | A chain on own disks went on from stale restart files | [a limit](../../docs/reference/limits.md) is left |
+| [B39](039-spare-with-other-inputs.md) | Ranks that moved to a spare read its different inputs | [a limit](../../docs/reference/limits.md) is left |
+| [B40](040-old-copy-of-dir.md) | An old copy of `--dir` doubled the output | fixed |
+| [B41](041-notice-gets-through.md) | The batch system's SIGTERM got through, and work was missing | fixed |
+| [B42](042-slow-reader.md) | A slow reader lost the last lines | fixed |
+| [B43](043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
+| [B44](044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | partly fixed |
+| [B45](045-short-isend.md) | After a restore a short `MPI_Isend` sent freed memory | fixed |
+| [B46](046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | partly fixed |
+| [B47](047-huge-pages.md) | Memory on explicit huge pages came back as zeros | fixed |
+| [B48](048-dev-zero.md) | A private mapping of `/dev/zero` came back as zeros | fixed |
+| [B49](049-sends-among-threads.md) | Sends from several threads delivered wrong data or crashed | fixed |
+| [B50](050-accumulates.md) | Accumulates with a derived target type hit the wrong cells | fixed |
+| [B51](051-thread-local-data.md) | 2 MB of `threadprivate` data crashed every rank at its first snapshot | fixed |
+| [B52](052-restore-needs-more-memory.md) | A restore needed more memory than the run | partly fixed |
+| [B53](053-bsend-init.md) | On Open MPI 5 a restarted `MPI_Bsend_init` sent too much | fixed |
+| [B54](054-message-outlives-communicator.md) | An unreceived message was delivered on the next communicator | fixed |
+| [B55](055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | partly fixed |
+| [B56](056-leaks.md) | Memory was lost with each message | fixed |
+| [B57](057-own-window.md) | A rank that polled its own window hung | fixed |
+| [B58](058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
+| [B59](059-stack-growth.md) | The stack could not grow after a restore | fixed |
+| [B60](060-old-ids.md) | A restored rank was not in `/proc`, and its children saw another `$PPID` | [a limit](../../docs/reference/limits.md) is left |
+| [B61](061-temporary-directory-taken.md) | Any user of a node could read and replace the ranks' `$TMPDIR` files | fixed |
+| [B62](062-planted-chain-notes.md) | job.sbatch trusted notes that another user had planted | fixed |
+| [B63](063-set-id-under-a-new-owner.md) | A rollback made another user's set-user-ID program the job's user's | fixed |
+| [B64](064-key-of-another-user.md) | Another user's key file was accepted | fixed |
+| [B65](065-rollback-through-links.md) | Rollback and restore wrote, changed modes and deleted through another user's links | fixed |
+| [B66](066-journal-exchanged.md) | A journal that was exchanged while the job ran leaked private files | fixed |
+| [B67](067-forged-record-in-site-etcd.md) | With `--etcd`, anybody could forge exit code 0 | partly fixed |
+| [B68](068-commands-trust-another-user.md) | `doctor` ran a colleague's code, and `status` believed their directory | fixed |
+| [B69](069-travelling-files-become-readable.md) | Files that travelled lost their group and access control list | fixed |
+| [B70](070-cheap-denials.md) | Another user could stop or hang a job cheaply, in five ways | partly fixed |
+| [B71](071-own-write-taken-for-an-edit.md) | The job's own write passed for an edit of an input | fixed |
+| [B72](072-moved-directory-false-alarm.md) | A directory that a rollback moved back raised a false alarm | partly fixed |
+| [B73](073-what-hangs-never-failed.md) | A hung disk, rank or image writer was never failed, nor named | [a limit](../../docs/reference/limits.md) is left |
+| [B74](074-one-bad-machine.md) | One bad machine ended the job, with good spares idle | fixed |
+| [B75](075-warning-on-a-full-disk.md) | A warning on a full disk killed the job | fixed |
+| [B76](076-chain-after-node-trouble.md) | A lost or hung node ended a chain, and a program's own 75 was requeued for ever | fixed |
+| [B77](077-shutdown-of-one-machine.md) | Shutting down one machine, even a spare, ended the job | fixed |
+| [B78](078-suspension-never-ends.md) | SIGTERM waited for ever if nothing could commit, or just after the start | fixed |
+| [B79](079-hung-archive.md) | A hung or locked archive stopped output, archiving and the end | partly fixed |
+| [B80](080-full-archive.md) | A full archive left a finished job unfinished, or blocked restores | fixed |
+| [B81](081-deleted-files-fill-the-disk.md) | Deleted restart files fill the disk, and no commit can free them | open |
+| [B82](082-read-only-disk.md) | A read-only or full disk gave exit code 2, or stalled a rank | fixed |
+| [B83](083-harmless-calls.md) | Harmless calls ended the run late, with 2 | fixed |
+| [B84](084-touched-large-input.md) | A touch of a large open input made the next loss fatal | partly fixed |
+| [B85](085-large-packets.md) | A link that dropped only large packets hung the job | fixed |
+| [B86](086-blocked-standard-error.md) | A blocked standard error took out one coordinator after another | fixed |
+| [B87](087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | partly fixed |
+| [B88](088-rank-kills-its-group.md) | A rank's `kill(0, ...)` killed node after node | partly fixed |
+| [B89](089-old-machine-blocks-a-resume.md) | One old machine blocked a resume from the archive; a late replacement waited for ever | fixed |
+| [B90](090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
+| [B91](091-long-piped-input.md) | Piped input over 1 GiB hung in silence | fixed |
+| [B92](092-never-saved.md) | A rank with a lasting child was never saved, and never refused | partly fixed |
+| [B93](093-deadlock-is-not-named.md) | A deadlock is not named | fixed |
+| [B94](094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
+| [B95](095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
+| [B96](096-first-write-on-a-file-server.md) | On a network file system, the first write after a cut took longer the more ranks a client had | open |
+| [B97](097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | [a limit](../../docs/reference/limits.md) is left |
+| [B98](098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | [a limit](../../docs/reference/limits.md) is left |
+| [B99](099-limits-of-the-ledger.md) | Three limits of the ledger | [a limit](../../docs/reference/limits.md) is left |
+| [B100](100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | fixed |
+| [B101](101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | fixed |
+| [B102](102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | open |
+| [B103](103-old-disk-keeps-stale-files.md) | A machine that came back with an old disk kept stale restart files | fixed |
+| [B104](104-rollback-test-in-ci.md) | The test of random rollbacks failed in CI, on work that was then set aside | fixed |
+| [B105](105-semaphore-of-open-mpi.md) | A plain reference run was refused `MPI_File_open` | fixed |
+| [B106](106-power-cut-of-another-disk.md) | A power cut of the files' disk alone put zeros in a log, and took an older line out | fixed |
+| [B107](107-truncation-finished-at-mount.md) | A truncation that the disk finished after a power cut passed for somebody's edit | fixed |
+| [B108](108-sync-by-name.md) | A file that was renamed away and back during a commit went unsynced | fixed |
+| [B109](109-failed-open-drops-locks.md) | An `open` that failed dropped the program's locks | fixed |
+| [B110](110-relinked-input.md) | An input that the job removed and linked again stopped a resume | fixed |
+| [B113](113-raw-calls-on-old-kernels.md) | Before Linux 5.11, writes that bypassed the C library were not rolled back | fixed |
+| [B114](114-backup-across-a-commit.md) | A disk from a backup that was made across a commit keeps a stale file | [a limit](../../docs/reference/limits.md) is left |
+| [B115](115-python-cache-is-not-rolled-back.md) | Nothing in a directory called `__pycache__` was rolled back | fixed |
+| [B116](116-denied-for-a-moment.md) | A Fortran job was once refused, because its scratch file "cannot be journalled: Permission denied" | fixed |
+| [B117](117-made-directory-left-behind.md) | A node was killed while it was clearing up | fixed |
+| [B118](118-power-cut-at-the-end.md) | A power cut at the job's end left the journal, and no list of settled files | fixed |
+| [B119](119-no-leader-after-a-removal.md) | etcd never elected a leader again, if its leader was lost while it removed a member | fixed |
+| [B120](120-untrue-for-a-moment.md) | `verify` and the events could say something untrue for a moment | fixed |
+| [B121](121-own-file-taken-for-a-delivery.md) | After a power cut, the job's own file passed for a delivered input | fixed |
+| [B122](122-frozen-during-a-suspension.md) | After a suspension that a frozen machine had missed, the job did not resume | fixed |
+| [B123](123-file-removed-during-a-restore.md) | A script that removed a file during a restore could end the run | partly fixed |
+| [B124](124-files-that-are-not-named.md) | Some short copies were not named, and some settled files were not listed again | fixed |
+| [B130](130-creator-dies-before-its-note.md) | A file whose creator died at once was left behind as somebody else's | fixed |
+| [B135](135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
+| [B136](136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | partly fixed |
+| [B137](137-delivery-of-a-later-epoch.md) | Redone work waited for ever for a delivery that the lost work had consumed | fixed |
+| [B138](138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | partly fixed |
+| [B139](139-rmtree-across-a-cut.md) | Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" | partly fixed |
+| [B145](145-errno-at-the-start.md) | A rank's `main` began with `errno` set | fixed |
+| [B146](146-id-across-exec.md) | A restored rank changed its id at `exec` | fixed |
+| [B147](147-long-fetch-from-rows.md) | A long fetching accumulate from rows with a halo sent wrong values | fixed |
+| [B150](150-clearing-out-through-a-link.md) | Clearing out a directory of cutline's removed the user's files through a link | fixed |
+| [B151](151-delivery-through-a-link.md) | A file that was delivered again was written through a colleague's link | fixed |
+| [B152](152-another-users-last-run.md) | In a directory for everybody, another user's note of their last run counted as ours | fixed |
+| [B153](153-default-acl-refused-by-the-script.md) | job.sbatch refused its own directory under a default access control list | fixed |
+| [B154](154-own-directory-removed-as-journal.md) | A directory of the user's that a colleague gives the journal's name is removed | fixed |
+| [B155](155-test-joined-two-files.md) | A test joined the last line of one file to the first line of the next | fixed |
+| [B310](310-suspension-reaches-the-next-command.md) | `cutline suspend` also suspended the next command | fixed |
+| [B311](311-one-command-after-another.md) | A rank that ran one slow command after another was never saved | fixed |
+| [B312](312-fallocate-on-a-log.md) | Room that the job had allocated in a log was kept as another writer's lines | fixed |
+| [B313](313-deleted-file-in-a-renamed-directory.md) | A file that the job had deleted took the place of its output | fixed |
+| [B314](314-deleted-directory-of-several-ranks.md) | Ranks that held one deleted directory open no longer shared it after a restore | fixed |
+| [B315](315-rename-moves-another-file.md) | A rename that raced with another rank's was taken for a script's doing | fixed |
+| [B375](375-job-script-refuses-fresh.md) | `job.sbatch --fresh` always gave a usage error | fixed |
+| [B390](390-mremap-after-a-restore.md) | A mapping could not be grown after a restore | fixed |
+| [B420](420-loop-one-segment-behind.md) | A loop that had fallen one segment behind waited for ever in its last command | partly fixed |
+| [B421](421-file-server-returns-errors.md) | A file server that answered with errors for 45 s ended the run | fixed |
+| [B422](422-launcher-is-lost.md) | With `--hostfile`, the loss of the command's own machine stops the run | fixed, given an archive |
+| [B423](423-open-input-edited.md) | An edit of an input that the job has open makes the next loss fatal | open |
+| [B424](424-edit-before-the-large-copy.md) | An edit of a large output before its copy is done makes the next loss fatal | open |
+| [B425](425-slow-gzip-and-a-commit.md) | A slow `gzip` that outlasted a commit stopped the run | fixed |
+| [B440](440-packed-scratch-files.md) | Blocks that were packed on one machine wrote to each other's scratch files | fixed |
+| [B441](441-clash-by-rename.md) | A file that was renamed to one of cutline's names was missing, with exit code 0 | fixed |
+| [B442](442-static-child-forgotten.md) | A static child was forgotten, and a notice ended its work for good | fixed |
+| [B443](443-names-like-a-hash.md) | A user's file with sixteen digits in its name passed for a journal's | fixed |
+| [B450](450-lines-doubled-behind-a-pipe.md) | A script that resumed its job doubled the earlier lines behind `tee` | [a limit](../../docs/reference/limits.md) is left |
+| [B451](451-chmod-makes-dir-pass-for-a-copy.md) | After `chmod -R`, the `--dir` of a killed job is taken for a copy | fixed |
+| [B452](452-long-heading-hides-an-emptied-log.md) | A script's heading passed for the job's earlier lines | [a limit](../../docs/reference/limits.md) is left |
+| [B453](453-slurm-node-without-its-directory.md) | A Slurm node that has lost its directory does not join the resumed step | partly fixed |
+| [B460](460-threads-make-their-file-again.md) | After a power cut, threads that made their file again stopped the run | fixed |
+| [B461](461-needless-copies.md) | An ordinary loss kept copies of the job's own bytes, and warned of them | fixed |
+| [B470](470-panic-in-a-container.md) | The command crashed at once in a container | fixed |
+| [B471](471-restart-file-replaced-by-another-rank.md) | After a power cut, a restart file that another rank had replaced passed for a delivery | partly fixed |
+| [B472](472-redone-work-sees-what-the-job-has-removed.md) | Redone work saw a file that another rank had removed | fixed |
+| [B473](473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | fixed |
+| [B480](480-own-writes-pass-for-an-edit.md) | On FUSE, the job's own writes passed for a script's edit | fixed |
+| [B481](481-open-made-twice.md) | An open that had made a read-only file failed after a restore | fixed |
+| [B490](490-stale-files-listed-at-the-end.md) | At the job's end a returned machine listed its old files as settled | fixed |
+| [B491](491-thawed-machine-does-not-rejoin.md) | A machine that is frozen across a suspension does not rejoin the resumed job | fixed |
+| [B492](492-ranks-stand-still-in-redone-work.md) | All ranks stood still for seconds at each snapshot of redone work | fixed |
+| [B493](493-needless-copies-and-warnings.md) | A rollback blames other programs where there were none | open |
+| [B494](494-snapshots-stay-in-a-hung-archive.md) | Snapshots stay in an archive that hangs at the job's end | open |
+| [B495](495-wrong-sum-between-power-cuts.md) | After two restores, calls on a deleted directory were denied | fixed |
+| [B496](496-frozen-neighbours-lock.md) | A restore waited for ever for a lock that a frozen machine held | fixed |
+| [B497](497-stale-id-in-a-path.md) | A rank's look at its own entry in `/proc` failed across a restore | fixed |
+| [B498](498-reopening-a-watched-file-is-slow.md) | After a restore, ranks that reopen one file for every record were slow on a busy disk | fixed |
+| [B499](499-full-disk-names-no-path.md) | A command that was started on a full disk named no path and no cure | partly fixed |
+| [B520](520-read-only-file-opened-twice.md) | An `open` that had made a read-only file failed after a restore | fixed |
+| [B521](521-own-change-under-another-name.md) | A resume was refused for an input that the job had changed under another name | fixed |
+| [B522](522-move-into-a-deleted-directory.md) | After a restore, a move into a deleted directory failed with another error | fixed |
+| [B540](540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | fixed |
+| [B541](541-finished-file-is-edited.md) | A short conversion was written over a file that had been finished again | fixed |
+| [B600](600-spare-left-out-for-a-flag.md) | A spare was left out because its ranks waited for a flag that no machine had | partly fixed |
+| [B601](601-rank-memory-in-the-soak.md) | A rank's memory grew in the soak | open |
+| [B640](640-ousted-run-stops-its-successor.md) | An ousted coordinator stopped machines of the run that had taken over | fixed |
+| [B641](641-input-replaced-before-its-pin.md) | An open input that was replaced just after the cut was read on in its new version | fixed |
+| [B642](642-kept-copies-are-not-named.md) | After a power cut, no warning led to the copy of a colleague's lines | fixed |
+| [B643](643-own-write-taken-for-an-edit.md) | After a power cut, the job's own write passed for an edit from outside | fixed |
+| [B644](644-own-file-in-a-renamed-directory.md) | After a power cut, the job's own file in a renamed directory passed for a delivery | fixed |
+| [B645](645-rotated-directory-taken-for-a-delivery.md) | A file in a rotated directory passed for a delivery | fixed |
+| [B646](646-borrowing-from-a-dead-disk.md) | A restore or a snapshot waited for a dead disk once for each chunk | fixed |
+| [B647](647-hung-disk-under-the-ledger.md) | A disk that hung under the ledger was not named | fixed |
+| [B648](648-notice-outlives-its-suspension.md) | A machine's notice outlived the suspension that it had asked for | fixed |
+| [B649](649-line-in-a-restored-log-ends-the-run.md) | A colleague's line in a restored log made the next restore stop for good | fixed |
+| [B660](660-guests-with-one-port.md) | An emulated machine of the NFS tests could not be reached | fixed |
+| [B661](661-lammps-prints-its-set-up-again.md) | A test took a line with a timing for a row of LAMMPS's table | fixed |
+| [B662](662-neighbours-files-taken-for-wrong-inputs.md) | A node took the files that its neighbour was restoring for wrong inputs | fixed |
+| [B663](663-commit-trimmed-another-disk.md) | A slow commit dropped the undo records of a disk that had just taken its own disk's place | fixed |
+| [B664](664-shared-memory-was-not-refused.md) | Ranks that share memory through a file were not refused | fixed |
+| [B665](665-rank-waits-for-others-notes.md) | On a file server, ranks waited half a minute at each snapshot for each other's notes | partly fixed |
+| [B666](666-refused-jobs-last-lines.md) | A job that was refused could lose the lines that it had printed | fixed |
+| [B667](667-lease-timer-overflows-a-small-stack.md) | The lease timer's signal overflowed a small signal stack | fixed |
+| [B668](668-line-inside-another-on-a-full-disk.md) | On a full disk, one line of a shared log got inside another | partly fixed |
+| [B670](670-repeated-command-is-taken-for-an-answer.md) | A command that was given twice stopped a run whose output an archiver had taken | fixed |
+| [B671](671-redone-looks-crawl.md) | Redone work crawled through a directory with many files | fixed |
+| [B672](672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
+| [B673](673-pipeline-is-taken-for-srun.md) | A pipeline within a Slurm task lost its lines when `srun` had gone | fixed |
+| [B674](674-same-delivery-twice-beside-an-archiver.md) | The same bytes, delivered twice beside an archiver, stop the run after a loss | open |
+| [B675](675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | open |
+| [B680](680-array-task-resumes-another.md) | A task of a job array resumed another task | fixed |
+| [B681](681-step-splits-over-a-stale-link.md) | The nodes of a step did not meet after a killed one had been cleared away | fixed |
+| [B682](682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | fixed |
+| [B690](690-copy-lacks-a-raced-write.md) | A file that was built from the journal's copy lacked a write from before the cut | fixed |
+| [B691](691-write-outlasts-the-lease.md) | A frozen rank's long write could land after the rollback | fixed |
+| [B692](692-slow-server-never-vouches.md) | On a slow file server, not even the first line after a snapshot was vouched for | fixed |
+| [B693](693-child-keeps-the-disks-lock.md) | A child that was being started could keep an own disk's lock | fixed |
+| [B700](700-resume-reads-on-in-another-file.md) | `--resume` read on in the file that had replaced an open input | partly fixed |
+| [B710](710-unwritten-log-emptied.md) | A run was lost for a log that it had never written to | partly fixed |
+| [B711](711-free-buffer-taken-for-a-windows.md) | A free buffer of Open MPI's could pass for a window's | fixed |
+| [B712](712-snapshot-under-interval-off.md) | Deleting a large file ended a job that ran with `--interval off` | fixed |
+| [B720](720-reserve-at-the-programs-addresses.md) | The reserve takes addresses that the program is about to map again | fixed |
+| [B721](721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
+| [B722](722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
+| [B740](740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | fixed |
+| [B741](741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | open |
+| [B750](750-write-acknowledged-by-a-lone-voter.md) | A lone etcd voter acknowledged writes that only its own disk held | fixed |
+| [B751](751-promotion-that-no-tender-wrote-down.md) | The ledger stopped for good if one of two disks was lost just after a promotion | fixed |
+| [B752](752-ledger-known-to-its-founder-alone.md) | A new ledger acknowledged writes before a second disk knew that it existed | fixed |
+| [B755](755-own-removal-is-taken-for-a-scripts.md) | A job that had removed a file of its own was stopped for a script that did not exist | fixed |
+| [B756](756-input-never-got-its-hash.md) | A resume was refused for an input that nobody had changed, because it had never got its hash | fixed |
+| [B757](757-placed-file-is-taken-for-replaced.md) | A second restore of one snapshot took an open file that had followed its rank for a replaced one | fixed |
+| [B765](765-greedy-script-stops-the-run.md) | A script that takes half-made files stopped the run once | open |
+| [B766](766-own-file-in-a-swapped-directory.md) | After a power cut, the job's own file in a swapped directory passed for a delivery | fixed |
+| [B770](770-zeros-in-a-file-that-was-emptied.md) | A rollback put zeros into a file that another program had emptied | fixed |
+| [B771](771-separate-records-cost-a-snapshot.md) | Ranks that wrote separate records of one file lost a snapshot now and then | fixed |
+| [B775](775-restorer-taken-for-the-program.md) | A restored rank could take the restorer for its own program | fixed |
+| [B776](776-tests-with-one-address.md) | Two tests could give their daemons the same ports or addresses | fixed |
+| [B777](777-text-file-busy.md) | A test could not start a program that it had just copied | fixed |
+| [B790](790-full-disk-as-a-segment-ends.md) | A segment that ends on a full own disk leaves no note of where its files are | fixed |
+| [B792](792-own-file-is-delivered-again.md) | After a power cut, redone work finds a file that the lost work made later | fixed |
+| [B793](793-unsynced-old-bytes-pass-for-damage.md) | A power cut during a snapshot makes a sound journal pass for damaged | fixed |
+| [B805](805-freeze-at-a-fault-point.md) | A node that a test had frozen at a fault point ran on past it | fixed |
+| [B806](806-stale-copy-replaced-at-once.md) | A spare's stale copy passed if a true one took its place just after it was read | fixed |
+| [B807](807-nodes-of-one-host-in-other-directories.md) | Nodes of one host, each in a directory of its own, read other inputs beside it | fixed |
+| [B808](808-inputs-exchanged-after-a-rollback.md) | Redone work read inputs that somebody had exchanged after the rollback | fixed |
+| [B815](815-second-answer-before-a-further-loss.md) | A script's second answer went unnoticed if a further loss came before it was read | fixed |
+| [B816](816-restored-rank-gets-into-a-half-made-append.md) | A restored rank that had been waiting for room in another file got into a half-made append | fixed |
+| [B830](830-input-in-shared-memory.md) | Redone work read a later version of an input that lay in /dev/shm | fixed |
+| [B831](831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
+| [B832](832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
+| [B833](833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
+| [B834](834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | [a limit](../../docs/reference/limits.md) is left |
+| [B835](835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | open |
+| [B840](840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
+| [B841](841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
+| [B842](842-matched-receive-of-rows.md) | On MPICH, a matched receive into whole rows crashed | fixed |
+| [B843](843-window-of-pairs.md) | One-sided accumulates of `MPI_DOUBLE_INT` and its like were garbled | fixed |
+| [B844](844-requests-on-a-window-crawl.md) | A rank slept for each one-sided request that had finished | fixed |
+| [B845](845-ordered-read-in-a-read-only-directory.md) | `MPI_File_read_ordered` read nothing from an input in a read-only directory | fixed |
+| [B846](846-window-is-not-served-outside-mpi.md) | A rank that waits outside MPI for another's `MPI_Put` waits for ever | open |
+| [B850](850-ssh-host-acts-as-fresh.md) | By ssh, a job whose snapshots were gone started anew among its own files | fixed |
+| [B851](851-ssh-loop-on-a-full-archive.md) | By ssh, a loop with a full archive skipped its second run | fixed |
+| [B852](852-end-that-could-not-be-noted.md) | A job's 0 was returned twice if the disk of `--dir` was full at its end | fixed |
+| [B853](853-old-archive-doubles-the-output.md) | An archive that is put back from a backup doubles the output of a job on one machine with `--local` | fixed |
+| [B854](854-lost-lines-are-forgotten-by-a-suspension.md) | Lines that could not be written are forgotten by a suspension, and the resumed job returns 0 | fixed |
+| [B855](855-second-task-on-a-node.md) | Under `srun`, a node's second task returned 0 although its job had never run | fixed |
+| [B856](856-requeued-on-another-node-starts-anew.md) | A job on one machine whose `--dir` is not there starts anew among its own files, without a word | [a limit](../../docs/reference/limits.md) is left |
+| [B857](857-suspended-machines-return-anothers-0.md) | With a site's etcd, machines on which a job had been suspended returned its 0 for the next segment | fixed |
+| [B858](858-clearing-up-removes-what-was-set-aside.md) | What a rollback has set aside is deleted at exit 0 under Slurm, and by a loop's next command | fixed |
+| [B859](859-input-of-another-command.md) | A job with no standard input read that of an earlier command which had never run | fixed |
+| [B860](860-second-writer-of-an-emptied-file.md) | A rollback kept the lost work's bytes, or zeros, in a file that another program had emptied | fixed |
+| [B861](861-answer-prepared-before-the-loss.md) | A script's second answer went unnoticed if its file had been written before the loss | fixed |
+| [B862](862-append-cut-short-loses-every-race.md) | One spell of a full disk could end the run after sixteen restores | fixed |
+| [B863](863-edit-of-a-renamed-input.md) | A new command missed an edit of an input that the job had only renamed, linked or given another mode | fixed |
+| [B870](870-file-call-overflows-a-signal-stack.md) | A file call overflowed a signal stack of 8 KiB | fixed |
+| [B871](871-realpath-of-the-program.md) | `realpath("/proc/self/exe")` could fail after a restore | fixed |
+| [B895](895-job-script-takes-the-programs-fresh.md) | After `--ntasks`, the job script takes the program's `--fresh` for its own | fixed |
+| [B896](896-restarted-script-stops-at-a-finished-segment.md) | A restarted script stops at a finished segment, if its segments have only archives of their own | fixed |
+| [B897](897-host-that-missed-a-retry-ends-the-job.md) | A host that has missed a `--retry` ends the resumed job with the old exit code | fixed |
+| [B898](898-retry-of-a-step-with-no-archive.md) | `--retry` does not find the commit of a Slurm step with no archive | fixed |
+| [B899](899-verify-does-not-miss-the-journal.md) | `verify` says that all is well although the undo records are gone | fixed |
+| [B900](900-renamed-input-is-edited-during-the-run.md) | A new command can still miss an edit of an input that the job has renamed, linked or given another mode | fixed |
+| [B901](901-written-file-is-emptied.md) | A rollback can keep the lost work's bytes in a written file that another program has emptied | fixed |
+| [B902](902-own-write-on-tmpfs-passes-for-an-edit.md) | On tmpfs, a restore can take a file that only the job has changed for an edited input | open |
+| [B905](905-scattered-accumulate-is-overtaken.md) | An accumulate into many scattered cells was overtaken by the next one | fixed |
+| [B906](906-long-fetch-of-pairs-on-mpich.md) | On MPICH, a long fetch of pairs lost its end | fixed |
+| [B910](910-late-spare-runs-the-job-again.md) | A spare that came after the end of a resumed job ran it again | fixed |
+| [B911](911-directories-of-inputs-exchanged.md) | Redone work read inputs whose directories somebody had exchanged after the rollback | fixed |
+| [B912](912-second-task-with-other-inputs.md) | A node's second task still returned 0 if it differed only in its input or a variable, or came late | fixed |
+| [B913](913-interrupted-machines-return-anothers-0.md) | With a site's etcd, machines that have left an unfinished job return its 0 for the next segment | fixed |
+| [B914](914-shared-input-behind-a-link.md) | A resume on one host stopped at a shared input behind a link | fixed |
+| [B915](915-fresh-by-ssh-counts-twice.md) | By ssh, `--fresh` counted again for hosts that came back empty | fixed |
+| [B916](916-size-of-a-stale-copy.md) | After a move, the size of a spare's stale file is not checked | fixed |
+| [B920](920-twin-that-is-ending.md) | A job stopped because the same command beside it was just ending | fixed |
+| [B921](921-stale-host-after-a-killed-command.md) | By ssh, a host that has missed a `--retry` can end the resumed job with the old exit code | open |
+| [B922](922-link-to-another-known-directory.md) | A resumed job read another input through a link that led elsewhere | fixed |
+| [B923](923-retry-without-its-dir.md) | `--retry` of a job on one machine whose `--dir` was not there started anew | fixed |
+| [B930](930-ranks-give-way-one-after-the-other.md) | After a restore, ranks that appended in turn stood still for two seconds each | fixed |
+| [B931](931-pin-looks-like-a-second-answer.md) | cutline's own pin made an untouched input look like a script's second answer | fixed |
+| [B932](932-copied-directory-loses-an-input.md) | In a copy of an own directory, an input that the lost work had renamed does not come back | partly fixed |
+| [B933](933-second-restore-forgets-its-doubts.md) | A second restore of one snapshot accepted a new disk's stale input | fixed |
+| [B940](940-long-put-of-structures-on-mpich.md) | On MPICH, a long put or get of structures lost its end | fixed |
+| [B941](941-ordered-write-in-a-read-only-directory.md) | `MPI_File_write_ordered` wrote nothing to a file in a read-only directory | fixed |
+| [B950](950-link-to-a-dead-mount.md) | A link beside the working directory to a dead mount held up the first snapshot | fixed |
+| [B951](951-link-repointed-after-the-first-snapshot.md) | A resumed job read old data through a link that had been pointed elsewhere | fixed |
+| [B952](952-answer-with-two-names.md) | A second answer with two names passed behind anybody's link | fixed |
+| [B953](953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | fixed |
+| [B960](960-mpich-4-0-is-no-longer-refused.md) | On MPICH 4.0 a long fetch of pairs lost its end again | fixed |
+| [B961](961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | open |
+| [B962](962-two-links-to-a-shared-input.md) | A shared input behind two links stopped a job whose first tree had gone | fixed |
+| [B970](970-sync-makes-a-frozen-disk-pass-for-slow.md) | A frozen disk passes for a slow one while any program calls `sync` | open |
+| [B971](971-cluster-killed-at-its-end.md) | A cluster that dies at its very end keeps its journal | open |
+| [B972](972-node-dies-while-it-removes-the-journal.md) | A node that is killed while it removes the journal leaves the rest | open |
+| [B973](973-log-comes-after-the-last-copy.md) | After a power cut, a colleague's lines can be taken out of a log with no copy | fixed |
+| [B974](974-own-file-comes-back.md) | Under heavy load on the disk, a job that shuffles its files got a wrong listing after a loss | fixed |
+| [B975](975-own-file-edited-in-place.md) | Redone work once took a file that only the job writes for edited | fixed |
+| [B976](976-warming-takes-all-fragmented-memory.md) | On a machine with fragmented memory, a snapshot took 80 s and many times the rank's memory | fixed |
+| [B977](977-rank-that-signals-itself-hangs.md) | A rank that keeps signalling its own threads hung once after four restores | fixed |
+| [B978](978-disk-replaced-under-a-live-node.md) | A test could not remove a disk on which its first node was still writing | fixed |
+| [B979](979-listing-of-a-deleted-directory.md) | Listing a directory that has just been deleted costs a rollback | fixed |
+| [B980](980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | partly fixed |
+| [B981](981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
+| [B982](982-open-input-grows.md) | Redone work reads what was appended to an open input | fixed |
+| [B983](983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
+| [B984](984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |
+| [B985](985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
+| [B986](986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |
+| [B987](987-resume-undoes-a-signal.md) | A resume undoes a forwarded signal | [a limit](../../docs/reference/limits.md) is left |
+| [B988](988-delivery-lost-in-two-rollbacks.md) | A delivery is skipped after a rollback to a newer commit and one to an older | fixed |
+| [B989](989-from-finds-later-files.md) | `--from` finds files that answer the given-up work | fixed |
+| [B990](990-exchanged-directory-is-listed.md) | A script's change at a name that the job has used passes for the job's | fixed |
+| [B991](991-edit-under-a-closed-open.md) | An edit in place is missed under an open that is noted as closed | fixed |
+| [B992](992-sender-of-a-taken-signal.md) | A signal that is taken just before a cut names the wrong sender | fixed |
+| [B995](995-killed-member.md) | A killed child's work is left undone, with exit code 0 | [a limit](../../docs/reference/limits.md) is left |
+| [B998](998-what-an-exited-model-holds.md) | What an exited model still holds | partly fixed |
+| [B999](999-second-answer-without-a-script.md) | A "second answer" with no script | fixed |
+| [B1000](1000-taskset-is-undone.md) | A restore undoes a wrapper's `taskset` | fixed |
+| [B1015](1015-variable-of-each-machine.md) | A variable that differs between machines stops a resume | open |
+| [B1016](1016-delayed-link-blames-a-peer.md) | A link with seconds of delay moves ranks, and perhaps the wrong ones | open |
+| [B1017](1017-late-messages-during-a-snapshot.md) | On separate machines, messages come late during a snapshot | open |
+| [B1025](1025-notice-interrupts-a-call.md) | A dropped notice fails a call with `EINTR` | fixed |
+| [B1026](1026-signal-misses-a-step.md) | A forwarded signal misses a wrapper's other steps | fixed |
+| [B1027](1027-line-during-a-rollback.md) | A colleague's line during one rollback stops the next | fixed |
+| [B1029](1029-program-closes-our-descriptor.md) | A program closes or replaces a descriptor of the checkpointer's | fixed |
+| [B1030](1030-correction-in-place.md) | A script's correction of a file of the lost work is dropped | partly fixed |
+| [B1031](1031-delivery-into-a-removed-directory.md) | A delivery into a directory of the lost work is lost | fixed |
+| [B1035](1035-drain-restores-for-ever.md) | A drain with no fit spare restored the job for ever | fixed |
+| [B1036](1036-stale-pages-stop-a-restore-on-nfs.md) | On NFS, a file that one machine writes and another holds open stopped a restore | fixed |
+| [B1037](1037-copy-starves-the-ledger-on-a-slow-disk.md) | After a loss, a copy to a very slow disk can hold up the ledger | open |
+| [B1038](1038-stale-pages-saved-as-old-bytes.md) | On NFS, the journal saved stale pages as a file's old bytes | fixed |
+| [B1039](1039-placeholder-of-a-pin-counts-as-a-name.md) | On NFS, what was left of a pin passed for a user's hard link | fixed |
+| [B1040](1040-ranks-grow-steadily-in-the-soak.md) | Ranks and the undo journal grow steadily in the soak | open |
+| [B1045](1045-spoiled-cut-passes-for-an-edit.md) | A snapshot that was given up made the job's own log pass for edited | fixed |
+| [B1046](1046-file-call-overflows-a-small-thread.md) | A file call overflowed the stack of a small thread | fixed |
+| [B1050, B1051](1050-own-truncation-passes-for-a-read.md) | The job's own truncation passed for a script's read; the job can see a spare copy | fixed; open |
+| [B1052, B1053](1052-child-misses-a-nameless-file.md) | A restored child looked for a nameless file; a journal stayed after the end | changed, unproved; open |
