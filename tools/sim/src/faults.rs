@@ -228,6 +228,11 @@ impl Group {
         self.oracle.wanted_retreat = Some(snapshot);
     }
 
+    /// The simulated ledger has no members, so a script says which machines would have one.
+    pub fn set_vote(&mut self, machine: Machine, has_vote: bool) {
+        self.hardware[machine.0].running.into_iter().for_each(|pid| self.report(pid, Report::Vote(has_vote)));
+    }
+
     /// What `cutline snapshot`, `suspend` or `drain` does on this machine.
     pub fn user_request(&mut self, machine: Machine, then: Then) {
         let Some(pid) = self.hardware[machine.0].running else { return };

@@ -197,6 +197,7 @@ fn activity(user_request: &UserRequest, desired_state: &DesiredState) -> String 
         (Some((snapshot, _)), _) if !is_saved => format!("taking snapshot {snapshot}"),
         (_, None) if orders.is_beyond_saving => "the job has deadlocked; waiting for --stall-timeout".into(),
         (_, Some(order)) => format!("archiving snapshot {}", order.snapshot),
+        _ if orders.leaving.iter().any(|it| !it.has_handed_over) => "handing over copies and votes".into(),
         _ => "waiting for the job".into(),
     }
 }
@@ -211,7 +212,10 @@ fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool 
             // Granted when the command has returned.
             Then::Suspend | Then::ShutDown => false,
             Then::Drain(node) => {
-                desired_state.orders.stage == Stage::Run && record.hosts.iter().all(|host| host.name != *node)
+                let is_named = |life| desired_state.member(life).is_some_and(|member| member.name == *node);
+                desired_state.orders.stage == Stage::Run
+                    && record.hosts.iter().all(|host| host.name != *node)
+                    && desired_state.orders.leaving.iter().all(|it| it.has_handed_over || !is_named(it.life))
             }
         }
 }

@@ -74,14 +74,29 @@ pub struct Orders {
     pub drained: Vec<AgentInstance>,
     /// All nodes that a drain would not move ranks to: those, and the ones that are left out or have failed lately.
     pub avoided: Vec<AgentInstance>,
-    /// Nodes that are being shut down, and that the job no longer needs.
-    pub released: Vec<AgentInstance>,
+    /// Nodes that are being shut down alone, and drained ones that run no ranks.
+    pub leaving: Vec<Leaving>,
     /// Hosts whose disks are too slow for their pieces. They hand them to peers, as when a disk is full.
     pub relaying: Vec<AgentInstance>,
     pub witnesses: Option<Witnesses>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,
     pub ending: Option<Ending>,
+}
+
+/// A node whose copies and whose vote go to the machines that stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaving {
+    pub life: AgentInstance,
+    /// It exits once it has handed over. A drained one stays until somebody ends it.
+    pub is_shut_down: bool,
+    pub has_handed_over: bool,
+}
+
+impl Orders {
+    pub fn leaving(&self, life: AgentInstance) -> Option<Leaving> {
+        self.leaving.iter().copied().find(|leaving| leaving.life == life)
+    }
 }
 
 /// Nodes that are to try their disks and the job's file systems, because something hangs on another.

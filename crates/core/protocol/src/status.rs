@@ -35,6 +35,8 @@ pub struct NodeReport {
     pub holdings: Vec<(PieceName, Digest)>,
     /// False until it has looked.
     pub has_listed_holdings: bool,
+    /// The group's own ledger has a member on it, and is not yet ready to lose that.
+    pub has_vote: bool,
     pub failed_copies: Vec<(CopyId, CopyFault)>,
     /// The channel addresses of nodes that its ranks have long been unable to reach.
     pub unreachable: Vec<String>,

@@ -108,6 +108,8 @@ pub enum Report {
     Holdings(Vec<(PieceName, Digest)>),
     Fetched(CopyId, Result<(), CopyFault>),
     Unreachable(Vec<String>),
+    /// See [`crate::NodeReport::has_vote`].
+    Vote(bool),
     Hang(Option<crate::Hang>),
     Rates(crate::Rates),
     UserRequest(UserRequest),

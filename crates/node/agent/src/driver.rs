@@ -12,7 +12,7 @@ use crate::startup::{describe, open_ledger};
 use crate::wait_reporter::WaitReporter;
 use crate::worker::{self, Worker};
 use crate::{Config, Identity, Layout, clock, crowd, fault};
-use cutline_ledger::EtcdSupervisor;
+use cutline_ledger::{EtcdSupervisor, Tenure};
 use cutline_net::{Connection, Key, Network, Purpose};
 use cutline_protocol::time::{SILENCE, TICK};
 use cutline_protocol::{
@@ -298,6 +298,7 @@ impl Driver<'_> {
         if is_final && (is_relaying || self.console.printer.as_ref().is_some_and(is_printing)) {
             self.node.stay_for_others(now);
         }
+        self.tend_vote(now);
         self.node.handle_tick(now);
         crate::orphans::reap();
         self.route_output();
@@ -311,6 +312,19 @@ impl Driver<'_> {
             return Some(Ending::Suspended);
         }
         self.wait_reporter.gives_up(now, &self.config.settings)
+    }
+
+    /// The coordinator says whether this node is to give up its vote, and lets it go once it has.
+    fn tend_vote(&mut self, now: Time) {
+        let Some(etcd_supervisor) = &self.etcd_supervisor else { return };
+        etcd_supervisor.set_tenure(
+            match self.node.desired_state().and_then(|it| it.orders.leaving(self.me.life)) {
+                None => Tenure::Staying,
+                Some(leaving) if leaving.is_shut_down => Tenure::ShuttingDown,
+                Some(_) => Tenure::Drained,
+            },
+        );
+        self.node.handle_report(now, Report::Vote(etcd_supervisor.has_vote()));
     }
 
     /// On one machine a death can be seen, which saves waiting for silence.

@@ -9,8 +9,8 @@ mod etcd;
 mod etcd_supervisor;
 
 pub use etcd_supervisor::{
-    EtcdSupervisor, Outlook, Release, Rival, Settings, StartError, TieBreak, UnusableEtcd, find_bundled_etcd,
-    find_etcd, give_up_ledger, holds_member, ledger_id,
+    EtcdSupervisor, Outlook, Release, Rival, Settings, StartError, Tenure, TieBreak, UnusableEtcd,
+    find_bundled_etcd, find_etcd, give_up_ledger, holds_member, ledger_id,
 };
 
 use embedded::Embedded;

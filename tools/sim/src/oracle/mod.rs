@@ -95,6 +95,16 @@ impl Oracle {
         gone.for_each(|(_, (_, machines))| _ = machines.remove(&machine));
     }
 
+    /// A machine that is shut down leaves the job to the others, and may never be seen again. Those that have `left`
+    /// before it count for nothing either.
+    pub(crate) fn see_departure(&self, machine: Machine, left: &[Machine]) -> Result<(), Violation> {
+        let pieces = self.synced.iter().filter(|(name, _)| name.snapshot == self.newest_commit());
+        pieces.filter(|(_, (_, holders))| holders.contains(&machine)).try_for_each(|(&name, (_, holders))| {
+            let is_kept = holders.iter().any(|holder| *holder != machine && !left.contains(holder));
+            ensure(is_kept, || Violation::LeftWithLastCopy { machine, name })
+        })
+    }
+
     /// The user has given up all work after this commit.
     pub(crate) fn see_retreat(&mut self, snapshot: Epoch) {
         self.committed.retain(|commit| *commit <= snapshot);

@@ -24,6 +24,8 @@ pub enum Violation {
     CommitUndone { newest: Epoch },
     #[error("P5: {machine} deleted {name}, which belongs to the newest commit")]
     CommitCollected { machine: Machine, name: PieceName },
+    #[error("P5: {machine} has left of its own accord with the last copy of {name}")]
+    LeftWithLastCopy { machine: Machine, name: PieceName },
     #[error("P6: the job was placed on only {machines} machines")]
     TooFewMachines { machines: usize },
     #[error("P12: rank {rank} found {lines} of its lines in the file at step {step}")]

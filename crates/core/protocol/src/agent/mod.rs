@@ -50,6 +50,7 @@ impl Agent {
             run_failure: None,
             holdings: Vec::new(),
             has_listed_holdings: false,
+            has_vote: false,
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
             hang: None,
@@ -115,6 +116,10 @@ impl Agent {
             }
             Report::Unreachable(addresses) => {
                 facts.unreachable = addresses;
+                return ReportPriority::WithNextHeartbeat;
+            }
+            Report::Vote(has_vote) => {
+                facts.has_vote = has_vote;
                 return ReportPriority::WithNextHeartbeat;
             }
             Report::Hang(hang) => {
@@ -234,6 +239,7 @@ impl Agent {
             Report::Holdings(holdings) => self.facts.has_listed_holdings && *holdings == self.facts.holdings,
             Report::UserRequest(user_request) => self.facts.user_requests.contains(user_request),
             Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
+            Report::Vote(has_vote) => *has_vote == self.facts.has_vote,
             Report::Rates(rates) => rates.resemble(&self.facts.rates),
             _ => false,
         }

@@ -79,6 +79,7 @@ impl Coordinator {
             restore_at: now,
             waited_to_stop: Default::default(),
             shutdowns: Default::default(),
+            handovers: Default::default(),
             hindrance_named_until: now,
             ending: None,
             events,

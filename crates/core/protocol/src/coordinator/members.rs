@@ -26,6 +26,8 @@ pub(super) struct Members {
     is_new: bool,
     /// The slow machines, and whether each has been replaced.
     slow: BTreeMap<AgentInstance, bool>,
+    /// See [`super::handover`].
+    leaving: BTreeSet<AgentInstance>,
 }
 
 #[derive(Clone, Debug)]
@@ -82,6 +84,7 @@ impl Members {
             patience: Patience::default(),
             is_new: roster.is_empty(),
             slow: BTreeMap::new(),
+            leaving: BTreeSet::new(),
         }
     }
 
@@ -171,6 +174,22 @@ impl Members {
     /// Avoids it for good.
     pub(super) fn drain(&mut self, life: AgentInstance) {
         self.entries.entry(life).and_modify(|entry| entry.is_drained = true);
+    }
+
+    pub(super) fn is_drained(&self, life: AgentInstance) -> bool {
+        self.entries.get(&life).is_some_and(|entry| entry.is_drained)
+    }
+
+    pub(super) fn set_leaving(&mut self, lives: BTreeSet<AgentInstance>) {
+        self.leaving = lives;
+    }
+
+    pub(super) fn is_leaving(&self, life: AgentInstance) -> bool {
+        self.leaving.contains(&life)
+    }
+
+    pub(super) fn is_any_leaving(&self) -> bool {
+        !self.leaving.is_empty()
     }
 
     /// Gives it no ranks for as long as this life of it lasts, even if the job has to wait.

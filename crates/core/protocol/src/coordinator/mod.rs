@@ -6,6 +6,7 @@
 
 mod archive;
 mod copies;
+mod handover;
 mod hangs;
 mod holders;
 mod interval;
@@ -95,6 +96,7 @@ pub(crate) struct Coordinator {
     waited_to_stop: Duration,
     /// The nodes that are being shut down, and since when.
     shutdowns: std::collections::BTreeMap<AgentInstance, Time>,
+    handovers: handover::Handovers,
     /// Until then, no more is said of hosts that cannot reach each other.
     hindrance_named_until: Time,
     ending: Option<Ending>,
@@ -213,7 +215,7 @@ impl Coordinator {
             archive: self.archivist.order.clone(),
             drained: self.members.drained().collect(),
             avoided: self.members.lives().filter(|&life| self.members.is_avoided(now, life)).collect(),
-            released: self.released(now),
+            leaving: self.leaving(),
             relaying: self.relaying_hosts(),
             witnesses: self.hangs.witnesses.clone(),
             refusal: self.phase.refusal(),
@@ -285,6 +287,7 @@ impl Coordinator {
         self.record.commit.iter_mut().for_each(|commit| commit.announced = true);
         self.tend_shutdowns(now);
         self.tend_ranks(now, dead);
+        self.tend_handovers(now);
         self.hurry_suspension(now, now - self.reviewed_at);
         self.tend_snapshot(now);
         self.tend_redundancy(now);

@@ -5,7 +5,7 @@ use super::holders::Holders;
 use super::members::Members;
 use super::placement::natural_order;
 use super::targets::{Need, Spread, Targets};
-use crate::{AgentInstance, Block, Digest, Host, Member, NodeName, PieceName, Record, Time};
+use crate::{AgentInstance, Block, Digest, Host, Member, NodeName, PieceName, Record, Settings, Time};
 use std::time::Duration;
 
 /// A piece of the open snapshot.
@@ -23,6 +23,8 @@ pub(super) struct Planner<'a> {
     members: &'a Members,
     holders: Holders<'a>,
     spread: Spread,
+    /// See [`Spread::without_leaving`].
+    lasting: Option<Spread>,
     copies: &'a mut Copies,
     /// Costly in a large group, and most passes order nothing.
     targets: Option<Targets<'a>>,
@@ -34,7 +36,7 @@ impl<'a> Planner<'a> {
         now: Time,
         record: &'a Record,
         members: &'a Members,
-        spread: Spread,
+        settings: &Settings,
         copies: &'a mut Copies,
     ) -> Self {
         Self {
@@ -42,7 +44,8 @@ impl<'a> Planner<'a> {
             record,
             members,
             holders: members.holders(),
-            spread,
+            spread: Spread::new(settings, members),
+            lasting: Spread::without_leaving(settings, members),
             copies,
             targets: None,
             warnings: Vec::new(),
@@ -102,6 +105,7 @@ impl<'a> Planner<'a> {
         let pieces = || record.shape.all_blocks().filter_map(|block| record.committed_piece(block));
         let lacking =
             Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
+        pieces().for_each(|piece| self.hand_over(piece));
         lacking.iter().for_each(|&piece| self.repair(piece, Purpose::Repair(piece.1)));
         let recorded = record.commit.iter().flat_map(|commit| &commit.pieces);
         let moves = pieces().zip(recorded).filter_map(|(piece, recorded)| {
@@ -114,14 +118,39 @@ impl<'a> Planner<'a> {
         (lacking.is_empty(), moves.collect())
     }
 
-    fn repair(&mut self, piece @ (name, _): (PieceName, Digest), purpose: Purpose) {
-        let (holders, late) =
-            (self.sources(piece, purpose), purpose.late().and_then(|late| self.member(late)));
+    fn repair(&mut self, piece: (PieceName, Digest), purpose: Purpose) {
+        let late = purpose.late().and_then(|late| self.member(late));
+        self.add_copies(piece, purpose, self.spread, late.as_slice());
+    }
+
+    /// Replaces the copies on nodes that are leaving.
+    fn hand_over(&mut self, piece: (PieceName, Digest)) {
+        let Some(lasting) = self.lasting.filter(|_| !self.will_last(self.holders.of(piece))) else { return };
+        let members = self.members;
+        let leaving = members.facts().map(|facts| &facts.member).filter(|it| members.is_leaving(it.life));
+        self.add_copies(piece, Purpose::Repair(piece.1), lasting, &Vec::from_iter(leaving));
+    }
+
+    fn will_last(&self, holders: &[&Member]) -> bool {
+        let staying = holders.iter().copied().filter(|holder| !self.members.is_leaving(holder.life));
+        self.lasting.is_none_or(|lasting| lasting.is_met_by(&Vec::from_iter(staying)))
+    }
+
+    /// Until `spread` is met without the nodes that are `unfit`.
+    fn add_copies(
+        &mut self,
+        piece @ (name, _): (PieceName, Digest),
+        purpose: Purpose,
+        spread: Spread,
+        unfit: &[&'a Member],
+    ) {
+        let holders = self.sources(piece, purpose);
         let coming = self.copies.of(name).iter().filter_map(|transfer| self.member(transfer.order.to));
         let mut expected = Vec::from_iter(holders.iter().copied().chain(coming));
-        while !self.spread.is_met_by(&expected)
+        expected.retain(|member| unfit.iter().all(|other| other.life != member.life));
+        while !spread.is_met_by(&expected)
             && let Some(&source) = holders.first()
-            && let Some(target) = self.choose(name, source, &expected, late.as_slice())
+            && let Some(target) = self.choose_for(spread, name, source, &expected, unfit)
             && let Some(from) = self.copies.source(self.now, self.members, &holders, target.life)
         {
             self.order(name, purpose, from, target);
@@ -137,8 +166,11 @@ impl<'a> Planner<'a> {
             let Some(piece) = self.record.committed_piece(block) else { break };
             if self.spread.is_exceeded_by(self.holders.of(piece)) && self.copies.of(piece.0).is_empty() {
                 let mut holders = self.holders.of(piece).to_vec();
-                holders.sort_by_key(|holder| (holder.life != host.life, natural_order(&holder.name)));
-                let needed = (0..holders.len()).find(|&count| self.spread.is_met_by(&holders[..count]));
+                holders.sort_by_key(|it| {
+                    (it.life != host.life, self.members.is_leaving(it.life), natural_order(&it.name))
+                });
+                let suffice = |holders| self.spread.is_met_by(holders) && self.will_last(holders);
+                let needed = (0..holders.len()).find(|&count| suffice(&holders[..count]));
                 let others = &holders[needed.unwrap_or(holders.len())..];
                 surplus.extend(others.iter().map(|holder| (piece.0, holder.life)));
             }
@@ -224,10 +256,21 @@ impl<'a> Planner<'a> {
         expected: &[&'a Member],
         unfit: &[&'a Member],
     ) -> Option<&'a Member> {
+        self.choose_for(self.spread, piece, source, expected, unfit)
+    }
+
+    fn choose_for(
+        &mut self,
+        spread: Spread,
+        piece: PieceName,
+        source: &'a Member,
+        expected: &[&'a Member],
+        unfit: &[&'a Member],
+    ) -> Option<&'a Member> {
         let commit = self.record.commit.as_ref();
         let partners = commit.map_or(&[][..], |commit| &commit.pieces[piece.block.0 as usize].holders);
-        let survey = || Targets::new(self.now, self.record, self.members, self.spread, self.copies);
-        let need = Need { piece, source, expected, unfit, partners };
+        let survey = || Targets::new(self.now, self.record, self.members, self.copies);
+        let need = Need { piece, spread, source, expected, unfit, partners };
         self.targets.get_or_insert_with(survey).choose(&need, self.copies)
     }
 

@@ -4,7 +4,6 @@ use super::Coordinator;
 use super::phase::Phase;
 use super::placement;
 use super::planner::{Draft, Planner};
-use super::targets::Spread;
 use crate::{AgentInstance, Block, Event, NodeName, PieceName, Saving, Stage, Step, Time};
 
 impl Coordinator {
@@ -14,8 +13,7 @@ impl Coordinator {
         }
         self.watch_latecomer(now);
         let drafts = self.drafts();
-        let spread = Spread::new(&self.settings, &self.members);
-        let mut planner = Planner::new(now, &self.record, &self.members, spread, &mut self.copies);
+        let mut planner = Planner::new(now, &self.record, &self.members, &self.settings, &mut self.copies);
         planner.drop_finished(&drafts);
         if self.phase.stage() == Stage::Fetch {
             planner.bring_pieces_to_hosts();

@@ -1,7 +1,7 @@
 //! Machines that have had SIGTERM. A batch system sends that to all of them, and a reboot to one.
 //!
 //! Either way a snapshot is taken at once. If most machines have had it, the job is suspended. Otherwise those that have
-//! give their ranks to spares, and leave.
+//! give their ranks to spares, [hand over](super::handover) the rest, and leave.
 
 use super::Coordinator;
 use super::phase::Phase;
@@ -46,21 +46,13 @@ impl Coordinator {
         }
     }
 
-    /// They stay while a restore may need their copies, unless the restore is waiting for more machines.
-    pub(super) fn released(&self, now: Time) -> Vec<AgentInstance> {
-        let is_settled = matches!(self.phase, Phase::Running) || self.phase.refusal().is_some();
-        let is_free =
-            |life: &AgentInstance| is_settled && self.members.is_left_out(*life) && !self.is_working(*life);
-        self.lone_shutdowns(now).map(|(life, _)| life).filter(is_free).collect()
-    }
-
-    fn lone_shutdowns(&self, now: Time) -> impl Iterator<Item = (AgentInstance, Time)> {
+    pub(super) fn lone_shutdowns(&self, now: Time) -> impl Iterator<Item = (AgentInstance, Time)> {
         let is_alone = !self.shutdowns.is_empty() && !self.is_suspension_wished();
         let all = self.shutdowns.iter().map(|(&life, &since)| (life, since));
         all.filter(move |(_, since)| is_alone && now - *since > SPREAD + self.settings.timeouts.slack())
     }
 
-    fn is_working(&self, life: AgentInstance) -> bool {
+    pub(super) fn is_working(&self, life: AgentInstance) -> bool {
         !self.record.halted && self.record.hosts.iter().any(|host| host.life == life)
     }
 }

@@ -20,19 +20,28 @@ pub(super) struct Spread {
 
 impl Spread {
     pub(super) fn new(settings: &Settings, members: &Members) -> Self {
-        let nodes = settings.replicas as usize;
-        if members.facts().any(|it| it.member.is_domain_inferred) {
+        Self::among(settings.replicas as usize, &Vec::from_iter(members.facts().map(|it| &it.member)))
+    }
+
+    /// What the nodes that stay must hold by themselves, as far as there are enough of them. `None` if all stay.
+    pub(super) fn without_leaving(settings: &Settings, members: &Members) -> Option<Self> {
+        members.is_any_leaving().then(|| {
+            let staying = members.facts().map(|it| &it.member).filter(|it| !members.is_leaving(it.life));
+            let staying = Vec::from_iter(staying);
+            Self::among(staying.len().min(settings.replicas as usize), &staying)
+        })
+    }
+
+    fn among(nodes: usize, members: &[&Member]) -> Self {
+        if members.iter().any(|it| it.is_domain_inferred) {
             let mut sizes = BTreeMap::<&str, usize>::new();
-            members.facts().for_each(|it| *sizes.entry(&it.member.domain).or_default() += 1);
+            members.iter().for_each(|it| *sizes.entry(&it.domain).or_default() += 1);
             let all: usize = sizes.values().sum();
             let room: usize = sizes.values().map(|size| all.min(size * PIECES_PER_NODE_MAX)).sum();
             return Self { nodes, domains: nodes.min(room / all) };
         }
         let mut seen = BTreeSet::new();
-        Self {
-            nodes,
-            domains: members.facts().filter(|it| seen.insert(&it.member.domain)).take(nodes).count(),
-        }
+        Self { nodes, domains: members.iter().filter(|it| seen.insert(&it.domain)).take(nodes).count() }
     }
 
     pub(super) fn is_met_by(self, holders: &[&Member]) -> bool {
@@ -52,6 +61,7 @@ impl Spread {
 /// A piece that needs another copy.
 pub(super) struct Need<'a, 'm> {
     pub(super) piece: PieceName,
+    pub(super) spread: Spread,
     pub(super) source: &'m Member,
     /// Those that hold it or soon will.
     pub(super) expected: &'a [&'m Member],
@@ -64,7 +74,6 @@ pub(super) struct Need<'a, 'm> {
 pub(super) struct Targets<'m> {
     now: Time,
     members: &'m Members,
-    spread: Spread,
     /// All nodes in an order that stays put, so that partners stay the same and copysets few.
     ring: Vec<&'m Member>,
     /// How many pieces of other nodes' blocks each node holds or has been given, by snapshot.
@@ -72,13 +81,7 @@ pub(super) struct Targets<'m> {
 }
 
 impl<'m> Targets<'m> {
-    pub(super) fn new(
-        now: Time,
-        record: &Record,
-        members: &'m Members,
-        spread: Spread,
-        copies: &Copies,
-    ) -> Self {
+    pub(super) fn new(now: Time, record: &Record, members: &'m Members, copies: &Copies) -> Self {
         let mut ring: Vec<_> = members.facts().map(|facts| &facts.member).collect();
         ring.sort_by_key(|member| natural_order(&member.name));
         let held = members
@@ -91,20 +94,20 @@ impl<'m> Targets<'m> {
                 *burdens.entry((piece.snapshot, life)).or_default() += 1;
             }
         }
-        Self { now, members, spread, ring, burdens }
+        Self { now, members, ring, burdens }
     }
 
     /// A partner by choice, and otherwise the first node from the far side of the ring on that gives no trouble, is
     /// no holder's neighbour, and does not have its share yet.
     pub(super) fn choose(&self, need: &Need<'_, 'm>, copies: &Copies) -> Option<&'m Member> {
-        let Need { piece, source, expected, unfit, partners } = *need;
-        let wants_domain = self.spread.wants_another_domain(expected);
+        let Need { piece, spread, source, expected, unfit, partners } = *need;
+        let wants_domain = spread.wants_another_domain(expected);
         let is_possible = |target: &&Member| {
             expected.iter().chain(unfit).all(|other| other.life != target.life)
                 && !(wants_domain && expected.iter().any(|other| other.domain == target.domain))
                 && copies.may_try(self.now, source.life, target.life)
         };
-        let (length, copies_wanted) = (self.ring.len(), self.spread.nodes);
+        let (length, copies_wanted) = (self.ring.len(), spread.nodes);
         let holders = Vec::from_iter(expected.iter().filter_map(|it| self.place_of(&it.name)));
         let is_neighbour = |target: &Member| {
             let distance = |place: usize| {
@@ -117,7 +120,7 @@ impl<'m> Targets<'m> {
         };
         let drawbacks = |target: &Member| {
             let burden = self.burdens.get(&(piece.snapshot, target.life)).copied().unwrap_or(0);
-            let shares = burden / (self.spread.nodes - 1);
+            let shares = burden / (spread.nodes - 1).max(1);
             (
                 copies.failed_at(source.life, target.life),
                 self.members.is_avoided(self.now, target.life) || self.members.is_impaired(target.life),

@@ -291,7 +291,8 @@ impl Node {
     /// A node stays until those who depend on it have heard of the ending, or have had their chance.
     fn leave_when_done(&mut self, now: Time) {
         let orders = self.desired_state.as_ref().map(|desired_state| &desired_state.orders);
-        if orders.is_some_and(|orders| orders.ending.is_none() && orders.released.contains(&self.me().life)) {
+        let leaving = orders.filter(|it| it.ending.is_none()).and_then(|it| it.leaving(self.me().life));
+        if leaving.is_some_and(|it| it.is_shut_down && it.has_handed_over) {
             let reason =
                 format!("{} has had SIGTERM, and has left the job to the other machines", self.me().name);
             return self.exit(Ending::TooFewMachines(reason));

@@ -1,7 +1,7 @@
 //! What an etcd supervisor sees at one moment, and the patience with which it acts on what it makes of that.
 
 use super::membership::{Membership, Seat, SeatId};
-use super::peer_state::{Health, PeerState};
+use super::peer_state::{Health, PeerState, Tenure};
 use std::time::{Duration, Instant};
 
 /// From this many nodes up, two members are too likely to fail within seconds of each other.
@@ -59,6 +59,14 @@ impl<'a> ClusterView<'a> {
 
     pub(super) fn health(&self, seat: &Seat) -> Option<Health> {
         self.holder(seat.id).map(|peer_state| peer_state.health)
+    }
+
+    pub(super) fn tenure(&self, seat: &Seat) -> Tenure {
+        self.holder(seat.id).map_or(Tenure::Staying, |peer_state| peer_state.tenure)
+    }
+
+    pub(super) fn staying_voters(&self, membership: &Membership) -> Vec<Seat> {
+        membership.voters.iter().filter(|seat| self.tenure(seat) == Tenure::Staying).cloned().collect()
     }
 
     pub(super) fn is_serving(&self, seat: &Seat) -> bool {

@@ -17,6 +17,7 @@ fn judge(peer_states: &[PeerState]) {
     if let Some(membership) = cluster_view.open_membership() {
         let _ = (
             reconfiguration::removal(&cluster_view, membership),
+            reconfiguration::retirement(&cluster_view, membership),
             reconfiguration::growth(&cluster_view, membership),
         );
         let _ =

@@ -153,13 +153,18 @@ async fn lead(
     if new == membership {
         let change = shared.judge(|cluster_view| {
             let removal = reconfiguration::removal(cluster_view, &membership);
-            let verdict = removal.or_else(|| reconfiguration::spreading(cluster_view, &membership));
+            let verdict = removal
+                .or_else(|| reconfiguration::retirement(cluster_view, &membership))
+                .or_else(|| reconfiguration::spreading(cluster_view, &membership));
             patience
                 .ripen(verdict, Instant::now())
                 .or_else(|| reconfiguration::growth(cluster_view, &membership))
         });
         let Some(change) = change else { return Ok(()) };
         new = apply(client, &change, &membership, &members).await?;
+        if matches!(change, Change::Lead(_)) {
+            return Ok(());
+        }
     }
     // Only the next write tells the members' disks that the change was committed. Without it, a power cut
     // could leave etcd with the old members and the etcd supervisors with the new.
@@ -183,6 +188,7 @@ async fn apply(
     Ok(match change {
         Change::Remove(seat) => as_listed(old, client.member_remove(id(seat)).await?.members(), None),
         Change::Promote(seat) => as_listed(old, client.member_promote(id(seat)).await?.members(), None),
+        Change::Lead(seat) => client.move_leader(id(seat)).await.map(|_| old.clone())?,
         Change::Admit(seat) => {
             let as_learner = MemberAddOptions::new().with_is_learner();
             as_listed(

@@ -29,6 +29,7 @@ mod rival;
 mod roll_call;
 
 pub use giving_up::{Outlook, give_up_ledger};
+pub use peer_state::Tenure;
 pub use process::{find_bundled_etcd, find_etcd};
 pub use release::{Release, UnusableEtcd};
 pub use rival::Rival;
@@ -208,6 +209,29 @@ impl EtcdSupervisor {
                 .map(|seat| seat.node.clone())
                 .collect()
         })
+    }
+
+    /// A node that does not stay hands its vote to one that does. A shutdown cannot be taken back.
+    pub fn set_tenure(&self, tenure: Tenure) {
+        if self.shared.knowledge.lock().unwrap().own.tenure != tenure {
+            self.shared.learn(|known| {
+                if known.own.tenure != Tenure::ShuttingDown {
+                    known.own.tenure = tenure;
+                }
+            });
+        }
+    }
+
+    /// Whether this node has a member that the ledger is not yet ready to lose.
+    pub fn has_vote(&self) -> bool {
+        let knowledge = self.shared.knowledge.lock().unwrap();
+        let can_go = || {
+            let cluster_view = knowledge.cluster_view(Instant::now());
+            cluster_view
+                .open_membership()
+                .is_some_and(|it| reconfiguration::outlasts_leavers(&cluster_view, it))
+        };
+        knowledge.own.is_member() && !(knowledge.own.tenure == Tenure::Drained && can_go())
     }
 
     /// This node knows how the job has ended. From now on it recruits nobody: a blank node may already belong

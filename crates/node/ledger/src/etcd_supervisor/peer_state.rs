@@ -23,10 +23,22 @@ pub(super) struct PeerState {
     pub backs: Option<String>,
     /// Its node knows how the job ended, and has no more need of the ledger.
     pub is_leaving: bool,
+    pub tenure: Tenure,
     /// Its node could found a ledger on the archive, which nobody has written to since its command was started, or for a while.
     pub can_start_anew: bool,
     /// The last ledger that it has given up for that.
     pub gave_up: Option<u64>,
+}
+
+/// Whether a node is there to stay while the job goes on, from the best voter to the worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Tenure {
+    #[default]
+    Staying,
+    /// It may be switched off at any time. It keeps a vote only if nobody can take that, and the others are a majority.
+    Drained,
+    /// It gives up its vote in any case.
+    ShuttingDown,
 }
 
 /// From worst to best.

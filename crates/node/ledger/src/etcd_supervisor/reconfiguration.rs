@@ -5,7 +5,7 @@
 
 use super::cluster_view::{ClusterView, Verdict};
 use super::membership::{Membership, Seat};
-use super::peer_state::{Health, PeerState};
+use super::peer_state::{Health, PeerState, Tenure};
 use std::time::Duration;
 
 /// On top of the silence that it takes to drop out of the scene.
@@ -16,11 +16,18 @@ const NEVER_CATCHING_UP: Duration = Duration::from_secs(30);
 /// A rack comes back machine by machine, and may go again.
 const BACK_FOR_GOOD: Duration = Duration::from_secs(5);
 
+/// How long the members canvass before a vote is given up with nobody to take it.
+const NO_OFFER: Duration = Duration::from_secs(2);
+/// What one disk alone holds is not saved.
+const VOTERS_MIN: usize = 2;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Change {
     Remove(Seat),
     Admit(Seat),
     Promote(Seat),
+    /// Makes that voter etcd's leader.
+    Lead(Seat),
 }
 
 pub(super) fn removal(cluster_view: &ClusterView, membership: &Membership) -> Verdict<Change> {
@@ -45,7 +52,7 @@ pub(super) fn removal(cluster_view: &ClusterView, membership: &Membership) -> Ve
 fn can_spare(cluster_view: &ClusterView, membership: &Membership, seat: &Seat, enough: Health) -> bool {
     let rest: Vec<&Seat> = membership.voters.iter().filter(|voter| voter.id != seat.id).collect();
     let fit = rest.iter().filter(|voter| cluster_view.health(voter) >= Some(enough)).count();
-    !membership.has_voter(seat.id) || (rest.len() >= 2 && fit > rest.len() / 2)
+    !membership.has_voter(seat.id) || (rest.len() >= VOTERS_MIN && fit > rest.len() / 2)
 }
 
 pub(super) fn growth(cluster_view: &ClusterView, membership: &Membership) -> Option<Change> {
@@ -58,13 +65,51 @@ pub(super) fn growth(cluster_view: &ClusterView, membership: &Membership) -> Opt
     if !membership.seats().all(is_ready) {
         return None;
     }
+    let wanted = cluster_view.group.voters_wanted;
     match &membership.learner {
         Some(learner) => Some(Change::Promote(learner.clone())),
-        None if membership.voters.len() < cluster_view.group.voters_wanted => {
+        None if membership.voters.len() <= wanted
+            && cluster_view.staying_voters(membership).len() < wanted =>
+        {
             best_offer(cluster_view, membership).cloned().map(Change::Admit)
         }
         None => None,
     }
+}
+
+/// Takes the votes from nodes that do not stay, one at a time. Each is replaced before it goes, if anybody offers a seat.
+pub(super) fn retirement(cluster_view: &ClusterView, membership: &Membership) -> Verdict<Change> {
+    let (voters, staying) = (&membership.voters, cluster_view.staying_voters(membership));
+    if let Some(learner) = &membership.learner {
+        let is_of_use = cluster_view.tenure(learner) == Tenure::Staying || voters.len() < VOTERS_MIN;
+        return (!is_of_use).then(|| (Change::Remove(learner.clone()), Duration::ZERO));
+    }
+    let is_own = |seat: &Seat| Some(seat.id) == cluster_view.own.seat_id();
+    let next = voters.iter().max_by_key(|seat| (cluster_view.tenure(seat), !is_own(seat)))?;
+    let tenure = Some(cluster_view.tenure(next)).filter(|it| *it != Tenure::Staying)?;
+    let is_one_too_many = voters.len() > cluster_view.group.voters_wanted;
+    if !is_one_too_many && best_offer(cluster_view, membership).is_some() {
+        return None;
+    }
+    let must_go =
+        tenure == Tenure::ShuttingDown || is_one_too_many || !outlasts_leavers(cluster_view, membership);
+    if !(must_go && can_spare(cluster_view, membership, next, Health::Serving)) {
+        return None;
+    }
+    // A leader that removed itself would leave the others an election to wait for.
+    let others = voters.iter().filter(|seat| !is_own(seat));
+    let change = match is_own(next) {
+        true => Change::Lead(staying.iter().chain(others).find(|it| cluster_view.is_serving(it))?.clone()),
+        false => Change::Remove(next.clone()),
+    };
+    Some((change, if is_one_too_many { Duration::ZERO } else { NO_OFFER }))
+}
+
+/// Whether the ledger would keep every write, and could go on, if all the nodes that do not stay went at once.
+pub(super) fn outlasts_leavers(cluster_view: &ClusterView, membership: &Membership) -> bool {
+    let staying = cluster_view.staying_voters(membership);
+    let present = staying.iter().filter(|seat| cluster_view.health(seat) >= Some(Health::Running)).count();
+    present >= membership.majority() || (present == 1 && membership.seats().count() == VOTERS_MIN)
 }
 
 /// Moves one member from a crowded failure domain to an emptier one, while all are well. The new one comes before the
@@ -72,9 +117,9 @@ pub(super) fn growth(cluster_view: &ClusterView, membership: &Membership) -> Opt
 pub(super) fn spreading(cluster_view: &ClusterView, membership: &Membership) -> Verdict<Change> {
     let voters = &membership.voters;
     let is_well = |seat: &Seat| {
-        cluster_view
-            .holder(seat.id)
-            .is_some_and(|it| it.health == Health::Serving && it.has_recorded(membership))
+        cluster_view.holder(seat.id).is_some_and(|it| {
+            it.health == Health::Serving && it.has_recorded(membership) && it.tenure == Tenure::Staying
+        })
     };
     if membership.learner.is_some() || !voters.iter().all(is_well) {
         return None;
@@ -91,8 +136,13 @@ pub(super) fn spreading(cluster_view: &ClusterView, membership: &Membership) -> 
 }
 
 fn best_offer<'a>(cluster_view: &ClusterView<'a>, membership: &Membership) -> Option<&'a Seat> {
-    let informed = cluster_view.everyone().filter(|peer_state| peer_state.has_recorded(membership));
-    most_apart(&membership.voters, informed.flat_map(|peer_state| &peer_state.seat))
+    let best = |worst: Tenure| {
+        let informed = cluster_view.everyone().filter(|it| it.has_recorded(membership) && it.tenure <= worst);
+        let seats = informed.flat_map(|it| &it.seat).filter(|seat| !membership.has(seat.id));
+        most_apart(&cluster_view.staying_voters(membership), seats)
+    };
+    best(Tenure::Staying)
+        .or_else(|| best(Tenure::ShuttingDown).filter(|_| membership.voters.len() < VOTERS_MIN))
 }
 
 fn neighbours(taken: &[Seat], seat: &Seat) -> usize {
@@ -134,6 +184,38 @@ mod tests {
         assert_eq!(next(&[12, 11, 21], &[22], 0), None, "two racks can do no better");
         assert_eq!(next(&[12, 11, 21], &[31], 21), None);
         assert_eq!(next(&[12, 11, 21, 31], &[], 31), None);
+    }
+
+    /// The changes that follow in a group of four, in which node 1 leads and nodes 1 to 3 vote.
+    fn changes_with(tenures: &[Tenure]) -> Vec<Change> {
+        let (mut now, mut leader, mut changes) = (membership(&[1, 2, 3]), 1, Vec::new());
+        loop {
+            let state = |(n, &tenure)| PeerState { tenure, ..member(n, &now) };
+            let mut all = Vec::from_iter((1..).zip(tenures).map(state));
+            all.swap(0, leader - 1);
+            let view = cluster_view(4, 0, &all);
+            let next = retirement(&view, &now).or_else(|| spreading(&view, &now)).map(|(change, _)| change);
+            let Some(change) = next.or_else(|| growth(&view, &now)) else { return changes };
+            match change.clone() {
+                Change::Remove(seat) => now.voters.retain(|it| *it != seat),
+                Change::Admit(seat) => now.learner = Some(seat),
+                Change::Promote(_) => now.voters.extend(now.learner.take()),
+                Change::Lead(seat) => leader = seat.id.0 as usize,
+            }
+            changes.push(change);
+            assert!(changes.len() < 20, "{changes:?}");
+        }
+    }
+
+    #[test]
+    fn nodes_that_do_not_stay_are_replaced_before_they_lose_their_votes() {
+        use {Change::*, Tenure::*};
+        let [one, two, three, four] = [1, 2, 3, 4].map(seat);
+        let replaced = [Admit(four.clone()), Promote(four), Remove(two.clone()), Lead(three), Remove(one)];
+        assert_eq!(changes_with(&[ShuttingDown, ShuttingDown, Staying, Staying]), replaced);
+        assert_eq!(changes_with(&[Drained, Drained, Staying, Staying]), replaced[..3]);
+        assert_eq!(changes_with(&[Staying, ShuttingDown, Staying, ShuttingDown]), [Remove(two)]);
+        assert_eq!(changes_with(&[Staying, Drained, Staying]), []);
     }
 
     #[test]

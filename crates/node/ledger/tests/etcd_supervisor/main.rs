@@ -4,7 +4,7 @@
 mod group;
 mod one_disk;
 
-use cutline_ledger::{Entry, Swap};
+use cutline_ledger::{Entry, Swap, Tenure};
 use cutline_net::Key;
 use etcd_client::{Txn, TxnOp};
 use group::Group;
@@ -35,6 +35,21 @@ async fn a_large_group_survives_two_members_at_once() {
     group.destroy(voters[1]).await;
     group.advance().await;
     group.voters(5).await;
+}
+
+#[tokio::test]
+async fn all_three_members_hand_their_votes_over_before_they_are_shut_down() {
+    let mut group = Group::founded(6, 0).await;
+    let leaving = group.voters(3).await;
+    leaving.iter().for_each(|&node| group.etcd_supervisor(node).set_tenure(Tenure::ShuttingDown));
+    group
+        .until("they have no votes", |it| leaving.iter().all(|&node| !it.etcd_supervisor(node).has_vote()))
+        .await;
+    for node in leaving {
+        group.destroy(node).await;
+    }
+    group.advance().await;
+    group.voters(3).await;
 }
 
 #[tokio::test]

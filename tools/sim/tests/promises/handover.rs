@@ -1,0 +1,83 @@
+//! A machine that is shut down or drained is let go only once those that stay have its copies and its vote.
+
+use cutline_protocol::{Block, Interval, Then};
+use cutline_sim::{Group, Machine, Setup, secs};
+
+/// With the two machines that hold block 1, neither of which coordinates.
+fn job_and_partners(spares: u32) -> (Group, Vec<Machine>) {
+    let group =
+        Setup { interval: Interval::Every(secs(200)), ..Setup::of(6, spares) }.running_under(Machine(0));
+    let partners = group.holders(Block(1));
+    assert!(partners.len() == 2 && !partners.contains(&Machine(0)));
+    (group, partners)
+}
+
+fn has_left(group: &Group, machine: &Machine) -> bool {
+    group.ending_on(*machine).is_some()
+}
+
+fn replace_and_finish(mut group: Group, gone: &[Machine]) {
+    for &machine in gone {
+        group.destroy(machine);
+        group.start(machine);
+    }
+    let saved = group.committed();
+    assert_eq!(group.next_restore(), Some(saved));
+    group.finish();
+}
+
+#[test]
+fn partners_that_are_shut_down_leave_two_copies_of_every_piece_behind() {
+    for spares in [0, 1] {
+        let (mut group, partners) = job_and_partners(spares);
+        partners.iter().for_each(|&machine| group.user_request(machine, Then::ShutDown));
+        group.until(|group| partners.iter().all(|it| has_left(group, it)));
+        for block in (0..6).map(Block) {
+            assert!(group.holders(block).iter().filter(|it| !partners.contains(it)).count() >= 2);
+        }
+        replace_and_finish(group, &partners);
+    }
+}
+
+#[test]
+fn the_last_copy_stays_until_another_machine_has_room_and_that_is_said() {
+    let (mut group, partners) = job_and_partners(0);
+    let others = Vec::from_iter(group.machines().filter(|it| !partners.contains(it)));
+    partners.iter().for_each(|&machine| group.user_request(machine, Then::ShutDown));
+    group.next_commit();
+    others.iter().for_each(|&machine| group.set_disk_full(machine, true));
+    group.next_warning("no machine that stays has taken");
+    group.pass(secs(60));
+    assert!(!partners.iter().any(|it| has_left(&group, it)));
+    group.set_disk_full(others[0], false);
+    group.until(|group| partners.iter().all(|it| has_left(group, it)));
+    others.iter().for_each(|&machine| group.set_disk_full(machine, false));
+    replace_and_finish(group, &partners);
+}
+
+#[test]
+fn a_voter_stays_until_it_has_no_vote_or_its_time_is_up() {
+    let (mut group, partners) = job_and_partners(2);
+    for &machine in &partners {
+        group.set_vote(machine, true);
+        group.user_request(machine, Then::ShutDown);
+    }
+    group.pass(secs(40));
+    assert!(!partners.iter().any(|it| has_left(&group, it)));
+    group.set_vote(partners[0], false);
+    group.pass(secs(2));
+    assert!(has_left(&group, &partners[0]) && !has_left(&group, &partners[1]));
+    group.next_warning(&format!("{} could not hand over its vote", partners[1]));
+    group.until(|group| has_left(group, &partners[1]));
+    group.finish();
+}
+
+#[test]
+fn a_drained_machine_takes_no_copy_along_that_the_commit_needs() {
+    let (mut group, partners) = job_and_partners(1);
+    group.user_request(partners[0], Then::Drain(partners[0].to_string()));
+    group.until(|group| group.orders().is_some_and(|it| it.leaving.iter().any(|it| it.has_handed_over)));
+    group.destroy(partners[0]);
+    assert!((0..6).all(|block| group.holders(Block(block)).len() >= 2));
+    group.finish();
+}
