@@ -74,6 +74,8 @@ pub struct Orders {
     pub drained: Vec<AgentInstance>,
     /// All nodes that a drain would not move ranks to: those, and the ones that are left out or have failed lately.
     pub avoided: Vec<AgentInstance>,
+    /// Hosts that were to be drained, for as long as no idle node could take their ranks.
+    pub immovable: Vec<AgentInstance>,
     /// Nodes that are being shut down alone, and drained ones that run no ranks.
     pub leaving: Vec<Leaving>,
     /// Hosts whose disks are too slow for their pieces. They hand them to peers, as when a disk is full.
@@ -215,6 +217,13 @@ impl DesiredState {
         self.roster.iter().any(|member| !taken.contains(&member.life))
     }
 
+    /// Whether this node has ranks, and nothing is known to keep them from moving.
+    pub fn can_drain(&self, node: &str) -> bool {
+        let is_movable =
+            |host: &crate::Host| host.name == node && !self.orders.immovable.contains(&host.life);
+        self.record.hosts.iter().any(is_movable) && self.has_spare()
+    }
+
     /// Whether something is left to do for this request, and can be done.
     pub fn is_pending(&self, user_request: &UserRequest) -> bool {
         let lacks_commit = self.record.restore_point() <= user_request.after;
@@ -225,7 +234,7 @@ impl DesiredState {
                 .contains(&user_request.after),
             Then::Prune => lacks_commit || self.record.has_older(),
             // A drain that cannot be done now must not surprise anybody when a node is added.
-            Then::Drain(name) => self.record.hosts.iter().any(|host| host.name == *name) && self.has_spare(),
+            Then::Drain(name) => self.can_drain(name),
         }
     }
 

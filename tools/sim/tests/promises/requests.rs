@@ -1,7 +1,7 @@
 //! A command's request is granted or visibly void, whatever else is asked for or lost meanwhile.
 
-use cutline_protocol::{Interval, Step, Then};
-use cutline_sim::{Group, Setup, secs};
+use cutline_protocol::{Event, Interval, Step, Then};
+use cutline_sim::{Group, Machine, Part, Setup, secs};
 
 fn job_without_snapshots() -> Group {
     let mut group = Setup { interval: Interval::Off, ..Setup::of(3, 1) }.start();
@@ -44,4 +44,32 @@ fn a_node_that_a_drain_would_not_use_is_not_shown_as_a_spare() {
     group.pass(secs(1));
     assert_eq!(group.spare(), failing);
     assert!(!group.desired_state_on(group.worker()).unwrap().has_spare());
+}
+
+#[test]
+fn a_drain_moves_the_ranks_to_a_slow_spare_once() {
+    let mut group = Setup::of(3, 1).running_under(Machine(0));
+    let (worker, spare) = (group.worker(), group.spare());
+    group.slow_down(spare, Part::Link, 100);
+    group.next(|event| matches!(event, Event::NodeSlow { .. }).then_some(()));
+    group.user_request(worker, Then::Drain(worker.to_string()));
+    group.next_restore();
+    group.next_commit();
+    assert!(group.hosts().contains(&spare) && group.rollbacks() == 1);
+}
+
+#[test]
+fn a_drain_is_void_while_no_idle_node_could_run_the_ranks() {
+    let mut group = Setup::of(3, 0).running();
+    let worker = group.worker();
+    group.add_older_machine();
+    group.next_warning("could not take over");
+    group.pass(secs(1));
+    group.user_request(worker, Then::Drain(worker.to_string()));
+    let can_drain = |group: &Group| group.desired_state_on(worker).unwrap().can_drain(&worker.to_string());
+    group.until(|group| !can_drain(group));
+    group.add_machine();
+    group.until(can_drain);
+    group.pass(secs(20));
+    assert_eq!(group.rollbacks(), 0);
 }

@@ -80,6 +80,7 @@ impl Coordinator {
             waited_to_stop: Default::default(),
             shutdowns: Default::default(),
             handovers: Default::default(),
+            immovable: Default::default(),
             hindrance_named_until: now,
             ending: None,
             events,

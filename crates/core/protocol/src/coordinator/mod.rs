@@ -97,6 +97,8 @@ pub(crate) struct Coordinator {
     /// The nodes that are being shut down, and since when.
     shutdowns: std::collections::BTreeMap<AgentInstance, Time>,
     handovers: handover::Handovers,
+    /// See [`Orders::immovable`].
+    immovable: BTreeSet<AgentInstance>,
     /// Until then, no more is said of hosts that cannot reach each other.
     hindrance_named_until: Time,
     ending: Option<Ending>,
@@ -215,6 +217,7 @@ impl Coordinator {
             archive: self.archivist.order.clone(),
             drained: self.members.drained().collect(),
             avoided: self.members.lives().filter(|&life| self.members.is_avoided(now, life)).collect(),
+            immovable: self.immovable.iter().copied().collect(),
             leaving: self.leaving(),
             relaying: self.relaying_hosts(),
             witnesses: self.hangs.witnesses.clone(),

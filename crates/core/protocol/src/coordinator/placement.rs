@@ -47,9 +47,34 @@ pub(super) fn plan(
     members: &Members,
     absent: Option<AgentInstance>,
 ) -> Result<Vec<Host>, Shortage> {
+    plan_avoiding(settings, record, members, absent, |life| members.is_avoided(now, life))
+}
+
+/// Whether a restore that avoids `host` would give all its blocks to spares. Otherwise stopping its ranks cures nothing.
+pub(super) fn has_spare_for(
+    now: Time,
+    settings: &Settings,
+    record: &Record,
+    members: &Members,
+    host: AgentInstance,
+) -> bool {
+    let avoids = |life| life == host || members.is_avoided(now, life);
+    plan_avoiding(settings, record, members, None, avoids).is_ok_and(|heirs| {
+        let mut moved = record.hosts.iter().zip(heirs).filter(|(old, _)| old.life == host);
+        moved.all(|(_, heir)| !avoids(heir.life) && !members.hangs(heir.life))
+    })
+}
+
+fn plan_avoiding(
+    settings: &Settings,
+    record: &Record,
+    members: &Members,
+    absent: Option<AgentInstance>,
+    avoids: impl Fn(AgentInstance) -> bool,
+) -> Result<Vec<Host>, Shortage> {
     let piece = |block: Block| record.commit.as_ref().map(|commit| &commit.pieces[block.0 as usize]);
     let suits = |member: &Member, block| piece(block).is_none_or(|piece| member.features.cover(&piece.needs));
-    let is_avoided = |member: &Member| members.is_avoided(now, member.life);
+    let is_avoided = |member: &Member| avoids(member.life);
     let holders = members.holders();
 
     let present = members
@@ -112,7 +137,7 @@ pub(super) fn plan(
                 free.values()
                     .copied()
                     .filter(|it| suits(it, block))
-                    .min_by_key(|it| (members.hangs(it.life), members.is_impaired(it.life)))
+                    .min_by_key(|it| (members.hangs(it.life), is_avoided(it), members.is_impaired(it.life)))
             });
         let packed = || pack(&record.commit.as_ref().filter(|_| settings.pack)?.pieces, &hosts, block);
         let Some(host) = spare.or_else(packed) else {

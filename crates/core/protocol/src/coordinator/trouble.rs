@@ -1,7 +1,7 @@
 //! Notices when an incarnation cannot go on, and decides between a restore and the end of the job.
 
-use super::Coordinator;
 use super::phase::Phase;
+use super::{Coordinator, placement};
 use crate::{AgentInstance, Ending, Host, Rank, RunFailure, Stage, Stamp, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,7 +29,7 @@ impl Coordinator {
             self.handle_run_failure(now, &host, run_failure);
             return true;
         } else if let Some((life, reason)) = self.find_hindrance(now) {
-            if self.has_idle_node(now) {
+            if self.has_spare_for(now, life) {
                 self.members.avoid(life, now + AVOIDANCE);
                 self.warn(format!("{reason}; moving its ranks"));
                 self.fence(now, reason);
@@ -74,6 +74,12 @@ impl Coordinator {
         Some((worst.life, format!("{} and some of its peers cannot reach each other", worst.name)))
     }
 
+    /// Ask this before ranks are stopped for the sake of moving them.
+    pub(super) fn has_spare_for(&self, now: Time, host: AgentInstance) -> bool {
+        self.has_idle_node(now)
+            && placement::has_spare_for(now, &self.settings, &self.record, &self.members, host)
+    }
+
     pub(super) fn has_idle_node(&self, now: Time) -> bool {
         let hosts = BTreeSet::from_iter(self.record.hosts.iter().map(|host| host.life));
         self.members.lives().any(|life| !hosts.contains(&life) && !self.members.is_avoided(now, life))
@@ -114,7 +120,7 @@ impl Coordinator {
     fn handle_transient_error(&mut self, now: Time, host: &Host, reason: String) {
         let has_failed_before =
             self.members.note_failure(now, host.life).is_some_and(|at| now - at < AVOIDANCE);
-        let upshot = if has_failed_before && self.has_idle_node(now) {
+        let upshot = if has_failed_before && self.has_spare_for(now, host.life) {
             self.members.avoid(host.life, now + AVOIDANCE);
             format!("{} has failed before, so its ranks are moved", host.name)
         } else {
@@ -212,7 +218,7 @@ impl Coordinator {
 
     /// Only another machine can show whether a fault that has come so many `times` is the program's.
     fn try_again(&mut self, now: Time, host: &Host, reason: String, times: u32) {
-        if times > 1 && self.has_idle_node(now) {
+        if times > 1 && self.has_spare_for(now, host.life) {
             self.members.avoid(host.life, now + AVOIDANCE);
             self.warn(format!("{reason}; the ranks of {} are tried on another machine", host.name));
         } else {

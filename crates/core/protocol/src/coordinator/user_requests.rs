@@ -65,6 +65,9 @@ impl Coordinator {
 
     /// Does what was to follow a commit, once that is there.
     pub(super) fn grant_user_requests(&mut self, now: Time) {
+        let immovable = self.immovable.iter().copied();
+        self.immovable =
+            immovable.filter(|&it| self.is_working(it) && !self.has_spare_for(now, it)).collect();
         let ripe =
             self.user_requests().filter(|user_request| user_request.after < self.record.restore_point());
         for then in Vec::from_iter(ripe.map(|user_request| user_request.then.clone())) {
@@ -83,10 +86,12 @@ impl Coordinator {
                 Then::Suspend | Then::ShutDown => return self.suspend_once_archived(now),
                 Then::Drain(name) => {
                     let host = self.record.hosts.iter().find(|host| host.name == name);
-                    if let Some(life) = host.map(|host| host.life).filter(|_| self.has_idle_node(now)) {
+                    let Some(life) = host.map(|host| host.life) else { continue };
+                    if self.has_spare_for(now, life) {
                         self.members.drain(life);
                         return self.fence(now, format!("{name} is being drained"));
                     }
+                    self.immovable.insert(life);
                 }
             }
         }
