@@ -199,3 +199,35 @@ fn a_spare_with_an_older_processor_is_reported_at_once_and_never_used() {
     assert!(!group.hosts().contains(&older));
     group.finish();
 }
+
+/// Machine 1 dies, and machine 4 reaches only the coordinator, which has no copy of block 1 and no room for one.
+fn job_with_a_spare_that_cannot_fetch(spares: u32) -> cutline_sim::Group {
+    let mut group =
+        Setup { interval: Interval::Every(secs(200)), ..Setup::of(4, 0) }.running_under(Machine(0));
+    assert!(!group.holders(Block(1)).contains(&Machine(0)));
+    (0..spares).for_each(|_| _ = group.add_machine());
+    group.pass(secs(2));
+    for other in group.machines().filter(|it| ![0, 4].contains(&it.0)) {
+        group.block(other, Machine(4));
+    }
+    group.set_disk_full(Machine(0), true);
+    group.destroy(Machine(1));
+    group
+}
+
+#[test]
+fn a_spare_that_cannot_fetch_its_piece_is_named_and_another_is_used() {
+    let mut group = job_with_a_spare_that_cannot_fetch(2);
+    group.next_warning("n4 cannot fetch");
+    group.next_restore();
+    assert_eq!(group.hosts()[1], Machine(5));
+}
+
+#[test]
+fn with_no_other_spare_it_is_named_and_tries_on() {
+    let mut group = job_with_a_spare_that_cannot_fetch(1);
+    group.next_warning("n4 cannot fetch");
+    group.heal();
+    group.next_restore();
+    assert_eq!(group.rollbacks(), 1);
+}

@@ -27,6 +27,16 @@ pub(super) struct Copies {
     route_failed_at: BTreeMap<(AgentInstance, AgentInstance), Time>,
     /// Hosts whose disk refused the piece that they are to restore.
     unfit_hosts: BTreeSet<AgentInstance>,
+    /// The fetches of this restore that have failed for another reason, by host.
+    failed_fetches: BTreeMap<AgentInstance, FailedFetches>,
+}
+
+#[derive(Clone, Debug)]
+struct FailedFetches {
+    first_at: Time,
+    last_at: Time,
+    piece: PieceName,
+    reason: String,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +74,7 @@ impl Copies {
             disk_failed_at: BTreeMap::new(),
             route_failed_at: BTreeMap::new(),
             unfit_hosts: BTreeSet::new(),
+            failed_fetches: BTreeMap::new(),
         }
     }
 
@@ -77,6 +88,20 @@ impl Copies {
 
     pub(super) fn cannot_store_own_piece(&self, host: AgentInstance) -> bool {
         self.unfit_hosts.contains(&host)
+    }
+
+    /// The piece that this host has failed to fetch again and again, for so long, and the last reason.
+    pub(super) fn find_hopeless_fetch(
+        &self,
+        host: AgentInstance,
+        patience: Duration,
+    ) -> Option<(PieceName, &str)> {
+        let failed = self.failed_fetches.get(&host).filter(|it| it.last_at - it.first_at >= patience)?;
+        Some((failed.piece, &failed.reason))
+    }
+
+    pub(super) fn handle_fence(&mut self) {
+        self.failed_fetches.clear();
     }
 
     /// Drops the transfers that have failed, lost an end or lost their point, and remembers whose fault that was.
@@ -101,11 +126,19 @@ impl Copies {
         members: &Members,
         events: &mut Vec<Event>,
     ) -> bool {
-        let CopyOrder { id, from, to, .. } = transfer.order;
+        let CopyOrder { id, piece, from, to, .. } = transfer.order;
         let Some(target) = members.facts_of(to).filter(|_| members.contains(from)) else { return true };
         match target.failed_copies.iter().find(|(failed, _)| *failed == id) {
             None => return transfer.purpose.late().is_some_and(|late| members.is_fresh(now, late)),
-            Some((_, CopyFault::Source(_))) => _ = self.route_failed_at.insert((from, to), now),
+            Some((_, CopyFault::Source(reason))) => {
+                self.route_failed_at.insert((from, to), now);
+                if !matches!(transfer.purpose, Purpose::Restore(_)) {
+                    return true;
+                }
+                let first_at = self.failed_fetches.get(&to).map_or(now, |it| it.first_at);
+                let failed = FailedFetches { first_at, last_at: now, piece, reason: reason.clone() };
+                self.failed_fetches.insert(to, failed);
+            }
             Some((_, CopyFault::Disk(reason))) => {
                 let is_news = self.disk_failed_at.insert(to, now).is_none();
                 let is_for_restore = matches!(transfer.purpose, Purpose::Restore(_));

@@ -21,6 +21,7 @@ impl Coordinator {
         self.abort_snapshot(now, reason);
         self.record.halt();
         self.leases.handle_fence();
+        self.copies.handle_fence();
         (self.exit_heartbeat, self.job_wait) = (None, None);
         self.phase = Phase::Halted { since: now, refusal: None };
     }

@@ -33,7 +33,7 @@ impl Coordinator {
                 self.members.avoid(life, now + AVOIDANCE);
                 self.warn(format!("{reason}; moving its ranks"));
                 self.fence(now, reason);
-            } else if self.phase.stage() != Stage::Fetch && now >= self.hindrance_named_until {
+            } else if !self.copies.cannot_store_own_piece(life) && now >= self.hindrance_named_until {
                 self.hindrance_named_until = now + AVOIDANCE;
                 self.warn(format!("{reason}, and there is no spare to move its ranks to"));
             }
@@ -51,16 +51,27 @@ impl Coordinator {
         !self.members.contains(host.life) && !may_still_come
     }
 
-    /// A host that is alive but holds everybody up: it cannot store its piece, or cannot reach its peers while
-    /// the rest of the group is well.
+    /// A host that is alive but holds everybody up: it cannot store its piece, or, while the rest of the group is
+    /// well, cannot fetch that or reach its peers.
     fn find_hindrance(&self, now: Time) -> Option<(AgentInstance, String)> {
         let hosts = || self.record.hosts.iter().filter_map(|host| self.host_facts(host));
-        if self.phase.stage() == Stage::Fetch {
-            let full = hosts().find(|facts| self.copies.cannot_store_own_piece(facts.member.life))?;
+        let is_fetching = self.phase.stage() == Stage::Fetch;
+        if let Some(full) =
+            hosts().find(|it| is_fetching && self.copies.cannot_store_own_piece(it.member.life))
+        {
             return Some((full.member.life, format!("{} cannot store its snapshot", full.member.name)));
         }
         if self.members.is_in_turmoil(now) {
             return None;
+        }
+        if is_fetching {
+            return hosts().find_map(|facts| {
+                let (life, name) = (facts.member.life, &facts.member.name);
+                let (piece, reason) =
+                    self.copies.find_hopeless_fetch(life, self.settings.timeouts.unreachable())?;
+                let has_arrived = facts.holdings.iter().any(|(held, _)| *held == piece);
+                (!has_arrived).then(|| (life, format!("{name} cannot fetch {piece} ({reason})")))
+            });
         }
         let mut quarrels = BTreeMap::<&str, usize>::new();
         for facts in hosts() {
