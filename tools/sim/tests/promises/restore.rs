@@ -231,3 +231,15 @@ fn with_no_other_spare_it_is_named_and_tries_on() {
     group.next_restore();
     assert_eq!(group.rollbacks(), 1);
 }
+
+#[test]
+fn a_block_that_is_lost_before_the_first_commit_is_packed_too() {
+    for loses_coordinator in [false, true] {
+        let mut group = Setup { pack: true, interval: Interval::Off, ..Setup::of(3, 0) }.start();
+        group.until_stage(Stage::Run);
+        group.pass(secs(1));
+        group.destroy(if loses_coordinator { group.coordinator() } else { group.worker() });
+        assert_eq!(group.next_restore(), None);
+        group.finish();
+    }
+}

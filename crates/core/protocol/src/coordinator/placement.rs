@@ -121,6 +121,9 @@ fn plan_avoiding(
             free.remove(&name)
         })
         .collect();
+    // A job that has yet to start waits for the machines that it was promised.
+    let may_pack =
+        settings.pack && (record.commit.is_some() || !(record.hosts.is_empty() || members.is_new()));
     let missing_piece = check_pieces(record, members, &holders);
     for block in record.shape.all_blocks() {
         if hosts[block.0 as usize].is_some() {
@@ -139,7 +142,7 @@ fn plan_avoiding(
                     .filter(|it| suits(it, block))
                     .min_by_key(|it| (members.hangs(it.life), is_avoided(it), members.is_impaired(it.life)))
             });
-        let packed = || pack(&record.commit.as_ref().filter(|_| settings.pack)?.pieces, &hosts, block);
+        let packed = || may_pack.then(|| pack(piece, &hosts, block))?;
         let Some(host) = spare.or_else(packed) else {
             missing_piece?;
             return Err(match piece(block).filter(|_| !free.is_empty()) {
@@ -195,18 +198,26 @@ fn check_pieces(record: &Record, members: &Members, live: &Holders) -> Result<()
     })
 }
 
-/// The least burdened host that has the memory for `block` as well.
-fn pack<'a>(pieces: &[Piece], hosts: &[Option<&'a Member>], block: Block) -> Option<&'a Member> {
+/// The least burdened host that has the memory for `block` as well. Before the first commit no size is known, so blocks
+/// are counted.
+fn pack<'a, 'p>(
+    piece: impl Fn(Block) -> Option<&'p Piece>,
+    hosts: &[Option<&'a Member>],
+    block: Block,
+) -> Option<&'a Member> {
     let mut burdens = BTreeMap::new();
-    for (host, piece) in hosts.iter().zip(pieces).filter_map(|(host, piece)| Some(((*host)?, piece))) {
-        burdens.entry(host.life).or_insert((0, host)).0 += piece.state_bytes;
+    for (host, block) in
+        hosts.iter().zip((0..).map(Block)).filter_map(|(host, block)| Some(((*host)?, block)))
+    {
+        burdens.entry(host.life).or_insert((0, host)).0 += piece(block).map_or(1, |it| it.state_bytes);
     }
-    let piece = &pieces[block.0 as usize];
     let fits = |(bytes, host): &(u64, &Member)| {
-        host.features.cover(&piece.needs)
-            && (bytes + piece.state_bytes) * MEMORY_PER_STATE_BYTE <= host.memory_bytes
+        piece(block).is_none_or(|piece| {
+            host.features.cover(&piece.needs)
+                && (bytes + piece.state_bytes) * MEMORY_PER_STATE_BYTE <= host.memory_bytes
+        })
     };
-    burdens.into_values().filter(fits).min_by_key(|(bytes, _)| *bytes).map(|(_, host)| host)
+    burdens.into_values().filter(fits).min_by_key(|(burden, _)| *burden).map(|(_, host)| host)
 }
 
 /// Sorts `n9` before `n10`.
