@@ -49,7 +49,7 @@ pub(super) fn append(write: Write, flags: c_int, call: impl Fn() -> isize) -> is
             let expected = known::subject(write.fd)?.and(end.get()).unwrap_or(u64::MAX);
             // This needs no room, so the rank fails before further snapshots can hold the mixed lines.
             fail_if(size_now(write)? > expected, &targets);
-            rest.attempt(&Cell::new(None), &|| {
+            rest.attempt_append(&|| {
                 let count = raw(libc::SYS_pwritev2, arguments);
                 if count > 0 {
                     end.set(end_of(write).ok());
@@ -78,7 +78,7 @@ fn begin(write: Write, call: &impl Fn() -> isize) -> isize {
         if has_to_give_way() && size_now(write).map(|it| it > 0 && it.is_multiple_of(SECTOR_BYTES))? {
             return Err(Stall::GivesWay);
         }
-        write.attempt(&Cell::new(None), call)
+        write.attempt_append(call)
     })
 }
 

@@ -2,7 +2,7 @@
 
 use super::conflicts::{Target, describe};
 use super::contents;
-use super::kernel::{borrow, nap_ns};
+use super::kernel::{borrow, is_writable, nap_ns};
 use super::known::{self, Subject};
 use super::operation::{self, Cut, Stall, leased};
 use super::outcome::record_outcome;
@@ -175,11 +175,7 @@ impl Write<'_> {
     }
 
     /// Notes in `start` where the bytes go, unless they are appended.
-    pub(super) fn attempt(
-        self,
-        start: &Cell<Option<u64>>,
-        call: &impl Fn() -> isize,
-    ) -> Result<isize, Stall> {
+    fn attempt(self, start: &Cell<Option<u64>>, call: &impl Fn() -> isize) -> Result<isize, Stall> {
         let (Some(subject), fd) = (known::subject(self.fd)?, borrow(self.fd)) else { return Ok(call()) };
         let flags = rustix::fs::fcntl_getfl(fd)?;
         let result = match (flags.intersects(OFlags::RWMODE), flags.contains(OFlags::APPEND)) {
@@ -191,13 +187,21 @@ impl Write<'_> {
         Ok(result)
     }
 
+    /// For a call that appends, if only by `RWF_APPEND`.
+    pub(super) fn attempt_append(self, call: &impl Fn() -> isize) -> Result<isize, Stall> {
+        let (subject, fd) = (known::subject(self.fd)?, borrow(self.fd));
+        let Some(subject) = subject.filter(|_| is_writable(fd)) else { return Ok(call()) };
+        self.append(fd, subject, call).inspect(|_| contents::send_to_server(fd, subject))
+    }
+
     /// Notes where the bytes land, so that a rollback can tell them from those that another job appends.
     fn append(self, fd: BorrowedFd, subject: Subject, call: &impl Fn() -> isize) -> Result<isize, Stall> {
         recorders::with(subject.domain, |recorder| {
             contents::record(recorder, fd, subject)?;
             recorder.claim_end(subject.file)?;
             // A call with an offset of its own appends too, but does not tell where.
-            recorder.begin_change(subject.file, fd, self.offset.is_none())?;
+            let is_log = self.offset.is_none() && rustix::fs::fcntl_getfl(fd)?.contains(OFlags::APPEND);
+            recorder.begin_change(subject.file, fd, is_log)?;
             if subject.is_remote {
                 return self.append_in_turn(recorder, subject, call);
             }

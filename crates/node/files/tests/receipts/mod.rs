@@ -183,3 +183,19 @@ fn receipts_do_not_pile_up_while_a_file_is_unfinished_and_a_late_edit_is_still_f
     scene.ranks.clear();
     assert!(matches!(scene.node.rewind(Epoch(8)), Err(RollbackError::Edited(_))));
 }
+
+/// B985 and B1174. The call's offset lies within the file, beyond its end, or is the descriptor's.
+#[test]
+fn an_append_by_a_flag_is_the_jobs_own_wherever_its_offset_points() {
+    on_a_disk_and_on_fuse(|new_stage| {
+        for offset in [0, 9000, -1] {
+            let append = |text| format!("write {text} with RWF_APPEND at {offset}");
+            let (saved, lost) = (["edit log", "put 0 1", &append(2)], ["edit log", &append(3), &append(4)]);
+            let mut scene = Scene::on(new_stage(), &saved, &lost);
+            assert_eq!(scene.read("log"), "12");
+            scene.obey(&lost);
+            scene.node.file_manager.finish(Block(0)).unwrap();
+            assert_eq!((scene.read("log"), scene.node.take_kept()), ("1234".into(), vec![]), "{offset}");
+        }
+    });
+}

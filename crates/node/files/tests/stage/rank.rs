@@ -237,6 +237,12 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["open", name] => open.push(File::options().read(true).append(true).create(true).open(name).unwrap()),
         ["consult", name] => open.push(File::open(name).unwrap()),
         ["write", text] => open[0].write_all(text.as_bytes()).unwrap(),
+        ["write", text, "with", "RWF_APPEND", "at", offset] => {
+            let (fd, offset) = (open[0].as_raw_fd(), offset.parse().unwrap());
+            let vector = libc::iovec { iov_base: text.as_ptr().cast_mut().cast(), iov_len: text.len() };
+            // SAFETY: the call only reads the vector and its bytes.
+            assert!(unsafe { libc::pwritev2(fd, &vector, 1, offset, libc::RWF_APPEND) } > 0);
+        }
         ["shorten", len] => open[0].set_len(number(len)).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
         ["try", "rename", from, to] => drop(std::fs::rename(from, to)),
