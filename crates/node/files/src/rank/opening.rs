@@ -134,8 +134,18 @@ fn empty(fd: RawFd) -> isize {
     }
     match raw(libc::SYS_truncate, [path_to(borrow(fd)).as_ptr() as usize, 0, 0, 0, 0, 0]) {
         // Unlike `open`, that leaves the time of an empty file alone.
-        0 => raw(libc::SYS_utimensat, [fd as usize, 0, 0, 0, 0, 0]),
+        0 => mark_modified(fd),
         error => error,
+    }
+}
+
+/// Leaves the time of access alone, since a new one would pass for a script's read. Only the owner may do that.
+fn mark_modified(fd: RawFd) -> isize {
+    let times = [libc::UTIME_OMIT, libc::UTIME_NOW].map(|tv_nsec| libc::timespec { tv_sec: 0, tv_nsec });
+    let set = |times| raw(libc::SYS_utimensat, [fd as usize, 0, times, 0, 0, 0]);
+    match set(times.as_ptr() as usize) {
+        error if error == -libc::EPERM as isize => set(0),
+        result => result,
     }
 }
 

@@ -139,6 +139,16 @@ fn it_has_none_beside_it_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goe
     assert_eq!(scene.end(), [""; 0]);
 }
 
+/// B1050.
+#[test]
+fn nor_for_the_jobs_read_only_open_that_empties_it() {
+    let work = ["empty read-only hist", "append hist line"];
+    let mut scene = Scene::after_a_loss(&RECORDS[..1], &work);
+    scene.script(|_| ());
+    scene.obey(&work);
+    assert_eq!(scene.end(), [""; 0]);
+}
+
 #[test]
 fn a_file_that_the_job_renames_and_goes_on_writing_is_put_back() {
     // It has its full length from the start, so only the closes under its last name tell when it is finished.

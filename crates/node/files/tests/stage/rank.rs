@@ -7,7 +7,7 @@ use cutline_protocol::Epoch;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
@@ -242,6 +242,9 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
             let vector = libc::iovec { iov_base: text.as_ptr().cast_mut().cast(), iov_len: text.len() };
             // SAFETY: the call only reads the vector and its bytes.
             assert!(unsafe { libc::pwritev2(fd, &vector, 1, offset, libc::RWF_APPEND) } > 0);
+        }
+        ["empty", "read-only", name] => {
+            File::options().read(true).custom_flags(libc::O_TRUNC).open(name).unwrap();
         }
         ["shorten", len] => open[0].set_len(number(len)).unwrap(),
         ["rename", from, to] => std::fs::rename(from, to).unwrap(),
