@@ -99,6 +99,17 @@ impl Records {
         Ok(unless_absent(Status::fresh(&self.marker()))?.is_some_and(|marker| marker.size_bytes() > 0))
     }
 
+    /// Says that a rank has given this epoch's snapshot up, having used a file that another had changed after its cut.
+    pub fn note_spoiled(&self) -> io::Result<()> {
+        self.create(&Key::of_file(FileId(0), "spoiled"), &()).map(drop)
+    }
+
+    /// Whether the files may never have been as this epoch's records say. Ask only when all ranks have cut.
+    pub fn is_spoiled(&self) -> io::Result<bool> {
+        let key = Key::of_file(FileId(0), "spoiled");
+        self.refresh(&key).and_then(|()| Ok(self.read::<()>(&key)?.is_some()))
+    }
+
     pub(crate) fn shard(&self, key: &Key) -> PathBuf {
         self.directory.join(format!("{:02x}", key.shard))
     }

@@ -273,6 +273,8 @@ fn judge(targets: &[Target], epoch: Epoch) {
         for records in conflicts::marked(epoch)? {
             for target in targets {
                 if target.is_claimed(&records)? {
+                    // Without this note an agent may see an edit where there is none, which costs a restore.
+                    let _ = records.note_spoiled();
                     return Ok(true);
                 }
             }

@@ -177,7 +177,11 @@ pub fn check_at_cut(journal: &Journal, incarnation: Incarnation, cut: Epoch, lea
     let (watch, mut edited) = (Watch::read(journal, incarnation)?, Vec::new());
     let due = || due(journal, &watch, journal.floor()?);
     let checked = if watch.is_empty() { Vec::new() } else { due()? };
-    if checked.is_empty() || baseline::exists(journal, incarnation, cut)? {
+    // A snapshot that has been given up cannot commit, and the next is checked in its place.
+    if checked.is_empty()
+        || baseline::exists(journal, incarnation, cut)?
+        || journal.records(incarnation, cut).is_spoiled()?
+    {
         return Ok(());
     }
     // Before the check, which then vouches for it. Without one, as on a full disk, the receipts stay for longer.
