@@ -250,6 +250,17 @@ fn a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_des
     assert_eq!(Vec::from_iter(kept.map(|it| fs::read_to_string(it.unwrap().path()).unwrap())), ["theirs\n"]);
 }
 
+/// B1027.
+#[test]
+fn lines_that_another_writer_adds_during_a_rollback_do_not_stop_the_next() {
+    let job = Job::new();
+    job.append(&mut job.recorder(0, &Troubles::default()), &"a step of the model\n".repeat(100), None);
+    job.roll_back(2, || job.open_log().write_all(b"theirs\n").is_ok()).unwrap();
+    let text = fs::read_to_string(job.work.join("log")).unwrap();
+    job.roll_back(3, || true).unwrap();
+    job.has_only_the_log(&text);
+}
+
 /// The job has found the log there or has begun it, and a power cut may have taken the notes that say that it is one.
 #[test]
 fn lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_in_a_copy() {

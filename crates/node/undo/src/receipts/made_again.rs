@@ -248,7 +248,11 @@ pub(crate) fn write_baseline(
     for it in checked {
         let Some(file) = it.open()? else { continue };
         lease()?;
+        // The next rollback compares only what this one has recorded, and a colleague may have appended since.
+        let recorded =
+            journal.records(incarnation, target).original(it.file)?.flatten().filter(|_| it.is_log);
         let size_bytes = Status::of(&file)?.size_bytes();
+        let size_bytes = recorded.map_or(size_bytes, |it| it.attributes.size_bytes.min(size_bytes));
         if it.needs_baseline(size_bytes) {
             draft.add((it.file, &file), Bytes::of(&file, size_bytes), &RangeSet::new())?;
         }
