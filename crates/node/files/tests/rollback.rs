@@ -16,6 +16,8 @@ use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use stage::{Node, Stage, Tree};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
 const SEEDS: u64 = 30;
@@ -137,6 +139,24 @@ fn a_journal_on_another_file_system_copies_what_it_cannot_link() {
         node.rewind(Epoch(1)).unwrap();
         stage.assert_tree(&at_cut, &format!("seed {seed}"));
     }
+}
+
+/// B1174. The user may have no right to write further up. The file is found under a name that the job has not used.
+#[test]
+fn a_rollback_writes_to_no_directory_above_those_that_the_job_has_changed() {
+    let (stage, top) = (Stage::apart_from_its_journal(0), "up/".repeat(60));
+    let path = |name: &str| stage.path(&format!("{top}{name}"));
+    fs::create_dir_all(path("old")).and_then(|()| fs::rename(stage.path("a"), path("old/a"))).unwrap();
+    fs::hard_link(path("old/a"), path("twin")).unwrap();
+    let times = || {
+        let time = |it: &Path| it.metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+        Vec::from_iter(path("").ancestors().skip(1).take(60).map(time))
+    };
+    let (mut node, at_start, before) = (stage.sharing_node(), stage.tree(), times());
+    node.start(1, Epoch(0))[0].ask(&format!("remove {top}old"));
+    node.rewind(Epoch(0)).unwrap();
+    stage.assert_tree(&at_start, "");
+    assert!(times() == before);
 }
 
 #[test]

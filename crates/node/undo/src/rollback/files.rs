@@ -21,7 +21,7 @@ use crate::records::Records;
 use crate::search;
 use crate::tree::Occupant;
 use cutline_private::Anchor;
-use rustix::fs::FileType;
+use rustix::fs::{Access, FileType};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -265,14 +265,17 @@ impl Plan {
         let directory = match &self.source {
             Some(Source::Name(name)) if !self.wanted.contains(name) => name.directory,
             Some(Source::Path(path)) if !path.starts_with(disk::parent(&names.own.directory)) => {
-                let mut above =
-                    self.wanted.iter().map(|name| name.directory).chain(names.tree.places.keys().copied());
+                // Only where the rollback has to write anyway, or the job could. The tree reaches up to the mount point.
+                let may_write = |id: &FileId| {
+                    names.tree.has(*id) && rustix::fs::access(names.tree.path(*id), Access::WRITE_OK).is_ok()
+                };
+                let homes = self.wanted.iter().filter_map(|name| names.nearest_found(name.directory));
+                let mut above = homes.chain(names.past.names.keys().copied().filter(may_write));
                 let device =
                     Occupant::at(path).map_err(RollbackError::at(path))?.map(|it| it.status.inode().0);
                 let is_near = |id: &FileId| {
-                    names.tree.has(*id)
-                        && Occupant::at(&names.tree.path(*id))
-                            .is_ok_and(|it| it.map(|it| it.status.inode().0) == device)
+                    Occupant::at(&names.tree.path(*id))
+                        .is_ok_and(|it| it.map(|it| it.status.inode().0) == device)
                 };
                 let Some(directory) = above.find(is_near) else { return Ok(()) };
                 directory

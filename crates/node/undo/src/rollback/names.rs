@@ -113,6 +113,15 @@ impl<'a> Names<'a> {
         self.wanted.contains_key(&directory)
     }
 
+    /// A directory of the snapshot if it has been found, or else the one in which the rollback begins to make it again.
+    pub(super) fn nearest_found(&self, directory: FileId) -> Option<FileId> {
+        match self.wanted.get(&directory)? {
+            _ if self.tree.has(directory) => Some(directory),
+            Location::In(name) => self.nearest_found(name.directory),
+            Location::Root(_) => None,
+        }
+    }
+
     /// Where a name of the snapshot will be.
     pub(super) fn final_path(&self, name: &Name) -> PathBuf {
         match &self.wanted[&name.directory] {
