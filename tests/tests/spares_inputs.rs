@@ -357,8 +357,37 @@ fn a_new_disks_stale_copy_stops_the_run_every_time_until_it_is_mended() {
         cluster.all_exit_with(65);
     }
     lay(&cluster, "true", 7);
+    let before = cluster.sandbox.read("stdout").len();
     (0..2).for_each(|machine| cluster.start(machine));
     cluster.all_exit_with(0);
+    assert_eq!(&cluster.sandbox.read("stdout")[before..], "7\n7\n");
+}
+
+/// B1167. The first run is refused only when it has used the whole of its inputs.
+#[test]
+fn what_a_refused_run_has_found_in_the_place_of_its_inputs_is_not_replayed_once_they_are_mended() {
+    if !in_namespaces() {
+        return;
+    }
+    let script = "echo began >>log; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done
+        echo $(stat -c %s in/a) $(cat in/a in/b) in/* >result";
+    let workload = Workload::new(2, "bash").arg("-c").arg(script).input("in/a", "7\n").input("in/b", "9\n");
+    let (mut cluster, views) = Cluster::new(&workload, 2, 0).on_own_disks();
+    cluster.etcd_members(2);
+    cluster.fresh_commit();
+    cluster.cut_power();
+    cluster.hurry();
+    let mut cluster = cluster.options("--interval off");
+    let stale = "rm -r $n; mkdir -p $n/in; echo 88 >$n/in/a";
+    for (change, code) in [(stale, 65), ("echo 7 >$n/in/a; echo 9 >$n/in/b", 0)] {
+        let script = format!("cd ../views; for n in 0 1; do {change}; done");
+        cluster.sandbox.run(cluster.sandbox.command("sh").args(["-ec", &script])).exits_with(0);
+        (0..2).for_each(|machine| cluster.start(machine));
+        cluster.all_exit_with(code);
+    }
+    for result in ["0/result", "1/result"] {
+        assert_eq!(std::fs::read_to_string(views.join(result)).unwrap(), "2 7 9 in/a in/b\n");
+    }
 }
 
 /// B951.

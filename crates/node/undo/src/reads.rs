@@ -18,12 +18,14 @@
 //! ```
 
 mod baselines;
+mod doubts;
 mod gaps;
 mod handled;
 mod older;
 mod pin_times;
 
 pub use baselines::Baseline;
+pub use doubts::Doubts;
 pub use gaps::{Burst, Gap, RankLogs};
 pub use handled::Handled;
 
@@ -349,6 +351,8 @@ pub struct Own {
     has_lost_a_file: bool,
     /// The snapshot to which that work has been rolled back.
     target: Epoch,
+    /// What it may have read in the place of its inputs.
+    doubts: Doubts,
 }
 
 impl Own {
@@ -915,7 +919,7 @@ impl Journal {
                 none => {
                     let past = Past::read(self, epochs.to_vec(), &Own::KINDS)?;
                     none.insert((
-                        Own { target, ..Own::of(self, &past, true)? },
+                        Own { target, doubts: Doubts::during(self, epochs)?, ..Own::of(self, &past, true)? },
                         PutBack::by_rollback_of(&past)?,
                     ))
                 }
@@ -987,7 +991,7 @@ impl Journal {
             let (own, log, incarnation) = (Arc::new(own), Arc::new(log), records.incarnation);
             let status = unless_absent(Status::at(&records.path(&own_key())))?;
             let rolled_back_ns = status.map_or(0, |it| it.modified_ns());
-            found.retain(|it| !own.explains(it));
+            found.retain(|it| !own.explains(it) && !own.doubts.cover(&it.read));
             let lost = |entry| Lost {
                 entry,
                 own: own.clone(),

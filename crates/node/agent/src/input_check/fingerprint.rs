@@ -3,12 +3,13 @@
 //! There is one rule. A file is the same if its identity, size, time of modification and time of change are, or if the
 //! hash of all its bytes is. A file of which neither is known counts as different.
 
-use cutline_files::FileManager;
+use cutline_files::{FileId, FileManager, identify};
 use cutline_protocol::{Epoch, FileVersion};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -142,4 +143,8 @@ impl Hashing {
             }
         }
     }
+}
+
+pub(super) fn id_at(path: &Path) -> Option<FileId> {
+    identify(open(path).ok()?.as_fd()).ok()
 }

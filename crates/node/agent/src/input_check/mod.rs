@@ -30,7 +30,7 @@ use crate::Config;
 use crate::inputs::{Input, Inputs};
 use crate::worker::JobContext;
 use copies::{Copies, Looks, Opened};
-use cutline_files::FileManager;
+use cutline_files::{Doubts, FileManager};
 use cutline_protocol::{
     Access, Block, BlockNews, Epoch, FileVersion, FirstInputs, InputChange, InputCheck, InputsElsewhere,
     Launch, Look, Report, RunFailure,
@@ -92,6 +92,8 @@ pub(crate) struct InputRecord {
     /// Never locked while a disk is waited for, since the worker's event loop takes it.
     reads: Arc<Mutex<Reads>>,
     copies: Arc<Mutex<Copies>>,
+    /// Those of `copies`, as the journals have them.
+    stored_doubts: Arc<Mutex<Doubts>>,
     standard_input: Arc<Mutex<StandardInput>>,
     input_gate: Arc<InputGate>,
     /// Until the first commit on the block's first machine, and always if it has lost that one by then.
@@ -144,6 +146,7 @@ impl InputRecord {
             reports,
             reads: Arc::default(),
             copies: Arc::default(),
+            stored_doubts: Arc::default(),
             standard_input: Arc::default(),
             survey: Arc::default(),
             has_unattended: Arc::default(),
@@ -253,6 +256,7 @@ impl InputRecord {
         let has_arrived = file_manager.has_arrived(self.launch.block).unwrap_or(!copies.was_on(&machine));
         copies.elsewhere().is_some().then(|| self.survey_copies(&machine));
         let changed = self.check_open(machine, file_manager, (&open, cut), &mut copies)?;
+        self.store_doubts(file_manager, &copies)?;
         let is_acceptable = !changed.as_ref().is_some_and(|it| it.is_another_file);
         let mut changed_open_input = changed.map(|it| it.reason);
         own_changes::discount(&mut files, file_manager, cut, has_arrived)?;
@@ -507,6 +511,7 @@ impl InputRecord {
         hashes::wait(Urgency::MayBeUsed, time_left);
         open.complete(file_manager, epoch, Instant::now() + HASH_TIMEOUT, is_worth_hashing)?;
         copies.renew(inventory, &self.scope(file_manager)?);
+        self.store_doubts(file_manager, &copies)?;
         self.take_in_looks(file_manager, epoch, &paths, found);
         let mut reads = self.reads.lock().unwrap();
         reads.programs.extend(started);
@@ -526,6 +531,16 @@ impl InputRecord {
             standard_input,
         })
         .expect("it is plain data"))
+    }
+
+    /// Comes before the ranks run, and before a commit that has settled some.
+    fn store_doubts(&self, file_manager: &FileManager, copies: &Copies) -> io::Result<()> {
+        let (doubts, mut stored) = (copies.doubts(), self.stored_doubts.lock().unwrap());
+        if doubts != *stored {
+            file_manager.store_doubts(self.launch.incarnation, self.launch.block, &doubts)?;
+            *stored = doubts;
+        }
+        Ok(())
     }
 
     /// For what the snapshot of `epoch` has `found` at the inputs' `paths`. This waits for disks.

@@ -4,12 +4,11 @@
 //! truncated one by its name. Nor does its name, which may be one of several. So this goes by the files' identities.
 
 use super::files::Files;
-use super::fingerprint::{Fingerprint, open};
+use super::fingerprint::{Fingerprint, id_at};
 use super::hashes;
-use cutline_files::{DELIVERED, FileId, FileManager, Handling, identify};
+use cutline_files::{DELIVERED, FileManager, Handling};
 use cutline_protocol::Epoch;
 use std::io;
-use std::os::fd::AsFd;
 use std::path::Path;
 
 /// After the rollback to `epoch`: drops the inputs that the job has written or replaced, and follows those that it has only
@@ -59,8 +58,4 @@ pub(super) fn discount(
         }
     }
     Ok(())
-}
-
-fn id_at(path: &Path) -> Option<FileId> {
-    identify(open(path).ok()?.as_fd()).ok()
 }

@@ -6,11 +6,12 @@ use super::originals::Originals;
 use super::{outputs, undo_log};
 use crate::page::{Note, OpenFile, OpenFor, Use};
 use crate::places::{Domain, Role, medium_at};
-use cutline_protocol::{Block, Epoch};
+use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::View;
 use cutline_undo::changes::Handling;
 use cutline_undo::disk::parent;
 use cutline_undo::identity::{FileId, Inode, Medium, moved};
+use cutline_undo::reads::Doubts;
 use rustix::fd::AsFd;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -120,6 +121,12 @@ impl FileManager {
         let ours = [".cutline".into(), format!("cutline-{}", self.places.job)];
         let is_ours = |part: &OsStr| ours.iter().any(|it| part.as_encoded_bytes().starts_with(it.as_bytes()));
         self.layout.excludes(path) || path.iter().any(is_ours)
+    }
+
+    /// Has a rollback void the reads by which `block` has met those `doubts`. They are all about this machine's own disks.
+    pub fn store_doubts(&self, incarnation: Incarnation, block: Block, doubts: &Doubts) -> io::Result<()> {
+        let mut own = self.layout.journals().filter(|(domain, _)| *domain != Domain::Shared);
+        own.try_for_each(|(_, journal)| doubts.store(&journal, incarnation, block))
     }
 
     /// Has the ranks of this incarnation list the paths that they use. This comes before they are attached.

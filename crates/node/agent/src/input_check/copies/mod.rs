@@ -8,14 +8,14 @@
 mod looks;
 
 use super::elsewhere::FromFirst;
-use super::fingerprint::{Fingerprint, SMALL_BYTES, is_made_since, now_ns};
+use super::fingerprint::{Fingerprint, SMALL_BYTES, id_at, is_made_since, now_ns};
 use super::hashes;
 use super::inventory::{Entry, Inventory, Scope, is_software};
 use super::left_behind::LeftBehind;
 use super::machine::Machine;
 use super::names::Names;
 use super::summary::{self, Differences};
-use cutline_files::{RawPath, Use};
+use cutline_files::{Doubts, RawPath, Use};
 use cutline_protocol::{FileVersion, FirstInputs, Look, RunFailure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -199,6 +199,28 @@ impl Copies {
 
     pub(super) fn has_doubts(&self) -> bool {
         !self.doubts.is_empty()
+    }
+
+    /// In the terms of the ranks' logs of reads.
+    pub(super) fn doubts(&self) -> Doubts {
+        let mut doubts = Doubts::default();
+        for (path, found) in &self.doubts {
+            match found {
+                Some(Entry::File(copy)) => {
+                    doubts.files.extend(id_at(path).map(|it| (it, copy.version.modified_ns as u64)));
+                }
+                Some(_) => _ = doubts.trees.insert(path.clone()),
+                None => _ = doubts.missing.insert(path.clone()),
+            }
+            doubts.listings.extend(path.parent().filter(|_| self.shows_in_listing(path)).map(RawPath::from));
+        }
+        doubts
+    }
+
+    /// For a path that is in doubt.
+    fn shows_in_listing(&self, path: &Path) -> bool {
+        self.doubts.get(path).is_some_and(|it| self.expected.entries.contains_key(path) != it.is_some())
+            && !is_log(path)
     }
 
     /// Whether it matters which paths the ranks look up, and not only which files they open.
@@ -387,10 +409,10 @@ impl Copies {
         self.doubts.retain(|path, found| found.is_some() || !may_be_missing(path));
         looked.iter().find_map(|used| match used {
             Use::Path(path) => self.check_path(path),
-            Use::Listing(directory) => self.doubts.iter().find_map(|(path, found)| {
-                let shows = path.parent() == Some(directory)
-                    && self.expected.entries.contains_key(path) != found.is_some();
-                self.check_path(Some(path).filter(|_| shows && !is_log(path))?)
+            Use::Listing(directory) => self.doubts.keys().find_map(|path| {
+                self.check_path(
+                    Some(path).filter(|it| it.parent() == Some(directory) && self.shows_in_listing(it))?,
+                )
             }),
             Use::Overwritten(path) => self.doubts.remove(path).and(None),
         })
