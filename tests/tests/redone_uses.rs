@@ -452,3 +452,26 @@ fn a_use_that_cannot_be_noted_on_a_full_disk_waits_for_room() {
         finish(&mut job).exits_with(0);
     }
 }
+
+/// B1160 and B1161. Which unsynced bytes outlast a power cut is chance. Here the logs of reads do, and the notes of writes do not.
+#[test]
+fn a_file_that_the_job_has_read_and_then_written_is_its_own_after_a_power_cut() {
+    let append = "for n in range(3): read('in/a'); print(os.path.getsize('in/a'), file=open('in/a', 'a'))
+say(read('in/a').split())";
+    let shorten = "say(read('other/a')); open('other/a', 'w').close(); os.rename('other/a', 'other/b'); read('other/b')";
+    let lost = format!("{append}\n{shorten}");
+    let model = model(&format!("at('saved')\n{lost}\nat('lost')"));
+    let sandbox = model.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    let mut job = save(&model, sandbox);
+    run_to_the_loss(&mut job);
+    job.kill_everything();
+    shell(
+        &job.sandbox,
+        "truncate -s 0 .cutline*/epoch.*/notes.*/*; sync .cutline*/epoch.*/notes.*/* .cutline*/epoch.*/reads.*",
+    );
+    disk.lose_power();
+    job.run_again();
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "['1', '2', '4', '6']\n3\n");
+}

@@ -35,7 +35,7 @@ use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::{Journal, remove_tree};
 use crate::notes::Note;
 use crate::past::Past;
-use crate::record::{self, Key, KeyHash, Name, Original};
+use crate::record::{self, Key, KeyHash, Name, Original, Write};
 use crate::records::Records;
 use cutline_private::Anchor;
 use cutline_protocol::{Epoch, Incarnation, Rank};
@@ -373,8 +373,7 @@ impl Own {
                 match note {
                     Note::Session(session) => {
                         let found_ns = if session.is_creation { 0 } else { session.found.modified_ns };
-                        let first_ns = own.files.entry(session.file).or_insert(found_ns);
-                        *first_ns = found_ns.min(*first_ns);
+                        own.add_write(Write { file: session.file, found_ns });
                     }
                     Note::Touched { path, directory: Some(directory), file: None, .. } => {
                         emptied.insert((path, directory));
@@ -429,11 +428,18 @@ impl Own {
         Ok(own)
     }
 
-    /// After a power cut, the lack of a note does not show that a file is somebody else's. The logs of the reads do.
+    fn add_write(&mut self, Write { file, found_ns }: Write) {
+        let first_ns = self.files.entry(file).or_insert(found_ns);
+        *first_ns = found_ns.min(*first_ns);
+    }
+
+    /// After a power cut, the lack of a note does not show that a file is somebody else's. A read that has found it so does,
+    /// unless a record says that the job has gone on to write it.
     fn go_by_reads(&mut self, past: &Past) -> io::Result<()> {
         let (mut foreign, mut paths, mut made) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let mut read_at = BTreeSet::new();
         for (index, records) in past.epochs.iter().enumerate() {
+            records.all(&[Write::KIND])?.into_iter().for_each(|it| self.add_write(it));
             // The rank has only asked its own epoch.
             let is_from_earlier = |read: &Read| {
                 let name = name_when_read(read, past);

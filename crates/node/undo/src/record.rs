@@ -29,6 +29,23 @@ pub(crate) enum Record {
     },
 }
 
+/// A process is about to change the bytes or the attributes of a file that it has not made itself. The file's other record
+/// does not tell that from a rename or a link. The notes do, but a power cut may take them and leave the logs of reads.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Write {
+    pub file: FileId,
+    /// Its time of modification until then.
+    pub found_ns: u64,
+}
+
+impl Write {
+    pub(crate) const KIND: &str = "write";
+
+    pub(crate) fn key(&self) -> Key {
+        Key::of_file(self.file, Self::KIND)
+    }
+}
+
 /// A name in a directory, whether or not anything is there.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Name {

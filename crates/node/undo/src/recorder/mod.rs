@@ -19,7 +19,7 @@ use crate::journal::Journal;
 use crate::new_names::NewNames;
 use crate::notes::Note;
 use crate::receipts::Change;
-use crate::record::{Entry, Key, Location, Name, Original, Record};
+use crate::record::{Entry, Key, Location, Name, Original, Record, Write};
 use crate::search;
 use crate::watch::Watch;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
@@ -77,6 +77,8 @@ struct FileState {
     is_new: bool,
     is_written: bool,
     is_noted_as_written: bool,
+    /// It has a [`Write`] in this epoch, or needs none.
+    has_write_record: bool,
     /// The notes say that it has been written under the name that it has now.
     is_path_noted: bool,
     /// Nothing more is to be done about its pins when it is closed.
@@ -97,6 +99,7 @@ impl FileState {
             is_new,
             is_written: false,
             is_noted_as_written: false,
+            has_write_record: false,
             is_path_noted: false,
             is_released: is_new,
             has_claimed_end: false,
@@ -572,6 +575,7 @@ impl Recorder {
 
     fn open_session(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
         self.claim_home(file, fd)?;
+        self.record_write(file, fd)?;
         if !self.open_outputs.contains_key(&file) && !self.watch.is_empty() {
             self.watch.begin_writing(&Inode::new(fd)?, &|| self.output.check_lease())?;
         }
@@ -593,6 +597,22 @@ impl Recorder {
         *self.open_outputs.entry(file).or_insert(is_append) &= is_append;
         self.note_records()?;
         self.output.settle()
+    }
+
+    /// A file server has each note before the change, so that needs none.
+    fn record_write(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        let is_due = !self.unwritten.contains(&file) && !self.output.file_system.is_remote();
+        let Some(state) = self.files.get_mut(&file).filter(|it| is_due && !it.has_write_record) else {
+            return Ok(());
+        };
+        self.output.check_lease()?;
+        let write = Write { file, found_ns: Status::of(fd)?.modified_ns() };
+        self.output.records.create(&write.key(), &write)?;
+        // It only has to be durable before any later entry in a log of reads, which lies in the same journal.
+        let due = if self.output.file_system.orders_metadata() { Due::Never } else { Due::BeforeChange };
+        self.output.sync_entry(&write.key(), due);
+        state.has_write_record = true;
+        Ok(())
     }
 
     /// Lists the latest records in the notes, so that a rollback would miss them. Any new note does that too.
@@ -797,7 +817,7 @@ impl Recorder {
 
     /// Comes after the call that has created a regular file, or brought it from where nothing is recorded.
     pub fn note_created(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
-        self.files.entry(file).or_insert(FileState::new(None));
+        self.files.entry(file).or_insert(FileState { has_write_record: true, ..FileState::new(None) });
         self.sessions.open(&mut self.output, (file, fd), is_append, (true, false))?;
         self.unwritten.remove(&file);
         self.open_outputs.insert(file, is_append);
