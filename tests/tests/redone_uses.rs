@@ -475,3 +475,13 @@ say(read('in/a').split())";
     finish(&mut job).exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "['1', '2', '4', '6']\n3\n");
 }
+
+/// B1162.
+#[test]
+fn a_link_behind_a_link_that_the_job_has_moved_does_not_show_the_future() {
+    let before = "print('33', file=open('other/a', 'w')); os.symlink('first/a', 'forcing')";
+    let lost = "say(os.path.getsize('forcing')); os.rename('second', 'first'); say(read('forcing'))";
+    let mut job = restore(&format!("{before}; at('saved'); {lost}; at('lost')"));
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "2\n33\n");
+}

@@ -56,6 +56,8 @@ const HEAD_BYTES: usize = 32;
 const BODY_BYTES_MAX: usize = 16 << 10;
 const PIECE_BYTES: u64 = 256 << 10;
 const HASHES_MAX: usize = 4096;
+/// As many symbolic links as the kernel follows.
+pub const LINKS_MAX: usize = 40;
 
 /// One version of a file, which one or more successive opens of `path` have found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -517,9 +519,10 @@ impl Own {
             && self.files.get(&read.file).is_some_and(|found_ns| !is_earlier(found_ns))
     }
 
-    /// Whether the job has made, removed or renamed `path`, or a directory on the way to it.
+    /// Whether the job has made, removed or renamed `path`, or a directory or a symbolic link on the way to it.
     pub fn has_moved(&self, path: &Path) -> bool {
-        !self.names.is_empty() && path.ancestors().filter_map(hash_at).any(|it| self.names.contains(&it))
+        !self.names.is_empty()
+            && steps_to(path).iter().filter_map(|it| hash_at(it)).any(|it| self.names.contains(&it))
     }
 }
 
@@ -556,6 +559,24 @@ fn name_hash(name: &Name) -> KeyHash {
 pub fn name_at(path: &Path) -> Option<Name> {
     let directory = Inode::open(&path.parent()?.join(".")).ok()??;
     Some(Name { directory: directory.id, name: path.file_name()?.into() })
+}
+
+/// A path to each name through which the kernel goes to resolve `path`, hop by hop.
+pub fn steps_to(path: &Path) -> Vec<PathBuf> {
+    let (mut steps, mut pending) = (Vec::new(), vec![path.to_path_buf()]);
+    let mut links_left = 0..LINKS_MAX;
+    while let Some(path) = pending.pop() {
+        for step in path.ancestors() {
+            // What is above it has been seen with it.
+            if steps.iter().any(|it| it == step) {
+                break;
+            }
+            let target = step.read_link().ok().filter(|_| links_left.next().is_some());
+            pending.extend(target.map(|it| disk::parent(step).join(it)));
+            steps.push(step.to_path_buf());
+        }
+    }
+    steps
 }
 
 /// The path may lead into another directory by now, so it comes last. The log has the directory of a symbolic link, and

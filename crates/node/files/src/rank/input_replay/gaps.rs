@@ -17,7 +17,7 @@ use crate::read_syncs::next_slack_max;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::changes::Handling;
 use cutline_undo::identity::{FileId, RawPath, Status};
-use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read, name_at};
+use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read, name_at, steps_to};
 use cutline_undo::{Journal, disk};
 use rustix::fs::FileType;
 use std::cell::Cell;
@@ -374,18 +374,10 @@ impl OpenGap {
     }
 }
 
-/// Each name through which the kernel goes to resolve `path`. Links that go round in a circle end it.
+/// [`steps_to`], each without a symbolic link before its last part.
 fn ways_to(path: &Path) -> BTreeSet<PathBuf> {
-    let (mut all, mut pending) = (BTreeSet::new(), vec![path.to_path_buf()]);
-    while let Some(path) = pending.pop() {
-        for step in path.ancestors() {
-            let real = || Some(step.parent()?.canonicalize().ok()?.join(step.file_name()?));
-            if let Some(real) = real().filter(|it| all.insert(it.clone())) {
-                pending.extend(real.read_link().map(|target| disk::parent(&real).join(target)));
-            }
-        }
-    }
-    all
+    let real = |step: &PathBuf| Some(step.parent()?.canonicalize().ok()?.join(step.file_name()?));
+    steps_to(path).iter().filter_map(real).collect()
 }
 
 fn is_output(journal: &Journal, path: &Path, is_file: bool) -> io::Result<bool> {

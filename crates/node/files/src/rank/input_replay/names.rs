@@ -18,7 +18,7 @@ use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
 use cutline_undo::disk;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path, real_path};
-use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
+use cutline_undo::reads::{Kept, LINKS_MAX, Limit, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
@@ -440,7 +440,6 @@ impl<'a> OwnNames<'a> {
 
 /// `path`, and the target of each symbolic link on the way from there to a file, whether or not that exists.
 pub(super) fn links_from(path: &Path) -> impl Iterator<Item = PathBuf> {
-    const LINKS_MAX: usize = 40;
     let target = |link: &PathBuf| {
         let target = disk::parent(link).join(link.read_link().ok()?);
         let real = || Some(real_path(disk::parent(&target)).ok()?.join(target.file_name()?));
