@@ -485,3 +485,26 @@ fn a_link_behind_a_link_that_the_job_has_moved_does_not_show_the_future() {
     finish(&mut job).exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "2\n33\n");
 }
+
+fn commits_at_the_end(mut job: Job) {
+    ["saved", "lost"].iter().for_each(|it| job.cue(it));
+    job.prints("at end");
+    job.snapshot_now();
+    job.cue("end");
+    job.wait().exits_with(0);
+}
+
+/// B1163.
+#[test]
+fn a_large_file_that_the_job_rewrites_while_it_has_it_open_is_no_second_answer() {
+    let model = model(
+        "say(1); at('saved'); say(2); at('lost'); old = open('restart'); open('restart', 'w'); at('end')",
+    );
+    let sandbox = model.sandbox();
+    sandbox.write("work/restart", "x".repeat(3 << 20));
+    let mut job = save(&model, sandbox);
+    run_to_the_loss(&mut job);
+    job.kill_rank(0);
+    job.next("restore_finished");
+    commits_at_the_end(job);
+}

@@ -105,7 +105,6 @@ fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
         )?;
         let (journal, held) = (recorders::journal(subject.domain)?, blank.with_file_name("held-by-path"));
         recorder.record_name(&place.directory, &place.name)?;
-        recorder.note_name(place.directory.id, &place.path, None, Some(old.id))?;
         let lease = Lease::take(fd);
         let is_alone = || {
             let is_there = place.occupant(true)?.is_some_and(|it| it.id == old.id);
@@ -122,10 +121,16 @@ fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
         let mut turn = recorder.begin_turn((&place.directory, &place.name), Intent::Fill, None)?;
         let noted = Inode::new(successor.as_fd()).and_then(|it| {
             recorder.before_arrival(&place.directory, &mut turn, it.id)?;
-            recorder.expect_created(it.id, it.fd, is_append)
+            recorder.expect_created(it.id, it.fd, is_append)?;
+            recorder.note_name(place.directory.id, &place.path, None, Some(old.id))
         });
-        if noted.is_err() || !is_alone()? || leased(rename)? != 0 {
-            return Ok(unless_absent(fs::remove_file(&blank)).map(|_| 0)?);
+        let attempt = || Ok::<_, Stall>(noted.is_ok() && is_alone()? && leased(rename)? == 0);
+        let is_swapped = attempt();
+        if !matches!(is_swapped, Ok(true)) {
+            // The file that has stayed would pass for one that somebody has delivered.
+            noted.map_or(Ok(()), |note| recorder.take_back(note))?;
+            unless_absent(fs::remove_file(&blank))?;
+            return is_swapped.map(|_| 0);
         }
         record_outcome(
             || place.path.display().to_string(),
