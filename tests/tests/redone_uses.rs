@@ -508,3 +508,14 @@ fn a_large_file_that_the_job_rewrites_while_it_has_it_open_is_no_second_answer()
     job.next("restore_finished");
     commits_at_the_end(job);
 }
+
+/// B999 and B1164. The first is found by the snapshot, and the second by a look.
+#[test]
+fn nor_is_a_file_that_comes_with_a_directory_which_the_job_has_moved() {
+    for staging in [
+        "os.system('rm -r in'); exists('in/a'); os.rename('other', 'in')",
+        "exists('in/a'); os.rename('in', 'aside'); exists('in/a'); os.rename('other', 'in'); exists('in/a')",
+    ] {
+        commits_at_the_end(restore(&format!("at('saved'); say(1); at('lost'); {staging}; at('end')")));
+    }
+}

@@ -1,9 +1,11 @@
 //! What the journal can tell about requests to a script that have been made twice. Any file may be a request.
 
 use super::events::{ARRIVING, Event, PLACED};
+use super::turns::LEFT;
 use crate::identity::FileId;
 use crate::journal::Journal;
 use crate::notes::Note;
+use crate::past::Past;
 use crate::reads::name_at;
 use crate::record::{Entry, Key, Name};
 use crate::records::Records;
@@ -11,7 +13,7 @@ use cutline_protocol::{Block, Epoch, Incarnation};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// Some epochs of the incarnation that is running.
 pub struct Work<'a> {
@@ -39,6 +41,29 @@ impl Work<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Whether `file` is at `path` because this work has moved a directory there, in which it has not emptied that name.
+    pub fn has_brought(&self, path: &Path, file: FileId) -> io::Result<bool> {
+        if name_at(path).map_or(Ok(false), |it| self.has_emptied(&it, file))? {
+            return Ok(false);
+        }
+        let way = Vec::from_iter(path.ancestors().map_while(name_at));
+        for (inner, name) in way.iter().zip(way.iter().skip(1)) {
+            for records in &self.epochs {
+                records.refresh(&Key::of_name(name, LEFT))?;
+                if records.shows_filling(name, inner.directory)? && self.has_moved(inner.directory)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// False for one that it has made, and for one that somebody has put under a name which it had emptied.
+    fn has_moved(&self, directory: FileId) -> io::Result<bool> {
+        let past = Past::read(self.journal, self.epochs.clone(), &["name"])?;
+        Ok(past.all_names().any(|(_, entry)| entry == Entry::Directory(directory)))
     }
 
     /// Call this on the block's own machine, whose cache has the notes.

@@ -219,6 +219,12 @@ fn find_delivery(name: &Path, range: Range<Epoch>) -> io::Result<Option<(Journal
     }
     for (_, any) in settings().layout.journals() {
         if any.work(settings().incarnation, range.clone())?.may_have_repeated_a_request()? {
+            // The job runs on, and may have moved that directory away again.
+            let is_there = || Inode::open(&path).ok().flatten().is_some_and(|it| it.id == file.id);
+            let work = journal.work(settings().incarnation, range.start..Epoch(u64::MAX))?;
+            if work.has_brought(&path, file.id)? || !is_there() {
+                break;
+            }
             return unless_output(journal, path, &file);
         }
     }
