@@ -7,7 +7,7 @@ use crate::{TAGGED_LANE, UNTAGGED_LANE, errata, this_rank, waiting};
 use cutline_channel::{Arrival, Completion, Outcome};
 use std::collections::VecDeque;
 use std::ffi::c_int;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
 pub(super) static REMOTE_QUEUE: QueueOps =
@@ -19,6 +19,8 @@ pub(super) static MESSAGE_QUEUE: QueueOps =
 static BACKLOG: Mutex<VecDeque<Result<Entry, ErrorEntry>>> = Mutex::new(VecDeque::new());
 /// Spares the usual poll the lock.
 static HAS_BACKLOG: AtomicBool = AtomicBool::new(false);
+/// Open MPI 5 reads the queue once for each probe. If that only gave it the answer, a loop of probes would never poll.
+static PROBES_SINCE_POLL: AtomicUsize = AtomicUsize::new(0);
 static UNTAGGED_LANE_IS_USED: AtomicBool = AtomicBool::new(false);
 
 fn with_backlog<T>(work: impl FnOnce(&mut VecDeque<Result<Entry, ErrorEntry>>) -> T) -> T {
@@ -43,20 +45,29 @@ pub(super) fn report_probe(op_context: usize, found: Option<Arrival>) {
         Some(Arrival { tag, data, len, .. }) => Ok(Entry { tag, data, len, ..entry }),
         None => Err(failure(entry, libc::ENOMSG)),
     };
+    if found.is_some() {
+        waiting::found_something();
+    }
+    PROBES_SINCE_POLL.fetch_add(1, Relaxed);
     with_backlog(|backlog| backlog.push_back(result));
 }
 
 /// Gives one entry at a time. That keeps the MPI's handling of it next to the poll that found it.
 unsafe extern "C" fn read(_queue: usize, entry: *mut Entry, _capacity: usize) -> isize {
     let result = match HAS_BACKLOG.load(Relaxed) {
-        true => with_backlog(|backlog| match backlog.front() {
-            Some(Err(_)) => Err(FI_EAVAIL),
-            _ => backlog.pop_front().and_then(Result::ok).ok_or(libc::EAGAIN),
-        }),
+        true if PROBES_SINCE_POLL.load(Relaxed) > 1 => poll().or_else(|_| take_from_backlog()),
+        true => take_from_backlog(),
         false => poll(),
     };
     // SAFETY: the caller has room for at least one.
     result.map(|found| unsafe { entry.write(found) }).map_or_else(|error| -error as isize, |()| 1)
+}
+
+fn take_from_backlog() -> Result<Entry, c_int> {
+    with_backlog(|backlog| match backlog.front() {
+        Some(Err(_)) => Err(FI_EAVAIL),
+        _ => backlog.pop_front().and_then(Result::ok).ok_or(libc::EAGAIN),
+    })
 }
 
 /// Open MPI polls this beside the message queue all the time, and alone while it flushes a window.
@@ -88,6 +99,7 @@ unsafe extern "C" fn read_error(_queue: usize, entry: *mut ErrorEntry, _flags: u
 
 #[inline]
 fn poll() -> Result<Entry, c_int> {
+    PROBES_SINCE_POLL.store(0, Relaxed);
     let endpoint = this_rank().endpoint;
     let untagged = || UNTAGGED_LANE_IS_USED.load(Relaxed).then(|| endpoint.poll(UNTAGGED_LANE))?;
     let found = (endpoint.poll(TAGGED_LANE).map(|done| describe(done, FI_TAGGED, 0)))
