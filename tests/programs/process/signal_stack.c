@@ -1,4 +1,5 @@
-/* Makes file calls in a handler, and prints each that needs more of the signal stack than the classic `SIGSTKSZ` leaves. */
+/* Makes file calls in a handler, and prints each that needs more of the signal stack than the classic `SIGSTKSZ` leaves.
+ * With an argument it makes them in a coroutine, which may spare as much. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -7,6 +8,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include "cues.h"
@@ -16,7 +18,7 @@ enum { BYTES_MAX = 4864, PAINT = 0x5a };
 
 static char stack[1 << 15], text[1024];
 static struct stat found;
-static int fd;
+static int fd, is_coroutine;
 static void (*volatile call)(void);
 
 static void handle(int signal) {
@@ -28,7 +30,16 @@ static int depth_of(void (*work)(void)) {
     size_t unused = 0;
     memset(stack, PAINT, sizeof stack);
     call = work;
-    raise(SIGUSR1);
+    if (is_coroutine) {
+        static ucontext_t caller, task;
+        getcontext(&task);
+        task.uc_stack = (stack_t){.ss_sp = stack, .ss_size = sizeof stack};
+        task.uc_link = &caller;
+        makecontext(&task, work, 0);
+        swapcontext(&caller, &task);
+    } else {
+        raise(SIGUSR1);
+    }
     while (stack[unused] == PAINT) unused++;
     return sizeof stack - unused;
 }
@@ -63,7 +74,8 @@ CALLS(DEFINE)
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
-    sigaltstack(&(stack_t){.ss_sp = stack, .ss_size = sizeof stack}, NULL);
+    is_coroutine = argc > 1;
+    if (!is_coroutine) sigaltstack(&(stack_t){.ss_sp = stack, .ss_size = sizeof stack}, NULL);
     sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle, .sa_flags = SA_ONSTACK}, NULL);
     fd = open("log", O_CREAT | O_WRONLY | O_APPEND, 0644);
     nothing();

@@ -8,7 +8,7 @@
 //! - [`identity`] is the process id that the program keeps through restores.
 //! - work in the [`background`] takes short turns with the program.
 //! - [`delays`] adds up for how long our code keeps the program's threads.
-//! - [`stack`] moves our code off a small signal stack.
+//! - [`stack`] moves our code off the program's stack.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
 //! Code that runs in a rank must not choose instructions by asking the processor: the answer would be

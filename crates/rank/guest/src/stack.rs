@@ -1,82 +1,128 @@
-//! Gives our code a stack of its own when a signal handler of the program's calls it on a small one.
+//! Runs our code on a stack of its own.
 //!
-//! A file operation takes several KiB, and a signal of ours that comes in the middle of it takes as much again. If that
-//! does not fit on a signal stack, the kernel kills the process.
+//! A file operation takes many KiB, and a signal of ours that comes in the middle of it takes more. The program's stack
+//! may be a coroutine's, whose end cannot be known and has no guard page.
 
 use crate::detour::syscall;
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+use std::alloc::{Layout, handle_alloc_error};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-/// With less than this left of a signal stack, another is used.
-const ROOM_BYTES_MIN: usize = 64 << 10;
-const SPARE_BYTES: usize = 1 << 20;
+const STACK_BYTES: usize = 1 << 20;
+const GUARD_BYTES: usize = 16 << 10;
 
-crate::per_thread!(unsafe fn small_part() -> &[AtomicUsize; 2] = "cutline_small_stack");
+/// The starts of the stacks that no thread is on, or zeros. They are ordinary memory, and so outlast a restore.
+static FREE: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
 
-/// Comes before each of the program's handlers. Asking the kernel instead would cost every operation a call.
-pub fn note_signal_stack(stack: &libc::stack_t) {
-    small_part()[0].store(stack.ss_sp as usize, Relaxed);
-    small_part()[1].store(stack.ss_size.min(ROOM_BYTES_MIN), Relaxed);
+struct Stacks {
+    /// The start of the one that this thread has taken, or 0.
+    own: AtomicUsize,
+    signal_start: AtomicUsize,
+    signal_bytes: AtomicUsize,
 }
 
-/// Only behind a shield, so that no image holds the spare stack and no handler jumps away from it.
+crate::per_thread!(unsafe fn this_thread() -> &Stacks = "cutline_stacks");
+
+/// Comes before any handler goes on to a file call. Asking the kernel instead would cost every operation a call.
+pub fn note_signal_stack(stack: &libc::stack_t) {
+    // One that is turned off may be so only for a moment, with a handler's frames still on it.
+    if stack.ss_size != 0 {
+        this_thread().signal_start.store(stack.ss_sp as usize, Relaxed);
+        this_thread().signal_bytes.store(stack.ss_size, Relaxed);
+    }
+}
+
+/// Only behind a shield, so that no thread is parked on our stack and no handler jumps away from it.
 #[inline]
 pub fn with_room<T>(work: impl FnOnce() -> T) -> T {
     let (mut work, mut result) = (Some(work), None);
-    let [start, len_bytes] = small_part().each_ref().map(|it| it.load(Relaxed));
-    let is_short = (&raw const result as usize).wrapping_sub(start) < len_bytes;
-    let mut run = || result = work.take().map(|work| work());
-    // Not inlined, or its frame would be part of this one.
-    let run: &mut dyn FnMut() = std::hint::black_box(&mut run);
-    if !(is_short && runs_on_spare(run)) {
-        run();
-    }
+    run_on_own(&mut || result = work.take().map(|work| work()));
     result.expect("it has run")
 }
 
-/// False if there is no memory for one.
-#[cold]
-fn runs_on_spare(work: &mut dyn FnMut()) -> bool {
-    let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::STACK);
-    // SAFETY: the mapping is fresh and ours, and its end is aligned. `enter` follows the C convention, which keeps `r12`.
-    unsafe {
-        let Ok(spare) = mmap_anonymous(std::ptr::null_mut(), SPARE_BYTES, access, flags) else {
-            return false;
-        };
-        let mut call = Call { work, mask: set_mask(u64::MAX) };
-        std::arch::asm!(
-            "mov r12, rsp",
-            "mov rsp, {top}",
-            "call {enter}",
-            "mov rsp, r12",
-            top = in(reg) spare as usize + SPARE_BYTES,
-            enter = sym enter,
-            in("rdi") &raw mut call,
-            out("r12") _,
-            clobber_abi("C"),
-        );
-        set_mask(call.mask);
-        let _ = munmap(spare, SPARE_BYTES);
+/// Not inlined, or the frame of `work` could become part of the caller's.
+#[inline(never)]
+fn run_on_own(work: &mut dyn FnMut()) {
+    let thread = this_thread();
+    let (here, outer) = (&raw const thread as usize, thread.own.load(Relaxed));
+    if outer != 0 && here.wrapping_sub(outer) < STACK_BYTES {
+        return std::hint::black_box(work)();
     }
-    true
+    let is_in_handler =
+        here.wrapping_sub(thread.signal_start.load(Relaxed)) < thread.signal_bytes.load(Relaxed);
+    let start = take();
+    thread.own.store(start, Relaxed);
+    let mut call = Call { work, mask: is_in_handler.then(|| set_mask(u64::MAX)) };
+    // SAFETY: no other thread has this stack, and its end is aligned.
+    unsafe { switch(&mut call, start + STACK_BYTES) };
+    call.mask.map(set_mask);
+    thread.own.store(outer, Relaxed);
+    give_back(start);
+}
+
+fn take() -> usize {
+    let take_from = |slot: &AtomicUsize| (slot.load(Relaxed) != 0).then(|| slot.swap(0, Acquire));
+    FREE.iter().filter_map(take_from).find(|start| *start != 0).unwrap_or_else(map)
+}
+
+/// Without memory it ends the process, as any other allocation of ours does.
+#[cold]
+fn map() -> usize {
+    let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::STACK);
+    // SAFETY: the mapping is fresh, and the guard lies within it.
+    let mapped = unsafe {
+        mmap_anonymous(std::ptr::null_mut(), STACK_BYTES, access, flags)
+            .and_then(|start| mprotect(start, GUARD_BYTES, MprotectFlags::empty()).map(|()| start as usize))
+    };
+    mapped.unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; STACK_BYTES]>()))
+}
+
+fn give_back(start: usize) {
+    if !FREE.iter().any(|slot| slot.compare_exchange(0, start, Release, Relaxed).is_ok()) {
+        // SAFETY: it is ours, and nobody is on it.
+        let _ = unsafe { munmap(start as _, STACK_BYTES) };
+    }
 }
 
 struct Call<'a> {
     work: &'a mut dyn FnMut(),
-    mask: u64,
+    /// For a caller on the signal stack. All signals are then blocked while the stacks are changed.
+    mask: Option<u64>,
 }
 
-/// Entered and left with all signals blocked. In between the signal stack is turned off, since the kernel now takes it
-/// for unused, and would put the next signal over the frames of the handler.
+/// The directives let `cutline stack` and debuggers find the program's frames.
+#[unsafe(naked)]
+unsafe extern "C" fn switch(call: &mut Call, top: usize) {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rbp",
+        ".cfi_def_cfa_offset 16",
+        ".cfi_offset rbp, -16",
+        "mov rbp, rsp",
+        ".cfi_def_cfa_register rbp",
+        "mov rsp, rsi",
+        "call {enter}",
+        "leave",
+        ".cfi_def_cfa rsp, 8",
+        "ret",
+        ".cfi_endproc",
+        enter = sym enter,
+    )
+}
+
+/// The signal stack is turned off meanwhile, since the kernel now takes it for unused, and would put the next signal
+/// over the frames of the handler.
 extern "C" fn enter(call: &mut Call) {
+    let Some(mask) = call.mask else { return (call.work)() };
     let off = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
     let mut before = off;
     // SAFETY: the kernel reads one `stack_t` and writes the other.
     unsafe { syscall(libc::SYS_sigaltstack, [&raw const off as usize, &raw mut before as usize]) };
-    set_mask(call.mask);
+    set_mask(mask);
     (call.work)();
     // It now also has the signals that wait for the shield to come down.
-    call.mask = set_mask(u64::MAX);
+    call.mask = Some(set_mask(u64::MAX));
     // SAFETY: the kernel only reads it.
     unsafe { syscall(libc::SYS_sigaltstack, [&raw const before as usize, 0]) };
 }

@@ -70,6 +70,7 @@ fn wrap_existing() {
 /// the one that the code goes on with. The context must be complete when `call` returns, since this may not return.
 pub fn outside_handler(context: &mut ucontext_t, call: impl FnOnce(&mut ucontext_t)) {
     let stamp = is_in_rank().then(Stamp::now);
+    stack::note_signal_stack(&context.uc_stack);
     let added = if vectors::holds_tiles(context) { bit(PARK_SIGNAL) & !*mask_of(context) } else { 0 };
     kernel::change_signal_mask(libc::SIG_SETMASK, *mask_of(context) | added);
     call(context);
