@@ -266,8 +266,16 @@ while cues and not os.access(cues + '/hurry', os.F_OK):
 
 #[test]
 fn a_file_call_fits_the_classic_signal_stack() {
-    let calls = Workload::new(1, program("process/signal_stack")).input("input", "1\n").input("old", "2\n");
-    let mut job = calls.protected().interval("off").start();
+    file_calls_take_little_stack(Workload::new(1, program("process/signal_stack")));
+}
+
+#[test]
+fn a_file_call_fits_a_coroutines_small_stack() {
+    file_calls_take_little_stack(Workload::new(1, program("process/signal_stack")).arg("coroutine"));
+}
+
+fn file_calls_take_little_stack(calls: Workload) {
+    let mut job = calls.input("input", "1\n").input("old", "2\n").protected().interval("off").start();
     job.prints("ready");
     job.snapshot_now();
     job.cue("call");
@@ -277,6 +285,19 @@ fn a_file_call_fits_the_classic_signal_stack() {
     job.next("restore_finished");
     let printed = job.finish().exits_with(0).stdout;
     assert!(!printed.contains("takes"), "{printed}");
+}
+
+#[test]
+fn no_cut_makes_a_read_of_zeros_or_of_random_bytes_short() {
+    let reading = Workload::new(1, program("process/endless_reads"));
+    let mut job = reading.protected().interval("off").start();
+    for way in ["getrandom", "read", "pread", "readv"] {
+        job.prints(&format!("by {way}\n"));
+        (0..3).for_each(|_| _ = job.snapshot_now());
+        job.cue(way);
+    }
+    let printed = job.finish().exits_with(0).stdout;
+    assert!(!printed.contains("short"), "{printed}");
 }
 
 /// It reads the kernel's id from `/proc/self`, and asks for that next. Only a later restore makes it an id that the program never had.

@@ -37,3 +37,22 @@ pub fn c_result(result: isize) -> isize {
     unsafe { *libc::__errno_location() = -result as i32 };
     -1
 }
+
+/// The most that the kernel reads or writes in one call.
+pub const TRANSFER_BYTES_MAX: usize = 0x7fff_f000;
+
+/// Repeats `transfer`, which is told how many bytes are done, until `len` are or it gets no further.
+/// An error is the result only if nothing was transferred before it.
+pub fn until_done(len: usize, mut transfer: impl FnMut(usize) -> isize) -> isize {
+    let mut done = 0;
+    loop {
+        match transfer(done) {
+            error @ ..0 if done == 0 => return error,
+            ..=0 => return done as isize,
+            count => done += count as usize,
+        }
+        if done >= len {
+            return done as isize;
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Sending and receiving. The signal that parks a thread cuts such a call short if it is half done, so we finish it.
 
 use super::kernel::{Arguments, blocking, borrow};
-use super::transfer::until_done;
+use cutline_guest::detour::until_done;
 use libc::{MSG_DONTWAIT, MSG_OOB, MSG_PEEK, MSG_WAITALL, c_int, c_long, iovec, msghdr};
 use rustix::fd::RawFd;
 use rustix::net::{SocketType, sockopt};

@@ -11,9 +11,10 @@ use super::recorders::RECORDERS;
 use super::writing::Write;
 use super::{operation, unseen};
 use cutline_guest::CriticalSection;
+use cutline_guest::detour::{TRANSFER_BYTES_MAX, until_done};
 use cutline_undo::identity::Medium;
 use rustix::fd::RawFd;
-use rustix::fs::{OFlags, SeekFrom};
+use rustix::fs::{FileType, OFlags, SeekFrom, major, minor};
 use std::ffi::{c_int, c_long};
 
 const PIECE_BYTES: usize = 2 << 20;
@@ -36,10 +37,29 @@ fn read_file(fd: RawFd, moves_offset: bool, call: impl Fn() -> isize) -> isize {
 pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
     let [fd, buffer, len, offset, ..] = arguments;
     if !may_be_file(fd as RawFd) {
-        return blocking(number, arguments);
+        let first = blocking(number, arguments);
+        if !was_cut_short(fd as RawFd, first, len) {
+            return first;
+        }
+        let len = len.min(TRANSFER_BYTES_MAX);
+        return until_done(len, |done| match done {
+            0 => first,
+            _ => blocking(number, [fd, buffer + done, len - done, offset, 0, 0]),
+        });
     }
     let offset = (number == libc::SYS_pread64).then_some(offset as u64);
     read_within((fd as RawFd, offset, len), Reading::Plain, |len| read_all(fd, buffer, len, offset))
+}
+
+/// Whether a read has stopped in a device that never runs dry. The kernel does that for any signal, ours included.
+fn was_cut_short(fd: RawFd, result: isize, len: usize) -> bool {
+    /// `/dev/zero`, `/dev/full`, `/dev/random` and `/dev/urandom`.
+    const ENDLESS: [(u32, u32); 4] = [(1, 5), (1, 7), (1, 8), (1, 9)];
+    (1..len.min(TRANSFER_BYTES_MAX) as isize).contains(&result)
+        && rustix::fs::fstat(borrow(fd)).is_ok_and(|it| {
+            FileType::from_raw_mode(it.st_mode) == FileType::CharacterDevice
+                && ENDLESS.contains(&(major(it.st_rdev), minor(it.st_rdev)))
+        })
 }
 
 fn read_all(fd: usize, buffer: usize, len: usize, offset: Option<u64>) -> isize {
@@ -152,7 +172,10 @@ pub(super) fn vectored(number: c_long, arguments: Arguments, offset: Option<u64>
     let write = Write { fd: fd as RawFd, offset, len, memory: vectors };
     let rest = |done, offset| one_by_one(fd, vectors, (done, offset), is_write.then_some(flags));
     let first = match (may_be_file(fd as RawFd), is_write) {
-        (false, false) => return blocking(number, arguments),
+        (false, false) => match blocking(number, arguments) {
+            first if was_cut_short(fd as RawFd, first, len) => first,
+            result => return result,
+        },
         (false, true) => blocking(number, arguments),
         (true, _) if len > PIECE_BYTES && (!is_write || is_split(fd as RawFd, len, flags)) => {
             return in_own_range(fd, offset, len, |offset| rest(0, offset));
@@ -303,19 +326,4 @@ fn in_pieces(len: usize, mut transfer: impl FnMut(usize, usize) -> isize) -> isi
         was_short = result < piece as isize;
         result
     })
-}
-
-/// An error is the result only if nothing was transferred before it.
-pub(super) fn until_done(len: usize, mut transfer: impl FnMut(usize) -> isize) -> isize {
-    let mut done = 0;
-    loop {
-        match transfer(done) {
-            error @ ..0 if done == 0 => return error,
-            ..=0 => return done as isize,
-            count => done += count as usize,
-        }
-        if done >= len {
-            return done as isize;
-        }
-    }
 }

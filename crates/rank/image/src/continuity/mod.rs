@@ -14,6 +14,7 @@ pub mod host_name;
 pub mod ids;
 pub mod notice;
 pub mod pthread;
+pub mod random;
 pub mod usage;
 pub mod waits;
 

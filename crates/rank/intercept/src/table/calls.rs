@@ -13,7 +13,7 @@ use cutline_image::continuity::addressed::{
     about_group, about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
     send_signal,
 };
-use cutline_image::continuity::{clocks, deadlines, faults, host_name, usage, waits};
+use cutline_image::continuity::{clocks, deadlines, faults, host_name, random, usage, waits};
 
 /// The sizes of structures, in bytes.
 const TIME: usize = 16;
@@ -33,7 +33,7 @@ pub const CALLS: &[Group] = groups! {
 
     Passes, Kernel, "They only ask. An answer about the machine is that of the machine on which the rank runs now.": [
         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget,
-        SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrandom, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
+        SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
         SYS_timer_getoverrun, SYS_timerfd_gettime, SYS_rt_sigpending, SYS_sched_get_priority_max,
         SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd, SYS_statfs, SYS_fstatfs, SYS_ustat,
         SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
@@ -79,6 +79,7 @@ pub const CALLS: &[Group] = groups! {
         SYS_sendto => Files, SYS_recvfrom => Files, SYS_sendmsg(Message(1)) => Files, SYS_recvmsg(Message(1)) => Files,
         SYS_wait4 => Files, SYS_waitid => Files, SYS_fsync => Files, SYS_fdatasync => Files,
     ];
+    Translated, Run(random::getrandom), "Neither a snapshot nor a restore makes it short, nor a read of `/dev/zero` or `/dev/urandom`.": [SYS_getrandom];
     Translated, Files, "They see files as of their own side of a snapshot, and a file keeps its inode number.": [
         SYS_read, SYS_pread64, SYS_readv(Vectors(1)), SYS_preadv(Vectors(1)), SYS_preadv2(Vectors(1)),
         SYS_stat(Path(0)), SYS_lstat(Path(0)), SYS_fstat, SYS_newfstatat(Path(1)), SYS_statx(Path(1)),
