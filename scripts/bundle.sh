@@ -13,7 +13,9 @@ scripts=$(realpath "$(dirname "$0")")
 mkdir -p "$1"
 out=$(realpath "$1")
 shift
-recipe=$(cat "$0" "$scripts/../packaging/mpich_compat.c" | cksum)
+# shellcheck source=packaging/mpi-versions.sh
+. "$scripts/../packaging/mpi-versions.sh"
+recipe=$(cat "$0" "$scripts/../packaging/mpi-versions.sh" "$scripts/../packaging/mpich_compat.c" | cksum)
 work=$(mktemp --directory "$out/.work.XXXXXX")
 trap 'rm -rf "$work"' EXIT
 
@@ -50,7 +52,7 @@ finish_libraries() {
 }
 
 bundle_mpich() {
-    unpack_wheel mpich==5.0.2
+    unpack_wheel "mpich==$mpich_version"
     cp "$work"/wheel/lib/libmpi.so.12 "$work"/wheel/lib/mpich/libuc[mpst].so.0 "$part/lib"
     gcc -O2 -shared -fPIC -nostdlib -o "$part/lib/libmpich_compat.so" "$scripts/../packaging/mpich_compat.c"
     for alias in $mpich_aliases; do
@@ -59,12 +61,12 @@ bundle_mpich() {
     done
     finish_libraries
     patchelf --add-needed libmpich_compat.so "$part/lib/libmpi.so.12"
-    echo "MPICH 5.0.2" >"$part/name"
+    echo "MPICH $mpich_version" >"$part/name"
 }
 
 # The wheel has no Fortran bindings, but an hwloc that needs no XML library.
 bundle_openmpi_5() {
-    from=$("$scripts/conda-env.sh" openmpi-5.0.11 openmpi=5.0.11=hee33aa4_0)
+    from=$("$scripts/conda-env.sh" "openmpi-$openmpi5_version" "openmpi=$openmpi5_version=$openmpi5_conda_build")
     for library in mpi.so.40 mpi_mpifh.so.40 open-pal.so.80 pmix.so.2 event_core-2.1.so.7 event_pthreads-2.1.so.7 \
         ucc.so.1 ucm.so.0 ucp.so.0 ucs.so.0 uct.so.0 nl-3.so.200 nl-route-3.so.200; do
         cp "$from/lib/lib$library" "$part/lib"
@@ -72,10 +74,10 @@ bundle_openmpi_5() {
     mkdir "$part/share"
     cp -R "$from/share/openmpi" "$from/share/pmix" "$part/share"
     copy_conda_licences "$from" openmpi libpmix libevent ucc ucx libnl
-    unpack_wheel openmpi==5.0.11
+    unpack_wheel "openmpi==$openmpi5_version"
     cp "$work/wheel/lib/openmpi/libhwloc.so.15" "$part/lib"
     finish_libraries
-    echo "Open MPI 5.0.11" >"$part/name"
+    echo "Open MPI $openmpi5_version" >"$part/name"
 }
 
 fetch_debian_source() {

@@ -13,7 +13,7 @@ added() {
     git diff --name-only --find-renames --diff-filter=A "$release" -- "$@"
 }
 
-added '*.sh' '*.sbatch' | xargs --no-run-if-empty shellcheck
+added '*.sh' '*.sbatch' | xargs --no-run-if-empty shellcheck --external-sources
 [ -n "$(added '*.py')" ] || exit 0
 
 tools=build/lint

@@ -18,7 +18,7 @@ from trial import attempt
 
 HERE = Path(__file__).resolve().parent
 CACHE = Path(os.environ.get("CUTLINE_CACHE", HERE / "../../build/cache")).resolve()
-QUICK = "^(glibc-2.28-linux-4.18-ucx|mpich-4.0.2-debian-ucx-traps|intel-provider-mlx)$"
+QUICK = "^(glibc-2.28-linux-4.18-ucx|mpich-4.0.2-debian-ucx-(traps|f08)|intel-provider-mlx)$"
 
 # The build matters as much as the version: it decides whether there is UCX, libfabric, or a libfabric linked in.
 CONDA = {
