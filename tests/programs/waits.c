@@ -56,6 +56,11 @@ static void deadlock(const char *way) {
         pthread_join(other, NULL);
     }
     if (!strcmp(way, "receive")) receive(NULL);
+#if MPI_VERSION >= 4
+    if (!strcmp(way, "large")) MPI_Recv_c(NULL, 0, MPI_INT, 1, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+#endif
+    MPI_Win window;
+    if (!strcmp(way, "window")) MPI_Win_create(block, sizeof block, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
 }
 
 int main(int argc, char **argv) {

@@ -1,6 +1,9 @@
 //! On every supported MPI, each part of MPI comes through node losses with a plain run's bits (P11, P13).
 
 use cutline_tests::{Mpi, Workload, repository};
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::Command;
 
 /// Not a power of two, so that reductions take their irregular paths.
 const RANKS: usize = 3;
@@ -160,6 +163,18 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
+            fn a_rank_that_only_probes_serves_the_others() {
+                for workload in at_both_thread_levels(corner($mpi, "probing_master")) {
+                    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "1 2 2\n");
+                }
+            }
+
+            #[test] $(#[$attribute])?
+            fn a_form_with_large_counts_works_whether_or_not_the_mpi_has_it() {
+                runs_as_plain(exercise($mpi, "large_counts"));
+            }
+
+            #[test] $(#[$attribute])?
             fn a_matched_receive_may_be_taken_from_the_library_by_hand() {
                 runs_as_plain(corner($mpi, "matched_receive_by_hand"));
             }
@@ -284,6 +299,56 @@ fn on_mpich_long_transfers_of_structures_with_gaps_arrive_whole() {
         let moving = Workload::new(2, Mpi::Mpich.program(name)).on(Mpi::Mpich);
         assert_eq!(moving.protected().interval("off").run().exits_with(0).stdout, "");
     }
+}
+
+#[test]
+fn on_mpich_a_window_may_outlast_its_communicator() {
+    for mpi in [Mpi::Mpich, Mpi::Mpich4] {
+        let putting = corner(Mpi::Mpich, "windows_of_freed_communicators").on(mpi);
+        assert_eq!(putting.protected().interval("off").run().exits_with(0).stdout, "0\n1\n2\n");
+    }
+}
+
+#[test]
+fn on_the_bundled_version_of_mpich_a_rank_may_send_itself_many_structures() {
+    assert_eq!(
+        corner(Mpi::Mpich, "structures_to_oneself").protected().interval("off").run().exits_with(0).stdout,
+        ""
+    );
+}
+
+#[test]
+fn a_shared_window_with_large_counts_is_refused_too() {
+    for mpi in [Mpi::Mpich, Mpi::Mpich4] {
+        let sharing = exercise(Mpi::Mpich, "misdeeds").on(mpi).arg("share_large");
+        sharing.protected().interval("off").run().exits_with(REFUSED).says("MPI_COMM_TYPE_SHARED");
+    }
+}
+
+fn exported_calls(library: &Path) -> BTreeSet<String> {
+    let listed =
+        Command::new("nm").args(["-D", "--defined-only", "--just-symbols"]).arg(library).output().unwrap();
+    let names = String::from_utf8(listed.stdout).unwrap();
+    names.lines().filter(|it| it.starts_with("MPI_") || it.starts_with("PMPI_")).map(String::from).collect()
+}
+
+/// MPICH has all of the standard. A collective is known there by its persistent or nonblocking form.
+#[test]
+fn every_blocking_collective_is_seen_and_every_twin_of_a_call_that_is() {
+    let sandbox = exercise(Mpi::Mpich, "misdeeds").sandbox();
+    let ours = exported_calls(&Path::new(sandbox.cutline().get_program()).with_file_name("libcutline.so"));
+    let all = exported_calls(&repository().join("build/mpich/lib/libmpi.so.12"));
+    let is_collective = |name: &str| match name.strip_prefix("MPI_File_") {
+        Some(rest) => !rest.starts_with('i') && (rest.contains("_all") || rest.contains("_ordered")),
+        None => all.contains(&format!("{name}_init")) && !name.ends_with("send") && name != "MPI_Session",
+    };
+    let is_twin = |name: &str| {
+        [name.strip_suffix("_c"), name.strip_prefix('P')].iter().flatten().any(|it| ours.contains(*it))
+    };
+    let wanted = Vec::from_iter(all.iter().filter(|it| is_collective(it) || is_twin(it)));
+    assert!(wanted.len() > 100, "{wanted:?}");
+    let missing = Vec::from_iter(wanted.into_iter().filter(|it| !ours.contains(*it)));
+    assert!(missing.is_empty(), "{missing:?}");
 }
 
 /// B960.

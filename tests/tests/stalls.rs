@@ -29,6 +29,8 @@ fn a_deadlock_that_comes_again_stops_the_run_and_says_who_waits_for_whom() {
         (Mpi::OpenMpi, "probe", "rank 0 waits in MPI_Probe for rank 1"),
         (Mpi::OpenMpi, "threads", "rank 0 waits in MPI_Recv for rank 1"),
         (Mpi::Mpich, "receive", "rank 0 waits in MPI_Recv for rank 1"),
+        (Mpi::Mpich, "large", "rank 0 waits in MPI_Recv for rank 1"),
+        (Mpi::OpenMpi, "window", "rank 0 waits in MPI_Win_create"),
     ];
     for (mut job, wait) in cases.map(|(mpi, way, wait)| (start_waiting(mpi, way, "off", "1s"), wait)) {
         job.wait().exits_with(65).says(wait).says("rank 1 waits in MPI_Recv for rank 0");

@@ -411,6 +411,74 @@ static void long_fetch_of_one_type(void) {
     MPI_Type_free(&row), MPI_Type_free(&all);
 }
 
+/* Rank 0 only probes, for a message that is not there and then for one that is. Rank 1 needs its help in three ways first. */
+static void probing_master(void) {
+    MPI_Win window;
+    MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    volatile int *cell;
+    int one = 1, found = 0;
+    MPI_Win_allocate(64, sizeof one, MPI_INFO_NULL, WORLD, &cell, &window);
+    *cell = 0;
+    if (rank == 0) MPI_Irecv(&in[0], 1, MPI_INT, 1, 1, WORLD, &requests[0]);
+    MPI_Barrier(WORLD);
+    MPI_Iallreduce(&one, &in[1], 1, MPI_INT, MPI_SUM, WORLD, &requests[1]);
+    if (rank == 0) {
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+        while (!found) MPI_Iprobe(1, 2, WORLD, &found, IGNORE);
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+        /* MPICH does not look further once it has found a message, in a plain run too. */
+        while (!IS_MPICH && *cell != 2) MPI_Iprobe(1, 2, WORLD, &found, IGNORE);
+        MPI_Recv(NULL, 0, MPI_INT, 1, 2, WORLD, IGNORE);
+    }
+    for (int round = 1; rank == 1 && round <= 2; round++) {
+        MPI_Recv(NULL, 0, MPI_INT, 0, 0, WORLD, IGNORE);
+        if (round == 1) MPI_Ssend(&one, 1, MPI_INT, 0, 1, WORLD), MPI_Wait(&requests[1], IGNORE);
+        MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
+        MPI_Put(&round, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
+        MPI_Win_unlock(0, window);
+        if (round == 1) MPI_Send(NULL, 0, MPI_INT, 0, 2, WORLD);
+    }
+    MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+    MPI_Barrier(WORLD);
+    if (rank == 0) printf("%d %d %d\n", in[0], in[1], *cell);
+    MPI_Win_free(&window);
+}
+
+/* Each window's communicator is freed at once, so that the next has its number. There are more in all than MPICH has numbers. */
+static void windows_of_freed_communicators(void) {
+    enum { KINDS = 3, ROUNDS = 800 };
+    for (int round = 0; round < ROUNDS; round++) {
+        MPI_Win windows[KINDS];
+        int *cells[KINDS] = {in, in + 16};
+        for (int kind = 0; kind < KINDS; kind++) {
+            MPI_Comm own;
+            MPI_Comm_dup(WORLD, &own);
+            if (kind < 2) MPI_Win_create(cells[kind], 64, sizeof(int), MPI_INFO_NULL, own, &windows[kind]);
+            else MPI_Win_allocate(64, sizeof(int), MPI_INFO_NULL, own, &cells[kind], &windows[kind]);
+            MPI_Comm_free(&own);
+            *cells[kind] = -1;
+        }
+        for (int kind = 0; round == 0 && kind < KINDS; kind++) {
+            MPI_Win_fence(0, windows[kind]);
+            if (rank == 1) MPI_Put(&kind, 1, MPI_INT, 0, 0, 1, MPI_INT, windows[kind]);
+            MPI_Win_fence(0, windows[kind]);
+            if (rank == 0) printf("%d\n", *cells[kind]);
+        }
+        for (int kind = 0; kind < KINDS; kind++) MPI_Win_free(&windows[kind]);
+    }
+}
+
+/* Too many for one of MPICH's pieces. */
+static void structures_to_oneself(void) {
+    MPI_Datatype particle;
+    MPI_Type_create_struct(2, (int[]){3, 1}, (MPI_Aint[]){0, 24}, (MPI_Datatype[]){MPI_DOUBLE, MPI_INT}, &particle);
+    MPI_Type_commit(&particle);
+    for (int i = 0; i < ROOM; i++) in[i] = out[i] = i;
+    MPI_Sendrecv_replace(in, 5000, particle, rank, 0, rank, 0, WORLD, IGNORE);
+    if (memcmp(in, out, sizeof in)) puts("wrong");
+    MPI_Type_free(&particle);
+}
+
 int main(int argc, char **argv) {
     int level;
     MPI_Init_thread(&argc, &argv, getenv("THREADED") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);
@@ -436,6 +504,9 @@ int main(int argc, char **argv) {
     CORNER(long_fetch_of_one_type);
     CORNER(after_scattered_cells);
     CORNER(matched_receive_of_rows);
+    CORNER(probing_master);
+    CORNER(windows_of_freed_communicators);
+    CORNER(structures_to_oneself);
     MPI_Type_free(&column);
     MPI_Finalize();
 }

@@ -16,6 +16,13 @@ int main(int argc, char **argv) {
         void *memory;
         MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &memory, &window);
     }
+#if MPI_VERSION >= 4
+    if (strcmp(argv[1], "share_large") == 0) {
+        MPI_Win window;
+        void *memory;
+        MPI_Win_allocate_shared_c(8, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &memory, &window);
+    }
+#endif
     if (strcmp(argv[1], "read_ordered") == 0) {
         MPI_File input;
         char byte;

@@ -30,6 +30,10 @@ impl Foreign {
         unsafe { std::mem::transmute_copy(&address) }
     }
 
+    pub(crate) fn exists(&self) -> bool {
+        find(self.name).is_some()
+    }
+
     #[cold]
     fn look_up(&self) -> *mut c_void {
         let Some(address) = find(self.name) else {

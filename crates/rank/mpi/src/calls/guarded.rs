@@ -1,6 +1,6 @@
 //! The calls that could take a program beyond our protection, or to a wrong answer.
 
-use crate::{Phase, errata, fabric, pmi, refuse, settings, symbols, this_rank};
+use crate::{Phase, errata, fabric, pmi, refuse, settings, symbols, this_rank, waiting};
 use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -68,16 +68,7 @@ fn is_rank() -> bool {
 
 /// Asked beforehand, or it would first be refused for the sockets that it opens, with no cure named.
 fn is_mpich_without_libfabric() -> bool {
-    const VERSION_BYTES_MAX: usize = 8192;
-    if symbols::find(c"PMPI_Get_library_version").is_none() {
-        return false;
-    }
-    let (mut version, mut len) = (vec![0u8; VERSION_BYTES_MAX], 0 as c_int);
-    // SAFETY: no MPI needs more room, and this call is allowed before `MPI_Init`.
-    unsafe { call!(PMPI_Get_library_version(version.as_mut_ptr(), &raw mut len)) };
-    String::from_utf8_lossy(&version)
-        .lines()
-        .any(|line| line.starts_with("MPICH Device:") && !line.contains("ofi"))
+    errata::stated_by_mpich("Device").is_some_and(|device| !device.contains("ofi"))
 }
 
 macro_rules! dynamic_processes {
@@ -89,7 +80,15 @@ macro_rules! dynamic_processes {
 dynamic_processes!(MPI_Comm_spawn MPI_Comm_spawn_multiple MPI_Open_port MPI_Comm_accept MPI_Comm_connect);
 dynamic_processes!(MPI_Comm_join MPI_Publish_name MPI_Lookup_name);
 
-intercept!(MPI_Win_allocate_shared(size unit info communicator base window) |real| {
+intercept!(MPI_Win_create(base size unit info communicator window) [unit: count] |_real, with| {
+    errata::make_window(&"MPI_Win_create", communicator, window, |own| with(base, size, unit, info, own, window))
+});
+
+intercept!(MPI_Win_allocate(size unit info communicator base window) [unit: count] |_real, with| {
+    errata::make_window(&"MPI_Win_allocate", communicator, window, |own| with(size, unit, info, own, base, window))
+});
+
+intercept!(MPI_Win_allocate_shared(size unit info communicator base window) [unit: count] |_real, with| {
     let mut ranks: c_int = 0;
     // SAFETY: the communicator is the program's, and the MPI checks it.
     unsafe { call!(PMPI_Comm_size(communicator, &raw mut ranks)) };
@@ -99,31 +98,36 @@ intercept!(MPI_Win_allocate_shared(size unit info communicator base window) |rea
              call it on a communicator from MPI_Comm_split_type(MPI_COMM_TYPE_SHARED), as a cluster requires",
         );
     }
-    real()
+    errata::make_window(&"MPI_Win_allocate_shared", communicator, window, |own| with(size, unit, info, own, base, window))
 });
 
-intercept!(MPI_Win_create_dynamic(info communicator window) |real| {
+intercept!(MPI_Win_create_dynamic(info communicator window) |_real, with| {
     if DYNAMIC_WINDOWS_WOULD_HANG.load(Relaxed) {
         refuse(
             "across a network, Open MPI 4 deadlocks on dynamic windows under MPI_THREAD_MULTIPLE; ask for \
              MPI_THREAD_SERIALIZED (with mpi4py, set MPI4PY_RC_THREAD_LEVEL=serialized), or use MPICH",
         );
     }
-    real()
+    errata::make_window(&"MPI_Win_create_dynamic", communicator, window, |own| with(info, own, window))
 });
 
 /// Without shared memory Open MPI keeps a shared file pointer in a file beside the one that is open. If it cannot make that,
 /// these calls fail, and by default a program goes on after an error on a file.
 macro_rules! with_shared_pointer {
-    ($($name:ident($file:ident $($argument:ident)*))*) => {$(
-        intercept!($name($file $($argument)*) |real| check_shared_pointer(stringify!($name), $file, real()));
+    ($($name:ident($file:ident $($argument:ident)*) $([$($wide:tt)*])?)*) => {$(
+        intercept!($name($file $($argument)*) $([$($wide)*])? |real| {
+            let name = &stringify!($name);
+            let is_collective = name.contains("ordered") || name.contains("seek");
+            check_shared_pointer(name, $file, if is_collective { waiting::blocking(name, real) } else { real() })
+        });
     )*};
 }
 
 with_shared_pointer! {
-    MPI_File_read_shared(file a b c d) MPI_File_iread_shared(file a b c d) MPI_File_read_ordered(file a b c d)
-    MPI_File_write_shared(file a b c d) MPI_File_iwrite_shared(file a b c d) MPI_File_write_ordered(file a b c d)
-    MPI_File_read_ordered_begin(file a b c) MPI_File_write_ordered_begin(file a b c)
+    MPI_File_read_shared(file a b c d) [b: count] MPI_File_write_shared(file a b c d) [b: count]
+    MPI_File_iread_shared(file a b c d) [b: count] MPI_File_iwrite_shared(file a b c d) [b: count]
+    MPI_File_read_ordered(file a b c d) [b: count] MPI_File_write_ordered(file a b c d) [b: count]
+    MPI_File_read_ordered_begin(file a b c) [b: count] MPI_File_write_ordered_begin(file a b c) [b: count]
     MPI_File_seek_shared(file a b) MPI_File_get_position_shared(file a)
 }
 

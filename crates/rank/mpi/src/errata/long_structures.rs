@@ -2,7 +2,7 @@
 //! element of a datatype that has gaps, it drops the rest, mostly without an error. No piece ends within a byte, so we
 //! describe the same memory to it as bytes.
 
-use super::must_fetch_long_messages;
+use super::{has_standard_handles, must_fetch_long_messages};
 use crate::calls::{Word, call, intercept};
 use crate::{refuse, symbols};
 use std::ffi::c_int;
@@ -23,44 +23,29 @@ fn handles_of_mpich() -> Option<&'static Handles> {
     static ANSWER: OnceLock<Option<Handles>> = OnceLock::new();
     let find = || {
         symbols::find(c"PMPI_Type_get_envelope_c").filter(|_| must_fetch_long_messages())?;
-        let (mut major, mut minor): (c_int, c_int) = (-1, -1);
-        if symbols::find(c"PMPI_Abi_get_version").is_some() {
-            // SAFETY: this is the call's type.
-            unsafe { call!(PMPI_Abi_get_version(&raw mut major, &raw mut minor)) };
-        }
-        Some(match major {
-            1.. => Handles { is_wide: true, byte: 0x247, null: 0x200 },
-            _ => Handles { is_wide: false, byte: 0x4c00_010d, null: 0x0c00_0000 },
+        Some(match has_standard_handles() {
+            true => Handles { is_wide: true, byte: 0x247, null: 0x200 },
+            false => Handles { is_wide: false, byte: 0x4c00_010d, null: 0x0c00_0000 },
         })
     };
     ANSWER.get_or_init(find).as_ref()
 }
 
 /// `$count` of `$datatype` is where the data goes, and `$rank` is the other end.
-///
-/// mpi4py takes a form with large counts whenever it finds one, and so finds ours even if the MPI has none. Then we do
-/// as it would have done, and make the `$older` call, for which each of `$large` must fit an `int`.
 macro_rules! receiving_bytes {
-    ($($name:ident $arguments:tt: $count:expr, $datatype:ident, $rank:ident $(, or $older:ident($($large:ident)*))?;)*) => {$(
-        intercept!($name $arguments |real| {
+    ($($name:ident($($argument:ident)*) $([$($wide:tt)*])?: $count:expr, $datatype:ident, $rank:ident;)*) => {$(
+        intercept!($name($($argument)*) $([$($wide)*])? |real, with| {
             if stringify!($name).starts_with("MPI_Rget") {
                 // As in `polling_first`.
                 super::serve_windows();
             }
             // SAFETY: the program's own call, with a datatype of the same layout. MPICH keeps that while it needs it.
             unsafe {
-                $(if !has_large_counts() {
-                    if [$($large),*].iter().any(|it| c_int::try_from(*it as i64).is_err()) {
-                        refuse("this MPI takes no count of 2^31 or more in a one-sided call; make it in parts");
-                    }
-                    static OLDER: Foreign = Foreign::named(concat!(stringify!($older), "\0"));
-                    return pass_on!(OLDER $arguments);
-                })?
-                let Some(mut bytes) = substitute($count as i64, $datatype, $rank as c_int) else {
+                let Some(mut bytes) = substitute($count, $datatype, $rank as c_int) else {
                     return real();
                 };
                 let $datatype = bytes;
-                let outcome = pass_on!(REAL $arguments);
+                let outcome = with($($argument),*);
                 call!(PMPI_Type_free(&raw mut bytes));
                 outcome
             }
@@ -68,32 +53,15 @@ macro_rules! receiving_bytes {
     )*};
 }
 
-macro_rules! pass_on {
-    ($function:ident ($($argument:ident)*)) => { $function.get::<Real>()($($argument),*) };
-}
-
 receiving_bytes! {
-    MPI_Put(a b c rank e count datatype h): count as c_int, datatype, rank;
-    MPI_Put_c(a b c rank e count datatype h): count, datatype, rank, or MPI_Put(b count);
-    MPI_Rput(a b c rank e count datatype h i): count as c_int, datatype, rank;
-    MPI_Rput_c(a b c rank e count datatype h i): count, datatype, rank, or MPI_Rput(b count);
-    MPI_Get(a count datatype rank e f g h): count as c_int, datatype, rank;
-    MPI_Get_c(a count datatype rank e f g h): count, datatype, rank, or MPI_Get(count f);
-    MPI_Rget(a count datatype rank e f g h i): count as c_int, datatype, rank;
-    MPI_Rget_c(a count datatype rank e f g h i): count, datatype, rank, or MPI_Rget(count f);
-    MPI_Get_accumulate(a b c d count datatype rank h i j k l): count as c_int, datatype, rank;
-    MPI_Get_accumulate_c(a b c d count datatype rank h i j k l):
-        count, datatype, rank, or MPI_Get_accumulate(b count i);
-    MPI_Rget_accumulate(a b c d count datatype rank h i j k l m): count as c_int, datatype, rank;
-    MPI_Rget_accumulate_c(a b c d count datatype rank h i j k l m):
-        count, datatype, rank, or MPI_Rget_accumulate(b count i);
+    MPI_Put(a b c rank e f datatype h) [b: count, f: count]: count_of(f), datatype, rank;
+    MPI_Rput(a b c rank e f datatype h i) [b: count, f: count]: count_of(f), datatype, rank;
+    MPI_Get(a b datatype rank e f g h) [b: count, f: count]: count_of(b), datatype, rank;
+    MPI_Rget(a b datatype rank e f g h i) [b: count, f: count]: count_of(b), datatype, rank;
+    MPI_Get_accumulate(a b c d e datatype rank h i j k l) [b: count, e: count, i: count]: count_of(e), datatype, rank;
+    MPI_Rget_accumulate(a b c d e datatype rank h i j k l m) [b: count, e: count, i: count]: count_of(e), datatype, rank;
     MPI_Precv_init(a parts count datatype rank f g h i):
         (count as i64).saturating_mul((parts as c_int).into()), datatype, rank;
-}
-
-fn has_large_counts() -> bool {
-    static ANSWER: OnceLock<bool> = OnceLock::new();
-    *ANSWER.get_or_init(|| symbols::find(c"PMPI_Put_c").is_some())
 }
 
 /// A new datatype to receive with, if MPICH cannot be trusted with this one.

@@ -13,10 +13,12 @@ mod sends;
 #[expect(non_snake_case, reason = "Open MPI's own names")]
 mod tables;
 mod window_buffers;
+mod window_numbers;
 mod windows;
 
 pub(crate) use matched::{acknowledge, hide_acknowledged};
 pub(crate) use receives::{free_unused_buffer, take_over_truncation};
+pub(crate) use window_numbers::make_window;
 
 use crate::calls::{call, intercept};
 use crate::symbols::{self, Foreign};
@@ -31,6 +33,32 @@ pub(crate) fn is_open_mpi() -> bool {
 pub(crate) fn is_open_mpi_4() -> bool {
     static ANSWER: OnceLock<bool> = OnceLock::new();
     *ANSWER.get_or_init(|| is_open_mpi() && symbols::find(c"PMPI_Session_init").is_none())
+}
+
+/// A line of MPICH's description of itself, such as `Version`. This may be asked before `MPI_Init`.
+pub(crate) fn stated_by_mpich(heading: &str) -> Option<String> {
+    const DESCRIPTION_BYTES_MAX: usize = 8192;
+    symbols::find(c"PMPI_Get_library_version")?;
+    let (mut description, mut len) = (vec![0u8; DESCRIPTION_BYTES_MAX], 0 as c_int);
+    // SAFETY: no MPI needs more room.
+    unsafe { call!(PMPI_Get_library_version(description.as_mut_ptr(), &raw mut len)) };
+    let heading = format!("MPICH {heading}:");
+    String::from_utf8_lossy(&description)
+        .lines()
+        .find_map(|line| Some(line.strip_prefix(&heading)?.trim().into()))
+}
+
+/// Whether a handle is a pointer, as in `libmpi_abi`, and not the `int` of MPICH's own interface.
+fn has_standard_handles() -> bool {
+    static ANSWER: OnceLock<bool> = OnceLock::new();
+    *ANSWER.get_or_init(|| {
+        let (mut major, mut minor): (c_int, c_int) = (-1, -1);
+        if symbols::find(c"PMPI_Abi_get_version").is_some() {
+            // SAFETY: this is the call's type.
+            unsafe { call!(PMPI_Abi_get_version(&raw mut major, &raw mut minor)) };
+        }
+        major >= 1
+    })
 }
 
 /// Without remote reads MPICH sends a long active message in pieces, and one that has had to wait behind another

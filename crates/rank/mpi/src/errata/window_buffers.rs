@@ -5,7 +5,7 @@
 //! anything is not as expected, nothing is done.
 
 use super::tables::Item;
-use super::{is_open_mpi, matched};
+use super::{is_open_mpi, matched, window_numbers};
 use crate::calls::{Word, intercept};
 use crate::symbols;
 use cutline_guest::CriticalSection;
@@ -22,7 +22,7 @@ pub(super) const STRUCTURE_WORDS: usize = 512;
 intercept!(
     MPI_Win_free(window) | real | {
         let buffer = is_open_mpi().then(|| Buffer::of(window)).flatten();
-        let result = crate::waiting::blocking(&"MPI_Win_free", real);
+        let result = crate::waiting::blocking(&"MPI_Win_free", || window_numbers::free_window(window, real));
         if let Some(buffer) = buffer.filter(|_| result == 0) {
             buffer.give_back();
         }
