@@ -28,7 +28,7 @@ def run(bug, script, *arguments):
         said = output.read().decode(errors="replace")
     verdicts = re.findall(r"^(HELD|BROKEN|VOID): (.*)", said, re.M) or [("VOID", f"exit code {case.returncode}")]
     verdict, why = verdicts[-1]
-    print(f"{bug:5}{MEANINGS[verdict]:18}{' '.join([script, *arguments])}: {why[:120]}", flush=True)
+    print(f"{bug:6}{MEANINGS[verdict]:18}{' '.join([script, *arguments])}: {why[:120]}", flush=True)
     return verdict == "BROKEN"
 
 
