@@ -62,6 +62,15 @@ impl MooseFs {
         moose
     }
 
+    /// Gives the commands that are started on `machine` from now on a client that trusts its caches for an hour.
+    pub fn mount_with_lasting_caches(&mut self, cluster: &Cluster, machine: usize) {
+        let (host, view) = (cluster.lan.host(SERVER), self.views.join(machine.to_string()));
+        let caches = "mfsentrycacheto=3600,mfsdirentrycacheto=3600,mfsattrcacheto=3600";
+        unmount(&view, UnmountFlags::DETACH).unwrap();
+        self.spawn(cluster, machine, &format!("mfsmount -f -H {host} -o {caches} {}", view.display()));
+        patiently("a client to mount", || view.join(".masterinfo").exists().then_some(()));
+    }
+
     fn spawn(&mut self, cluster: &Cluster, machine: usize, line: &str) {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).args(line.split(' '));

@@ -315,6 +315,40 @@ fn survives_on_a_network_file_system(workload: &Workload) {
 }
 
 #[test]
+fn confirm_does_not_take_lost_work_from_its_machines_cache() {
+    if !(as_root() && Lan::can_fail() && mounts::go_private()) {
+        return;
+    }
+    let model = "import os, time\n\
+                 while not os.path.exists('../cues/hurry'):\n  \
+                   if os.path.exists('../cues/mark') and not os.path.exists('done'): open('done', 'w').close()\n  \
+                   time.sleep(0.02)";
+    let workload = Workload::new(1, "/usr/bin/python3").arg("-c").arg(model);
+    let cluster = Cluster::new(&workload, 1, 2).options("--shared . --interval off");
+    let mut moose = MooseFs::start(&cluster, 3);
+    let mut cluster = cluster.with_views(moose.views.clone());
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("all to run", |it| it.all("node_up").len() == 3 && it.all("rank_started").len() == 1);
+    let host = cluster.machine_of(0);
+    let watcher = cluster.others(host)[0];
+    cluster.cutline(host, "snapshot").exits_with(0);
+    moose.mount_with_lasting_caches(&cluster, watcher);
+    let marker = moose.views.join(format!("{watcher}/done"));
+    cluster.sandbox.write("cues/mark", "");
+    cluster.wait_until("the marker", |_| marker.exists());
+    fs::remove_file(cluster.sandbox.path("cues/mark")).unwrap();
+    cluster.skip_to_now();
+    let rank = cluster.processes(host, "python3")[0];
+    rustix::process::kill_process(rank, Signal::KILL).unwrap();
+    cluster.next("restore_finished");
+    assert!(marker.exists() && !moose.views.join(format!("{host}/done")).exists());
+
+    cluster.sandbox.write("look.sh", "test -e done || exit 7");
+    let confirm = format!("confirm --now --dir {} -- sh ../look.sh", cluster.disk(watcher).display());
+    cluster.cutline(watcher, &confirm).exits_with(7);
+}
+
+#[test]
 fn fortran_units_come_back_on_a_network_file_system() {
     survives_on_a_network_file_system(&habit("units").input("input", "17\n"));
 }

@@ -12,8 +12,8 @@ use crate::progress::Progress;
 use crate::vouching;
 use anyhow::{Context, ensure};
 use cutline_agent::control_socket::Request;
-use cutline_agent::say;
-use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Stage, Then, UserRequest};
+use cutline_agent::{Layout, say};
+use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Secret, Stage, Then, UserRequest};
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::unix::process::ExitStatusExt;
@@ -28,6 +28,7 @@ const POLL_DELAYS: std::ops::Range<Duration> = Duration::from_millis(20)..Durati
 struct State {
     /// Each restore, and each new job, changes this before it touches a file.
     run: (JobId, Incarnation),
+    secret: Secret,
     phase: Phase,
     settled_point: Epoch,
     oldest_restore_point: Epoch,
@@ -75,6 +76,9 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
             say!("cutline: nothing can be confirmed until the job in {} is resumed", about.dir.display());
             return Ok(Ending::Suspended.exit_code());
         }
+        if before.phase == Phase::Running {
+            forget_lost_work(&layout, before)?;
+        }
         let seen = Command::new(&words[0]).args(&words[1..]).output();
         let seen = seen.with_context(|| format!("cannot run {}", words[0].display()))?;
         let last_snapshot = (before.phase == Phase::Running)
@@ -103,6 +107,13 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
             return give(about, &seen);
         }
     }
+}
+
+/// This machine's client of a file server may still show what a rollback on another has undone.
+fn forget_lost_work(layout: &Layout, state: State) -> anyhow::Result<()> {
+    let config = layout.read_config().context("cannot read the job's options")?;
+    let places = config.places_with_key(state.run.0, &state.secret, "");
+    places.forget_cached(state.run.1).context("cannot refresh this machine's view of the job's files")
 }
 
 fn wait_for<T>(about: &About, mut probe: impl FnMut(State) -> Option<T>) -> anyhow::Result<T> {
@@ -142,6 +153,7 @@ fn read_state(about: &About) -> anyhow::Result<Option<State>> {
         (record.restore_point(), record.archive.as_ref().map(|it| it.held.unwrap_or(it.noted).min(it.noted)));
     Ok(Some(State {
         run,
+        secret: record.secret,
         phase,
         settled_point: record.settled_point(),
         oldest_restore_point,
@@ -172,6 +184,7 @@ mod tests {
     fn an_answer_stands_only_if_its_incarnation_has_made_it_final() {
         let state = |job, incarnation, phase, oldest| State {
             run: (JobId(job), Incarnation(incarnation)),
+            secret: Secret::default(),
             phase,
             settled_point: Epoch(oldest),
             oldest_restore_point: Epoch(oldest),

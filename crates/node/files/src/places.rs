@@ -90,6 +90,14 @@ impl Places {
         })
     }
 
+    /// Makes this machine's client of a file server forget the work that was lost before `incarnation`.
+    pub fn forget_cached(&self, incarnation: Incarnation) -> io::Result<()> {
+        let journal = Layout::find(self).journal(Domain::Shared);
+        journal.map_or(Ok(()), |it| {
+            cutline_private::with_retries(|| cutline_undo::forget_cached(&it, incarnation))
+        })
+    }
+
     /// The newest incarnation that any of the journals has seen.
     pub fn newest_incarnation(&self) -> io::Result<Option<Incarnation>> {
         let layout = Layout::find(self);

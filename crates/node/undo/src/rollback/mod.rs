@@ -3,6 +3,7 @@
 //! It first looks and decides, and stops before it has changed anything if the result could be wrong. It can then be
 //! interrupted anywhere and run again, by any node. Its last step is one mark, which voids the records that it used.
 
+mod caches;
 mod check;
 mod contents;
 mod deletion;
@@ -20,7 +21,7 @@ mod verdict;
 use crate::RollbackError;
 use crate::copies::{self, Copyable};
 use crate::disk::{self, WholeDisks, is_first, open_or_create, sync_all};
-use crate::identity::{FileId, Inode, RawPath, Status};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::notes::Stamp;
 use crate::past::Past;
@@ -31,6 +32,7 @@ use crate::records::Records;
 use crate::search;
 use crate::tree::Occupant;
 use crate::watch::{Watch, gone_directory};
+pub use caches::forget_cached;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
 use files::Plan;
 use names::{Names, Permit};
@@ -345,7 +347,7 @@ fn undo(
     let is_touched = |id: &&FileId| names.changed.contains(id) || names.past.originals.contains_key(id);
     restored.extend(names.tree.places.keys().filter(is_touched).map(|id| names.tree.path(*id)));
     make_durable(&restored).map_err(&failed)?;
-    list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
+    caches::list_for_other_machines(journal, &names, &restored).map_err(&failed)?;
     drop_outdated_copies(&earlier, &names.past, &planned).map_err(&failed)?;
     names.notices.extend(names.tails.iter().flat_map(|it| it.copier.made.take()).map(Notice::TailKept));
     Ok((names.notices, restored))
@@ -730,31 +732,4 @@ fn make_durable(paths: &BTreeSet<PathBuf>) -> io::Result<()> {
         }
     }
     sync_all(&openable, &mut disks)
-}
-
-/// Other clients of a file server have the names and sizes from before the rollback in their caches.
-fn list_for_other_machines(journal: &Journal, names: &Names, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
-    if journal.is_remote()? {
-        names.own.create(&restored_key(), &Vec::from_iter(paths.iter().map(RawPath::from)))?;
-    }
-    Ok(())
-}
-
-fn restored_key() -> Key {
-    Key::of_file(FileId(0), "restored")
-}
-
-/// Makes this machine forget what it has cached of the files that the rollback for `incarnation` has changed.
-pub fn forget_cached(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
-    let records = journal.rollback_records(incarnation);
-    records.refresh(&restored_key())?;
-    for path in records.read::<Vec<RawPath>>(&restored_key())?.unwrap_or_default() {
-        // The first look may only show the client that the inode it knew is gone.
-        if let Err(error) = Status::fresh(&path).or_else(|_| Status::fresh(&path))
-            && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
-        {
-            return Err(error);
-        }
-    }
-    Ok(())
 }
