@@ -8,7 +8,7 @@ use super::local_view::LocalView;
 use crate::inputs::Input;
 use cutline_net::Key;
 use cutline_protocol::envelope::Format;
-use cutline_protocol::{Digest, EndedJob, Ending, JobId, Member, NodeName, Shape};
+use cutline_protocol::{Digest, EndedJob, Ending, JobId, Member, NodeName, Record, Shape};
 use serde::{Deserialize, Serialize};
 use std::fs;
 use std::io::{self, Write};
@@ -116,8 +116,11 @@ impl Home {
             || !me.config.settings.rerun.is_allowed
             || matches!(me.config.earlier_end, EarlierEnd::Of(job) if job != Some(note.end_notice.job));
         // On machines' own disks the note may be a sibling's, and this machine's job would be deleted for it.
+        // On shared ones, a job that still claims the files is the later, whatever the clocks said.
+        let is_replaced =
+            |known: &Record| known.working_directory.is_some() && me.claims_files(known.job) == Some(false);
         let is_free = !me.has_taken_part
-            && me.known.as_ref().is_none_or(|known| known.is_over() || known.working_directory.is_some());
+            && me.known.as_deref().is_none_or(|known| known.is_over() || is_replaced(known));
         let is_late = is_same_command
             && is_free
             && !me.config.is_fresh

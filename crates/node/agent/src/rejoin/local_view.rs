@@ -1,8 +1,9 @@
 //! What a machine knows of itself when it weighs news from outside the tree.
 
 use crate::{Config, LedgerChoice};
+use cutline_files::Unfinished;
 use cutline_protocol::time::SILENCE;
-use cutline_protocol::{EndedJob, NodeName, Record};
+use cutline_protocol::{EndedJob, JobId, NodeName, Record};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,21 +20,14 @@ pub(super) struct LocalView {
 
 impl LocalView {
     /// Whether `other` is a later start of the job that this machine remembers.
-    ///
-    /// It is if it says so, or has begun later among the very same files. The times are different machines'. One that is
-    /// wrong makes a machine wait when it need not, and never decides alone that anything is discarded.
     pub(super) fn is_outdated_by(&self, other: &Record) -> bool {
-        let is_later = |known: &Record| match known.job == other.job {
-            true => other.allocation > known.allocation,
-            false => {
-                // On machines' own disks, even the same path may be another experiment's.
-                let shares_files =
-                    other.working_directory.is_some() && other.working_directory == known.working_directory;
-                other.discarded == Some(known.job)
-                    || (shares_files && other.history.founded_unix_ms > known.history.founded_unix_ms)
-            }
-        };
-        other.is_run_by(&self.config.settings) && self.known.as_deref().is_some_and(is_later)
+        other.is_run_by(&self.config.settings)
+            && self.known.as_deref().is_some_and(|known| is_later(other, known, |job| self.claims_files(job)))
+    }
+
+    /// `None` if that cannot be told just now.
+    pub(super) fn claims_files(&self, job: JobId) -> Option<bool> {
+        Unfinished::is_claimed(&self.config.places(job, &self.name)).ok()
     }
 
     /// How the job that this machine remembers ended, if `other` came after it and says so.
@@ -63,5 +57,45 @@ impl LocalView {
     /// The user has asked for whatever is in the ledger to be replaced.
     pub(super) fn would_replace(&self) -> bool {
         self.config.settings.replace && self.known.is_none()
+    }
+}
+
+/// It is if it says so, or if the very same files have passed from `known` to it. The times are different machines', so
+/// they count only between two jobs that have both lost their claim to the files.
+fn is_later(other: &Record, known: &Record, claims_files: impl Fn(JobId) -> Option<bool>) -> bool {
+    if known.job == other.job {
+        return other.allocation > known.allocation;
+    }
+    // On machines' own disks, even the same path may be another experiment's.
+    let shares_files =
+        other.working_directory.is_some() && other.working_directory == known.working_directory;
+    let is_younger = other.history.founded_unix_ms > known.history.founded_unix_ms;
+    other.discarded == Some(known.job)
+        || (shares_files
+            && known.discarded != Some(other.job)
+            && claims_files(known.job) == Some(false)
+            && claims_files(other.job).is_some_and(|claims| claims || is_younger))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::History;
+
+    #[test]
+    fn a_job_that_claims_the_files_gives_way_to_none_whatever_the_clocks_said() {
+        let job = |job, founded_unix_ms| Record {
+            job: JobId(job),
+            working_directory: Some("/run42".into()),
+            history: History { founded_unix_ms, ..History::default() },
+            ..Record::default()
+        };
+        let (old, new) = (job(1, 9000), job(2, 1000));
+        let only_new = |job| Some(job == new.job);
+        assert!(is_later(&new, &old, only_new) && !is_later(&old, &new, only_new));
+        assert!(!is_later(&old, &new, |_| None) && !is_later(&old, &new, |_| Some(true)));
+        let successor = Record { discarded: Some(old.job), ..new.clone() };
+        assert!(!is_later(&old, &successor, |_| Some(false)));
+        assert!(is_later(&job(3, 9001), &old, |_| Some(false)), "that one has finished, and has no journal");
     }
 }

@@ -68,6 +68,12 @@ impl Unfinished {
         Ok(())
     }
 
+    /// Whether the journal of this job still claims the files for its command. `--fresh` ends that for every other job.
+    pub fn is_claimed(places: &Places) -> io::Result<bool> {
+        let journal = Layout::find(places).journal(Domain::Shared);
+        journal.map_or(Ok(false), |it| cutline_private::exists(&CommandMarker::of(places).on(&it.directory)))
+    }
+
     /// Why a job does not start beside the `journal` of the same command.
     pub fn objection(journal: &Path) -> String {
         format!(
