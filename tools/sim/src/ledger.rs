@@ -15,6 +15,8 @@ pub enum Mood {
     Prompt,
     /// Half of all requests are slow or time out. A write that timed out lands at once, later or never.
     Erratic,
+    /// Every answer takes so many milliseconds.
+    Slow(u64),
     /// Writes time out, and land only when [`Group::release_held_writes`] says so.
     HoldingWrites,
     Down,
@@ -56,6 +58,7 @@ impl Group {
                 return answer(self, gives_up_after, LedgerAnswer::Unsure);
             }
             (Mood::Erratic, _) if self.dice.u8(..4) == 0 => travel_ms = 1..1000,
+            (Mood::Slow(ms), _) => travel_ms = ms / 2..ms / 2 + 5,
             _ => {}
         }
         let (there, back) = (self.some_ms(travel_ms.clone()), self.some_ms(travel_ms));

@@ -4,7 +4,7 @@
 //! write, the old record (then it tries again, and only one of the tries can win), or somebody else's.
 //! Between writes it keeps reading, and each read that finds its own record renews the group's lease.
 
-use crate::time::{READ_EVERY, STEADY, WRITE_PATIENCE};
+use crate::time::{LEASE, READ_EVERY, STEADY, WRITE_PATIENCE};
 use crate::{Record, Time};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,17 +51,19 @@ pub(crate) struct Contact {
     since: Time,
     /// When the newest answered request was sent: its answer was true at some later moment.
     pub(crate) asked_at: Time,
+    answered_at: Time,
 }
 
 impl Contact {
     pub(crate) fn extend(earlier: Option<Self>, now: Time, asked_at: Time) -> Self {
-        let unbroken = earlier.filter(|contact| now - contact.asked_at <= STEADY * 2);
-        Self { since: unbroken.map_or(now, |contact| contact.since), asked_at }
+        // From answer to answer, so that a ledger is slow and not away for as long as it could renew a lease.
+        let unbroken = earlier.filter(|contact| now - contact.answered_at <= LEASE);
+        Self { since: unbroken.map_or(now, |contact| contact.since), asked_at, answered_at: now }
     }
 
     /// True if this node is evidently not the one that is cut off.
     pub(crate) fn is_steady(self, now: Time) -> bool {
-        now - self.since >= STEADY && now - self.asked_at <= STEADY * 2
+        now - self.since >= STEADY && now - self.answered_at <= STEADY * 2
     }
 }
 

@@ -1,7 +1,7 @@
 //! A death is noticed soon, and a hiccup is not taken for one: P14 and P16.
 
 use cutline_protocol::{Event, Step};
-use cutline_sim::{Group, Machine, Setup, millis, secs};
+use cutline_sim::{Group, Machine, Mood, Setup, millis, secs};
 
 type Fault = fn(&mut Group, Machine);
 
@@ -267,5 +267,17 @@ fn a_longer_failure_timeout_rides_out_longer_silences_and_still_finds_a_death() 
         assert!((failure - secs(1)..failure + secs(1)).contains(&group.until_lost(Machine(victim))));
         group.next_restore();
         group.finish();
+    }
+}
+
+#[test]
+fn a_ledger_that_is_slow_but_answers_hides_no_death() {
+    for (answer_ms, loses_coordinator) in [(1300, false), (1300, true), (2000, false), (2000, true)] {
+        let mut group = Setup::of(3, 2).running();
+        group.set_ledger(Mood::Slow(answer_ms));
+        group.pass(secs(10));
+        group.destroy(if loses_coordinator { group.coordinator() } else { group.worker() });
+        group.next_restore();
+        group.next_commit();
     }
 }
