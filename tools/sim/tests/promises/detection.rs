@@ -281,3 +281,16 @@ fn a_ledger_that_is_slow_but_answers_hides_no_death() {
         group.next_commit();
     }
 }
+
+#[test]
+fn if_a_move_does_not_end_a_cut_the_other_side_is_moved_and_the_first_is_a_spare_again() {
+    let mut group = Setup::of(2, 3).running_under(Machine(4));
+    for other in [1, 2, 3].map(Machine) {
+        group.block(other, Machine(0));
+        group.block(Machine(0), other);
+    }
+    group.next_warning("n0 and some of its peers cannot reach each other; moving");
+    group.next_commit();
+    assert!(!group.hosts().contains(&Machine(0)));
+    assert_eq!((group.rollbacks(), group.orders().unwrap().avoided.len()), (2, 1));
+}

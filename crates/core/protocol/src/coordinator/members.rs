@@ -26,6 +26,8 @@ pub(super) struct Members {
     is_new: bool,
     /// The slow machines, and whether each has been replaced.
     slow: BTreeMap<AgentInstance, bool>,
+    /// For a host that stayed when it and a peer could not reach each other: the peer that was moved.
+    moved_for: BTreeMap<AgentInstance, AgentInstance>,
     /// See [`super::handover`].
     leaving: BTreeSet<AgentInstance>,
 }
@@ -84,6 +86,7 @@ impl Members {
             patience: Patience::default(),
             is_new: roster.is_empty(),
             slow: BTreeMap::new(),
+            moved_for: BTreeMap::new(),
             leaving: BTreeSet::new(),
         }
     }
@@ -164,6 +167,23 @@ impl Members {
 
     pub(super) fn avoid(&mut self, life: AgentInstance, until: Time) {
         self.entries.entry(life).and_modify(|entry| entry.avoided_until = until);
+    }
+
+    /// Whether a peer that it could not reach has been moved, while it stayed.
+    pub(super) fn has_stayed(&self, life: AgentInstance) -> bool {
+        self.moved_for.contains_key(&life)
+    }
+
+    /// The peer that was moved for this host's sake is a spare again.
+    pub(super) fn pardon_peer_of(&mut self, now: Time, life: AgentInstance) {
+        self.moved_for.get(&life).copied().into_iter().for_each(|peer| self.avoid(peer, now));
+    }
+
+    /// A host that has stayed once passes the blame on to nobody, so the moves come to an end.
+    pub(super) fn note_move(&mut self, moved: AgentInstance, peers: Vec<AgentInstance>) {
+        if self.moved_for.remove(&moved).is_none() {
+            self.moved_for.extend(peers.into_iter().map(|peer| (peer, moved)));
+        }
     }
 
     /// Notes a transient error, and returns when the one before it was.

@@ -2,7 +2,7 @@
 
 use super::phase::Phase;
 use super::{Coordinator, placement};
-use crate::{AgentInstance, Ending, Host, Rank, RunFailure, Stage, Stamp, Time};
+use crate::{AgentInstance, Ending, Host, NodeReport, Rank, RunFailure, Stage, Stamp, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -29,7 +29,9 @@ impl Coordinator {
             self.handle_run_failure(now, &host, run_failure);
             return true;
         } else if let Some((life, reason)) = self.find_hindrance(now) {
+            self.members.pardon_peer_of(now, life);
             if self.has_spare_for(now, life) {
+                self.members.note_move(life, self.peers_cut_off_from(life));
                 self.members.avoid(life, now + AVOIDANCE);
                 self.warn(format!("{reason}; moving its ranks"));
                 self.fence(now, reason);
@@ -81,8 +83,16 @@ impl Coordinator {
         }
         let quarrelling =
             hosts().filter_map(|facts| Some((quarrels.get(&*facts.member.channel_address)?, &facts.member)));
-        let (_, worst) = quarrelling.max_by_key(|(count, _)| **count)?;
+        let (_, worst) = quarrelling.max_by_key(|(count, it)| (**count, self.members.has_stayed(it.life)))?;
         Some((worst.life, format!("{} and some of its peers cannot reach each other", worst.name)))
+    }
+
+    fn peers_cut_off_from(&self, life: AgentInstance) -> Vec<AgentInstance> {
+        let Some(own) = self.members.facts_of(life) else { return Vec::new() };
+        let misses =
+            |from: &NodeReport, to: &NodeReport| from.unreachable.contains(&to.member.channel_address);
+        let hosts = self.record.hosts.iter().filter_map(|host| self.host_facts(host));
+        hosts.filter(|peer| misses(own, peer) || misses(peer, own)).map(|peer| peer.member.life).collect()
     }
 
     /// Ask this before ranks are stopped for the sake of moving them.
