@@ -69,6 +69,7 @@ pub struct Orders {
     /// Copies that the newest commit can do without. Their holders drop them if they need the room.
     pub surplus: Vec<(PieceName, AgentInstance)>,
     pub archive: Option<ArchiveOrder>,
+    pub rehearsal: Option<crate::RehearsalOrder>,
     /// Nodes that were drained, which get ranks again only if no other node can take them; and those that were given
     /// up for a hang.
     pub drained: Vec<AgentInstance>,

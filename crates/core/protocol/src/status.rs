@@ -45,6 +45,8 @@ pub struct NodeReport {
     pub user_requests: Vec<UserRequest>,
     /// How its share of the last order for the archive has ended.
     pub archived: Option<(Stamp, Result<(), crate::ArchiveFault>)>,
+    /// Likewise for the last rehearsal.
+    pub rehearsed: Option<(Stamp, Result<(), crate::RehearsalFault>)>,
     /// The commit named by the last note that it wrote in the archive, as coordinator.
     pub noted: Option<Result<Epoch, String>>,
 }

@@ -35,6 +35,8 @@ pub enum Task {
     Archive(Stamp, Vec<(PieceName, Digest)>),
     /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].
     Unarchive(Incarnation, (PieceName, Digest)),
+    /// Answer [`Report::Rehearsed`].
+    Rehearse(crate::Rehearsal),
     Collect(Keep),
     /// Be one of the [`crate::Witnesses`] from now on, and try these places too; or no longer.
     Witness(Option<Vec<String>>),
@@ -115,6 +117,7 @@ pub enum Report {
     UserRequest(UserRequest),
     Archived(Stamp, Result<(), ArchiveFault>),
     NotUnarchived(Incarnation, RunFailure),
+    Rehearsed(Stamp, Result<(), crate::RehearsalFault>),
     /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
     /// the archived commit that the last one named.
     Noted(Result<Epoch, String>),

@@ -35,6 +35,7 @@ pub mod output;
 mod overflow;
 mod rates;
 pub mod records;
+mod rehearsal;
 mod rejoin;
 mod room;
 pub mod runtime;

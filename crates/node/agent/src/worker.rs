@@ -354,6 +354,9 @@ impl ActiveWork {
             Task::Unarchive(incarnation, piece) => {
                 drop(spawn_blocking(move || crate::storage::unarchive(&job_context, incarnation, piece)))
             }
+            Task::Rehearse(rehearsal) => {
+                drop(spawn_blocking(move || crate::rehearsal::carry_out(&job_context, &rehearsal)))
+            }
             Task::Leave(ending, blocks, record) => self.leave(ending, blocks, record).await,
         }
     }

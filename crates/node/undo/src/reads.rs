@@ -23,6 +23,7 @@ mod gaps;
 mod handled;
 mod older;
 mod pin_times;
+mod rehearsal;
 
 pub use baselines::Baseline;
 pub use doubts::Doubts;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub(crate) struct Archive {
     /// The one with the highest term and sequence.
     pub(crate) note: Option<Arc<Record>>,
-    pieces: BTreeMap<PieceName, Rc<Content>>,
+    pub(super) pieces: BTreeMap<PieceName, Rc<Content>>,
 }
 
 impl Group {

@@ -5,6 +5,7 @@ mod archive;
 mod hangs;
 mod ranks;
 mod rates;
+mod rehearsal;
 mod saving;
 mod store;
 mod waits;
@@ -99,6 +100,9 @@ impl Group {
             }
             Task::Unarchive(incarnation, piece) => {
                 self.later(pid, disk_work, move |group| group.get_from_archive(pid, incarnation, piece));
+            }
+            Task::Rehearse(rehearsal) => {
+                self.later_with(Needs::Disk, pid, disk_work, move |group| group.rehearse(pid, &rehearsal))
             }
             Task::Collect(keep) => self.collect(pid, keep),
             Task::Leave(..) => self.later_with(Needs::Ranks, pid, moment, move |group| {

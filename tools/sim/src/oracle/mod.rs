@@ -204,6 +204,11 @@ impl Oracle {
             Ending::TooFewMachines(_) if self.may_give_up => Ok(()),
             Ending::InDoubt(_) if self.are_all_copies_lost || self.is_ledger_behind => Ok(()),
             Ending::InDoubt(reason) if self.may_deadlock && reason.contains("deadlock") => Ok(()),
+            Ending::InDoubt(reason)
+                if self.wanted_retreat.is_some() && reason.starts_with("cannot go back") =>
+            {
+                Ok(())
+            }
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),
         }

@@ -10,6 +10,7 @@ mod crowds;
 mod detection;
 mod ending;
 mod exhaustive;
+mod going_back;
 mod handover;
 mod hangs;
 mod limping;

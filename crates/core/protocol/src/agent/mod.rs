@@ -2,6 +2,7 @@
 
 mod fetches;
 mod keeping;
+mod rehearsal;
 
 use crate::tree::ReportPriority;
 use crate::{Action, Block, BlockNews, BlockReport, BlockState, DesiredState, Direction, Epoch, NodeReport};
@@ -24,6 +25,7 @@ pub(crate) struct Agent {
     fetches: Fetches,
     keep: Option<Keep>,
     archiving: Option<Stamp>,
+    rehearsing: Option<Stamp>,
     witnessing: Option<Vec<String>>,
     /// The newest of [`crate::Orders::printed`].
     printed: Epoch,
@@ -57,6 +59,7 @@ impl Agent {
             rates: Default::default(),
             user_requests: Vec::new(),
             archived: None,
+            rehearsed: None,
             noted: None,
         };
         Self {
@@ -66,6 +69,7 @@ impl Agent {
             fetches: Fetches::default(),
             keep: None,
             archiving: None,
+            rehearsing: None,
             witnessing: None,
             printed: Epoch(0),
             prints_rest: false,
@@ -144,6 +148,9 @@ impl Agent {
                 facts.archived = facts.archived.take().max(Some((id, outcome)));
                 return ReportPriority::WithNextHeartbeat;
             }
+            Report::Rehearsed(id, outcome) => {
+                facts.rehearsed = facts.rehearsed.take().max(Some((id, outcome)))
+            }
             Report::Noted(outcome) => facts.noted = Some(outcome),
             Report::Left => facts.progress = Progress::Left,
         }
@@ -199,6 +206,7 @@ impl Agent {
         }
         self.collect(desired_state, &mut work);
         self.archive(desired_state, &mut work);
+        self.rehearse(desired_state, &mut work);
         self.fetches.obey(self.facts.member.life, desired_state, &mut work);
         self.list_failed_copies();
     }

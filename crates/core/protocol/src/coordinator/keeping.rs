@@ -1,11 +1,24 @@
 //! Older commits: keeping a few, and going back to one for `--from` or `--step-back`. Nothing else ever goes back.
 
 use super::Coordinator;
-use super::placement::{self, Shortage};
-use crate::{Commit, Ending, Epoch, Record, Time};
+use super::placement::Shortage;
+use super::rehearsal::Verdict;
+use super::trouble::Crash;
+use crate::{AgentInstance, Commit, Ending, Epoch, Record, Time};
+use std::collections::BTreeSet;
 
 /// Redone work may be slower than the first time, so a crash counts as cured once the job has gone twice as far, and this much.
 const CURE_MARGIN_MS: u64 = 60_000;
+
+/// A step back that is being rehearsed. A new coordinator restores the newest commit, and steps back at the next crash.
+#[derive(Clone, Debug)]
+pub(super) struct StepBack {
+    crash: Crash,
+    /// See [`Commit::work_ms`].
+    crash_ms: u64,
+    /// Only older commits than this are left to try.
+    tried: Epoch,
+}
 
 impl Coordinator {
     /// See [`Commit::work_ms`]. For a moment at which the ranks were running.
@@ -43,8 +56,14 @@ impl Coordinator {
         self.members.facts().all(|facts| !facts.has_seen_job_run).then_some(snapshot)
     }
 
-    /// The newer commits are deleted once this is recorded, so it waits until the older one could be restored.
-    pub(super) fn try_to_go_back(&mut self, now: Time, since: Time, snapshot: Epoch) {
+    /// The newer commits are deleted once this is recorded, so the older one must first pass its rehearsal.
+    pub(super) fn try_to_go_back(
+        &mut self,
+        now: Time,
+        since: Time,
+        snapshot: Epoch,
+        dead: &BTreeSet<AgentInstance>,
+    ) {
         if let Some(reason) = crate::wait::objection_to_retreat(snapshot, self.record.stalls.vouched) {
             return self.stop(now, Ending::InDoubt(reason));
         }
@@ -54,41 +73,69 @@ impl Coordinator {
                 format!("snapshot {snapshot} was not kept; `cutline snapshots` shows what --from can be");
             return self.stop(now, Ending::Unsupported(reason));
         }
-        match placement::plan(now, &self.settings, &trial, &self.members, None) {
-            Ok(_) => {
+        match self.rehearse(now, since, &trial, dead) {
+            Verdict::Pending => {}
+            Verdict::Passed => {
                 self.retreat(now, snapshot, format!("the job goes back to snapshot {snapshot}"));
                 // The user may have mended what `--step-back` could not.
                 (self.record.retreats.asked, self.record.retreats.cured_at_ms) = (snapshot, 0);
             }
-            Err(shortage) => self.refuse(now, since, shortage),
+            Verdict::Failed(reason) => {
+                let reason = format!(
+                    "cannot go back to snapshot {snapshot}: {reason}; without --from the job resumes as it is"
+                );
+                self.stop(now, Ending::InDoubt(reason));
+            }
+            Verdict::Lacks(shortage) => self.refuse(now, since, shortage),
         }
     }
 
-    /// For a crash that every restore has led to. Returns false if there is no older commit to try.
+    /// For a crash that every restore has led to. Stops the ranks, unless there is no older commit to try.
     ///
     /// Commits that the redone work has made on its way to the same crash are passed over, so the steps come to an end.
-    pub(super) fn step_back(&mut self, now: Time, crash: &str) -> bool {
+    pub(super) fn begin_step_back(&mut self, now: Time, crash: &Crash) -> bool {
         let (Some(newest), retreats) = (&self.record.commit, self.record.retreats) else { return false };
         let is_same_crash = newest.work_ms < retreats.cured_at_ms;
         let tried = if is_same_crash { retreats.last } else { newest.snapshot };
-        let is_whole = |snapshot: Epoch| {
-            let mut trial = self.record.clone();
-            go_back(&mut trial, snapshot);
-            let plan = placement::plan(now, &self.settings, &trial, &self.members, None);
-            !matches!(plan, Err(Shortage::Absent { .. } | Shortage::Destroyed { .. }))
-        };
-        let older = Vec::from_iter(self.record.all_offered().filter(|commit| commit.snapshot < tried));
-        let Some(&&Commit { snapshot, work_ms, .. }) = older.iter().rfind(|it| is_whole(it.snapshot)) else {
+        if self.offered_before(tried).is_none() {
             return false;
-        };
-        let crash_ms = self.work_ms_at(now);
-        let redone_ms = crash_ms.saturating_sub(work_ms);
-        self.record.retreats.cured_at_ms = crash_ms.saturating_add(redone_ms).saturating_add(CURE_MARGIN_MS);
-        self.record.setbacks = Default::default();
-        let reason = format!("{crash}, so the job steps back to snapshot {snapshot}");
-        self.warn(reason.clone());
-        self.retreat(now, snapshot, reason);
+        }
+        self.step_back = Some(StepBack { crash: crash.clone(), crash_ms: self.work_ms_at(now), tried });
+        self.fence(now, crash.reason.clone());
         true
+    }
+
+    /// Goes back to the next older commit that passes its rehearsal. If none does, the job ends with its newest.
+    pub(super) fn continue_step_back(&mut self, now: Time, since: Time, dead: &BTreeSet<AgentInstance>) {
+        let Some(StepBack { crash, crash_ms, tried }) = self.step_back.clone() else { return };
+        let Some(&Commit { snapshot, work_ms, .. }) = self.offered_before(tried) else {
+            return self.end_for_crash(now, crash);
+        };
+        let mut trial = self.record.clone();
+        go_back(&mut trial, snapshot);
+        let obstacle = match self.rehearse(now, since, &trial, dead) {
+            Verdict::Pending => return,
+            Verdict::Failed(reason) => reason,
+            Verdict::Lacks(Shortage::Absent { block, .. } | Shortage::Destroyed { block, .. }) => {
+                format!("no node here has an intact copy of block {block}")
+            }
+            Verdict::Lacks(shortage) => return self.refuse(now, since, shortage),
+            Verdict::Passed => {
+                let redone_ms = crash_ms.saturating_sub(work_ms);
+                self.record.retreats.cured_at_ms =
+                    crash_ms.saturating_add(redone_ms).saturating_add(CURE_MARGIN_MS);
+                (self.record.setbacks, self.step_back) = Default::default();
+                let reason = format!("{}, so the job steps back to snapshot {snapshot}", crash.reason);
+                self.warn(reason.clone());
+                return self.retreat(now, snapshot, reason);
+            }
+        };
+        self.warn(format!("the job cannot step back to snapshot {snapshot}: {obstacle}"));
+        self.step_back = Some(StepBack { crash, crash_ms, tried: snapshot });
+    }
+
+    fn offered_before(&self, snapshot: Epoch) -> Option<&Commit> {
+        self.record.all_offered().filter(|commit| commit.snapshot < snapshot).last()
     }
 
     /// The same write of the ledger ends the incarnation and gives up the newer commits.

@@ -70,6 +70,8 @@ impl Coordinator {
             job_wait: None,
             schedule: Schedule::new(now),
             archivist: Default::default(),
+            rehearsals: Default::default(),
+            step_back: None,
             is_degraded: false,
             latecomer: None,
             surplus: Vec::new(),

@@ -22,6 +22,7 @@ mod placement;
 mod planner;
 mod progress;
 mod redundancy;
+mod rehearsal;
 mod restore;
 mod schedule;
 mod shutdowns;
@@ -78,6 +79,8 @@ pub(crate) struct Coordinator {
     job_wait: Option<stalls::JobWait>,
     schedule: Schedule,
     archivist: archive::ArchiveScheduler,
+    rehearsals: rehearsal::Rehearsals,
+    step_back: Option<keeping::StepBack>,
     /// The newest commit has fewer copies than it should.
     is_degraded: bool,
     /// A holder of the commit that has been silent for a while, and whose loss is being prepared for.
@@ -215,6 +218,7 @@ impl Coordinator {
             copies: self.copies.orders().collect(),
             surplus: self.surplus.clone(),
             archive: self.archivist.order.clone(),
+            rehearsal: self.rehearsals.order.clone(),
             drained: self.members.drained().collect(),
             avoided: self.members.lives().filter(|&life| self.members.is_avoided(now, life)).collect(),
             immovable: self.immovable.iter().copied().collect(),

@@ -72,7 +72,10 @@ impl Coordinator {
             return;
         }
         if let Some(snapshot) = self.wanted_retreat() {
-            return self.try_to_go_back(now, since, snapshot);
+            return self.try_to_go_back(now, since, snapshot, dead);
+        }
+        if self.step_back.is_some() {
+            return self.continue_step_back(now, since, dead);
         }
         match placement::plan(now, &self.settings, &self.record, &self.members, None) {
             Ok(hosts) => {
@@ -187,7 +190,11 @@ impl Coordinator {
     }
 
     /// Those hosts of earlier incarnations that could still change a shared file.
-    fn suspects(&self, now: Time, dead: &BTreeSet<AgentInstance>) -> impl Iterator<Item = AgentInstance> {
+    pub(super) fn suspects(
+        &self,
+        now: Time,
+        dead: &BTreeSet<AgentInstance>,
+    ) -> impl Iterator<Item = AgentInstance> {
         let is_outwaited = self.leases.are_outwaited(now);
         let has_stopped = |facts: &NodeReport| {
             facts.incarnation == self.record.incarnation && facts.progress >= Progress::Stopped

@@ -16,6 +16,15 @@ const KILLS_MAX: u32 = 16;
 const RESTORE_DELAY_STEP: Duration = Duration::from_millis(400);
 pub(super) const AVOIDANCE: Duration = Duration::from_secs(600);
 
+/// A signal that has come too often.
+#[derive(Clone, Debug)]
+pub(super) struct Crash {
+    signal: i32,
+    /// For the job's history.
+    pub(super) reason: String,
+    warning: String,
+}
+
 impl Coordinator {
     /// Returns true if the incarnation is over.
     pub(super) fn notice_trouble(&mut self, now: Time, dead: &BTreeSet<AgentInstance>) -> bool {
@@ -206,35 +215,38 @@ impl Coordinator {
         *count += 1;
         let reason = format!("rank {rank} died of signal {signal}");
         if *count >= limit {
-            let crash = format!(
-                "rank {rank} on {} died of {}, {limit} times in a row",
-                host.name,
-                name_signal(signal)
-            );
-            if self.settings.steps_back && signal != SIGKILL && self.step_back(now, &crash) {
-                return;
-            }
-            let older = self
-                .record
-                .all_offered()
-                .map(|it| it.snapshot)
-                .filter(|&it| it < self.record.restore_point());
-            let advice = match older.last() {
-                _ if self.settings.steps_back && signal != SIGKILL => {
-                    "; no older snapshot is left to step back to".into()
-                }
-                Some(older) => format!(", and --from {older} goes further back"),
-                None => String::new(),
+            let crash = Crash {
+                signal,
+                reason: format!(
+                    "rank {rank} on {} died of {}, {limit} times in a row",
+                    host.name,
+                    name_signal(signal)
+                ),
+                warning: format!("{reason}; that makes {limit} times with no commit in between"),
             };
-            self.warn(format!(
-                "{reason}; that makes {limit} times with no commit in between, \
-                 so the job ends (--retry resumes it{advice})"
-            ));
-            self.fail(now, 128 + signal, crash);
+            if !(self.may_step_back(signal) && self.begin_step_back(now, &crash)) {
+                self.end_for_crash(now, crash);
+            }
         } else {
             let times = *count;
             self.try_again(now, host, reason, times);
         }
+    }
+
+    fn may_step_back(&self, signal: i32) -> bool {
+        self.settings.steps_back && signal != SIGKILL
+    }
+
+    pub(super) fn end_for_crash(&mut self, now: Time, crash: Crash) {
+        let older =
+            self.record.all_offered().map(|it| it.snapshot).filter(|&it| it < self.record.restore_point());
+        let advice = match older.last() {
+            _ if self.may_step_back(crash.signal) => "; no older snapshot is left to step back to".into(),
+            Some(older) => format!(", and --from {older} goes further back"),
+            None => String::new(),
+        };
+        self.warn(format!("{}, so the job ends (--retry resumes it{advice})", crash.warning));
+        self.fail(now, 128 + crash.signal, crash.reason);
     }
 
     /// Only another machine can show whether a fault that has come so many `times` is the program's.

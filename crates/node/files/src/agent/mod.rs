@@ -43,6 +43,7 @@ mod placing;
 mod queries;
 mod read_logs;
 mod receipts;
+mod rehearsal;
 mod restoring;
 mod room;
 mod roster;

@@ -1,0 +1,115 @@
+//! Finds out whether an older commit could be restored, while the newest is still untouched.
+//!
+//! A copy of every piece is read to its last byte, the rollback is tried without changing anything, and the inputs that
+//! the work would read again are looked for.
+
+use super::Coordinator;
+use super::phase::Phase;
+use super::placement::{self, Shortage};
+use crate::{AgentInstance, Block, CopyPlace, Host, Record, RehearsalFault, RehearsalOrder, Stamp, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+type Reader = (AgentInstance, CopyPlace);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rehearsals {
+    pub(super) order: Option<RehearsalOrder>,
+    orders_given: u64,
+    /// The copies of that order's snapshot that have failed, and why.
+    bad_copies: BTreeMap<(Block, Reader), String>,
+}
+
+impl Rehearsals {
+    pub(super) fn end(&mut self) {
+        (self.order, self.bad_copies) = Default::default();
+    }
+}
+
+pub(super) enum Verdict {
+    Pending,
+    Passed,
+    Failed(String),
+    Lacks(Shortage),
+}
+
+impl Coordinator {
+    /// `trial` is the record as it would be after going back. Call this at every decision until there is a verdict.
+    pub(super) fn rehearse(
+        &mut self,
+        now: Time,
+        since: Time,
+        trial: &Record,
+        dead: &BTreeSet<AgentInstance>,
+    ) -> Verdict {
+        let verdict = match placement::plan(now, &self.settings, trial, &self.members, None) {
+            Ok(_) if trial.restore_point() == self.record.restore_point() => Verdict::Passed,
+            // The journal must be at rest.
+            Ok(_) if self.suspects(now, dead).next().is_some() => Verdict::Pending,
+            Ok(hosts) => self.follow_rehearsal(trial, &hosts),
+            Err(shortage) => Verdict::Lacks(shortage),
+        };
+        match verdict {
+            Verdict::Pending => self.phase = Phase::Halted { since, refusal: None },
+            _ => self.rehearsals.end(),
+        }
+        verdict
+    }
+
+    fn follow_rehearsal(&mut self, trial: &Record, hosts: &[Host]) -> Verdict {
+        let snapshot = trial.restore_point();
+        if self.rehearsals.order.as_ref().is_some_and(|order| order.snapshot != snapshot) {
+            self.rehearsals.end();
+        }
+        let mut has_passed = false;
+        if let Some(order) = &self.rehearsals.order {
+            has_passed = true;
+            for life in order.readers.iter().map(|(life, _)| life).chain(&order.hosts) {
+                let facts = self.members.facts_of(*life);
+                match facts.and_then(|it| {
+                    Some((&it.member.name, it.rehearsed.as_ref().filter(|(id, _)| *id == order.id)?))
+                }) {
+                    Some((_, (_, Ok(())))) => continue,
+                    Some((name, (_, Err(RehearsalFault { block, reason })))) => {
+                        let reason = format!("on {name}, {reason}");
+                        let Some(copy) = block.and_then(|it| Some((it, *order.readers.get(it.0 as usize)?)))
+                        else {
+                            return Verdict::Failed(reason);
+                        };
+                        self.rehearsals.bad_copies.insert(copy, reason);
+                    }
+                    None => {}
+                }
+                has_passed = false;
+            }
+        }
+        let readers = match self.choose_readers(trial, hosts) {
+            Ok(readers) => readers,
+            Err(reason) => return Verdict::Failed(reason),
+        };
+        let (hosts, rehearsals) = (Vec::from_iter(hosts.iter().map(|host| host.life)), &mut self.rehearsals);
+        if rehearsals.order.as_ref().is_some_and(|order| order.hosts == hosts && order.readers == readers) {
+            return if has_passed { Verdict::Passed } else { Verdict::Pending };
+        }
+        rehearsals.orders_given += 1;
+        let id = Stamp { term: self.record.term, number: rehearsals.orders_given };
+        rehearsals.order = Some(RehearsalOrder { id, snapshot, hosts, readers });
+        Verdict::Pending
+    }
+
+    /// In the order in which a restore would turn to the copies: the host's own, another node's, the archive's.
+    fn choose_readers(&self, trial: &Record, hosts: &[Host]) -> Result<Vec<Reader>, String> {
+        let (holders, bad_copies) = (self.members.holders(), &self.rehearsals.bad_copies);
+        let choose = |(block, host): (Block, &Host)| {
+            let piece = trial.committed_piece(block).expect("the job goes back to a commit");
+            let stored = holders.of(piece).iter().map(|holder| (holder.life, CopyPlace::OwnStore));
+            let archived = trial.is_archived().then_some((host.life, CopyPlace::Archive));
+            let untried = stored.chain(archived).filter(|&reader| !bad_copies.contains_key(&(block, reader)));
+            untried.min_by_key(|&(life, place)| (place, life != host.life, life)).ok_or_else(|| {
+                let reasons =
+                    bad_copies.iter().filter(|((of, _), _)| *of == block).map(|(_, reason)| &**reason);
+                Vec::from_iter(reasons).join(", and ")
+            })
+        };
+        trial.shape.all_blocks().zip(hosts).map(choose).collect()
+    }
+}

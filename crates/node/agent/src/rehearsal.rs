@@ -1,0 +1,47 @@
+//! This node's share of the check before the job goes back to an older commit.
+
+use crate::worker::JobContext;
+use cutline_protocol::{CopyPlace, Digest, PieceName, Rehearsal, RehearsalFault, Report};
+use cutline_store::Store;
+
+pub(crate) fn carry_out(job_context: &JobContext, rehearsal: &Rehearsal) {
+    let outcome = check(job_context, rehearsal);
+    // A copy that has failed is no longer claimed.
+    job_context.storage.report_holdings();
+    job_context.report(Report::Rehearsed(rehearsal.id, outcome));
+}
+
+/// The files come first, since they take the least time.
+fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), RehearsalFault> {
+    if rehearsal.checks_own_files {
+        job_context
+            .file_manager
+            .rehearse(rehearsal)
+            .map_err(|reason| RehearsalFault { block: None, reason })?;
+    }
+    rehearsal.pieces.iter().try_for_each(|&(piece, place)| {
+        let outcome = match place {
+            CopyPlace::OwnStore => verify(&job_context.storage.store, piece),
+            CopyPlace::Archive => {
+                verify_archived(job_context, piece).map_err(|it| format!("in the archive, {it}"))
+            }
+        };
+        outcome.map_err(|reason| RehearsalFault { block: Some(piece.0.block), reason })
+    })
+}
+
+fn verify_archived(job_context: &JobContext, piece: (PieceName, Digest)) -> Result<(), String> {
+    let archive = job_context.site.config.archive.as_ref().ok_or("nothing can be read without --archive")?;
+    let folder = archive.store_of(job_context.job, piece.0);
+    let store = Store::open_to_read(&folder, job_context.job, &job_context.secret);
+    verify(&store.map_err(|error| error.to_string())?, piece)
+}
+
+fn verify(store: &Store, piece @ (name, _): (PieceName, Digest)) -> Result<(), String> {
+    store.verify(name).map_err(|error| error.to_string())?;
+    store
+        .pieces()
+        .contains(&piece)
+        .then_some(())
+        .ok_or_else(|| format!("{name} is not the one that was committed"))
+}

@@ -1,0 +1,75 @@
+//! Looks for the inputs that the job would read again if it went back, before it gives anything up.
+
+use super::{Entry, Kept, Own, Read};
+use crate::disk::{open_unseen, unless_absent};
+use crate::identity::Status;
+use crate::journal::Journal;
+use crate::past::Past;
+use cutline_protocol::Epoch;
+use rustix::fd::AsFd;
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+impl Journal {
+    /// The first file that the work of these `epochs` has read, and whose bytes can no longer be had: no rollback puts
+    /// it back, and the log has neither a copy nor a link. Redone work would stop there, unless it `is_exempt`.
+    /// `is_output` tells whether the job has left a file like that.
+    pub fn find_spent_input(
+        &self,
+        epochs: Range<Epoch>,
+        is_exempt: &dyn Fn(&Read) -> io::Result<bool>,
+        is_output: &dyn Fn(Status) -> io::Result<bool>,
+    ) -> io::Result<Option<PathBuf>> {
+        let past = Past::read(self, self.epochs_from(epochs.start)?, &Own::KINDS)?;
+        let (own, mut seen) = (Own::of(self, &past, false)?, BTreeSet::new());
+        self.refresh_lost()?;
+        // Redone work writes no log of its own.
+        let lost = self.all_lost()?;
+        for records in past.epochs.iter().chain(&lost).filter(|it| epochs.contains(&it.epoch)) {
+            let own_then = records.own()?.unwrap_or_default();
+            for log in records.logs()? {
+                for Entry { read, numbers, .. } in records.parse_reads(&log)? {
+                    let is_put_back = |own: &Own| {
+                        own.has_written(read.file) || own.has_moved(&read.path) || own.has_moved(&read.real)
+                    };
+                    if matches!(read.kept, Kept::No | Kept::Pin)
+                        && !(numbers.is_empty() || read.is_own)
+                        && seen.insert((read.path.clone(), read.file, read.size_bytes, read.modified_ns))
+                        && !(is_put_back(&own) || is_put_back(&own_then) || is_exempt(&read)?)
+                        && !self.has_bytes_of(&read, &own, is_output)?
+                    {
+                        return Ok(Some(read.real.to_path_buf()));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn has_bytes_of(
+        &self,
+        read: &Read,
+        own: &Own,
+        is_output: &dyn Fn(Status) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        let pin = self.input_pin_path(read.file);
+        for path in [&*read.path, &*read.real, &*pin] {
+            let is_regular = |path: &Path| Status::at(path).is_ok_and(|it| it.is_regular());
+            let Some(real) = path.canonicalize().ok().filter(|it| is_regular(it)) else { continue };
+            let Some(file) = unless_absent(open_unseen(&real))? else { continue };
+            let status = Status::of(&file)?;
+            let has_grown = || {
+                Ok::<_, io::Error>(
+                    status.size_bytes() > read.size_bytes && read.is_start_of(file.as_fd(), self)?,
+                )
+            };
+            let is_handled = || Ok(own.has_recorded(read.file) || self.has_put_back(read.file)?);
+            if read.is_same_as(file.as_fd(), self, &is_handled)? || has_grown()? || is_output(status)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

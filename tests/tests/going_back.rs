@@ -1,0 +1,76 @@
+//! Going back gives up the newest commit only for one that can be restored and redone.
+
+use cutline_tests::*;
+
+/// The inputs are too large for the log of reads to keep a copy.
+const MODEL: &str = "import os, time
+def at(name):
+    print('at', name, flush=True)
+    while not os.path.exists(os.environ['TEST_CUES'] + '/' + name): time.sleep(0.02)
+def read(name):
+    with open(name) as file: return len(file.read())
+at('older')
+total = read('spent') + read('consumed')
+os.remove('consumed')
+at('newest')
+with open('result', 'w') as file: print(total, file=file)
+";
+
+fn shell(sandbox: &Sandbox, script: &str) {
+    sandbox.run(sandbox.command("sh").args(["-ec", script])).exits_with(0);
+}
+
+/// Returns the job at its second snapshot, with the numbers of both.
+fn saved_twice(options: &str) -> (Plan, Job, [u64; 2]) {
+    let model = Workload::new(1, "python3").arg("-Ic").arg(MODEL);
+    let sandbox = model.sandbox();
+    shell(&sandbox, "head -c 1000000 /dev/zero >spent; head -c 2000000 /dev/zero >consumed");
+    let plan = model
+        .protected()
+        .spares(1)
+        .interval("off")
+        .options(&format!("--archive ../archive --archive-keep 3 {options}"));
+    let mut job = plan.clone().start_in(sandbox);
+    let snapshots = ["older", "newest"].map(|name| {
+        job.prints(&format!("at {name}"));
+        job.snapshot_now();
+        let archived = job.next("snapshot_archived").snapshot().unwrap();
+        job.cue("older");
+        archived
+    });
+    (plan, job, snapshots)
+}
+
+#[test]
+fn from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone() {
+    let (plan, mut job, [older, _]) = saved_twice("");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "mv spent ..");
+    let plan = plan.options(&format!("--from {older}"));
+    job.run_instead(&plan);
+    job.wait().exits_with(65).says("cannot go back").says("spent").says("the job resumes as it is");
+    shell(&job.sandbox, "mv ../spent .");
+    job.run_instead(&plan);
+    assert_eq!(job.next("restore_finished").snapshot(), Some(older));
+    job.cue("newest");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "3000000\n");
+}
+
+#[test]
+fn a_crash_that_repeats_keeps_the_newest_commit_if_the_archive_has_lost_the_older() {
+    let (plan, mut job, [older, newest]) = saved_twice("--step-back");
+    shell(&job.sandbox, &format!("rm ../archive/block-0/*/{older}-0.piece"));
+    for _ in 0..2 {
+        job.signal_rank(0, Signal::ABORT);
+        job.next("restore_finished");
+    }
+    job.signal_rank(0, Signal::ABORT);
+    job.wait().exits_with(134).says(&format!("cannot step back to snapshot {older}"));
+    job.run_instead(&plan.options("--retry"));
+    assert_eq!(job.next("restore_finished").snapshot(), Some(newest));
+    job.cue("newest");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "3000000\n");
+}

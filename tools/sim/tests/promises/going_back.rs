@@ -1,0 +1,74 @@
+//! The newest commit is given up only for an older one that has been read back.
+
+use cutline_protocol::{Block, Ending, Epoch, PieceName, Retention, Then};
+use cutline_sim::{Group, Machine, Setup};
+
+fn with_history(keep: u32) -> Group {
+    let retention = Retention { last: 20, ..Retention::default() };
+    let mut group =
+        Setup { has_archive: true, steps_back: true, retention, keep, ..Setup::of(3, 1) }.running();
+    group.until(|group| offered(group).len() >= 4 && group.archived() == group.committed());
+    group
+}
+
+/// The newest first.
+fn offered(group: &Group) -> Vec<Epoch> {
+    let all = Vec::from_iter(group.record().iter().flat_map(|it| it.all_offered()).map(|it| it.snapshot));
+    all.into_iter().rev().collect()
+}
+
+fn piece(snapshot: Epoch) -> PieceName {
+    PieceName { snapshot, block: Block(1) }
+}
+
+fn crash_thrice(group: &mut Group) {
+    for crashes in 1..=3 {
+        group.signal_a_rank(group.hosts()[1], 11);
+        if crashes < 3 {
+            group.next_restore();
+        }
+    }
+}
+
+#[test]
+fn a_new_allocation_gives_up_nothing_for_a_snapshot_that_the_archive_has_lost() {
+    let mut group = with_history(1);
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    let (newest, older) = (offered(&group)[0], offered(&group)[1]);
+    group.purge_from_archive(piece(older));
+    group.ask_to_go_back(older);
+    group.move_to_new_allocation();
+    assert!(group.endings().iter().all(|it| it.to_string().ends_with("the job resumes as it is")));
+    group.setup.from = None;
+    group.move_to_new_allocation();
+    assert_eq!(group.next_restore(), Some(newest));
+    group.finish();
+}
+
+#[test]
+fn a_step_back_passes_over_a_snapshot_only_if_every_copy_of_a_piece_is_bad() {
+    for (is_rotten, is_purged) in [(true, false), (false, true), (true, true)] {
+        let mut group = with_history(2);
+        let older = offered(&group)[1];
+        group.machines().filter(|_| is_rotten).for_each(|machine| group.rot(machine, piece(older)));
+        is_purged.then(|| group.purge_from_archive(piece(older)));
+        let expected = offered(&group)[if is_rotten && is_purged { 2 } else { 1 }];
+        group.expect_step_back(expected);
+        crash_thrice(&mut group);
+        assert_eq!(group.next_restore(), Some(expected));
+        group.finish();
+    }
+}
+
+#[test]
+fn with_no_older_snapshot_intact_the_job_ends_on_its_newest() {
+    let mut group = with_history(1);
+    let newest = group.committed();
+    offered(&group)[1..].iter().for_each(|&older| group.purge_from_archive(piece(older)));
+    crash_thrice(&mut group);
+    assert_eq!(group.endings(), vec![Ending::Finished(139); 4]);
+    group.setup.retry = true;
+    group.start_all();
+    assert_eq!(group.next_restore(), Some(newest));
+}
