@@ -11,6 +11,7 @@
 //! redone/            the paths of lost work, and those that somebody has taken since (see `taken`)
 //! inputs/            links to inputs that were open at a cut
 //! times/             the times of change that files would have without our links (see `times`)
+//! asides/            the names of the copies that lie beside the job's files (see `watch::asides`)
 //! doubtful/          where rollbacks have put the bytes that they have taken out of files (see `unproved`)
 //! lost/, hashes/     what work that has been rolled back had read (see `reads`)
 //! damaged            files have disappeared that only a snapshot's copies can bring back

@@ -122,7 +122,11 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     for entry in all {
         match (part, entry.name()) {
             _ if is_whole => remove_anchored(&entry.path)?,
-            ("", "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "redone" | "times" | "watched")
+            (
+                "",
+                "asides" | "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "redone" | "times"
+                | "watched",
+            )
             | ("disk", "originals") => {
                 clear(&entry.path, entry.name())?;
             }

@@ -9,6 +9,7 @@ use super::kernel::{Arguments, borrow, raw};
 use super::process::{Part, settings};
 use super::{known, operation, own_disk, virtual_stat};
 use cutline_guest::CriticalSection;
+use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, kernel_name};
 use rustix::fd::RawFd;
 use rustix::fs::SeekFrom;
@@ -114,13 +115,21 @@ fn drop_reserved(fd: RawFd, entries: &mut [u8]) -> io::Result<usize> {
         let len = entry_len(&entries[start..]);
         let name = entries[start + offset_of!(libc::dirent64, d_name)..].split(|byte| *byte == 0).next();
         let name = OsStr::from_bytes(name.unwrap_or_default());
-        if !(reserved.may_hide(name) && reserved.hides(&kernel_name(borrow(fd))?.join(name))?) {
+        let is_reserved = reserved.may_hide(name) && reserved.hides(&kernel_name(borrow(fd))?.join(name))?;
+        if !(is_reserved || is_aside(name)?) {
             entries.copy_within(start..start + len, kept);
             kept += len;
         }
         start += len;
     }
     Ok(kept)
+}
+
+/// Whether a restore has left a file of this name for the user.
+pub(super) fn is_aside(name: &OsStr) -> io::Result<bool> {
+    let mut journals =
+        Journal::may_have_aside(name).then(|| settings().layout.journals()).into_iter().flatten();
+    journals.try_fold(false, |is, (_, journal)| Ok(is || journal.is_aside(name.as_ref())?))
 }
 
 fn entry_len(entry: &[u8]) -> usize {

@@ -10,6 +10,7 @@ use super::process::{hooks, settings};
 use super::{gates, known, name_events, own_disk, recorders, virtual_stat, watched};
 use crate::places::Domain;
 use cutline_protocol::Incarnation;
+use cutline_protocol::rank::FromRank;
 use cutline_undo::gate::Change;
 use cutline_undo::identity::{FileId, Inode, kernel_name, magic_link};
 use cutline_undo::{Reach, Recorder};
@@ -255,7 +256,7 @@ fn replace(
     (place, domain): (&Place, Domain),
     victim: Option<Inode>,
     touches: &[Touch],
-    call: impl FnOnce() -> isize,
+    call: impl Fn() -> isize,
 ) -> Result<isize, Stall> {
     let is_deletion = recorders::with(domain, |recorder| {
         match touches.iter().any(|(_, arrival, _)| arrival.is_some()) {
@@ -280,6 +281,10 @@ fn replace(
         [(from, _, moved), _] => (*from, Some((place, *moved))),
         _ => (place, None),
     };
+    let call = || match call() {
+        error if error == -libc::ENOTEMPTY as isize && move_asides_out(place, domain) => call(),
+        result => result,
+    };
     let result = name_events::changing(Some(from), to, || noted(touches, Change::Destructive, call))?;
     if let Some(victim) = victim.filter(|_| is_deletion && result == 0) {
         // The name is gone whatever happens. Without this note, the commit only syncs more.
@@ -288,6 +293,28 @@ fn replace(
         super::held_room::note(file.size_bytes(), place.directory.fd.as_fd());
     }
     Ok(result)
+}
+
+/// Listings hide the files that a restore has left for the user, so those must not keep a directory from being removed.
+fn move_asides_out(place: &Place, domain: Domain) -> bool {
+    let Some(journal) = settings().layout.journal(domain).filter(|_| settings().incarnation > Incarnation(1))
+    else {
+        return false;
+    };
+    let moved =
+        journal.move_asides_out(&place.directory.magic_link().join(&place.name)).unwrap_or_else(|error| {
+            (hooks().fail)(&format!(
+                "could not move cutline's copies out of {}: {error}",
+                place.path.display()
+            ));
+            Vec::new()
+        });
+    for name in moved {
+        let (now, directory) = (place.path.with_file_name(name), place.path.display());
+        let text = format!("the job removes {directory}, so a copy that lay there is now {}", now.display());
+        super::inputs::tell(&FromRank::Warning(text));
+    }
+    true
 }
 
 /// `unlinkat`, with its flags.

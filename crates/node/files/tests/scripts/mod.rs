@@ -139,6 +139,28 @@ fn it_has_none_beside_it_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goe
     assert_eq!(scene.end(), [""; 0]);
 }
 
+/// B1051. The user's own file has a name of the same kind.
+#[test]
+fn the_job_does_not_meet_the_copies_that_a_restore_leaves_for_the_user() {
+    let stage = Stage::with_inputs(0).redoing();
+    fs::write(stage.path("x/notes.set-aside-2"), "").unwrap();
+    let mut scene = Scene::on(stage, &["patch x/read 0 1"], &["patch x/read 1 2", "patch x/touched 0 1"]);
+    scene.obey(&["patch x/read 1 2", "patch x/touched 0 1"]);
+    scene.script(|it| fs::write(it.stage.path("x/touched"), "theirs").unwrap());
+    scene.restore(Epoch(1));
+    scene.script(|it| it.read("x/read"));
+    scene.obey(&["patch x/read 1 2", "patch x/touched 0 1"]);
+    (2..22).for_each(|epoch| scene.commit(Epoch(epoch)));
+    assert_eq!([scene.read("x/read.made-again-3"), scene.read("x/touched.set-aside-3")], ["12", "theirs"]);
+    assert_eq!(scene.ranks[0].ask("list x"), "a notes.set-aside-2 read touched");
+
+    scene.obey(&["remove x"]);
+    assert_eq!(scene.ranks[0].ask("list ."), "a b");
+    let names = scene.stage.tree().into_keys().map(|it| it.to_string_lossy().into_owned());
+    let copies = Vec::from_iter(names.filter(|it| it.starts_with("x.")).map(|it| scene.read(&it)));
+    assert_eq!(copies, ["12", "theirs"]);
+}
+
 /// B1050.
 #[test]
 fn nor_for_the_jobs_read_only_open_that_empties_it() {

@@ -414,8 +414,9 @@ pub(super) fn keep_theirs(
     let shown = name.map_or(path.into(), |name| names.tree.path_of(name));
     if let Some(name) = name.filter(|_| !doubtful.is_empty() && !saved.exists()) {
         names.open_up(name.directory)?;
-        let aside = names.tree.path_of(&names.aside_name(name));
-        (names.tree.anchor(&names.aside_name(name)))
+        let name = names.aside_name(name)?;
+        let aside = names.tree.path_of(&name);
+        (names.tree.anchor(&name))
             .and_then(|at| {
                 contents::write_once((&at, &aside), &log, || {
                     contents::read_ranges(names.tails.as_ref(), &log, doubtful)

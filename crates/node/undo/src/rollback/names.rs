@@ -268,20 +268,21 @@ impl<'a> Names<'a> {
         super::deletion::delete(self, name, file).map(drop).map_err(RollbackError::at(&path))
     }
 
-    pub(super) fn aside_name(&self, name: &Name) -> Name {
+    /// The job's listings leave it out from now on.
+    pub(super) fn aside_name(&self, name: &Name) -> Result<Name, RollbackError> {
         // Within the 255 bytes that a name may have, and told apart from others that begin alike.
         let text = name.name.to_string_lossy();
         let stem = text.trim_start_matches(".cutline.");
         let (start, hash) = (&stem[..stem.floor_char_boundary(200)], crate::identity::hash_path(&name.name));
         let suffix = if start == text { String::new() } else { format!("-{hash:x}") };
-        Name {
-            directory: name.directory,
-            name: (&format!("{start}{suffix}.set-aside-{}", self.own.incarnation)).into(),
-        }
+        let (aside, journal) =
+            (format!("{start}{suffix}.set-aside-{}", self.own.incarnation), &self.watch.journal);
+        journal.note_aside(aside.as_ref()).map_err(RollbackError::at(&journal.directory))?;
+        Ok(Name { directory: name.directory, name: (&aside).into() })
     }
 
     fn set_aside(&mut self, name: &Name) -> Result<(), RollbackError> {
-        let aside = self.aside_name(name);
+        let aside = self.aside_name(name)?;
         self.rename(name, &aside)?;
         self.notices.push(Notice::SetAside { path: self.tree.path_of(name), now: self.tree.path_of(&aside) });
         Ok(())

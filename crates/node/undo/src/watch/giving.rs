@@ -136,12 +136,16 @@ impl Watch {
         let path = path.unwrap_or(mark.path.clone());
         lease()?;
         while let Some(directory) = gone_directory(&path) {
+            if crate::Journal::may_have_aside(directory.file_name().unwrap_or_default()) {
+                self.journal.note_aside(directory)?;
+            }
             fs::create_dir(&*Anchor::direct(directory)?)?;
         }
         let anchor = Anchor::direct(&path)?;
         let give = |file: &Inode| {
             let mut suffix = format!("made-again-{}", self.incarnation);
             let create = |suffix: &str| {
+                self.journal.note_aside(&beside(&path, suffix))?;
                 self.with_ticket(Change::Creation(&beside(&path, suffix)), || {
                     is_first(link(file, &beside(&anchor, suffix)))
                 })
@@ -198,6 +202,7 @@ impl Watch {
         // A rank may have opened it just now.
         self.set(&self.at(theirs.id.0, "mark"), &mark.hash)?;
         let aside = beside(&mark.path, &format!("set-aside-{}-{:08x}", self.incarnation, random()? as u32));
+        self.journal.note_aside(&aside)?;
         self.tell(mark, News::Displaced((&aside).into()))?;
         let rename =
             |name: Anchor| fs::rename(&*name, name.with_file_name(aside.file_name().unwrap_or_default()));
@@ -244,7 +249,7 @@ fn with_copy_beside<T>(
     source: &Inode,
     work: impl FnOnce(&Inode) -> io::Result<T>,
 ) -> io::Result<T> {
-    let draft = name.with_file_name(format!(".cutline.back.{hash:x}"));
+    let draft = name.with_file_name(format!("{}{hash:x}", super::asides::DRAFT_PREFIX));
     let remove = || unless_absent(fs::remove_file(&draft));
     let done = remove().and_then(|_| copy(source, &draft, true)).and_then(|copy| work(&copy));
     remove().and(done)

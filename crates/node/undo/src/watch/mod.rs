@@ -7,9 +7,11 @@
 //!
 //! - `marks` has what the journal knows of each watched path.
 //! - `giving` brings a file back.
+//! - `asides` keeps the copies that are left for the user out of the job's sight.
 //! - `job`, `agent` and `rollback` are what each of those calls.
 
 mod agent;
+mod asides;
 mod checked;
 mod giving;
 mod job;
@@ -57,7 +59,7 @@ pub enum Watched {
 }
 
 pub struct Watch {
-    journal: Journal,
+    pub(crate) journal: Journal,
     incarnation: Incarnation,
     /// The hash of each last part, by that of the path. Only a rollback adds any, so ranks look once.
     hashes: BTreeMap<u64, u64>,
