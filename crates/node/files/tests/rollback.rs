@@ -690,6 +690,39 @@ fn a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does() {
     }
 }
 
+/// B1169 and B12. A model may tell its newest restart file by that time.
+#[test]
+fn nor_does_a_rollback_move_it() {
+    let after_a_tick = || std::thread::sleep(Duration::from_millis(25));
+    let lost_works = [&["remove a", "remove x"][..], &["rename a c", "rename x y", "append b more"]];
+    for stage in [Stage::with_inputs, Stage::apart_from_its_journal] {
+        for lost in lost_works {
+            let stage = stage(0);
+            let mut node = stage.sharing_node();
+            let mut ranks = node.start(1, Epoch(0));
+            let times =
+                |rank: &mut stage::Rank| ["a", "b", "x", "x/a"].map(|it| rank.ask(&format!("changed {it}")));
+            let before = times(&mut ranks[0]);
+            for epoch in [Epoch(1), Epoch(2)] {
+                stage::cut(&mut ranks, epoch);
+                let piece = node.save(epoch);
+                stage.trim(&node, epoch);
+                for _ in 0..2 {
+                    after_a_tick();
+                    lost.iter().for_each(|it| drop(ranks[0].ask(it)));
+                    ranks.clear();
+                    node.restore(epoch, &piece).unwrap();
+                    ranks = node.start(1, epoch);
+                    assert_eq!(times(&mut ranks[0]), before, "{lost:?} {epoch}");
+                }
+            }
+            after_a_tick();
+            ["rename a c", "rename c a"].iter().for_each(|it| drop(ranks[0].ask(it)));
+            assert_ne!(ranks[0].ask("changed a"), before[0]);
+        }
+    }
+}
+
 #[test]
 fn nor_do_pins_move_it_for_a_process_that_has_not_looked_before() {
     let after_a_tick = || std::thread::sleep(std::time::Duration::from_millis(25));

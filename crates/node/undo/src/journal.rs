@@ -529,7 +529,7 @@ impl Journal {
             oldest = needed.iter().map(|it| it.incarnation).fold(oldest, Ord::min);
             if kind == "epoch" {
                 // If this fails, they go with the rest.
-                old.iter().for_each(|records| drop(self.unpin_all(records)));
+                old.iter().chain(&undone).for_each(|records| drop(self.unpin_all(records)));
             }
             let path = |it: Records| self.entrance().join(format!("{kind}.{}.{}", it.epoch, it.incarnation));
             spent.extend(old.into_iter().chain(undone).map(path));

@@ -71,6 +71,8 @@ pub(crate) enum Location {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Original {
     pub attributes: Attributes,
+    /// The time of change that the job was shown.
+    pub changed_ns: u64,
     /// How many names it had, not counting the journal's pins.
     pub name_count: u32,
     /// One of them, if any was found. A directory has a [`Location`] instead.

@@ -183,7 +183,7 @@ fn open(target: Target, follows: bool, real: InodeNumber) -> io::Result<Option<I
     Ok(opened.ok().map(Inode::new).transpose()?.filter(|it| it.glance.inode() == real))
 }
 
-/// The time of change from before the journal's links came and went, if the journal has a note of that.
+/// The time of change from before the journal's links and rollbacks moved it, if the journal has a note of that.
 fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time) -> Option<Time> {
     let (inode, real_ns) = (appearance.inode, nanoseconds(real.0, real.1));
     let timed = |(_, journal): (Domain, cutline_undo::Journal)| {
@@ -197,11 +197,15 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
         let journals = settings().layout.journals().filter_map(timed).collect();
         VIRTUAL_STATS.lock().timed_journals = Some(journals);
     }
-    let may_have_it = |it: &&(u64, u64, PathBuf)| it.0 == inode.0 && it.1 <= real_ns;
+    // Only a rollback moves the time of a directory, or of a file on another disk than the journal.
+    let is_regular = FileType::from_raw_mode(appearance.mode) == FileType::RegularFile;
+    let may_have_it = |it: &&(u64, u64, PathBuf)| {
+        ((is_regular && it.0 == inode.0) || settings().incarnation.0 > 1) && it.1 <= real_ns
+    };
     let journals =
         Vec::from_iter(VIRTUAL_STATS.lock().timed_journals.iter().flatten().filter(may_have_it).cloned());
     let ask = |it: &(_, _, PathBuf)| {
-        times::shown_ns(&it.2, (inode.1, real_ns), || open(target, follows, inode).ok()?)
+        times::shown_to_program_ns(&it.2, (inode.1, real_ns), || open(target, follows, inode).ok()?)
     };
     journals.iter().find_map(ask).map(|it| ((it / 1_000_000_000) as i64, (it % 1_000_000_000) as i64))
 }
@@ -237,10 +241,10 @@ fn name_count(target: Target, follows: bool, seen: Seen) -> io::Result<u32> {
 /// is shown the time that it last saw if nothing else differs, and either the pins do or it holds the file open. (A
 /// pin may have come and another gone.) Other processes have only the journal's notes to go by.
 fn time_of_change((target, follows): (Target, bool), appearance: Appearance, links: u32, real: Time) -> Time {
+    let real = noted_time(target, follows, appearance, real).unwrap_or(real);
     if FileType::from_raw_mode(appearance.mode) != FileType::RegularFile {
         return real;
     }
-    let real = noted_time(target, follows, appearance, real).unwrap_or(real);
     let slot = &mut VIRTUAL_STATS.lock().sightings[appearance.inode.1 as usize % SIGHTINGS];
     let is_ours =
         |last: &Sighting| last.real == real || last.links != links || matches!(target, Target::Fd(_));

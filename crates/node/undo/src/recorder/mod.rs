@@ -325,8 +325,9 @@ impl Recorder {
         if watched.is_some() {
             self.hold_watched(file)?;
         }
+        let changed_ns = self.output.journal.shown_changed_ns(file, status);
         let mut original =
-            Original { attributes: Attributes::read(file.fd, status)?, name_count, home: None };
+            Original { attributes: Attributes::read(file.fd, status)?, changed_ns, name_count, home: None };
         if name_count > 0 && status.is_directory() {
             self.record_location(file)?;
         } else if name_count > 0 {

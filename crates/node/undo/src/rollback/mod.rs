@@ -330,6 +330,11 @@ fn undo(
         }
     }
     remove_new_names(&mut names, (&verdicts, &planned), is_own, true)?;
+    for (plan, name) in plans.iter().filter_map(|it| Some((it, it.wanted.first()?))) {
+        let path = names.tree.path_of(name);
+        let note = || Inode::open(&path)?.map_or(Ok(()), |it| journal.note_restored(&it, plan.original()));
+        note().map_err(RollbackError::at(&path))?;
+    }
     if missing == Missing::IsAnError {
         // A power cut may have taken the notes that would tell.
         let may_be_log = |plan: &Plan| match ownership.was_changed(plan.id) {
@@ -357,13 +362,14 @@ fn undo(
 /// made of them, as when `logrotate` empties a log, so the snapshot is taken to have had those.
 fn accept_unwritten(names: &mut Names, ownership: &Ownership) -> Result<(), RollbackError> {
     // Likewise what they have cut off before the job's first write.
-    for (id, Original { attributes, .. }) in
+    for (id, Original { attributes, changed_ns, .. }) in
         names.past.originals.iter_mut().filter_map(|(id, it)| Some((*id, it.as_mut()?)))
     {
         let firsts = ownership.before_first_change(id, attributes);
         let Some(found) = firsts.first() else { continue };
         if firsts.iter().all(|it| it.size_bytes == found.size_bytes) {
             (attributes.size_bytes, attributes.modified_ns) = (found.size_bytes, found.modified_ns);
+            *changed_ns = found.changed_ns;
         } else if let Some(path) = ownership.path_of(id) {
             return Err(RollbackError::Edited(path.into()));
         }
@@ -376,7 +382,10 @@ fn accept_unwritten(names: &mut Names, ownership: &Ownership) -> Result<(), Roll
         }
         // A network client may have an older size in its cache.
         let Ok(now) = Status::fresh(&names.tree.path_of(&home)) else { continue };
-        if let Some(Some(Original { attributes, .. })) = names.past.originals.get_mut(&id) {
+        if let Some(Some(Original { attributes, changed_ns, .. })) = names.past.originals.get_mut(&id)
+            && (attributes.size_bytes, attributes.modified_ns) != (now.size_bytes(), now.modified_ns())
+        {
+            *changed_ns = now.changed_ns();
             (attributes.size_bytes, attributes.modified_ns) = (now.size_bytes(), now.modified_ns());
         }
     }

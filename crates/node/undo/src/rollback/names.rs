@@ -172,9 +172,10 @@ impl<'a> Names<'a> {
         let path = self.tree.path(directory);
         if self.changed.insert(directory) && !self.past.originals.contains_key(&directory) {
             let inode = self.tree.open(directory).map_err(RollbackError::at(&path))?;
-            let read = || Attributes::read(inode.fd.as_fd(), inode.status()?);
+            let status = inode.status().map_err(RollbackError::at(&path))?;
             let original = Some(Original {
-                attributes: read().map_err(RollbackError::at(&path))?,
+                attributes: Attributes::read(inode.fd.as_fd(), status).map_err(RollbackError::at(&path))?,
+                changed_ns: self.watch.journal.shown_changed_ns(&inode, status),
                 name_count: 1,
                 home: None,
             });
@@ -377,7 +378,12 @@ impl<'a> Names<'a> {
             (self.permit)()?;
             self.tree
                 .open(id)
-                .and_then(|it| original.attributes.apply(&it))
+                .and_then(|it| {
+                    original
+                        .attributes
+                        .apply(&it)
+                        .and_then(|()| self.watch.journal.note_restored(&it, original))
+                })
                 .map_err(RollbackError::at(&path))?;
         }
         Ok(())
