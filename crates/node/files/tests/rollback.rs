@@ -690,6 +690,30 @@ fn a_pin_that_goes_does_not_move_the_time_of_change_and_a_rename_does() {
     }
 }
 
+/// B1171. The second restore is on another disk.
+#[test]
+fn a_time_before_1970_or_centuries_ahead_comes_back() {
+    let centuries = |count: u64| Duration::from_secs(count * 3_155_760_000);
+    for time in [std::time::UNIX_EPOCH - centuries(1), std::time::UNIX_EPOCH + centuries(10)] {
+        let stage = Stage::with_inputs(0);
+        let mut node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ranks[0].ask("append restart 1");
+        fs::File::open(stage.path("restart")).unwrap().set_modified(time).unwrap();
+        stage::cut(&mut ranks, Epoch(1));
+        let piece = node.save(Epoch(1));
+        ranks.remove(0).ask("append restart 2");
+        for is_moved in [false, true] {
+            if is_moved {
+                stage.replace_disk(0);
+                node = node.wipe();
+            }
+            node.restore(Epoch(1), &piece).unwrap();
+            assert_eq!(stage.path("restart").metadata().unwrap().modified().unwrap(), time);
+        }
+    }
+}
+
 /// B1169 and B12. A model may tell its newest restart file by that time.
 #[test]
 fn nor_does_a_rollback_move_it() {

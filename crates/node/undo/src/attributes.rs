@@ -1,6 +1,6 @@
 //! All that a rollback restores of a file, other than its bytes and its names.
 
-use crate::identity::{Inode, RawPath, Status, exchanged, identify, magic_link, read_link};
+use crate::identity::{Inode, RawPath, Status, Time, exchanged, identify, magic_link, read_link};
 use rustix::fd::{AsFd, BorrowedFd};
 use rustix::fs::{
     AtFlags, CWD, FileType, Gid, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, Uid, XattrFlags,
@@ -91,7 +91,7 @@ pub struct Attributes {
     pub group: u32,
     /// Zero for all but regular files.
     pub size_bytes: u64,
-    pub modified_ns: u64,
+    pub modified: Time,
     /// None if the file's mode did not let us read them.
     pub xattrs: Option<Xattrs>,
     /// Of a symbolic link.
@@ -106,7 +106,7 @@ impl Attributes {
             owner: status.owner(),
             group: status.group(),
             size_bytes: if status.is_regular() { status.size_bytes() } else { 0 },
-            modified_ns: status.modified_ns(),
+            modified: status.modified(),
             xattrs: if is_link { None } else { xattrs(&magic_link(fd))? },
             target: is_link.then(|| read_link(fd, Path::new(""))).transpose()?.as_ref().map(RawPath::from),
         })
@@ -130,8 +130,8 @@ impl Attributes {
     /// Sets those that differ, other than the size.
     pub fn apply(&self, file: &Inode) -> io::Result<()> {
         self.rights().give_to(file, self.xattrs.as_ref())?;
-        if file.status()?.modified_ns() != self.modified_ns {
-            set_modified(file, self.modified_ns)?;
+        if file.status()?.modified() != self.modified {
+            set_modified(file, self.modified)?;
         }
         Ok(())
     }
@@ -175,11 +175,10 @@ pub fn grant_to_owner(file: &Inode<impl AsFd>) -> io::Result<()> {
     }
 }
 
-pub fn set_modified(file: &Inode, modified_ns: u64) -> io::Result<()> {
-    let (seconds, nanoseconds) = (modified_ns / 1_000_000_000, modified_ns % 1_000_000_000);
+pub fn set_modified(file: &Inode, Time { seconds, nanoseconds }: Time) -> io::Result<()> {
     let times = Timestamps {
         last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
-        last_modification: Timespec { tv_sec: seconds as i64, tv_nsec: nanoseconds as i64 },
+        last_modification: Timespec { tv_sec: seconds, tv_nsec: nanoseconds.into() },
     };
     // This leads to the file itself, also if that is a symbolic link.
     unless_anothers(rustix::fs::utimensat(CWD, file.magic_link(), &times, AtFlags::empty()))

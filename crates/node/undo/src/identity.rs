@@ -272,6 +272,10 @@ impl Status {
         nanoseconds(self.0.stx_mtime)
     }
 
+    pub fn modified(&self) -> Time {
+        self.0.stx_mtime.into()
+    }
+
     /// None if the file system does not say.
     pub fn born_ns(&self) -> Option<u64> {
         (self.0.stx_mask & StatxFlags::BTIME.bits() != 0).then(|| nanoseconds(self.0.stx_btime))
@@ -284,7 +288,34 @@ impl Status {
 }
 
 fn nanoseconds(time: StatxTimestamp) -> u64 {
-    (time.tv_sec.max(0) as u64).saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into())
+    Time::from(time).as_ns()
+}
+
+/// A file's time, exactly. A model may stamp its files with its own date, before 1970 or centuries ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Time {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+impl Time {
+    pub fn from_ns(since_1970: u64) -> Self {
+        Self {
+            seconds: (since_1970 / 1_000_000_000) as i64,
+            nanoseconds: (since_1970 % 1_000_000_000) as u32,
+        }
+    }
+
+    /// For comparing with a clock. It is cut off at both ends, and so must not be given to a file.
+    pub fn as_ns(self) -> u64 {
+        (self.seconds.max(0) as u64).saturating_mul(1_000_000_000).saturating_add(self.nanoseconds.into())
+    }
+}
+
+impl From<StatxTimestamp> for Time {
+    fn from(time: StatxTimestamp) -> Self {
+        Self { seconds: time.tv_sec, nanoseconds: time.tv_nsec }
+    }
 }
 
 /// An open file of any type, with its identity.

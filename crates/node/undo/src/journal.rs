@@ -609,7 +609,10 @@ mod tests {
     use super::*;
 
     fn set_modified(path: &Path, modified_ns: u64) -> io::Result<()> {
-        crate::attributes::set_modified(&Inode::open(path)?.unwrap(), modified_ns)
+        crate::attributes::set_modified(
+            &Inode::open(path)?.unwrap(),
+            crate::identity::Time::from_ns(modified_ns),
+        )
     }
 
     #[test]

@@ -150,7 +150,7 @@ impl Journal {
     /// Comes when a rollback has done with `file`. One that has kept somebody else's lines has really changed.
     pub(crate) fn note_restored(&self, file: &Inode, then: &Original) -> io::Result<()> {
         let (now, journal) = (file.status()?, self.entrance());
-        if file.file_system.is_remote() || now.modified_ns() != then.attributes.modified_ns {
+        if file.file_system.is_remote() || now.modified() != then.attributes.modified {
             return Ok(());
         }
         let real_ns = shown_ns(&journal, (now.inode().1, now.changed_ns()), || reopen(file));

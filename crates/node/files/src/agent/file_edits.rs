@@ -3,7 +3,7 @@
 use cutline_private::{Anchor, check_owner};
 use cutline_undo::attributes::{Rights, create_private, grant_to_owner, set_modified};
 use cutline_undo::disk::{is_directory, parent, read_or_zeros, remove_unless_used, unless_absent};
-use cutline_undo::identity::{Inode, Status, kernel_name};
+use cutline_undo::identity::{Inode, Status, Time, kernel_name};
 use rustix::fd::AsFd;
 use rustix::fs::{FileType, Mode, OFlags};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ pub(crate) struct Shape {
     pub owner: u32,
     pub group: u32,
     pub size_bytes: u64,
-    pub modified_ns: u64,
+    pub modified: Time,
 }
 
 impl Shape {
@@ -93,12 +93,12 @@ pub(crate) fn reshape(file: &Inode, shape: Shape, labels: &Labels) -> io::Result
     }
     shape.rights().give_to(file, Some(labels))?;
     // Only a file's owner may set its times, and the job may have written to a colleague's.
-    let _ = set_modified(file, shape.modified_ns);
+    let _ = set_modified(file, shape.modified);
     Ok(())
 }
 
-pub(crate) fn redate(path: &Path, modified_ns: u64) {
-    let _ = open_directly(path).and_then(|file| set_modified(&file, modified_ns));
+pub(crate) fn redate(path: &Path, modified: Time) {
+    let _ = open_directly(path).and_then(|file| set_modified(&file, modified));
 }
 
 /// Sets or removes an extended attribute, unless it is right already.

@@ -7,7 +7,7 @@ use super::undo_log::{Entry, Labels, Shape};
 use crate::places::{Domain, Role};
 use cutline_protocol::Block;
 use cutline_undo::attributes::Rights;
-use cutline_undo::identity::{FileId, RawPath};
+use cutline_undo::identity::{FileId, RawPath, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
@@ -59,7 +59,7 @@ pub(super) enum Item {
     Other(Shape, Labels),
     File(Shape, Labels),
     /// With its own time of modification.
-    Symlink(RawPath, u64),
+    Symlink(RawPath, Time),
     /// Another name of a file that comes earlier.
     HardLink(RawPath),
 }
@@ -68,7 +68,7 @@ impl From<&Entry> for Item {
     fn from(entry: &Entry) -> Self {
         match entry {
             Entry::Absent => Self::Absent,
-            Entry::Symlink(target, modified_ns) => Self::Symlink(target.clone(), *modified_ns),
+            Entry::Symlink(target, modified) => Self::Symlink(target.clone(), *modified),
             Entry::Other(shape, labels) => Self::Other(*shape, labels.clone()),
             Entry::File(contents) => Self::File(contents.shape, contents.labels.clone()),
         }
@@ -106,7 +106,7 @@ mod fuzz {
 
     #[test]
     fn files_manifest() {
-        let shape = Shape { mode: 0o100600, owner: 1, group: 1, size_bytes: 3, modified_ns: 9 };
+        let shape = Shape { mode: 0o100600, owner: 1, group: 1, size_bytes: 3, modified: Time::from_ns(9) };
         let items = [("a/b".into(), Item::File(shape, Labels::new()))].into();
         let listing = Listing {
             role: Role::Working,

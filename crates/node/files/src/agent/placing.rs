@@ -81,9 +81,9 @@ impl<'a> Placer<'a> {
                 self.make(path, |at| make_empty(at, shape.mode))?;
                 fill(path, *shape, labels, source, self.permit).and_then(|()| sync_path(path))
             }
-            Item::Symlink(target, modified_ns) => {
+            Item::Symlink(target, modified) => {
                 self.make(path, |at| std::os::unix::fs::symlink(&**target, at))?;
-                redate(path, *modified_ns);
+                redate(path, *modified);
                 Ok(())
             }
             Item::HardLink(first) => {

@@ -2,7 +2,7 @@
 
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::entries;
-use cutline_undo::identity::{FileId, Medium, RawPath};
+use cutline_undo::identity::{FileId, Medium, RawPath, Time};
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -97,7 +97,7 @@ pub(super) fn sync(
 pub(super) enum Entry {
     Absent,
     /// With its own time of modification.
-    Symlink(RawPath, u64),
+    Symlink(RawPath, Time),
     /// A directory, or something else without contents.
     Other(Shape, Labels),
     File(Contents),
@@ -118,11 +118,11 @@ impl From<cutline_undo::Contents> for Entry {
             owner: it.owner,
             group: it.group,
             size_bytes: it.size_bytes,
-            modified_ns: it.modified_ns,
+            modified: it.modified,
         };
         let labels = it.xattrs.clone().unwrap_or_default();
         match (&it.target, it.kind()) {
-            (Some(target), _) => Self::Symlink(target.clone(), it.modified_ns),
+            (Some(target), _) => Self::Symlink(target.clone(), it.modified),
             (None, FileType::RegularFile) => {
                 Self::File(Contents { id: found.id, shape, labels, bytes: found.into() })
             }

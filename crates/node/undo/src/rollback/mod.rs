@@ -21,7 +21,7 @@ mod verdict;
 use crate::RollbackError;
 use crate::copies::{self, Copyable};
 use crate::disk::{self, WholeDisks, is_first, open_or_create, sync_all};
-use crate::identity::{FileId, Inode, Status};
+use crate::identity::{FileId, Inode, Status, Time};
 use crate::journal::Journal;
 use crate::notes::Stamp;
 use crate::past::Past;
@@ -368,7 +368,8 @@ fn accept_unwritten(names: &mut Names, ownership: &Ownership) -> Result<(), Roll
         let firsts = ownership.before_first_change(id, attributes);
         let Some(found) = firsts.first() else { continue };
         if firsts.iter().all(|it| it.size_bytes == found.size_bytes) {
-            (attributes.size_bytes, attributes.modified_ns) = (found.size_bytes, found.modified_ns);
+            (attributes.size_bytes, attributes.modified) =
+                (found.size_bytes, Time::from_ns(found.modified_ns));
             *changed_ns = found.changed_ns;
         } else if let Some(path) = ownership.path_of(id) {
             return Err(RollbackError::Edited(path.into()));
@@ -383,10 +384,10 @@ fn accept_unwritten(names: &mut Names, ownership: &Ownership) -> Result<(), Roll
         // A network client may have an older size in its cache.
         let Ok(now) = Status::fresh(&names.tree.path_of(&home)) else { continue };
         if let Some(Some(Original { attributes, changed_ns, .. })) = names.past.originals.get_mut(&id)
-            && (attributes.size_bytes, attributes.modified_ns) != (now.size_bytes(), now.modified_ns())
+            && (attributes.size_bytes, attributes.modified) != (now.size_bytes(), now.modified())
         {
             *changed_ns = now.changed_ns();
-            (attributes.size_bytes, attributes.modified_ns) = (now.size_bytes(), now.modified_ns());
+            (attributes.size_bytes, attributes.modified) = (now.size_bytes(), now.modified());
         }
     }
     Ok(())

@@ -209,7 +209,7 @@ impl Ownership {
         let firsts = firsts.map(|it| it.found);
         // The first holds whatever the clock has done. A file server's client may have found an old size in its cache.
         let is_intact = |it: Stamp| {
-            (it.size_bytes, it.modified_ns) == (at_cut.size_bytes, at_cut.modified_ns)
+            (it.size_bytes, it.modified_ns) == (at_cut.size_bytes, at_cut.modified.as_ns())
                 || (self.is_remote && it.size_bytes >= at_cut.size_bytes)
         };
         if is_in_doubt || !was_unwritten || self.is_log(file) || firsts.clone().any(is_intact) {
@@ -390,7 +390,7 @@ impl Ownership {
             let at_cut = original.filter(|_| !is_created).map(|it| &it.attributes);
             let may_lack_bytes = has_lost_power
                 || (self.is_remote && self.was_left_open(file))
-                || at_cut.is_some_and(|it| it.modified_ns == now.modified_ns());
+                || at_cut.is_some_and(|it| it.modified == now.modified());
             let runs = Vec::from_iter(self.accounts(file).flat_map(|it| &it.runs));
             let sizes = (at_cut.map_or(0, |it| it.size_bytes), now.size_bytes());
             if let Some(verdict) = logs::judge_by_contents(path, &runs, sizes, may_lack_bytes)? {
@@ -450,7 +450,7 @@ impl Ownership {
     fn explains(&self, file: FileId, original: Option<&Original>, now: Stamp) -> bool {
         let mut stamps = self.sessions(file).filter_map(|it| it.left);
         let is_untouched = |it: &Original| {
-            (it.attributes.size_bytes, it.attributes.modified_ns) == (now.size_bytes, now.modified_ns)
+            (it.attributes.size_bytes, it.attributes.modified.as_ns()) == (now.size_bytes, now.modified_ns)
         };
         let is_no_later =
             |left: Stamp| (now.changed_ns, now.size_bytes) <= (left.changed_ns, left.size_bytes);
