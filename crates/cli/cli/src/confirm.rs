@@ -100,6 +100,9 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
             Some((verdict?, now.phase))
         })?;
         if verdict == Verdict::Confirmed {
+            // Without this, as on a full disk that the script is about to clear, a loss may stop the run needlessly.
+            let _ = Job::find_here(about)
+                .and_then(|job| Ok(cutline_agent::settled::note_asked(&layout.read_config()?, &job.record)?));
             if let Some(last) = last_snapshot.filter(|_| phase != Phase::Finished) {
                 vouching::vouch_in_archive(&layout, before.run.0, Epoch(last.0 + 1))?;
             }

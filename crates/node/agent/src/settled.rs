@@ -15,6 +15,11 @@ pub fn so_far(config: &Config, record: &Record, point: Epoch) -> io::Result<BTre
     cutline_files::settled_files(&places, point, record.restore_point(), record.incarnation)
 }
 
+/// For `cutline confirm`. A script that asks may take committed files, and no loss stops the run for that.
+pub fn note_asked(config: &Config, record: &Record) -> io::Result<()> {
+    config.places_with_key(record.job, &record.secret, "").note_asked()
+}
+
 /// After exit 0: all output files that are still there. None if no node here has kept a list.
 pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<PathBuf>>> {
     let mut all: Option<BTreeSet<_>> = None;

@@ -33,6 +33,8 @@ pub(super) struct Entry {
     pub handled: Vec<(FileId, Handling)>,
     /// What it had open at this cut, and at the following ones until there is another entry.
     pub open: BTreeSet<RawPath>,
+    /// The listed files that were no longer there at this cut, or just after it. It is not kept up once a script has asked.
+    pub missing: BTreeSet<RawPath>,
 }
 
 impl Entry {
@@ -152,6 +154,8 @@ pub(super) fn fold(
     let (recent, mut old) =
         (entries.split_off(entries.partition_point(|it| it.cut <= floor)), Entry::default());
     for entry in entries {
+        old.missing.retain(|it| !entry.written.contains_key(it));
+        old.missing.extend(entry.missing);
         old.written.extend(entry.written);
         old.handled.extend(entry.handled);
         (old.cut, old.open) = (entry.cut, entry.open);
@@ -171,6 +175,7 @@ pub(super) fn fold(
         is_gone(parent(path)) && floor.0 <= version.1
     });
     old.trim_handled();
+    old.missing.retain(|it| old.written.contains_key(it));
 
     // The first entry voids the older lists, for as long as they are still there.
     let entries = [Entry { is_restore: true, ..Entry::default() }, old].into_iter().chain(recent);
@@ -290,6 +295,58 @@ pub(crate) fn written_by(journal: &Journal, epoch: Epoch) -> io::Result<BTreeSet
     Ok(entries.flat_map(|entry| entry.written.into_keys()).map(|path| path.to_path_buf()).collect())
 }
 
+/// Those that one block's `entries` show to be there at their last cut.
+fn present(entries: impl Iterator<Item = Entry>) -> BTreeSet<RawPath> {
+    let mut present = BTreeSet::new();
+    for Entry { written, missing, .. } in entries {
+        for (path, version) in written {
+            _ = if version == DELIVERED || version.0 == GONE {
+                present.remove(&path)
+            } else {
+                present.insert(path)
+            };
+        }
+        missing.iter().for_each(|it| _ = present.remove(it));
+    }
+    present
+}
+
+/// The files that the job had written under `journal`, and that were there at the cut of `epoch`.
+pub(super) fn present_at(journal: &Journal, epoch: Epoch) -> io::Result<BTreeSet<PathBuf>> {
+    let (mut all, mut missing) = (BTreeSet::new(), BTreeSet::new());
+    for mut entries in read(journal, |_| true)?.into_values() {
+        entries.retain(|it| it.cut <= epoch);
+        // Only the block that has made a name again after the cut knows that the file under it is another.
+        missing.extend(entries.iter().filter(|it| it.cut == epoch).flat_map(|it| it.missing.clone()));
+        all.extend(present(entries.into_iter()));
+    }
+    Ok(all.difference(&missing).map(|it| it.to_path_buf()).collect())
+}
+
+/// For [`Entry::missing`], in an entry that has `written`. The job has gone on since the `cut`, and may have made some of those only then.
+pub(super) fn find_missing(
+    journal: &Journal,
+    (incarnation, block, cut): (Incarnation, Block, Epoch),
+    written: &BTreeMap<RawPath, Version>,
+) -> io::Result<BTreeSet<RawPath>> {
+    if journal.was_asked()? {
+        return Ok(BTreeSet::new());
+    }
+    let mut missing = present(read(journal, |it| it.block == block)?.into_values().flatten());
+    missing.retain(|path| !written.contains_key(path) && version_at(path).is_none());
+    let mut view = cutline_undo::View::at(journal.clone(), incarnation, cut);
+    missing.extend(written.keys().filter(|it| !matches!(view.identify(it), Ok(Some(_)))).cloned());
+    Ok(missing)
+}
+
+impl Places {
+    /// Comes before a script is told what no rollback can undo.
+    pub fn note_asked(&self) -> io::Result<()> {
+        let journal = Layout::find(self).journal(Domain::Shared);
+        journal.filter(|it| it.directory.exists()).map_or(Ok(()), |it| it.note_asked())
+    }
+}
+
 /// All files that `blocks` have written under `journal`, and that are still there.
 pub(super) fn all(journal: &Journal, blocks: impl Fn(Block) -> bool) -> io::Result<BTreeSet<PathBuf>> {
     let entries = read(journal, |list| blocks(list.block))?.into_values().flatten();
@@ -331,6 +388,8 @@ pub fn settled_files(
 ) -> io::Result<BTreeSet<PathBuf>> {
     let (mut written, mut in_use) = (BTreeSet::new(), BTreeSet::new());
     let layout = Layout::find(places);
+    // Without this, as on a full disk that the script is about to clear, a loss may stop the run needlessly.
+    let _ = places.note_asked();
     for (domain, journal) in journals(&layout) {
         let (mut blocks, mut incarnations) = (read(&journal, |_| true)?, incarnations(&journal)?);
         let held = Disk::of(&journal).held(newest)?;

@@ -40,6 +40,7 @@ impl FileManager {
     /// For one node to do, while no rank runs anywhere. `incarnation` is the one that is about to start.
     pub fn rewind_shared(&self, epoch: Epoch, incarnation: Incarnation) -> Result<(), RollbackError> {
         let Some(journal) = self.layout.journal(Domain::Shared) else { return Ok(()) };
+        self.note_taken_outputs(&journal, epoch, incarnation)?;
         self.roll_back(
             &journal.stopping_if_taken(self.places.stops_if_taken),
             epoch,
@@ -448,6 +449,7 @@ impl FileManager {
                     written,
                     handled: Vec::new(),
                     open: files.open.clone(),
+                    missing: BTreeSet::new(),
                 };
                 outputs::append(&journal, incarnation, block, &entry)?;
             }

@@ -379,13 +379,20 @@ impl FileManager {
                     *version = outputs::DELIVERED;
                 }
             }
-            if !(written.is_empty() && handled.is_empty() && has_same_open) {
+            let missing = match domain {
+                Domain::Shared => {
+                    outputs::find_missing(&journal, (incarnation, block, files.next_epoch), &written)?
+                }
+                _ => BTreeSet::new(),
+            };
+            if !(written.is_empty() && missing.is_empty() && handled.is_empty() && has_same_open) {
                 let entry = outputs::Entry {
                     cut: files.next_epoch,
                     is_restore: false,
                     written,
                     handled: handled.clone().into_iter().collect(),
                     open: files.open.clone(),
+                    missing,
                 };
                 outputs::append(&journal, incarnation, block, &entry)?;
             }

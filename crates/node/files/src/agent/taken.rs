@@ -1,9 +1,11 @@
 //! Looks for files that another program has taken before a commit had them: see [`Survey`].
 
 use super::file_manager::FileManager;
+use super::outputs;
 use super::undo_log::Journal;
-use cutline_protocol::Incarnation;
+use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::{Notice, Output, RedoneList, RollbackError, Survey, TakenFiles};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -25,6 +27,31 @@ impl FileManager {
             self.add_notices(vec![Notice::TakenUnsettled(first.clone(), taken.0.len() - 1)]);
         }
         Ok(survey)
+    }
+
+    /// Comes before the shared files are rolled back to `epoch`, which then stops for what is noted here. See [`Journal::taken_outputs`].
+    pub(super) fn note_taken_outputs(
+        &self,
+        journal: &Journal,
+        epoch: Epoch,
+        incarnation: Incarnation,
+    ) -> Result<(), RollbackError> {
+        let find = || {
+            if !self.places.stops_if_taken || journal.was_asked()? {
+                return Ok(BTreeSet::new());
+            }
+            let mut outputs = outputs::present_at(journal, epoch)?;
+            outputs.retain(|it| !self.layout.excludes(it));
+            journal.taken_outputs((incarnation, epoch), outputs)
+        };
+        let failed = RollbackError::at::<io::Error>(&journal.directory);
+        // Each takes a sync, and the message names no more.
+        for path in find().map_err(&failed)?.iter().take(20) {
+            // Without a lease, it may have seen the work of the next rollback.
+            self.await_lease(incarnation)?;
+            journal.note_taken(path).map_err(&failed)?;
+        }
+        Ok(())
     }
 }
 

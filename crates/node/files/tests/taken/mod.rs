@@ -190,13 +190,14 @@ fn a_half_made_file_that_is_taken_after_a_commit_stops_the_job_although_it_has_b
 }
 
 #[test]
-fn a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warning() {
+fn a_file_that_is_taken_once_it_is_settled_brings_no_stop_and_no_warning() {
     for (saved, lost, script, _) in TAKINGS {
         let mut scene = Scene::new(Stage::sharing_node, saved, lost);
         scene.restore();
         scene.obey(lost);
         scene.obey("shut");
         scene.commit();
+        scene.node.settled(scene.commit);
         scene.script(script);
         scene.obey("append log 1");
         scene.restore();
@@ -204,6 +205,53 @@ fn a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warning() {
         scene.node.file_manager.finish(Block(0)).unwrap();
         let notices = scene.node.file_manager.take_notices().concat();
         assert!(!notices.contains("--if-taken") && !notices.contains(".made-again"), "{lost}: {notices}");
+    }
+}
+
+/// B4. The lost work's marker has set a packer off, which would pack the empty directory over its archive the next time.
+#[test]
+fn committed_files_that_a_script_has_taken_without_asking_stop_the_restore() {
+    for (marker, commits) in [("truncate done", 0), ("append log done", 0), ("truncate done", 5)] {
+        let mut scene = Scene::new(Stage::sharing_node, "mkdir days; patch days/1 0 1; append log 1", "");
+        (0..commits).for_each(|_| scene.commit());
+        scene.obey(marker);
+        scene.script("rm days/1");
+        scene.stops_at("days/1");
+    }
+}
+
+#[test]
+fn but_not_if_they_went_before_the_cut_or_no_work_is_lost_or_a_script_has_asked() {
+    for case in ["before", "nothing lost", "asked"] {
+        let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1; open log; write 1", "");
+        (case == "asked").then(|| scene.node.settled(scene.commit));
+        scene.script("rm day");
+        (case == "before").then(|| scene.commit());
+        (case != "nothing lost").then(|| scene.obey("truncate done"));
+        scene.restore();
+    }
+}
+
+/// The job runs on while a snapshot is saved, so that lists files which are younger than its cut.
+#[test]
+fn nor_do_files_that_the_job_itself_has_removed_or_has_made_after_the_cut() {
+    for (saved, meanwhile) in [
+        ("remove day", ""),
+        ("", "remove day"),
+        ("remove day", "patch day 0 2"),
+        ("mkdir new", "patch new/day 0 1"),
+        ("rename x old", "mkdir x; patch x/day 0 2"),
+        ("", "rename x old; mkdir x"),
+    ] {
+        let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1; patch x/day 0 1", saved);
+        scene.commit = Epoch(2);
+        stage::cut(&mut scene.ranks, scene.commit);
+        scene.obey(meanwhile);
+        scene.piece = scene.node.save(scene.commit);
+        for _ in 0..2 {
+            scene.obey("truncate done");
+            scene.restore();
+        }
     }
 }
 

@@ -16,6 +16,7 @@ pub(crate) mod ownership;
 mod seen;
 mod tails;
 mod taken;
+mod unasked;
 mod verdict;
 
 use crate::RollbackError;

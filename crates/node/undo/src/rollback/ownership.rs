@@ -253,6 +253,11 @@ impl Ownership {
         self.accounts.contains_key(&file)
     }
 
+    /// Likewise, and more than to hold it open.
+    pub(super) fn has_written(&self, file: FileId) -> bool {
+        self.was_changed(file) && !self.is_unwritten(file) && self.held_open(file).is_none()
+    }
+
     pub(super) fn is_created(&self, file: FileId) -> bool {
         self.sessions(file).any(|it| it.is_creation)
     }

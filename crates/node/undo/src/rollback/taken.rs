@@ -99,11 +99,7 @@ pub(super) fn list_lost_work(
     let before = journal.read_redone().map_err(&failed)?;
     let mut list = before.clone();
     for output in survey.0.values().filter(|it| it.occupant.is_some() || !it.is_emptied) {
-        let is_written = |file| {
-            ownership.was_changed(file)
-                && !ownership.is_unwritten(file)
-                && ownership.held_open(file).is_none()
-        };
+        let is_written = |file| ownership.has_written(file);
         let needs_copy =
             ownership.has_lost_power() || output.files.iter().copied().chain(output.occupant).any(is_written);
         for path in BTreeSet::from([&output.path, &output.first_path]) {

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! 0000000000000000.list   the `RedoneList`
+//! 0000000000000000.asked  a script has asked `cutline confirm` or `cutline files --settled`
 //! HASH.entry              a newer version of one of its entries, from a time when the disk was full
 //! HASH.taken              a path that was taken or answered since, until a run with `--if-taken redo` accepts that
 //! INCARNATION.BLOCK       that block has ended
@@ -22,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const LIST: &str = "0000000000000000.list";
+const ASKED: &str = "0000000000000000.asked";
 /// What is no longer than this is stored as a symbolic link.
 const LINK_BYTES_MAX: usize = 900;
 
@@ -84,6 +86,15 @@ impl Journal {
 
     pub fn forget_taken(&self) -> io::Result<()> {
         self.all_in_redone(".taken")?.try_for_each(|it| remove_tree(&it.path))
+    }
+
+    /// Durably. From now on, whoever takes a committed file is believed to have waited for it.
+    pub fn note_asked(&self) -> io::Result<()> {
+        if self.was_asked()? { Ok(()) } else { self.write_in_redone(ASKED, &()) }
+    }
+
+    pub fn was_asked(&self) -> io::Result<bool> {
+        self.refresh_redone().and_then(|()| Ok(self.read_in_redone::<()>(ASKED)?.is_some()))
     }
 
     /// Returns all the blocks that have said so.
