@@ -1,9 +1,34 @@
-# B990: Redone work lists a directory that a script has exchanged (open)
+# B990: All below a directory that the job has made or moved passes for its own (fixed for looks, listings and opens)
 
-**How it showed.** Lost work renames `in` away and back, and lists it. The redone work skips the renames, two snapshots commit, and a script runs `mv in aside; mv other in`.
-The listing is then of the other directory, and the exit code is 0. It takes no power cut. `redone_uses::nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved` has failed once
-in that way, probably because the note of the listing had survived its power cut.
+**Who found it.** A test of the project's that failed once, and then independent testing of the design of the file code.
 
-**Cause.** By reading: `as_before` in `input_replay/listed.rs` takes every entry below a name that the job has changed for the job's own.
+**How it showed.** The model makes `month/` and polls for `month/ready`. After a loss it saw the flag early, with exit code 0. A redone listing of such a directory had a file too many or too few,
+or was of another directory that a script had put in its place.
 
-**Left open.** A listing's note has no identity of its directory. With one, a directory that the job has neither made nor moved there could stop the run.
+**Cause.** The job's own changes must not be replayed, since ranks come in any order. A change counted as the job's if the job had changed that name or any directory above it.
+
+**Fix.** `input_replay/owners.rs` decides for looks, listings and opens, as the job's, somebody else's, or unknown. Each note has the entry at which its path ended, by the identity of the directory.
+
+| The entry then and the entry now | Whose change |
+|---|---|
+| One has a file but no record, in a directory that the job has made | Somebody else's |
+| One has a record | The job's |
+| They are the same, or the job has changed no name on the way | Somebody else's |
+| A directory on the way is not the one that the job has last put there | Somebody else's |
+| Otherwise: the job has led the path into another directory | Unknown, and shown as it is |
+
+"Somebody else's" needs evidence in each row, so a job that is alone meets no new replay and no new stop.
+
+| Option | Why not |
+|---|---|
+| Replay the job's own names too | A rank would see a flag that its maker has yet to make again. |
+| Go by the entry alone | A rank that is ahead may have moved in another directory, whose entries have no records. |
+| Stop wherever the job has changed a directory on the way, as a fix that never shipped did | It stops the ordinary model that polls in a directory of its own. That fix also judged by times. |
+| Keep every record through each commit of redone work | A look at a temporary name is never redone, so that list would grow for the rest of the run. It is kept for listings, and for vain looks into a new directory. |
+
+**Cost, counted and not timed.** The first look at a path or open of it in an epoch takes about six more calls. A verdict in redone work also reads the records `placed`, and the findings of every loss.
+New stops come only after a loss, where a script has removed or changed something that cannot be replayed, such as a large input in a directory that the job has moved.
+
+**Left open.** The last row. The sources of renames and links, creations that fail, and the doubt after a power cut still go by the directories above a name. A name that has a record passes for the job's, although a script may have changed it since.
+
+**Tests.** `what_lies_below_a_directory_that_the_job_has_made_is_not_therefore_its_own` and `nor_what_lies_below_one_that_it_has_moved`.

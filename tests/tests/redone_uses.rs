@@ -175,6 +175,57 @@ fn nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved() {
     }
 }
 
+/// Has a script make a `change` in answer to the lost `look`, once the redone work has done its `own` again, and that perhaps
+/// `is_committed`. Returns what that work has seen.
+fn seen_again(before: &str, (own, look): (&str, &str), (is_committed, change): (bool, &str)) -> String {
+    let done = "open(os.environ['TEST_CUES'] + '/done', 'w').close()";
+    let model = model(&format!("{before}; at('saved'); {own}; {done}; at('used'); say({look}); at('lost')"));
+    let mut job = save(&model, model.sandbox());
+    ["saved", "used"].iter().for_each(|it| job.cue(it));
+    job.prints("at lost");
+    shell(&job.sandbox, "rm ../cues/used ../cues/done");
+    job.kill_rank(0);
+    job.wait_until("the redone work", |job| job.sandbox.path("cues/done").exists());
+    if is_committed {
+        job.wait_until("commits to drop the records", |job| {
+            job.snapshot_now();
+            job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/epoch.1.*"])).code != 0
+        });
+    }
+    shell(&job.sandbox, change);
+    job.cue("used");
+    finish(&mut job).exits_with(0);
+    job.sandbox.read("work/result").trim().into()
+}
+
+/// B990.
+#[test]
+fn what_lies_below_a_directory_that_the_job_has_made_is_not_therefore_its_own() {
+    let work = ("os.mkdir('new')", "exists('new/flag'), os.listdir('new')");
+    for is_committed in [false, true] {
+        assert_eq!(seen_again("pass", work, (is_committed, "touch new/flag")), "False []");
+    }
+}
+
+/// B990.
+#[test]
+fn nor_what_lies_below_one_that_it_has_moved() {
+    let look = "exists('there/c'), read('there/a'), os.path.getsize('there/b'), *sorted(os.listdir('there'))";
+    let work = ("os.rename('in', 'there')", look);
+    assert_eq!(seen_again("pass", work, (false, "cd there; echo 33 | tee a b c")), "False 1 2 a b");
+    let work = ("os.rename('in', 'away'); os.rename('away', 'in')", "*sorted(os.listdir('in'))");
+    assert_eq!(seen_again("pass", work, (true, "mv in aside; mv other in")), "a b");
+}
+
+/// B1180.
+#[test]
+fn nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode() {
+    let before = "[print(22222, file=open(it, 'w')) for it in ('old', 'older')]; os.chmod('in/b', 0o644)";
+    let look = "exists('older'), os.path.getsize('in/a'), oct(os.stat('in/b').st_mode)";
+    let change = "gzip older; cp -p old in/a; chmod +x in/b";
+    assert_eq!(seen_again(before, ("pass", look), (false, change)), "True 2 0o100644");
+}
+
 /// B21.
 #[test]
 fn one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another() {

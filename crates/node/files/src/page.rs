@@ -124,6 +124,12 @@ impl Page {
         Epoch(self.epoch.load(SeqCst))
     }
 
+    /// Whether the rank has cut for a snapshot for which others may not have cut yet.
+    pub(crate) fn is_snapshot_open(&self) -> bool {
+        let epoch = self.epoch().0;
+        epoch > 0 && self.prepared.load(SeqCst) == epoch && self.all_have_cut.load(SeqCst) != epoch
+    }
+
     /// The snapshot that other ranks may have cut for already, while this one has not.
     pub(crate) fn armed(&self) -> Option<Epoch> {
         Some(Epoch(self.prepared.load(SeqCst))).filter(|prepared| *prepared > self.epoch())

@@ -84,6 +84,10 @@ pub struct Read {
     pub is_own: bool,
     /// For a foreign file, or a source that the job had not put there: the directory in which `path` ended then.
     pub directory: Option<FileId>,
+    /// The entry that has decided the answer, if that is known: the first on the way that was missing, or else the file's.
+    pub end: Option<Name>,
+    /// Other ranks may not have cut yet. What they have changed until then has no record in this epoch.
+    pub is_during_cut: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +103,7 @@ pub enum Kept {
     Creation,
     /// The job has renamed or linked it. The hash of a symbolic link is that of its target.
     Source,
-    /// The copy is a directory's entries.
+    /// The copy is the entries of the directory `file`.
     Listing,
     /// A read or a question has found the end of an open file.
     End,
@@ -123,6 +127,8 @@ impl Read {
             is_foreign: false,
             is_own: false,
             directory: None,
+            end: None,
+            is_during_cut: false,
         }
     }
 
@@ -342,6 +348,8 @@ pub struct Own {
     names: BTreeSet<KeyHash>,
     /// The files that were under those names before.
     moved: BTreeSet<FileId>,
+    /// See [`handled::made_in`].
+    made: BTreeSet<FileId>,
     /// All that it has written, linked, renamed or given other attributes.
     recorded: BTreeSet<FileId>,
     /// Other people's files that came under a name which the job had emptied. A rollback does not put them back.
@@ -400,6 +408,7 @@ impl Own {
         own.names = past.all_names().map(|(name, _)| name_hash(&name)).collect();
         let file_in = |(_, entry)| if let record::Entry::File(file) = entry { Some(file) } else { None };
         own.moved = past.all_names().filter_map(file_in).collect();
+        own.made = handled::made_in(past)?;
         own.recorded = past.originals.keys().copied().collect();
         if !has_all_notes {
             own.go_by_reads(past)?;
@@ -510,6 +519,16 @@ impl Own {
     /// Whether `file` was under a name that the job has changed.
     pub fn has_moved_file(&self, file: FileId) -> bool {
         self.moved.contains(&file)
+    }
+
+    /// Whether the job has made, removed or renamed that very entry.
+    pub fn has_entry(&self, name: &Name) -> bool {
+        self.names.contains(&name_hash(name))
+    }
+
+    /// If so, whatever is in `directory` without a record is somebody else's.
+    pub fn has_made(&self, directory: FileId) -> bool {
+        self.made.contains(&directory)
     }
 
     /// False also if somebody else has edited the file between that read and the job's first write.
@@ -1034,17 +1053,17 @@ impl Journal {
         Ok(all)
     }
 
+    /// What the job has changed in each loss whose work is still being redone.
+    pub fn all_lost_changes(&self) -> io::Result<Vec<Own>> {
+        self.refresh_lost()?;
+        self.all_lost()?.iter().filter_map(|it| it.read(&own_key()).transpose()).collect()
+    }
+
     /// Whether lost work that is still being redone has changed any of `names`, or without them, has written any file.
     pub(crate) fn has_lost_any(&self, names: Option<&BTreeSet<Name>>) -> io::Result<bool> {
-        self.refresh_lost()?;
-        for records in self.all_lost()? {
-            let own = records.read::<Own>(&own_key())?.unwrap_or_default();
-            let has_name = |name| own.names.contains(&name_hash(name));
-            if names.map_or(!own.files.is_empty(), |all| all.iter().any(has_name)) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let has_any =
+            |own: &Own| names.map_or(!own.files.is_empty(), |all| all.iter().any(|it| own.has_entry(it)));
+        Ok(self.all_lost_changes()?.iter().any(has_any))
     }
 
     /// Whether any lost work has taken a name from `file`, which a rollback has then given back.

@@ -26,7 +26,7 @@ impl Writer for ThisProcess {
             epoch,
             previous_epoch: Epoch(page.previous_epoch.load(SeqCst)),
             newest_prepared: Epoch(page.newest_prepared.load(SeqCst)),
-            is_snapshot_open: is_unsealed && page.all_have_cut.load(SeqCst) != epoch.0,
+            is_snapshot_open: page.is_snapshot_open(),
             may_defer_sync: is_unsealed && is_rank(),
         }
     }

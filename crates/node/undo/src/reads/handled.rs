@@ -6,11 +6,12 @@
 use super::{Lost, Own, hash_at, name_at, name_hash};
 use crate::codec::{decode, encode};
 use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
-use crate::identity::{FileId, Status};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Entry, Key, KeyHash, Name};
 use crate::records::{Records, random};
+use crate::taken::events::{Event, PLACED};
 use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,11 +25,42 @@ pub struct Handled {
     files: BTreeSet<FileId>,
     /// What the last rollback has left under each name that no later work has changed before a cut.
     left: BTreeMap<KeyHash, Entry>,
+    /// See [`made_in`].
+    made: BTreeSet<FileId>,
+    /// What the last call of the incarnation `filled_in` has put under each name, where that is known.
+    filled: BTreeMap<KeyHash, FileId>,
+    filled_in: Incarnation,
+}
+
+/// Directories that the job has made, with some files. It has put them under a name, and had not found them under any.
+pub(super) fn made_in(past: &Past) -> io::Result<BTreeSet<FileId>> {
+    let mut made = BTreeSet::new();
+    for records in &past.epochs {
+        for (_, event) in records.all::<(Name, Event)>(&[PLACED])? {
+            if let Event::Placed(Some(file)) = event {
+                made.insert(past.successors.of(file, records.incarnation));
+            }
+        }
+    }
+    for (_, entry) in past.all_names() {
+        if let Entry::File(found) | Entry::Directory(found) = entry {
+            made.remove(&found);
+        }
+    }
+    Ok(made)
 }
 
 impl Handled {
     pub fn has_name(&self, path: &Path) -> bool {
         !self.names.is_empty() && hash_at(path).is_some_and(|it| self.names.contains(&it))
+    }
+
+    pub fn has_entry(&self, name: &Name) -> bool {
+        self.names.contains(&name_hash(name))
+    }
+
+    pub fn has_made(&self, directory: FileId) -> bool {
+        self.made.contains(&directory)
     }
 
     pub fn has_file(&self, file: FileId) -> bool {
@@ -54,13 +86,17 @@ impl Handled {
 
     /// For `epochs` that are about to be rolled back.
     pub(super) fn of(journal: &Journal, epochs: Vec<Records>) -> io::Result<Self> {
-        let past = Past::read(journal, epochs, &Own::KINDS)?;
+        Past::read(journal, epochs, &Own::KINDS).map(|it| Self::of_past(&it))
+    }
+
+    fn of_past(past: &Past) -> Self {
         let files = past.originals.iter().filter(|(_, it)| it.is_some()).map(|(file, _)| *file);
-        Ok(Self {
+        Self {
             names: past.all_names().map(|(name, _)| name_hash(&name)).collect(),
             files: files.collect(),
             left: past.all_names().map(|(name, entry)| (name_hash(&name), entry)).collect(),
-        })
+            ..Self::default()
+        }
     }
 
     pub(super) fn read(lost: &Records) -> io::Result<Self> {
@@ -72,7 +108,13 @@ impl Handled {
     /// Durably.
     pub(super) fn add_to(&self, lost: &Records) -> io::Result<()> {
         let mut all = Self::read(lost)?;
-        let is_known = |name| all.names.contains(name) && all.left.get(name) == self.left.get(name);
+        if all.filled_in != self.filled_in {
+            (all.filled, all.filled_in) = (BTreeMap::new(), self.filled_in);
+        }
+        let is_known = |name| {
+            all.names.contains(name)
+                && (all.left.get(name), all.filled.get(name)) == (self.left.get(name), self.filled.get(name))
+        };
         if self.names.iter().all(is_known) && self.files.is_subset(&all.files) {
             return Ok(());
         }
@@ -80,6 +122,9 @@ impl Handled {
         all.files.extend(&self.files);
         all.left.retain(|name, _| !self.names.contains(name));
         all.left.extend(&self.left);
+        all.made.extend(&self.made);
+        all.filled.retain(|name, _| !self.names.contains(name));
+        all.filled.extend(&self.filled);
         let draft = lost.directory.join(format!("handled.{:x}", random()?));
         let file = open_or_create(&draft)?;
         write_all_at(&file, &encode(&lost.key, &lost.place("handled"), &all), 0)?;
@@ -93,7 +138,14 @@ impl Handled {
         if !is_first(rustix::fs::symlink("held", lost.directory.join(format!("held.{epoch}.handled"))))? {
             return Ok(());
         }
-        Self { left: BTreeMap::new(), ..Self::of(journal, journal.epochs_from(lost.epoch)?)? }
+        // The redone work begins at the snapshot, which may be older than the epoch of this log.
+        let mut epochs = journal.epochs_from(Epoch(0))?;
+        epochs.retain(|it| it.incarnation > lost.incarnation);
+        let past = Past::read(journal, epochs, &Own::KINDS)?;
+        let filled_in = past.epochs.last().map_or(Incarnation(0), |it| it.incarnation);
+        let filled = journal.work(filled_in, Epoch(0)..Epoch(u64::MAX))?.fillings()?;
+        let filled = filled.into_iter().map(|(name, file)| (name_hash(&name), file)).collect();
+        Self { left: BTreeMap::new(), made: made_in(&past)?, filled, filled_in, ..Self::of_past(&past) }
             .add_to(lost)?;
         disk::sync(&lost.directory)
     }
@@ -111,6 +163,33 @@ impl Lost {
 }
 
 impl Journal {
+    /// Whether `path` is another directory than the last call of `incarnation` has put there. What commits have kept of those
+    /// calls is asked only of a `lost` log for which every commit has held it.
+    pub fn is_exchanged(
+        &self,
+        incarnation: Incarnation,
+        path: &Path,
+        lost: Option<&Lost>,
+    ) -> io::Result<bool> {
+        let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);
+        let Some((directory, last)) = directory.zip(path.file_name()) else { return Ok(false) };
+        let name = Name { directory: directory.id, name: last.into() };
+        let last_call = || self.work(incarnation, Epoch(0)..Epoch(u64::MAX))?.last_call(&name);
+        let (call, found) = (last_call()?, Inode::open_in(&directory.fd, &name.name)?);
+        // In this order, since a commit drops records only once they are among the handled.
+        let placed = match (call, lost) {
+            (Some((_, placed)), _) => placed,
+            (None, Some(lost)) => {
+                let handled = Some(lost.handled()?).filter(|it| it.filled_in == incarnation);
+                handled.and_then(|it| it.filled.get(&name_hash(&name)).copied())
+            }
+            (None, None) => None,
+        };
+        let is_another =
+            found.zip(placed).is_some_and(|(it, placed)| it.glance.is_directory() && it.id != placed);
+        Ok(is_another && last_call()? == call)
+    }
+
     /// [`Self::has_record_of_name`] for any of the `paths`. Mostly the present `epoch` has the first, which is quick to find.
     pub fn has_record_of_any<'a>(
         &self,

@@ -1,7 +1,7 @@
 //! What the journal can tell about requests to a script that have been made twice. Any file may be a request.
 
 use super::events::{ARRIVING, Event, PLACED};
-use super::turns::LEFT;
+use super::turns::{LEFT, State, Step, Story};
 use crate::identity::FileId;
 use crate::journal::Journal;
 use crate::notes::Note;
@@ -66,6 +66,18 @@ impl Work<'_> {
         Ok(past.all_names().any(|(_, entry)| entry == Entry::Directory(directory)))
     }
 
+    /// Tells its last call on `name` from others, with what that has put there if it is over and that is known.
+    pub(crate) fn last_call(&self, name: &Name) -> io::Result<Option<(u64, Option<FileId>)>> {
+        Ok(Story::of(&self.epochs, name)?.latest().last().map(|it| (it.2.call, filling(it.2))))
+    }
+
+    /// The latter for all names.
+    pub(crate) fn fillings(&self) -> io::Result<Vec<(Name, FileId)>> {
+        let past = Past::read(self.journal, self.epochs.clone(), &[])?;
+        let last = |(name, story): (Name, Story)| Some((name, filling(story.latest().last()?.2)?));
+        Ok(Story::all(&past)?.into_iter().filter_map(last).collect())
+    }
+
     /// Call this on the block's own machine, whose cache has the notes.
     pub fn emptied_by(&self, block: Block) -> io::Result<BTreeSet<PathBuf>> {
         let mut paths = BTreeSet::new();
@@ -95,4 +107,8 @@ impl Work<'_> {
         Ok(left.keys().any(|it| self.is_first || name_at(it).is_some_and(|it| put.contains(&it)))
             || self.journal.has_lost_any(Some(&put).filter(|_| !self.is_first))?)
     }
+}
+
+fn filling(step: Step) -> Option<FileId> {
+    if let State::Filled(file) = step.state { file } else { None }
 }

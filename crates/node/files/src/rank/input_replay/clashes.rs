@@ -4,7 +4,8 @@
 
 use super::super::operation::{self, Stall};
 use super::super::process::settings;
-use super::names::{OwnNames, is_software, resolve};
+use super::names::{is_software, resolve};
+use super::owners::has_outputs_in;
 use super::sources::is_placed_by_job;
 use super::{InputReplay, check_replay, is_due, name_of, stop, what_is_named, with};
 use crate::read_counts::CLASHES;
@@ -45,7 +46,7 @@ impl InputReplay {
             || own.has_moved(name)
             || own.has_moved(&read.real)
             || lost.is_overtaken()?
-            || OwnNames::read(&lost)?.has_outputs_in(&read.real)
+            || has_outputs_in(&lost.journal, &read.real)?
         {
             return Ok(0);
         }

@@ -10,13 +10,13 @@ use super::super::kernel::nap_ns;
 use super::super::process::{hooks, page, settings};
 use super::names::{links_from, resolve};
 use super::{InputReplay, edits, is_input, listed, noting};
-use crate::agent::{handling_of, is_any_output, outputs_in};
+use crate::agent::{handling_of, is_any_output};
 use crate::places::{Domain, HIDDEN_PREFIX};
 use crate::read_counts::{Counts, LOADS, Outcome, name_in_key};
 use crate::read_syncs::next_slack_max;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::changes::Handling;
-use cutline_undo::identity::{FileId, RawPath, Status};
+use cutline_undo::identity::{FileId, Status};
 use cutline_undo::reads::{Baseline, Entry, Gap, Handled, Kept, Lost, Own, Read, name_at, steps_to};
 use cutline_undo::{Journal, disk};
 use rustix::fs::FileType;
@@ -384,11 +384,11 @@ fn is_output(journal: &Journal, path: &Path, is_file: bool) -> io::Result<bool> 
     if is_file {
         return crate::agent::is_name_of_output(journal, path);
     }
-    Ok(outputs_in(journal)?.range(RawPath::from(path)..).next().is_some_and(|it| it.starts_with(path)))
+    super::owners::has_outputs_in(journal, path)
 }
 
 /// A name that cutline makes, or a network client for a deleted file.
-fn is_ours(path: &Path) -> bool {
+pub(super) fn is_ours(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     settings().layout.reserved().contains(path)
         || name.starts_with(HIDDEN_PREFIX)

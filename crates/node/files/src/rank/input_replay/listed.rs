@@ -3,12 +3,13 @@
 use super::super::kernel::borrow;
 use super::super::known::Subject;
 use super::super::process::{page, settings};
-use super::names::{OwnNames, is_software};
+use super::names::is_software;
+use super::owners::{Owner, Owners};
 use super::{InputReplay, check_replay, domain_of_input, is_due, is_input, with};
 use crate::read_counts::LISTINGS;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Medium, hash_path, kernel_name};
-use cutline_undo::reads::{Kept, Lost, Read};
+use cutline_undo::reads::{Kept, Lost, Own, Read};
 use rustix::fd::RawFd;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -31,9 +32,9 @@ pub(in super::super) fn listing(fd: RawFd, subject: Subject, entries: Vec<u8>) -
     let Some(domain) = domain_of_input(&directory, medium).filter(|_| is_input) else { return Ok(entries) };
     with(|it| {
         if let Some(lost) = is_due(&key).then(|| it.covering(&key)).transpose()?.flatten() {
-            return as_before(&directory, &lost, entries).inspect(|_| it.count_redone(&key));
+            return as_before(subject.file, &lost, entries).inspect(|_| it.count_redone(&key));
         }
-        it.note_listing(&key, (domain, &directory), &entries).map(|()| entries)
+        it.note_listing(&key, (domain, &directory, subject.file), &entries).map(|()| entries)
     })
 }
 
@@ -41,20 +42,21 @@ impl InputReplay {
     fn note_listing(
         &mut self,
         key: &Path,
-        (domain, directory): (crate::places::Domain, &Path),
+        (domain, directory, file): (crate::places::Domain, &Path, FileId),
         entries: &[u8],
     ) -> io::Result<()> {
         self.follow_cut();
         let (hash, last) = (xxh3_128(entries), self.noted.get(key).map(|it| it.0));
-        let mut version = ((hash as u64, (hash >> 64) as u64), 0, 0, 0);
-        if let Some(last) = last.filter(|it| *it != version)
+        let mut version = ((hash as u64, (hash >> 64) as u64), file.0, 0, 0);
+        if let Some(last) = last.filter(|it| *it != version && it.1 == file.0)
             && page().reads.listed_bytes.load(SeqCst) > COPIED_BYTES_MAX
             && let added = names_in(entries).filter(|it| !self.has_listed(directory, it))
             && are_own(&settings().layout.nearest(domain).1, directory, added)?
         {
             version = last;
         }
-        let describe = || Ok(Some((domain, Read::without_file(key, directory, 0, Kept::Listing, entries))));
+        let read = || Read { file, ..Read::without_file(key, directory, 0, Kept::Listing, entries) };
+        let describe = || Ok(Some((domain, read())));
         self.note_name(key, version, entries, describe)?;
         if last != Some(version) {
             page().reads.listed_bytes.fetch_add(entries.len() as u64, SeqCst);
@@ -88,7 +90,7 @@ pub(super) fn are_own<'a>(
 }
 
 /// Leaves out the files that others have added, and puts back those that they have removed.
-fn as_before(directory: &Path, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>> {
+fn as_before(directory: FileId, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>> {
     let Some(then) = (!settings().is_begun_anew).then(|| lost.copy()).transpose()?.flatten() else {
         return Ok(now);
     };
@@ -96,19 +98,16 @@ fn as_before(directory: &Path, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>>
     if names_then == names_now {
         return Ok(now);
     }
-    // In this order, since a commit drops records only once they are among the handled.
-    let (own, handled) = (OwnNames::read(lost)?, lost.handled()?);
-    let is_own = |entry: &[u8]| {
-        let path = directory.join(name_in(entry));
-        own.include(&path, &path) || path.ancestors().any(|it| handled.has_name(it))
-    };
-    if settings().has_gone_back {
-        for (entries, others, change) in [(&now, &names_then, "come"), (&then, &names_now, "gone")] {
-            if let Some(entry) = split(entries).find(|it| !others.contains(name_in(it)) && !is_own(it)) {
-                check_replay(&directory.join(name_in(entry)), change)?;
-            }
+    let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+    let (owners, mut foreign) = (Owners::read(lost, &so_far)?, BTreeSet::new());
+    for name in names_then.symmetric_difference(&names_now) {
+        let has_come = names_now.contains(name);
+        if owners.of_listed(directory, name, has_come)? == Owner::Other {
+            check_replay(&lost.entry.read.real.join(name), if has_come { "come" } else { "gone" })?;
+            foreign.insert(*name);
         }
     }
+    let is_own = |entry: &[u8]| !foreign.contains(name_in(entry));
     let stays = split(&then).filter(|it| names_now.contains(name_in(it)) || !is_own(it));
     let added = split(&now).filter(|it| !names_then.contains(name_in(it)) && is_own(it));
     let mut entries = Vec::new();

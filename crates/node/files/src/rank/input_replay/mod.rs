@@ -9,6 +9,8 @@
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
 //! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
+//! [`owners`] tells the job's own changes from other people's.
+//!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
@@ -20,6 +22,7 @@ mod growth;
 mod listed;
 mod names;
 mod noting;
+mod owners;
 mod second_answers;
 mod sources;
 mod syncing;
@@ -45,7 +48,7 @@ use super::process::{Part, hooks, owns_memory, page, settings};
 use super::{closing, known, opening, readers};
 use crate::page::now_ns;
 use crate::places::Domain;
-use crate::read_counts::{Counts, LOADS};
+use crate::read_counts::{Counts, LOADS, name_in_key};
 use cutline_guest::CriticalSection;
 use cutline_guest::private::Fd;
 use cutline_guest::stack::with_room;
@@ -55,6 +58,7 @@ use cutline_undo::disk::unless_absent;
 use cutline_undo::identity::{FileId, Inode, Medium, Status, identify, kernel_name};
 use cutline_undo::reads::{self, Baseline, Kept, Limit, Lost, Own, Read};
 use names::Call;
+use owners::{Owner, Owners};
 use rustix::fd::{AsFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -124,6 +128,8 @@ struct Place {
     end: u64,
     /// See [`Read::is_own`].
     is_own: bool,
+    /// See [`Read::is_during_cut`].
+    is_during_cut: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -359,7 +365,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
             if held.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold(epoch)?;
             }
-            if read.kept == Kept::Listing && listed.insert((domain, lost.incarnation, lost.epoch)) {
+            if owners::needs_handled(&lost) && listed.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold_handled(epoch)?;
             }
             let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
@@ -396,7 +402,16 @@ fn note_overtaken(due: &[Lost], epoch: Epoch) -> io::Result<()> {
     let Some(first) = changed.first() else { return Ok(()) };
     let own = Own::before(&first.journal, settings().incarnation, epoch)?;
     let is_moved = |it: &&Lost| own.has_moved(&it.entry.read.real) || own.has_moved(&it.entry.read.path);
-    Lost::note_overtaken(changed.into_iter().filter(is_moved))
+    let mut overtaken = Vec::new();
+    for lost in changed.into_iter().filter(is_moved) {
+        let read = &lost.entry.read;
+        let found = what_is_at(&read.real).ok().flatten().map(|it| it.0.id);
+        let is_look = matches!(read.kept, Kept::Absence | Kept::Presence);
+        let name = if is_look { name_in_key(&read.path) } else { &read.real };
+        let owner = || Owners::read(lost, &own)?.of_path(name, found);
+        overtaken.extend((read.kept == Kept::Source || owner()? != Owner::Other).then_some(lost));
+    }
+    Lost::note_overtaken(overtaken.into_iter())
 }
 
 /// Behind a shield. A child in its parent's memory has descriptors of its own, and must leave none behind.
@@ -767,8 +782,11 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
     {
         return Ok(Answer::AsItIs);
     }
-    if [&*lost.own, own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real))
-        || lost.is_overtaken()?
+    let may_have_moved =
+        [&*lost.own, own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real))
+            || lost.is_overtaken()?;
+    if may_have_moved
+        && Owners::read(lost, own)?.of_path(&read.path, now.as_ref().map(|it| it.0.id))? != Owner::Other
     {
         // Another rank may rotate older files through this name, and be ahead or behind this time.
         let is_behind = own.has_moved_file(read.file) || !lost.own.has_moved(&read.real);

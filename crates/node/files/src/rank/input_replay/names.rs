@@ -8,6 +8,7 @@
 
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
+use super::owners::{Owner, Owners, end_of};
 use super::{
     Answer, InputReplay, Stamp, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop,
     with,
@@ -17,11 +18,10 @@ use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
 use cutline_undo::disk;
-use cutline_undo::identity::{FileId, Inode, RawPath, Status, hash_path, real_path};
+use cutline_undo::identity::{FileId, Inode, Status, hash_path, real_path};
 use cutline_undo::reads::{Kept, LINKS_MAX, Limit, Lost, Own, Read};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
-use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -245,7 +245,7 @@ impl InputReplay {
         if !is_hidden && is_due(key) {
             self.skip_if_astray(key, result == Some(ABSENT));
         }
-        let is_noted = !is_software(name) || may_be_input(name);
+        let (is_noted, is_during_cut) = (!is_software(name) || may_be_input(name), page().is_snapshot_open());
         let found = match result.filter(|_| is_noted) {
             Some(ABSENT) => Some(None),
             Some(0..) => what_is_seen(name)?.map(Some),
@@ -257,11 +257,14 @@ impl InputReplay {
         };
         // A directory's time moves with every file in it.
         let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
-        let describe = |(domain, real): (_, PathBuf)| match &found {
-            Some((file, status)) => {
-                (domain, Read { kept: Kept::Presence, ..Read::of_file(key, &real, file.id, *status) })
-            }
-            None => (domain, Read::without_file(key, &real, 0, Kept::Absence, &[])),
+        let describe = |(domain, real): (_, PathBuf)| {
+            let read = match &found {
+                Some((file, status)) => {
+                    Read { kept: Kept::Presence, ..Read::of_file(key, &real, file.id, *status) }
+                }
+                None => Read::without_file(key, &real, 0, Kept::Absence, &[]),
+            };
+            (domain, Read { end: end_of(name, found.as_ref().map(|it| it.0.id)), is_during_cut, ..read })
         };
         let version = found.as_ref().map_or(Stamp::default(), |it| version_of(it.1));
         self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)))
@@ -276,7 +279,7 @@ impl InputReplay {
         let was = FileType::from_raw_mode(read.mode);
         if let Some((_, now)) = &now
             && (!(now.is_regular() && was == FileType::RegularFile)
-                || (now.size_bytes(), now.modified_ns()) == (read.size_bytes, read.modified_ns)
+                || (now.size_bytes(), now.modified_ns(), now.mode()) == (read.size_bytes, read.modified_ns, read.mode)
                 || lost.own.has_written(read.file)
                 // The look has shown what the next open is going to find.
                 || (self.covering(name)?.is_some() && self.answer(name)? != Some(Answer::Grown)))
@@ -289,24 +292,16 @@ impl InputReplay {
             Some(Answer::AsItIs) => return Ok(None),
             _ => {}
         }
-        let is_own = || {
-            let own = OwnNames::read(&lost)?;
-            let is_written = |(file, status): &(Inode, Status)| {
-                io::Result::Ok(
-                    !lost.journal.recorded_from(Epoch(0), &[file.id].into())?.is_empty()
-                        || crate::agent::is_any_output(&lost.journal, *status)?,
-                )
-            };
-            io::Result::Ok(
-                own.include(name, &read.real)
-                    || lost.is_overtaken()?
-                    || now.as_ref().map_or(Ok(false), is_written)?,
-            )
+        let owner = || {
+            let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+            let owners = Owners::read(&lost, &so_far)?;
+            match &now {
+                Some((file, status)) => owners.of_file(name, file.id, *status),
+                None => owners.of_path(name, None),
+            }
         };
         let path = match (kind, was) {
-            _ if is_moved(&lost, name) || (was == FileType::Symlink && name.is_symlink()) || is_own()? => {
-                None
-            }
+            _ if (was == FileType::Symlink && name.is_symlink()) || owner()? != Owner::Other => None,
             (Call::Look(_), FileType::Directory) => Some(settings().working_directory.to_path_buf()),
             (Call::Look(_), FileType::RegularFile) => Some(lost.stand_in(settings().incarnation)?),
             _ => return Err(io::Error::from_raw_os_error(-stop(name, "that has been removed since") as i32)),
@@ -369,7 +364,9 @@ impl InputReplay {
         let found = super::what_is_at(name)?;
         // A delivery that the next open is to find has not come yet either.
         if found.is_none()
-            && self.covering(name)?.is_some_and(|it| it.was_delivered() || !is_moved(&it, name))
+            && self
+                .covering(name)?
+                .is_some_and(|it| it.was_delivered() || Status::at(name).is_err() || !is_moved(&it, name))
         {
             return Ok(true);
         }
@@ -381,8 +378,11 @@ impl InputReplay {
         }
         let is_delivery = self.covering(name)?.is_some_and(|it| it.was_delivered());
         let is_put_back = is_delivery || self.has_come_from_outside(key, file)?;
-        let is_hidden = is_put_back
-            || !(OwnNames::read(&lost)?.include(name, &lost.entry.read.real) || lost.is_overtaken()?);
+        let owner = || {
+            let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+            Owners::read(&lost, &so_far)?.of_path(name, file)
+        };
+        let is_hidden = is_put_back || owner()? == Owner::Other;
         if is_hidden && !is_put_back {
             check_replay(name, "come")?;
         }
@@ -406,36 +406,6 @@ pub(super) fn what_is_seen(name: &Path) -> io::Result<Option<(Inode, Status)>> {
 
 fn is_moved(lost: &Lost, name: &Path) -> bool {
     lost.own.has_moved(name) || lost.own.has_moved(&lost.entry.read.real)
-}
-
-/// The names that the job has made, in the lost work or in any other.
-pub(super) struct OwnNames<'a> {
-    lost: &'a Own,
-    so_far: Own,
-    outputs: BTreeSet<RawPath>,
-}
-
-impl<'a> OwnNames<'a> {
-    pub(super) fn read(lost: &'a Lost) -> io::Result<Self> {
-        // In this order, since a commit drops records only once the lists have their paths.
-        let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
-        Ok(Self { lost: &lost.own, so_far, outputs: crate::agent::outputs_in(&lost.journal)? })
-    }
-
-    pub(super) fn has_outputs_in(&self, path: &Path) -> bool {
-        self.outputs.range(RawPath::from(path)..).next().is_some_and(|it| it.starts_with(path))
-    }
-
-    /// Also if it is a link that the job has made, or one to a file that it has made or has yet to make again.
-    pub(super) fn include(&self, name: &Path, real: &Path) -> bool {
-        let is_own = |it: &Path| {
-            self.lost.has_moved(it)
-                || self.so_far.has_moved(it)
-                || self.has_outputs_in(it)
-                || settings().layout.excludes(it)
-        };
-        is_own(name) || links_from(real).any(|it| is_own(&it))
-    }
 }
 
 /// `path`, and the target of each symbolic link on the way from there to a file, whether or not that exists.

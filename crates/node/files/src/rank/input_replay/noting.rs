@@ -78,7 +78,8 @@ impl InputReplay {
         if !name.ends_with(LOADS) {
             name.parent().inspect(|it| _ = page().reads.counter(&it.join(READ_FROM)));
             read.is_foreign = self.may_be_foreign(&read, &journal)?;
-            read.is_own = !read.is_foreign;
+            (read.is_own, read.is_during_cut) = (!read.is_foreign, page().is_snapshot_open());
+            read.end = super::owners::end_of(&real, Some(read.file));
             read.directory = read.is_foreign.then(|| reads::directory_of(name)).flatten();
         }
         answers::check(&read, (status, file.file_system), &journal)?;
@@ -167,17 +168,25 @@ impl InputReplay {
         describe: impl FnOnce() -> io::Result<Option<(Domain, Read)>>,
     ) -> io::Result<()> {
         self.follow_cut();
+        let is_during_cut = page().is_snapshot_open();
         reserving(&page().reads.counter(key).count, 1, |number| {
+            let goes_on = |place: Place| place.end == number && (is_during_cut || !place.is_during_cut);
             let place = match self.noted.get(key).filter(|it| it.0 == version).map(|it| it.1) {
                 Some(None) => None,
-                Some(Some(place)) if place.end == number && !Self::needs_baseline(key, place, number) => {
+                Some(Some(place)) if goes_on(place) && !Self::needs_baseline(key, place, number) => {
                     self.repeat(key, place, number)?;
                     Some(Place { end: number + 1, ..place })
                 }
                 _ => match describe()? {
                     Some((domain, read)) => {
                         let is_own = self.is_own_name(domain, &read)?;
-                        Some(self.begin(domain, &Read { first: number, is_own, ..read }, true, copy)?)
+                        let is_during_cut = is_during_cut || read.is_during_cut;
+                        Some(self.begin(
+                            domain,
+                            &Read { first: number, is_own, is_during_cut, ..read },
+                            true,
+                            copy,
+                        )?)
                     }
                     None => None,
                 },

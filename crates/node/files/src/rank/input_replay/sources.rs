@@ -7,9 +7,9 @@ use super::super::kernel::as_path;
 use super::super::operation::{self, Stall};
 use super::super::process::{hooks, page, settings};
 use super::super::readers;
-use super::names::{OwnNames, resolve};
+use super::names::resolve;
+use super::owners::{Owner, Owners, end_of, has_outputs_in, is_output};
 use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
-use crate::agent::is_any_output;
 use crate::places::Domain;
 use crate::read_counts::SOURCES;
 use cutline_undo::identity::{Inode, Status, real_path};
@@ -72,7 +72,8 @@ impl InputReplay {
         let describe = || {
             let Some((domain, real)) = resolve(name)? else { return Ok(None) };
             let Some((file, status)) = &found else {
-                return Ok(Some((domain, Read::without_file(&key, &real, 0, Kept::Absence, &[]))));
+                let absence = Read::without_file(&key, &real, 0, Kept::Absence, &[]);
+                return Ok(Some((domain, Read { end: end_of(name, None), ..absence })));
             };
             let mut read = Read { kept: Kept::Source, ..Read::of_file(&key, &real, file.id, *status) };
             read.directory =
@@ -117,8 +118,12 @@ fn compare(
 ) -> io::Result<Option<isize>> {
     let read = &lost.entry.read;
     if read.kept == Kept::Absence {
-        let is_new = found.is_some() && !settings().is_begun_anew;
-        let is_hidden = is_new && !OwnNames::read(lost)?.include(name, &read.real) && !lost.is_overtaken()?;
+        let owner = |file| {
+            let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+            Owners::read(lost, &so_far)?.of_path(name, Some(file))
+        };
+        let new = found.filter(|_| !settings().is_begun_anew);
+        let is_hidden = new.map(|it| owner(it.0.id)).transpose()? == Some(Owner::Other);
         is_hidden.then(|| super::check_replay(name, "come")).transpose()?;
         return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
     }
@@ -130,19 +135,19 @@ fn compare(
         // Scripts may do as they please with output that the job only clears away.
         _ if matches!(purpose, Purpose::Removal)
             && found.is_none_or(|it| it.0.id != read.file)
-            && OwnNames::read(lost)?.has_outputs_in(&read.real) =>
+            && has_outputs_in(&lost.journal, &read.real)? =>
         {
             true
         }
         // Its bytes are compared when it is read.
         Some((file, _)) if file.id == read.file || lost.was_rebuilt_as(file.id)? => true,
         Some((file, status)) if status.is_regular() => {
-            is_any_output(&lost.journal, *status)? || has_same_bytes(lost, file).unwrap_or(false)
+            is_output(&lost.journal, &read.real, file.id, *status)?
+                || has_same_bytes(lost, file).unwrap_or(false)
         }
         // On a machine's own disk, a block that comes back brings its directories with it.
         Some((_, status)) if status.is_directory() => {
-            OwnNames::read(lost)?.has_outputs_in(&read.real)
-                && resolve(name)?.is_some_and(|it| it.0.travels())
+            has_outputs_in(&lost.journal, &read.real)? && resolve(name)?.is_some_and(|it| it.0.travels())
         }
         Some(_) => hash_of_link(name) == read.hash,
         None => crate::agent::is_name_of_output(&lost.journal, &read.real)?,

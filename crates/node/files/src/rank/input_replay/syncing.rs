@@ -57,8 +57,8 @@ impl InputReplay {
         is_closed: bool,
         copy: &[u8],
     ) -> io::Result<Place> {
-        let place =
-            |offset| Place { domain, offset, first: read.first, end: read.first + 1, is_own: read.is_own };
+        let Read { first, is_own, is_during_cut, .. } = *read;
+        let place = |offset| Place { domain, offset, first, end: first + 1, is_own, is_during_cut };
         super::second_answers::check_arrival(domain, read)?;
         // Code is loaded before anything else, so work that begins again with other code is a plain run of that.
         if read.is_own || read.path.ends_with(LOADS) {

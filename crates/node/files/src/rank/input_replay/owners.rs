@@ -1,0 +1,211 @@
+//! Decides whose doing it is that redone work finds something else than the lost work did.
+//!
+//! The job's own changes are shown as they are, since its ranks need not be in the same order as they were. Other people's are
+//! hidden, or stop the run. A change is the job's only if a record names that very entry of a directory, or that very file.
+//! A directory above it proves nothing, and nor does an older output, or a size and a time.
+
+use super::super::process::settings;
+use super::names::{links_from, resolve};
+use super::{edits, gaps};
+use crate::agent::{has_handled, is_any_output, is_as_written, outputs_in};
+use cutline_protocol::Epoch;
+use cutline_undo::identity::{FileId, Inode, RawPath, Status};
+use cutline_undo::reads::{Handled, Kept, LINKS_MAX, Lost, Own, name_at, steps_to};
+use cutline_undo::{Journal, Name, disk};
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Owner {
+    Job,
+    Other,
+    /// The job has led the path into another directory, or its records may not reach far enough back. This is shown as it is.
+    Unknown,
+}
+
+/// The entry at which a path has ended, then or now.
+#[derive(PartialEq)]
+struct End {
+    entry: Name,
+    is_filled: bool,
+}
+
+/// The entry that decides the answer for `path`: the first on the way that is missing, or else the file's. None unless
+/// that has what was `found` there, since another rank may have changed a name meanwhile.
+pub(super) fn end_of(path: &Path, found: Option<FileId>) -> Option<Name> {
+    let mut path = path.to_path_buf();
+    for _ in 0..LINKS_MAX {
+        let missing = path.ancestors().take_while(|it| Status::at(it).is_err()).last();
+        let last = missing.map_or(&*path, disk::parent);
+        match last.read_link() {
+            Ok(target) if missing.is_none() || !last.exists() => path = disk::parent(last).join(target),
+            _ => {
+                let end = missing.unwrap_or(&path);
+                let (directory, name) = (Inode::open(&end.parent()?.join(".")).ok()??, end.file_name()?);
+                let now = Inode::open_in(&directory.fd, name.as_ref()).ok()?.map(|it| it.id);
+                return (now == found).then(|| Name { directory: directory.id, name: name.into() });
+            }
+        }
+    }
+    None
+}
+
+/// Whether the job has left `file` itself like this at some cut. A machine that it has come to has another file at that `path`.
+pub(super) fn is_output(journal: &Journal, path: &Path, file: FileId, status: Status) -> io::Result<bool> {
+    Ok(is_any_output(journal, status)?
+        && (is_as_written(journal, Epoch(0), path, status)? || has_handled(journal, file)?))
+}
+
+pub(super) fn has_outputs_in(journal: &Journal, path: &Path) -> io::Result<bool> {
+    outputs_in(journal).map(|all| has_any_in(&all, path))
+}
+
+fn has_any_in(all: &BTreeSet<RawPath>, path: &Path) -> bool {
+    all.range(RawPath::from(path)..).next().is_some_and(|it| it.starts_with(path))
+}
+
+/// What the job has done since one log of lost work was begun.
+pub(super) struct Owners<'a> {
+    lost: &'a Lost,
+    so_far: &'a Own,
+    /// Commits keep this complete only while some notes need it. See [`needs_handled`].
+    handled: Handled,
+    /// Of every loss whose work is still being redone. After going back, one may have come before this log.
+    all_lost: Vec<Own>,
+    outputs: BTreeSet<RawPath>,
+}
+
+/// Whether a commit has to keep what its records say for the sake of this note.
+pub(super) fn needs_handled(lost: &Lost) -> bool {
+    let read = &lost.entry.read;
+    let is_in_new_directory = read.end.as_ref().is_some_and(|it| lost.own.has_made(it.directory));
+    read.kept == Kept::Listing || (read.kept == Kept::Absence && is_in_new_directory)
+}
+
+impl<'a> Owners<'a> {
+    /// `so_far` comes first, since a commit drops records only once the rest has what they said.
+    pub(super) fn read(lost: &'a Lost, so_far: &'a Own) -> io::Result<Self> {
+        let (handled, journal) = (lost.handled()?, &lost.journal);
+        Ok(Self {
+            lost,
+            so_far,
+            handled,
+            all_lost: journal.all_lost_changes()?,
+            outputs: outputs_in(journal)?,
+        })
+    }
+
+    /// For a path that has been `found` to lead to another file than in the lost work, or to one for none, or to none for one.
+    pub(super) fn of_path(&self, path: &Path, found: Option<FileId>) -> io::Result<Owner> {
+        let read = &self.lost.entry.read;
+        if self.lost.is_overtaken()? {
+            return Ok(Owner::Job);
+        }
+        let then = read.end.clone().map(|entry| End { entry, is_filled: read.kept != Kept::Absence });
+        let now = end_of(path, found).map(|entry| End { entry, is_filled: found.is_some() });
+        // A symbolic link leads nowhere, as it did then.
+        if now.as_ref().is_some_and(|it| !it.is_filled) && now == then {
+            return Ok(Owner::Unknown);
+        }
+        self.compare(&Vec::from_iter([path.into()].into_iter().chain(links_from(&read.real))), [then, now])
+    }
+
+    /// For a `name` that only one of the two listings has. `directory` is the one that is listed now.
+    pub(super) fn of_listed(&self, directory: FileId, name: &OsStr, has_come: bool) -> io::Result<Owner> {
+        let read = &self.lost.entry.read;
+        let end =
+            |directory, is_filled| Some(End { entry: Name { directory, name: name.into() }, is_filled });
+        self.compare(&[read.real.join(name)], [end(read.file, !has_come), end(directory, has_come)])
+    }
+
+    /// For the `file` at the path now, which has another size, time or mode than the lost work has seen there.
+    pub(super) fn of_file(&self, path: &Path, file: FileId, status: Status) -> io::Result<Owner> {
+        let (read, journal) = (&self.lost.entry.read, &self.lost.journal);
+        let real = links_from(&read.real).last().unwrap_or_default();
+        let is_written = self.all_lost.iter().chain([self.so_far]).any(|it| it.has_written(file))
+            || edits::is_being_written(journal, file)?
+            || (status.mode() == read.mode && is_output(journal, &real, file, status)?);
+        Ok(match () {
+            () if is_written || is_excluded(path) => Owner::Job,
+            // A rename gives the job the names, and not the bytes.
+            () if file != read.file => self.of_path(path, Some(file))?,
+            () if self.may_lack_records()? && has_any_in(&self.outputs, &real) => Owner::Unknown,
+            () => Owner::Other,
+        })
+    }
+
+    /// `paths` are the spellings of one path.
+    fn compare(&self, paths: &[PathBuf], [then, now]: [Option<End>; 2]) -> io::Result<Owner> {
+        if paths.iter().any(|it| is_excluded(it)) {
+            return Ok(Owner::Job);
+        }
+        let is_output = paths.iter().any(|it| has_any_in(&self.outputs, it));
+        if is_output && self.may_lack_records()? {
+            return Ok(Owner::Unknown);
+        }
+        // Nothing records these, so they come and go with their directory.
+        let is_unrecorded = paths.iter().any(|it| gaps::is_ours(it) || disk::is_python_cache(it));
+        let ends = Vec::from_iter([then, now].into_iter().flatten().filter(|_| !is_unrecorded));
+        let is_delivery =
+            |it: &End| it.is_filled && self.has_made(it.entry.directory) && !self.may_have_changed(&it.entry);
+        if ends.iter().any(is_delivery) {
+            return Ok(Owner::Other);
+        }
+        if ends.iter().any(|it| self.has_changed(&it.entry)) {
+            return Ok(Owner::Job);
+        }
+        let steps = paths.iter().flat_map(|it| steps_to(it));
+        let changed = Vec::from_iter(steps.filter(|it| name_at(it).is_some_and(|it| self.has_changed(&it))));
+        if (is_output || !changed.is_empty()) && ends.iter().any(|it| self.may_have_changed(&it.entry)) {
+            return Ok(Owner::Unknown);
+        }
+        if changed.is_empty() || matches!(&ends[..], [then, now] if then.entry == now.entry) {
+            return Ok(Owner::Other);
+        }
+        for step in changed {
+            if self.is_exchanged(&step)? {
+                return Ok(Owner::Other);
+            }
+        }
+        Ok(Owner::Unknown)
+    }
+
+    fn has_changed(&self, entry: &Name) -> bool {
+        self.lost.own.has_entry(entry)
+            || self.so_far.has_entry(entry)
+            || (self.lost.entry.read.kept == Kept::Listing && self.handled.has_entry(entry))
+    }
+
+    /// Also in work that has come long before or after the note.
+    fn may_have_changed(&self, entry: &Name) -> bool {
+        self.has_changed(entry)
+            || self.handled.has_entry(entry)
+            || self.all_lost.iter().any(|it| it.has_entry(entry))
+    }
+
+    fn has_made(&self, directory: FileId) -> bool {
+        self.lost.own.has_made(directory)
+            || self.so_far.has_made(directory)
+            || self.handled.has_made(directory)
+    }
+
+    /// A rank that had not cut yet may have changed its output after the note, and the commit has dropped that record. Nor is
+    /// there one of the files that an agent has brought back from another machine.
+    fn may_lack_records(&self) -> io::Result<bool> {
+        let read = &self.lost.entry.read;
+        Ok(read.is_during_cut || resolve(&read.real)?.is_some_and(|it| it.0.travels()))
+    }
+
+    /// Whether `step` is another directory than the redone work has last put there.
+    fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
+        let (incarnation, handled) = (settings().incarnation, needs_handled(self.lost).then_some(self.lost));
+        self.lost.journal.is_exchanged(incarnation, step, handled)
+    }
+}
+
+/// `--exclude` follows a symbolic link to where it leads now.
+fn is_excluded(path: &Path) -> bool {
+    links_from(path).any(|it| settings().layout.excludes(&it))
+}

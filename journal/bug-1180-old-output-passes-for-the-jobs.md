@@ -1,0 +1,18 @@
+# B1180: Any old output, and any file with its size and time, passes for the job's own (fixed for looks and listings on shared disks)
+
+**Who found it.** Independent testing of the design of the file code.
+
+**How it showed.** A script compresses committed output that the model looks for, and redone work missed it early. A script stages an earlier output as the next input with `cp -p`, and a redone `stat` showed it early. Both ended with 0.
+
+**Cause.** Every path in the lists of outputs counted as the job's, for the whole run. So did every file with the size and the time of any listed one.
+
+**Why the lists were asked.** A rank that cuts late may change its output after another, which has cut, has looked. That record is in the epoch before the snapshot, and has gone with the commit.
+
+**Fix.** A note says whether the snapshot was still open, and only then do the lists excuse a name. A look that goes on after that gets a note of its own. A file is an output only if the lists have its identity or its path, too.
+A rename no longer excuses another size or time, and a regular file's mode is compared as well. [B990](bug-990-exchanged-directory-is-listed.md) has the rest of `input_replay/owners.rs`.
+
+**Cost.** One more note for each path that a rank polls while the ranks cut. After a loss, redone work now stops with 65 if it opens or enters a directory of old output that a script has removed since the lost work did so.
+
+**Left open.** On a machine's own disk the lists still excuse, since nothing records the files that an agent brings back. The watch on open files, the ends of reads and the doubt after a power cut still go by a size and a time.
+
+**Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.
