@@ -250,6 +250,23 @@ fn suspend_at(job: &mut Job, line: &str) {
     job.wait().exits_with(75);
 }
 
+/// B1165.
+#[test]
+fn the_jobs_own_move_of_a_link_raises_no_alarm_and_what_another_of_its_links_leads_to_is_still_an_input() {
+    let work = "ln -s jan now; ln -s now/sst deep; ln -s jan/sst near; ln -s terrain fixed
+        read <deep; read <near; read <fixed; ln -sfn feb now; ln -sf feb/sst near; echo ready; await hurry";
+    let given = ["jan/sst", "feb/sst", "terrain"];
+    let model = given.into_iter().fold(script(work), |it, name| it.input(name, name));
+    let mut job = model.protected().interval("off").options("--exclude ../cues").start();
+    suspend_at(&mut job, "ready");
+    shell(&job.sandbox, "mv terrain old; echo new >terrain");
+    job.run_again();
+    job.wait().exits_with(2).says("work/fixed has been changed");
+    shell(&job.sandbox, "mv old terrain");
+    job.run_again();
+    job.finish().exits_with(0);
+}
+
 #[test]
 fn a_rebuilt_shared_library_is_named() {
     let build =

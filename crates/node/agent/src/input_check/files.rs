@@ -249,6 +249,13 @@ impl Files {
         }
     }
 
+    /// Those at whose paths the last snapshot has found another file, each with the newest cut before its first read.
+    pub(super) fn displaced(&self) -> Vec<(PathBuf, Epoch)> {
+        let displaced =
+            self.inputs.iter().filter(|(_, it)| it.changed_to.is_some_and(|id| id != it.file.version.id));
+        displaced.map(|(key, it)| (as_path(key).to_owned(), it.read_after)).collect()
+    }
+
     /// Those that are not as they were read, whoever has changed them. Each comes as it was read, and with whether a snapshot
     /// had found the change.
     pub(super) fn changed(&self) -> Vec<(PathBuf, Fingerprint, bool)> {

@@ -513,7 +513,11 @@ impl InputRecord {
         copies.renew(inventory, &self.scope(file_manager)?);
         self.store_doubts(file_manager, &copies)?;
         self.take_in_looks(file_manager, epoch, &paths, found);
+        // Now, since the commit drops the records of the job's links.
+        let mut rerouted = self.reads.lock().unwrap().files.displaced();
+        rerouted.retain(|(path, read_after)| file_manager.has_rerouted(path, *read_after..epoch));
         let mut reads = self.reads.lock().unwrap();
+        rerouted.iter().for_each(|(path, _)| reads.files.forget(path));
         reads.programs.extend(started);
         let (environment, mut files, programs) =
             (reads.environment.clone(), reads.files.clone(), reads.programs.clone());

@@ -16,6 +16,7 @@ use rustix::fd::AsFd;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 #[derive(Default)]
@@ -167,6 +168,13 @@ impl FileManager {
         let incarnation = self.roster().incarnation;
         let mut views = self.layout.journals().map(|(_, it)| View::at(it, incarnation, cut));
         views.any(|mut view| view.identify(path).map_or(true, |found| found == Some(file)))
+    }
+
+    /// Whether the job is known to have pointed `path` elsewhere in one of the `epochs`, by a link or a directory that holds one.
+    pub fn has_rerouted(&self, path: &Path, epochs: Range<Epoch>) -> bool {
+        self.layout
+            .journals()
+            .any(|(_, journal)| journal.has_rerouted(path, epochs.clone()).is_ok_and(|it| it))
     }
 
     /// Those of `paths` that are known to have led to no file at `cut`, or that lead to none now.

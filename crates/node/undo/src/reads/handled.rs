@@ -3,7 +3,7 @@
 //! Commits and rollbacks drop the records that show this. Where redone work has no note of one path to go by, but a whole
 //! listing or a baseline, `lost/7.3/handled` keeps what those records said.
 
-use super::{Lost, Own, hash_at, name_at, name_hash};
+use super::{Lost, Own, hash_at, name_at, name_hash, steps_to};
 use crate::codec::{decode, encode};
 use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
 use crate::identity::{FileId, Inode, Status};
@@ -16,6 +16,7 @@ use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -204,6 +205,31 @@ impl Journal {
         }
         let epochs = self.epochs_from(Epoch(0))?;
         names.map(|it| has_entry(&epochs, &it)).find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
+    }
+
+    /// Whether `path` goes through a symbolic link, and in one of the `epochs` the job has put another link or directory on its way.
+    pub fn has_rerouted(&self, path: &Path, epochs: Range<Epoch>) -> io::Result<bool> {
+        let steps = steps_to(path);
+        if !steps.iter().any(|it| it.is_symlink()) {
+            return Ok(false);
+        }
+        let all =
+            Vec::from_iter(self.epochs_from(epochs.start)?.into_iter().filter(|it| it.epoch < epochs.end));
+        for step in steps {
+            let now = Inode::open(&step)?.filter(|it| !it.glance.is_regular());
+            let Some((name, now)) = name_at(&step).zip(now) else { continue };
+            for records in &all {
+                records.refresh(&Key::of_name(&name, "name"))?;
+                // A call that has failed leaves a record too.
+                if records
+                    .entry(&name)?
+                    .is_some_and(|it| ![Entry::File(now.id), Entry::Directory(now.id)].contains(&it))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether any record that is still there says that the job has made, removed or renamed `path`.
