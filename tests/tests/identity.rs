@@ -1228,7 +1228,7 @@ fn a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry() {
     assert_eq!(codes(first), [Some(3); 2]);
     assert_eq!(codes(step(1, "")), [Some(3); 2]);
     fs::remove_file(sandbox.path("cues/fail")).unwrap();
-    assert_eq!(codes(step(2, "--retry")), [Some(0); 2]);
+    assert_eq!(codes(step(2, "--retry --exclude ../cues")), [Some(0); 2]);
     assert_eq!(sandbox.read("work/log.0"), ONE_RUN);
 }
 

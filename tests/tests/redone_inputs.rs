@@ -859,6 +859,38 @@ fn looks_at_many_files_away_from_the_inputs_are_redone_at_a_cost_like_that_of_th
     result(job);
 }
 
+/// B989. Likewise if the program has failed, and if the new command first loses a rank. `--resume` alone is no answer yet.
+#[test]
+fn going_on_after_a_failure_stops_at_what_has_changed_since_until_the_user_chooses() {
+    let replace = "echo more >new; mv new small";
+    for (how, probe, answer, path, choice, expected) in [
+        ("--from 1", "[ -e new ]", "touch new", "new", "--resume", "1\n"),
+        ("--retry", "grep -q more small", replace, "small", "--resume", "1\n"),
+        ("--retry --resume", "cat old | grep -q more", "echo more >>old", "old", "--exclude old", "0\n"),
+    ] {
+        let script = format!("at saved; {probe}; echo $? >&5; at cut; [ -e $TEST_CUES/cured ]");
+        let plan = plan(&model(&script)).options("--keep 2");
+        let mut job = plan.clone().start();
+        job.prints("at saved");
+        shell(&job, "seq 99999 >old; seq 9 >small");
+        job.snapshot_now();
+        job.cue("saved");
+        job.prints("at cut");
+        how.starts_with("--from").then(|| job.snapshot_now());
+        shell(&job, answer);
+        job.cue("cut");
+        job.wait().exits_with(1);
+        shell(&job, "cd ../cues; rm saved; touch cured");
+        job.run_instead(&plan.clone().options(how));
+        job.next("restore_finished");
+        lose(&mut job);
+        job.cue("saved");
+        job.wait().exits_with(65).says(&format!("work/{path}")).says("--resume").says("--exclude");
+        job.run_instead(&plan.options(how.trim_end_matches(" --resume")).options(choice));
+        assert_eq!(result(job), expected, "{probe} after {how} with {choice}");
+    }
+}
+
 /// B989. The work after snapshot 1 runs `probe`, a script answers with `answer`, and a new command goes back with `--from`.
 #[test]
 fn going_back_stops_at_names_that_have_come_or_gone_since_until_the_user_chooses() {

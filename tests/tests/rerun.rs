@@ -222,7 +222,10 @@ fn a_job_that_failed_after_a_commit_keeps_it_and_says_that_nothing_was_run() {
     job.sandbox.write("work/input.nml", "dt=1\n");
     job.run_again();
     job.wait().exits_with(1).says("nothing was run").says("--fresh discards").says("--retry resumes");
-    job.run_instead(&plan.options("--retry"));
+    // B989: nothing tells the user's file from a script's answer to the failed work.
+    job.run_instead(&plan.clone().options("--retry"));
+    job.wait().exits_with(65).says("work/input.nml has come").says("--exclude");
+    job.run_instead(&plan.options("--retry --exclude input.nml"));
     assert_eq!(job.wait().exits_with(0).stdout, "dt=1\n");
     assert_eq!(job.sandbox.read("work/segments.0").lines().count(), 1);
 }

@@ -433,7 +433,7 @@ impl ActiveWork {
         }
         self.print_last_output(&ending, &record, !blocks.is_empty()).await;
         let job_context = self.job_context.clone();
-        if !matches!(ending, Ending::Finished(_)) {
+        if ending != Ending::Finished(0) {
             seal_read_logs(&job_context, None).await;
         }
         if ending == Ending::Finished(0) {
@@ -461,16 +461,15 @@ impl ActiveWork {
             Ending::Finished(code) if code == 0 || !has_commit => {
                 remove_journal(&job_context, &record, &blocks)
             }
-            Ending::Finished(_) | Ending::Unsupported(_)
-                if !has_commit || matches!(ending, Ending::Finished(_)) =>
-            {
-                with_retries(|| {
-                    job_context
-                        .file_manager
-                        .forget_reads()
-                        .and(job_context.file_manager.remove_temporary_files())
-                })
-            }
+            Ending::Finished(_) => with_retries(|| {
+                job_context
+                    .file_manager
+                    .give_up_reads()
+                    .and(job_context.file_manager.remove_temporary_files())
+            }),
+            Ending::Unsupported(_) if !has_commit => with_retries(|| {
+                job_context.file_manager.forget_reads().and(job_context.file_manager.remove_temporary_files())
+            }),
             _ => with_retries(|| job_context.file_manager.remove_temporary_files()),
         };
         self.job_context.site.is_clearing_up.store(true, SeqCst);

@@ -238,9 +238,6 @@ pub(crate) struct Settings {
     pub checked: std::collections::BTreeMap<u64, u64>,
     /// A new command begins the job again. Its user may well mean it to read what has been edited.
     pub is_begun_anew: bool,
-    /// A new command goes back with `--from`. What has changed since may be its user's cure, or a script's answer to the work
-    /// that is given up, so the user has to choose.
-    pub has_gone_back: bool,
     /// It runs under `--interval off`, perhaps because it holds something for which a snapshot would refuse it.
     pub is_unprotected: bool,
     pub stops_if_taken: bool,

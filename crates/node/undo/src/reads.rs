@@ -20,6 +20,7 @@
 mod baselines;
 mod doubts;
 mod gaps;
+mod given_up;
 mod handled;
 mod older;
 mod pin_times;
@@ -973,6 +974,7 @@ impl Journal {
             };
             let lost = self.lost_records(records);
             make_directory(&self.lost_directory()).and_then(|()| make_directory(&lost.directory))?;
+            records.hand_on_mark(&lost)?;
             lost.create(&own_key(), own)?;
             if !put_back.files.is_empty() {
                 lost.create(&PutBack::key(target), put_back)?;
@@ -1153,7 +1155,7 @@ impl Journal {
         Ok(noted.and_then(|it| it.to_str()?.parse().ok()))
     }
 
-    /// The program has failed by itself. The user may mend an input, and a new command has to see that.
+    /// Only for a job with no commit, whose next command is a new run of the program and reads what is there.
     pub fn forget_reads(&self) -> io::Result<()> {
         let Some(held) = unless_absent(self.hold())? else { return Ok(()) };
         for records in held.all_epochs()? {

@@ -127,11 +127,12 @@ fn gather(
         Some(((piece, _), files)) => job_context.file_manager.load(launch.block, piece.snapshot, files)?,
         None => job_context.file_manager.begin(launch.block)?,
     }
-    if launch.is_new_command && !config.accepts_changed_inputs {
+    if launch.is_new_command {
+        let (file_manager, accepts) = (&job_context.file_manager, config.accepts_changed_inputs);
         match launch.piece.map(|(piece, _)| piece.snapshot) {
-            None => job_context.file_manager.note_begun_anew(launch.block),
-            from if from == config.settings.from => job_context.file_manager.note_gone_back(launch.block),
-            Some(_) => {}
+            None if accepts => {}
+            None => file_manager.note_begun_anew(launch.block),
+            snapshot => file_manager.note_resumed(snapshot == config.settings.from, accepts)?,
         }
     }
     match part(input_check::PART)? {

@@ -30,7 +30,6 @@ pub(super) struct BlockFiles {
     /// Those of the open files that have come from the piece.
     pub placed: BTreeSet<RawPath>,
     pub is_begun_anew: bool,
-    pub has_gone_back: bool,
     pub chunks: StoredChunks,
     /// The files that were open at the last cut.
     pub open: BTreeSet<RawPath>,

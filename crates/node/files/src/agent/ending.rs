@@ -132,7 +132,12 @@ impl FileManager {
         self.layout.journals().try_for_each(|(_, journal)| journal.rest())
     }
 
-    /// When the program has failed by itself. The user may mend an input, and a new command has to read that.
+    /// When the program has failed by itself after a commit. The user may mend an input, so redone work has to ask.
+    pub fn give_up_reads(&self) -> io::Result<()> {
+        self.layout.journals().try_for_each(|(_, journal)| journal.give_up_reads())
+    }
+
+    /// When a job with no commit has been refused. The user may mend an input, and a new command has to read that.
     pub fn forget_reads(&self) -> io::Result<()> {
         self.layout.journals().try_for_each(|(_, journal)| journal.forget_reads())
     }

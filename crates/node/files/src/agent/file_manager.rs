@@ -110,7 +110,6 @@ impl FileManager {
                 (it.substitutes.clone(), it.checked.clone(), it.is_begun_anew, it.former_temporaries.clone())
             })
             .unwrap_or_default();
-        let has_gone_back = self.roster().blocks.get(&block).is_some_and(|it| it.has_gone_back);
         Note::Settings.write(
             fd.as_fd(),
             &Settings {
@@ -122,7 +121,6 @@ impl FileManager {
                 substitutes,
                 checked,
                 is_begun_anew,
-                has_gone_back,
                 is_unprotected: self.is_unprotected,
                 stops_if_taken: self.places.stops_if_taken,
                 former_temporaries,
@@ -147,9 +145,13 @@ impl FileManager {
         self.roster().blocks.entry(block).and_modify(|it| it.is_begun_anew = true);
     }
 
-    /// For a block that has been loaded. See `Settings::has_gone_back`.
-    pub fn note_gone_back(&self, block: Block) {
-        self.roster().blocks.entry(block).and_modify(|it| it.has_gone_back = true);
+    /// Once a new command has rolled back to a snapshot: says whether it `has_gone_back` with `--from`, and `accepts` changed inputs.
+    pub fn note_resumed(&self, has_gone_back: bool, accepts: bool) -> io::Result<()> {
+        self.layout.journals().try_for_each(|(_, journal)| match (has_gone_back, accepts) {
+            (_, true) => journal.replay_given_up_reads(),
+            (true, false) => journal.give_up_lost_reads(),
+            (false, false) => Ok(()),
+        })
     }
 
     /// Leaves the hash of a large input where redone work and the other nodes find it.

@@ -53,7 +53,7 @@ impl InputReplay {
         if !lost.own.has_moved(name) && !lost.own.has_moved(&read.real) {
             return Ok(stop(name, "that has been removed since"));
         }
-        check_replay(name, "gone")?;
+        check_replay(&lost, name, "gone")?;
         self.count_redone(&key);
         Ok(-libc::EEXIST as isize)
     }

@@ -180,6 +180,9 @@ impl InputReplay {
             return Ok(end.filter(|_| *answer == Answer::Grown));
         }
         let is_own = is_own(&lost, subject.file, now)?;
+        if !is_own {
+            super::check_replay(&lost, &read.real, "grown")?;
+        }
         let answer = if is_own { Answer::AsItIs } else { Answer::Grown };
         self.answers.insert(read.path.to_path_buf(), (version.0, version.1, answer));
         Ok(end.filter(|_| !is_own))

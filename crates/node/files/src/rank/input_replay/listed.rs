@@ -103,7 +103,7 @@ fn as_before(directory: FileId, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>
     for name in names_then.symmetric_difference(&names_now) {
         let has_come = names_now.contains(name);
         if owners.of_listed(directory, name, has_come)? == Owner::Other {
-            check_replay(&lost.entry.read.real.join(name), if has_come { "come" } else { "gone" })?;
+            check_replay(lost, &lost.entry.read.real.join(name), if has_come { "come" } else { "gone" })?;
             foreign.insert(*name);
         }
     }

@@ -504,15 +504,15 @@ fn stop(name: &Path, why: &str) -> isize {
     -libc::EIO as isize
 }
 
-/// Comes before the program is shown `name` as the lost work saw it, and not as it is. See `Settings::has_gone_back`.
-fn check_replay(name: &Path, change: &str) -> io::Result<()> {
+/// Comes before the program is shown `name` as the `lost` work saw it, and not as it is.
+fn check_replay(lost: &Lost, name: &Path, change: &str) -> io::Result<()> {
     let _shield = CriticalSection::raise();
-    if !settings().has_gone_back {
+    if !lost.has_to_ask()? {
         return Ok(());
     }
     (hooks().doubt)(&format!(
-        "is redoing work that --from has given up, and {0} has {change} since that work looked for it; run the command \
-         again with --resume to have it see what it saw then, or with --exclude {0} to have it see what is there now",
+        "is redoing work that --from or --retry has given up, and {0} has {change} since that work looked for it; run the \
+         command again with --resume to have it see what it saw then, or with --exclude {0} to have it see what is there now",
         name.display()
     ));
     Err(io::Error::from_raw_os_error(libc::EIO))
@@ -803,7 +803,7 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
         return Ok(Answer::Stop("that file was edited in place while the job had it open"));
     }
     let kept = lost.bring_back(settings().incarnation, settings().rank)?;
-    if kept.is_some() && (settings().is_begun_anew || settings().has_gone_back) {
+    if kept.is_some() && (settings().is_begun_anew || lost.has_to_ask()?) {
         return Ok(Answer::Stop(
             "that file has been changed since (--resume goes on with the version that was read)",
         ));

@@ -4,7 +4,7 @@
 //! Every look for a path is numbered and noted, whether it is made by `stat`, `access` or `open`.
 //! The job's own files are left as they are, since its ranks need not be in the same order as they
 //! were. So is everything if a new command begins the work anew, since its user may have added a file that was missing.
-//! After `--from`, the work stops wherever it would be shown something else than what is there.
+//! After `--from` or `--retry`, the work stops wherever it would be shown something else than what is there.
 
 use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
@@ -308,7 +308,7 @@ impl InputReplay {
         };
         if path.is_some() {
             let how = if now.is_some() { "changed" } else { "gone" };
-            check_replay(name, how)?;
+            check_replay(&lost, name, how)?;
             self.warn(name, || {
                 format!(
                     "{} has {how} since the lost work saw it; the repeated work still sees it as it was",
@@ -384,7 +384,7 @@ impl InputReplay {
         };
         let is_hidden = is_put_back || owner()? == Owner::Other;
         if is_hidden && !is_put_back {
-            check_replay(name, "come")?;
+            check_replay(&lost, name, "come")?;
         }
         // A program that keeps looking will soon find it.
         if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {

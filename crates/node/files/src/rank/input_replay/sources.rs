@@ -124,7 +124,7 @@ fn compare(
         };
         let new = found.filter(|_| !settings().is_begun_anew);
         let is_hidden = new.map(|it| owner(it.0.id)).transpose()? == Some(Owner::Other);
-        is_hidden.then(|| super::check_replay(name, "come")).transpose()?;
+        is_hidden.then(|| super::check_replay(lost, name, "come")).transpose()?;
         return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
     }
     let is_same = match found {
