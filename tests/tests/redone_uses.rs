@@ -226,6 +226,31 @@ fn nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode() {
     assert_eq!(seen_again(before, ("pass", look), (false, change)), "True 2 0o100644");
 }
 
+/// B1183.
+#[test]
+fn a_look_below_a_file_and_a_creation_in_a_missing_directory_fail_again() {
+    let before = "import ctypes; c = ctypes.CDLL(None, use_errno=True); error = lambda it: it < 0 and ctypes.get_errno()";
+    let calls =
+        "error(c.access(b'warm/a', 0)), error(c.rename(b'in/a', b'new/a')), error(c.creat(b'new/b', 0o600))";
+    let change = "rm warm; mkdir warm new; touch warm/a";
+    assert_eq!(seen_again(before, ("pass", calls), (false, change)), "20 2 2");
+}
+
+/// B1183.
+#[test]
+fn a_log_of_reads_that_has_been_deleted_stops_the_run_until_the_user_vouches_for_the_inputs() {
+    let model = model("at('saved'); say(read('in/a')); at('lost')");
+    let mut job = save(&model, model.sandbox());
+    run_to_the_loss(&mut job);
+    shell(&job.sandbox, "rm .cutline-*/epoch.*/reads.0");
+    job.kill_rank(0);
+    job.wait().exits_with(65).says("work/.cutline-").says("logged.0");
+    shell(&job.sandbox, "rmdir .cutline-*/epoch.*/logged.0");
+    job.run_again();
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n");
+}
+
 /// B21.
 #[test]
 fn one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another() {

@@ -19,6 +19,8 @@ pub(crate) const LISTINGS: &str = "\0listings";
 /// Of a directory. It only matters whether there is such a counter.
 pub(crate) const READ_FROM: &str = "\0read from";
 pub(crate) const CLASHES: &str = "\0clashes";
+/// Of a directory: the creations that have failed for lack of it.
+pub(crate) const MISSES: &str = "\0misses";
 pub(crate) const SOURCES: &str = "\0sources";
 pub(crate) const ENDS: &str = "\0ends";
 pub(crate) const CREATIONS: &str = "\0creations";
@@ -36,7 +38,7 @@ pub(crate) const GONE_ON: &str = "\0gone on";
 /// The path whose uses `key` counts.
 pub(crate) fn name_in_key(key: &Path) -> &Path {
     key.parent()
-        .filter(|_| [LOOKS, LISTINGS, SOURCES, CLASHES].iter().any(|it| key.ends_with(it)))
+        .filter(|_| [LOOKS, LISTINGS, SOURCES, CLASHES, MISSES].iter().any(|it| key.ends_with(it)))
         .unwrap_or(key)
 }
 
@@ -270,8 +272,11 @@ impl Counts {
 
 /// The hash of `path`, the places where it may have a counter of its own, and the one that it shares otherwise.
 fn probes(path: &Path) -> (u64, impl Iterator<Item = usize> + use<>, usize) {
-    let part =
-        if path.ends_with(ENDS) { 2 } else { usize::from(path.ends_with(LOOKS) || path.ends_with(SOURCES)) };
+    let part = if path.ends_with(ENDS) {
+        2
+    } else {
+        usize::from([LOOKS, SOURCES, MISSES].iter().any(|it| path.ends_with(it)))
+    };
     let (hash, base) = (hash_path(path), 2 * part * SLOTS);
     let start = hash as usize % SLOTS;
     (hash | 1 << 63, (start..start + PROBES_MAX).map(move |it| base + it % SLOTS), base + SLOTS + start)

@@ -58,6 +58,11 @@ pub enum RollbackError {
     )]
     Lost(PathBuf),
     #[error(
+        "the undo journal's log of what a rank had read in the lost work was deleted; put it back, or if no input has \
+         been changed since the snapshot, remove the directory {0}, and run again"
+    )]
+    ReadsLost(PathBuf),
+    #[error(
         "the undo journal is on an ext4 that has no journal of its own, and the job had not ended when that was last \
          mounted; after a power cut, a change to a file may then have lost its undo record. If the disk was unmounted \
          cleanly, remove {0} and run again; otherwise start again with --fresh, after `tune2fs -O has_journal`"
@@ -120,6 +125,7 @@ impl RollbackError {
             source if source.kind() == io::ErrorKind::InvalidData => Self::Damaged(source.to_string()),
             source => match source.get_ref().and_then(|it| it.downcast_ref()) {
                 Some(Self::Replaced(path, owner)) => Self::Replaced(path.clone(), *owner),
+                Some(Self::ReadsLost(path)) => Self::ReadsLost(path.clone()),
                 Some(Self::NoRoom(path)) => Self::NoRoom(path.clone()),
                 Some(Self::NumberReused(path)) => Self::NumberReused(path.clone()),
                 Some(Self::Unreadable(path)) => Self::Unreadable(path.clone()),

@@ -7,7 +7,8 @@
 //!
 //! ```text
 //! epoch.7.3/reads.RANK   entries: count: u64 | [`Limit`] | is_closed: u32 | length: u64 | [`Read`] | copy | padding
-//! lost/7.3/reads.RANK    the same file, once it has been rolled back
+//! epoch.7.3/logged.RANK/ an empty directory, which says that this log exists
+//! lost/7.3/reads.RANK    the same log, once it has been rolled back
 //! lost/7.3/00/….own      what the job itself had changed in the work that was lost with it
 //! lost/7.3/00/….own-before.7  the same, once the job has gone further back than snapshot 7
 //! lost/7.3/00/….put-back.9  where the files that it had moved should still be at snapshot 9
@@ -52,6 +53,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed, xxh3_128};
 
+const LOGGED: &str = "logged.";
 const SLOT_BYTES: usize = 64;
 const HEAD_BYTES: usize = 32;
 /// Two paths, and some numbers.
@@ -87,6 +89,8 @@ pub struct Read {
     pub directory: Option<FileId>,
     /// The entry that has decided the answer, if that is known: the first on the way that was missing, or else the file's.
     pub end: Option<Name>,
+    /// For an absence: a name on the way was not a directory.
+    pub is_below_a_file: bool,
     /// Other ranks may not have cut yet. What they have changed until then has no record in this epoch.
     pub is_during_cut: bool,
 }
@@ -129,6 +133,7 @@ impl Read {
             is_own: false,
             directory: None,
             end: None,
+            is_below_a_file: false,
             is_during_cut: false,
         }
     }
@@ -230,7 +235,32 @@ impl Records {
     /// This does not set the epoch's marker, since reading changes nothing.
     pub fn open_reads(&self, rank: Rank) -> io::Result<OwnedFd> {
         make_directory(&self.directory)?;
-        open_or_create(&self.reads_path(rank))
+        let log = open_or_create(&self.reads_path(rank))?;
+        make_directory(&self.directory.join(format!("{LOGGED}{}", rank.0))).map(|()| log)
+    }
+
+    /// The directories that say which logs exist. A purge deletes files, and leaves those.
+    fn witnesses(&self) -> io::Result<Vec<disk::Entry>> {
+        Ok(entries(&self.directory)?.into_iter().filter(|it| it.name().starts_with(LOGGED)).collect())
+    }
+
+    /// Fails if somebody has deleted a log, which would pass for one of no reads.
+    fn check_logs(&self, journal: &Journal) -> io::Result<()> {
+        for witness in self.witnesses()? {
+            let log = self.directory.join(witness.name().replace(LOGGED, "reads."));
+            let is_ordered = || {
+                Ok::<_, io::Error>(
+                    Inode::open(&witness.path)?.is_some_and(|it| it.file_system.orders_metadata()),
+                )
+            };
+            if unless_absent(Status::fresh(&log))?.is_none()
+                && (is_ordered()? || journal.power_cut_ns(self.incarnation)?.is_none())
+            {
+                let path = crate::identity::moved(&witness.path, &journal.entrance(), &journal.directory);
+                return Err(io::Error::other(crate::RollbackError::ReadsLost(path.unwrap_or(witness.path))));
+            }
+        }
+        Ok(())
     }
 
     /// Whether the job has changed `file` or its name `path` in this epoch, as far as this machine knows.
@@ -945,6 +975,7 @@ impl Journal {
 
     /// Comes before the rollback of `epochs` to `target` changes anything. If that is repeated, the first findings stand.
     pub(crate) fn keep_reads(&self, epochs: &[Records], target: Epoch) -> io::Result<()> {
+        epochs.iter().try_for_each(|it| it.check_logs(self))?;
         let (mut findings, mut changed) = (None, BTreeSet::new());
         // This rollback removes the records of the last.
         for ([number, _], _) in self.numbered("incarnation")? {
@@ -1159,6 +1190,7 @@ impl Journal {
     pub fn forget_reads(&self) -> io::Result<()> {
         let Some(held) = unless_absent(self.hold())? else { return Ok(()) };
         for records in held.all_epochs()? {
+            records.witnesses()?.iter().try_for_each(|it| remove_tree(&it.path))?;
             records.logs()?.iter().try_for_each(|log| remove_tree(log))?;
         }
         held.numbered("incarnation")?.iter().try_for_each(|(_, path)| remove_tree(&path.join("unsynced")))?;

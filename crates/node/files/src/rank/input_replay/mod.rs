@@ -152,8 +152,10 @@ enum Answer {
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
     let plain = || inputs::noted(opening::open(arguments, path), from, path, arguments[2]);
-    if flags.contains(OFlags::CREATE | OFlags::EXCL)
-        && let error @ ..0 = handle_creation(from, path)
+    let handle =
+        if flags.contains(OFlags::EXCL) { handle_creation } else { clashes::handle_possible_creation };
+    if flags.contains(OFlags::CREATE)
+        && let error @ ..0 = handle(from, path)
     {
         return error;
     }

@@ -10,8 +10,7 @@ use super::super::operation::{self, Stall};
 use super::super::process::{page, settings};
 use super::owners::{Owner, Owners, end_of};
 use super::{
-    Answer, InputReplay, Stamp, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop,
-    with,
+    Answer, InputReplay, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop, with,
 };
 use crate::places::{Domain, medium_at};
 use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
@@ -28,6 +27,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
 const ABSENT: isize = -libc::ENOENT as isize;
+const BELOW_A_FILE: isize = -libc::ENOTDIR as isize;
 /// Programs search these for what is installed.
 const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
 
@@ -95,21 +95,21 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
     let call_for = if let Call::Look(call_for) = kind { Some(call_for) } else { None };
     let key = name.join(LOOKS);
     loop {
-        let (mut is_hidden, incarnation) = (false, shielded(|| settings().incarnation));
+        let (mut hidden, incarnation) = (None, shielded(|| settings().incarnation));
         if is_due(&key) {
             let work = || {
-                is_hidden = with(|it| it.is_hidden(name, &key))?;
+                hidden = with(|it| it.hidden(name, &key))?;
                 Ok::<_, Stall>(0)
             };
             if let error @ ..0 = operation::change(&[], work) {
                 return error;
             }
         }
-        let (mut result, mut stand_in) = (if is_hidden { ABSENT } else { call() }, None);
+        let (is_hidden, mut result, mut stand_in) = (hidden.is_some(), hidden.unwrap_or_else(&call), None);
         let may_differ = match kind {
-            Call::Look(_) => result == ABSENT || result >= 0,
+            Call::Look(_) => is_absence(result) || result >= 0,
             Call::Reading => false,
-            Call::OtherOpen | Call::Entering => result == ABSENT,
+            Call::OtherOpen | Call::Entering => is_absence(result),
         };
         if may_differ && !is_hidden && is_due(&key) {
             let work = || {
@@ -131,7 +131,7 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
         let mut is_outdated = false;
         let work = || {
             // After a restore in between, the lost work may have had another answer to this very look.
-            is_outdated = (result == ABSENT || call_for.is_some()) && incarnation != settings().incarnation;
+            is_outdated = (is_absence(result) || call_for.is_some()) && incarnation != settings().incarnation;
             if !is_outdated {
                 with(|it| it.note_look(name, &key, (!is_replayed).then_some(result), is_hidden))?;
             }
@@ -199,6 +199,10 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
     }
 }
 
+fn is_absence(result: isize) -> bool {
+    matches!(result, ABSENT | BELOW_A_FILE)
+}
+
 fn shielded<T>(work: impl FnOnce() -> T) -> T {
     let _shield = CriticalSection::raise();
     super::with_room(work)
@@ -243,11 +247,11 @@ impl InputReplay {
         is_hidden: bool,
     ) -> io::Result<()> {
         if !is_hidden && is_due(key) {
-            self.skip_if_astray(key, result == Some(ABSENT));
+            self.skip_if_astray(key, result.is_some_and(is_absence));
         }
         let (is_noted, is_during_cut) = (!is_software(name) || may_be_input(name), page().is_snapshot_open());
         let found = match result.filter(|_| is_noted) {
-            Some(ABSENT) => Some(None),
+            Some(ABSENT | BELOW_A_FILE) => Some(None),
             Some(0..) => what_is_seen(name)?.map(Some),
             _ => None,
         };
@@ -255,6 +259,7 @@ impl InputReplay {
             self.count_redone(key);
             return Ok(());
         };
+        let is_below_a_file = result == Some(BELOW_A_FILE);
         // A directory's time moves with every file in it.
         let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
         let describe = |(domain, real): (_, PathBuf)| {
@@ -262,11 +267,11 @@ impl InputReplay {
                 Some((file, status)) => {
                     Read { kept: Kept::Presence, ..Read::of_file(key, &real, file.id, *status) }
                 }
-                None => Read::without_file(key, &real, 0, Kept::Absence, &[]),
+                None => Read { is_below_a_file, ..Read::without_file(key, &real, 0, Kept::Absence, &[]) },
             };
             (domain, Read { end: end_of(name, found.as_ref().map(|it| it.0.id)), is_during_cut, ..read })
         };
-        let version = found.as_ref().map_or(Stamp::default(), |it| version_of(it.1));
+        let version = found.as_ref().map_or(((0, 0), is_below_a_file.into(), 0, 0), |it| version_of(it.1));
         self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)))
     }
 
@@ -354,13 +359,19 @@ impl InputReplay {
             && all.clone().any(|it| is_just_before(it)))
     }
 
-    fn is_hidden(&mut self, name: &Path, key: &Path) -> io::Result<bool> {
+    /// The error that the lost work has had for this look, if the redone work is to have that too.
+    fn hidden(&mut self, name: &Path, key: &Path) -> io::Result<Option<isize>> {
         let Some(lost) =
             self.covering(key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
         else {
-            return Ok(false);
+            return Ok(None);
         };
-        super::answers::handle_waiting(name, &lost);
+        let error = if lost.entry.read.is_below_a_file { BELOW_A_FILE } else { ABSENT };
+        Ok(self.is_hidden(name, key, &lost)?.then_some(error))
+    }
+
+    fn is_hidden(&mut self, name: &Path, key: &Path, lost: &Lost) -> io::Result<bool> {
+        super::answers::handle_waiting(name, lost);
         let found = super::what_is_at(name)?;
         // A delivery that the next open is to find has not come yet either.
         if found.is_none()
@@ -380,11 +391,11 @@ impl InputReplay {
         let is_put_back = is_delivery || self.has_come_from_outside(key, file)?;
         let owner = || {
             let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
-            Owners::read(&lost, &so_far)?.of_path(name, file)
+            Owners::read(lost, &so_far)?.of_path(name, file)
         };
         let is_hidden = is_put_back || owner()? == Owner::Other;
         if is_hidden && !is_put_back {
-            check_replay(&lost, name, "come")?;
+            check_replay(lost, name, "come")?;
         }
         // A program that keeps looking will soon find it.
         if is_hidden && !is_delivery && lost.entry.numbers.end - lost.entry.numbers.start <= 2 {

@@ -1,0 +1,19 @@
+# B1183: Calls that failed are not noted, and a missing log of reads counts as empty (partly fixed)
+
+**Who found it.** Independent testing of the design of the file code.
+
+**How it showed.** A look had failed because a name on its way was a file, or a rename because its target's directory was missing. A script then made the directory, and in redone work the call succeeded early.
+And when a rank's log of reads was deleted, redone work read the next input. All three ended with 0.
+
+**Cause.** Only success and `ENOENT` were noted of a look, and only the source of a rename. Nothing said which logs exist.
+
+**Fix.** `ENOTDIR` is noted like an absence, and given again. A creation, link or rename whose directory is missing is numbered under that directory, and fails as often again if somebody else has made it since.
+Each log has an empty directory beside it, which a purge leaves, and a rollback stops if the log is gone. Removing that directory lets it go on.
+
+**Not taken.** Counting each creation as a look at its directory would note far more, for the calls that succeed.
+
+**Cost, counted and not timed.** One more `stat` for each creation, and one `mkdir` for each rank that reads in an epoch.
+
+**Left open.** Other errors, such as `EACCES`, since a mode of a directory has no owner in the records. A log that is deleted after its rollback, and a damaged entry, which looks like one that a power cut has torn.
+
+**Tests.** `a_look_below_a_file_and_a_creation_in_a_missing_directory_fail_again` and `a_log_of_reads_that_has_been_deleted_stops_the_run_until_the_user_vouches_for_the_inputs`.
