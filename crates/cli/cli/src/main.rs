@@ -34,6 +34,13 @@ use view::{files, metrics, report, snapshots, stack, status, top};
 fn main() -> ExitCode {
     let words = Vec::from_iter(std::env::args_os());
     let command = arguments::parse(words.clone());
+    // A step that this command has started has the right ones.
+    if let Command::Run(run) = &command
+        && arguments::task_token(&words).is_none()
+    {
+        // SAFETY: no thread has been started.
+        unsafe { run::slurm_queries::correct_variables(run) };
+    }
     // SAFETY: no thread has been started.
     unsafe { handover::load_runtime(matches!(command, Command::Run(_) | Command::Tether { .. })) };
     let code = exit::unless_answer_is_lost(execute(command).unwrap_or_else(exit::failed));

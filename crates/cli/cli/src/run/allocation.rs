@@ -157,7 +157,7 @@ impl SharedMark {
 }
 
 /// Slurm's `2(x3),1` is 7.
-fn sum_of_counts(list: &str) -> Option<u32> {
+pub(super) fn sum_of_counts(list: &str) -> Option<u32> {
     let product = |item: &str| {
         let (count, times) = item.trim_end_matches(')').split_once("(x").unwrap_or((item, "1"));
         count.parse::<u32>().ok()?.checked_mul(times.parse().ok()?)

@@ -21,6 +21,7 @@ mod resume;
 pub(crate) mod retention;
 mod slurm;
 mod slurm_directories;
+pub(crate) mod slurm_queries;
 pub(crate) mod ssh;
 mod time_limit;
 mod topology;

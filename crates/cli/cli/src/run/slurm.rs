@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-const SEEDS: usize = 3;
+pub(super) const SEEDS: usize = 3;
 /// From here on, steps stand for the allocation itself, as that of the shell which `salloc` starts does.
 const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
 const COMMAND_FILE: &str = "step.command";

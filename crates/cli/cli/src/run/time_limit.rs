@@ -46,13 +46,8 @@ fn ask_slurm() -> Option<Duration> {
     // The number of an array's last task also names the whole array.
     let task = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
     let job = task.map(|(array, task)| format!("{array}_{task}")).or_else(|| variable("SLURM_JOB_ID"))?;
-    let mut squeue = Command::new("squeue");
-    // A user's defaults, such as SQUEUE_PARTITION, could hide the job.
-    for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_")) {
-        squeue.env_remove(name);
-    }
     // An array that is used as a chain has unset the task's number, and may get a line for each task.
-    ask(squeue.args(["--noheader", "--format=%L", "--jobs", &job]))?
+    super::slurm_queries::squeue(&["--format=%L", "--jobs", &job])?
         .split_whitespace()
         .filter_map(parse_clock)
         .min()
