@@ -21,9 +21,6 @@
 #SBATCH --open-mode=append
 
 job=$SLURM_JOB_ID
-# What Slurm's commands are given. The number of an array's last task also names the whole array.
-in_slurm=$job
-[ -z "${SLURM_ARRAY_JOB_ID:-}" ] || [ -z "${SLURM_ARRAY_TASK_ID:-}" ] || in_slurm=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
 # A user's defaults, such as SQUEUE_PARTITION, could hide this job or another.
 for name in $(env | sed -n 's/^\(SQUEUE_[A-Z0-9_]*\)=.*/\1/p'); do unset "$name"; done
 # Seconds for which a node may be silent at the end of a step, before the job is requeued without it.
@@ -50,6 +47,24 @@ is_number() {
 }
 
 is_number "${SEGMENTS:-1}" || refuse "SEGMENTS must be a number"
+
+# What Slurm's commands are given. The number of an array's last task also names the whole array.
+in_slurm=$job
+[ -z "${SLURM_ARRAY_JOB_ID:-}" ] || [ -z "${SLURM_ARRAY_TASK_ID:-}" ] || in_slurm=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
+# A job that is in no array, or has not been requeued, inherits these variables from the job that has submitted it.
+if [ -n "${SLURM_ARRAY_JOB_ID:-}${SLURM_RESTART_COUNT:-}" ]; then
+    tries=0
+    until queue=$(squeue --noheader --Format='JobID:0|,JobArrayID:0|,RestartCnt:0' --jobs "$job"); do
+        [ $((tries += 1)) -lt 120 ] || refuse "nothing was run, because Slurm does not answer; submit the job again"
+        sleep 1
+    done
+    if row=$(echo "$queue" | tr -d ' ' | grep -x "$job|[0-9_]*|[0-9]*"); then
+        row=${row#*|}
+        in_slurm=${row%|*}
+        export SLURM_RESTART_COUNT="${row#*|}"
+        [ "$SLURM_RESTART_COUNT" != 0 ] || unset SLURM_RESTART_COUNT
+    fi
+fi
 
 # Slurm repeats the options at each requeue, so --fresh is taken out, and given only to a segment that has not begun.
 is_fresh='' is_past_options='' is_value=''
