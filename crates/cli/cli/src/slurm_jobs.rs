@@ -24,6 +24,9 @@ struct Entry {
     dir: PathBuf,
     /// Only with no archive, which would otherwise tell.
     contact: Option<Contact>,
+    /// How often the job had been requeued.
+    #[serde(default)]
+    restarts: u32,
 }
 
 /// Call it once the options are complete. The job runs whether or not this works.
@@ -64,13 +67,26 @@ fn write(number: &str, run: &Run) -> anyhow::Result<()> {
     let (folder, hash) = (folder()?, xxhash_rust::xxh3::xxh3_64(identity));
     Layout::create_private(&folder).with_context(|| format!("cannot write in {}", folder.display()))?;
     let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
-    draft.write_all(&serde_json::to_vec(&Entry { archive, dir, contact })?)?;
+    draft.write_all(&serde_json::to_vec(&Entry { archive, dir, contact, restarts: restarts() })?)?;
     draft.persist(folder.join(format!("{number}.{hash:016x}")))?;
     if std::fs::read_dir(&folder)?.count() > ENTRIES_MAX {
         // Other nodes remove the same, and the next run tries again.
         newest_first(&folder, "")?.iter().skip(ENTRIES_MAX / 2).for_each(|old| _ = std::fs::remove_file(old));
     }
     Ok(())
+}
+
+pub(crate) fn restarts() -> u32 {
+    std::env::var("SLURM_RESTART_COUNT").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
+}
+
+/// Whether this Slurm job's last run in `place`, its archive or else its `--dir`, was in an earlier allocation.
+pub(crate) fn has_run_before_requeue(place: &Path) -> bool {
+    let entries =
+        std::env::var("SLURM_JOB_ID").ok().and_then(|number| read(&number).ok()).unwrap_or_default();
+    let place = std::path::absolute(place).ok();
+    let is_there = |it: &&Entry| Some(it.archive.as_ref().unwrap_or(&it.dir)) == place.as_ref();
+    entries.iter().find(is_there).is_some_and(|it| it.restarts < restarts())
 }
 
 pub(crate) fn parse_number(text: &str) -> Result<String, &'static str> {

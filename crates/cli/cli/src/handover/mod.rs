@@ -72,15 +72,10 @@ fn hand_over_if(dir: &Path, needs_its_build: impl Fn(&Label) -> bool) -> anyhow:
     build.map_or(Ok(()), |build| hand_over(&build, &[&dir]))
 }
 
-/// For `cutline run`. Returns only if this build is to run the job.
-pub(crate) fn before_running(dirs: &[PathBuf], archive: Option<&Path>, is_fresh: bool) -> anyhow::Result<()> {
+/// For a `cutline run` that may resume. Returns only if this build is to run the job.
+pub(crate) fn before_running(dirs: &[PathBuf], archive: Option<&Path>) -> anyhow::Result<()> {
     let archive = archive.and_then(|it| std::path::absolute(it).ok()).map(Archive);
     let noted = archive.as_ref().and_then(Archive::label);
-    // Slurm repeats `--fresh` when it requeues a job, and the job's own build refuses that.
-    let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
-    if is_fresh && !(is_requeued && noted.as_ref().is_some_and(|it| it.job.exit_code.is_none())) {
-        return Ok(());
-    }
     let layouts = Vec::from_iter(dirs.iter().filter_map(|it| std::path::absolute(it).ok()).map(Layout));
     let unfinished = |label: Label| label.job.exit_code.is_none().then(|| label.into());
     let here = layouts.iter().find_map(|layout| {

@@ -72,6 +72,13 @@ impl Allocation {
         Ok(Some(Self { system, nodes, slots, hostfile: Some(file.into()) }))
     }
 
+    pub(super) fn starts_step(&self, run: &Run) -> bool {
+        self.system == BatchSystem::Slurm
+            && self.nodes > 1
+            && run.ssh.hostfile.is_none()
+            && run.ssh.host.is_empty()
+    }
+
     /// Adds what the user has left to the allocation, as options, so that every node reads the same from them.
     pub(super) fn complete(&self, run: Run) -> anyhow::Result<(Run, Option<SharedMark>)> {
         let (mut words, mut mark) = (Vec::<OsString>::new(), None);

@@ -16,6 +16,7 @@ pub(crate) mod own_step;
 mod presence;
 mod programs;
 mod reporter;
+mod requeue;
 mod rerun;
 mod resume;
 pub(crate) mod retention;
@@ -48,7 +49,14 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     );
     let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
     let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
-    handover::before_running(&dirs.unwrap_or(vec![dir]), archive.as_deref(), run.fresh)?;
+    let dirs = dirs.unwrap_or(vec![dir]);
+    if run.fresh {
+        // The tasks of a step have directories of their own, and leave this one alone.
+        let starts_step = allocation.as_ref().is_some_and(|it| it.starts_step(&run));
+        requeue::refuse_to_discard(if starts_step { &[] } else { &dirs }, archive.as_deref())?;
+    } else {
+        handover::before_running(&dirs, archive.as_deref())?;
+    }
     let _mark;
     if let Some(allocation) = &allocation {
         (run, _mark) = allocation.complete(run)?;

@@ -371,15 +371,7 @@ pub(super) fn read_note(archive: &Archive, run: &Run) -> anyhow::Result<Option<R
             Err(ArchiveError::Note(..)) => None,
             note => note.with_context(|| format!("cannot read {folder}"))?,
         };
-        let note = note.filter(|_| run.cluster.nodes.is_some());
-        // Slurm repeats the script's options, and nobody is there who means them.
-        let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
-        ensure!(
-            !(is_requeued && note.as_ref().is_some_and(|note| note.commit.is_some() && !note.is_over())),
-            "this Slurm job has been requeued, and --fresh would discard the work that is saved in {folder}; \
-             leave --fresh out to resume it, or submit a new job to start anew"
-        );
-        return Ok(note);
+        return Ok(note.filter(|_| run.cluster.nodes.is_some()));
     }
     if note.as_ref().is_err_and(ArchiveError::is_of_other_version) {
         return Ok(note?);

@@ -27,7 +27,7 @@ pub(super) fn time_left(system: BatchSystem) -> Option<Duration> {
         BatchSystem::Pbs => {
             // The server hears of the time used only every few minutes. This file was written when the job began.
             let age = || std::fs::metadata(variable("PBS_NODEFILE")?).ok()?.modified().ok()?.elapsed().ok();
-            parse_qstat(&ask(Command::new("qstat").args(["-f", &variable("PBS_JOBID")?]))?, age())
+            parse_qstat(&ask_pbs()?, age())
         }
         BatchSystem::Lsf => {
             let index = variable("LSB_JOBINDEX").filter(|index| index != "0");
@@ -40,6 +40,10 @@ pub(super) fn time_left(system: BatchSystem) -> Option<Duration> {
 
 fn ask(command: &mut Command) -> Option<String> {
     String::from_utf8(command.stdin(Stdio::null()).output().ok()?.stdout).ok()
+}
+
+pub(super) fn ask_pbs() -> Option<String> {
+    ask(Command::new("qstat").args(["-f", &variable("PBS_JOBID")?]))
 }
 
 fn ask_slurm() -> Option<Duration> {
