@@ -321,3 +321,28 @@ fn a_signal_crosses_the_line_to_each_rank_once() {
     job.cue("hurry");
     assert_eq!(job.wait().exits_with(0).stdout, "ready\nsignalled\n3 signals\n");
 }
+
+#[test]
+fn sigterm_to_the_command_and_its_ssh_clients_saves_the_run_and_their_death_is_no_suspension() {
+    let mut job = start(ring(), 3, |plan| plan.interval("off").env("DISPLAY_EVERY", "10"));
+    let signal_clients = |job: &Job, signal| {
+        let is_client =
+            |pid: &_| fs::read_link(format!("/proc/{pid}/exe")).is_ok_and(|it| it.ends_with("ssh"));
+        let clients = Vec::from_iter(job.sandbox.processes().into_iter().filter(is_client));
+        assert_eq!(clients.len(), 3);
+        clients.into_iter().for_each(|pid| rustix::process::kill_process(pid, signal).unwrap());
+    };
+    job.ranks_start(4);
+    let environment = fs::read(format!("/proc/{}/environ", job.pid_of(0))).unwrap();
+    assert!(String::from_utf8_lossy(&environment).contains("DISPLAY_EVERY=10"));
+    signal_clients(&job, Signal::TERM);
+    job.signal_command(Signal::TERM);
+    job.wait().exits_with(75);
+
+    job.run_again();
+    assert!(job.next("restore_finished").snapshot().is_some());
+    signal_clients(&job, Signal::STOP);
+    job.signal_command(Signal::TERM);
+    signal_clients(&job, Signal::KILL);
+    job.wait().exits_with(69).says("before the run had been suspended");
+}

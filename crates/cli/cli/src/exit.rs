@@ -48,6 +48,15 @@ pub(crate) fn has_finished(code: i32, kept: Option<Epoch>) -> i32 {
     code
 }
 
+/// For a command that was asked to suspend, and has lost its nodes before any of them had.
+pub(crate) fn unconfirmed_suspension() -> Ending {
+    Ending::TooFewMachines(
+        "the nodes were lost before the run had been suspended; the same command resumes from the newest commit, if \
+         there is one"
+            .into(),
+    )
+}
+
 pub(crate) fn interrupted() -> i32 {
     say("interrupted; the same command resumes from the newest commit");
     INTERRUPTED

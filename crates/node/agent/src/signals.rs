@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use tokio::signal::unix::{self, SignalKind};
 use tokio::sync::broadcast;
 
-const FORWARDED: [Signal; 3] = [Signal::USR2, Signal::ALARM, Signal::URG];
+pub const FORWARDED: [Signal; 3] = [Signal::USR2, Signal::ALARM, Signal::URG];
 /// How many may wait in a channel. Like the kernel, it does not count repeats exactly.
 pub const BACKLOG: usize = 2 * FORWARDED.len();
 

@@ -222,7 +222,7 @@ impl Launcher {
                 }
             }
         }
-        let has_suspended = *self.intent.borrow() == Intent::Suspend;
+        let is_asked_to_suspend = *self.intent.borrow() == Intent::Suspend;
         let ending = match self.farewell {
             Some(Farewell::Departed(departure)) if departure.is_the_jobs || !is_interrupted => {
                 departure.ending
@@ -232,7 +232,8 @@ impl Launcher {
             Some(Farewell::HadFinished(code, kept)) => return Ok(exit::has_finished(code, kept)),
             _ if is_interrupted => return Ok(exit::interrupted()),
             Some(Farewell::Refused(reason)) => anyhow::bail!(reason),
-            _ if has_suspended => Ending::Suspended,
+            _ if is_asked_to_suspend && !self.has_seen_ranks => Ending::Suspended,
+            _ if is_asked_to_suspend => exit::unconfirmed_suspension(),
             _ => Ending::TooFewMachines("too few of the hosts can be reached by ssh".into()),
         };
         if let Ending::Finished(exit_code) = ending {

@@ -5,10 +5,13 @@ use crate::handover;
 use cutline_agent::Layout;
 use cutline_agent::control_socket::{ControlSocket, Request, View};
 use cutline_agent::output::{self, Printer};
+use cutline_agent::signals::FORWARDED;
 use cutline_net::{receive, send};
 use cutline_protocol::{Event, Record};
+use rustix::process::Signal;
 use std::collections::VecDeque;
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -43,6 +46,16 @@ impl RemoteShell {
             command.args(SSH_OPTIONS).arg("--");
         }
         command.args([host, remote_command]);
+        // A batch system signals all of the job's processes, and the hosts stop as soon as their lines break.
+        let ignore_signals = || {
+            for signal in [Signal::TERM, Signal::USR1].into_iter().chain(FORWARDED) {
+                // SAFETY: ignoring a signal runs no code.
+                unsafe { libc::signal(signal.as_raw(), libc::SIG_IGN) };
+            }
+            Ok(())
+        };
+        // SAFETY: between `fork` and `exec` this makes only system calls.
+        unsafe { command.pre_exec(ignore_signals) };
         command
     }
 }
