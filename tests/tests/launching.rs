@@ -38,7 +38,7 @@ fn a_multi_prog_file_is_read_as_srun_reads_it() {
     let sandbox = Sandbox::default();
     sandbox.write(
         "work/programs",
-        "# ranks  program\n1-2,4 ./introduce ocean.%t 'part %o'\n\n* introduce air\n",
+        "# ranks  program\n1-2,4 ./introduce ocean.%t 'part '%o\n\n* introduce air\n",
     );
     let said = lines(run(&sandbox, "-n 5 --multi-prog programs all"));
     assert_eq!(
@@ -48,7 +48,7 @@ fn a_multi_prog_file_is_read_as_srun_reads_it() {
             "[ocean.1] [part 0] [all]",
             "[ocean.2] [part 1] [all]",
             "[air] [all]",
-            "[ocean.4] [part 0] [all]"
+            "[ocean.4] [part 2] [all]"
         ]
     );
     run(&sandbox, "-n 4 --multi-prog programs").exits_with(2).says("in a job of 4 ranks");
@@ -201,4 +201,18 @@ fn a_timeout_suspends_and_a_retry_may_differ_only_in_the_variables_that_are_name
     job.wait().exits_with(75);
     job.run_instead(&with("3", "salt"));
     assert!(!job.wait().exits_with(2).says("the variable FIELD").stderr.contains("DRIVER_TRY"));
+}
+
+#[test]
+fn fresh_in_a_requeued_job_on_one_machine_discards_no_commit() {
+    let plan = Workload::new(2, program("ring")).protected();
+    let mut job = plan.start();
+    job.fresh_commit();
+    job.kill_everything();
+    job.run_instead(&plan.clone().options("--fresh").env("SLURM_RESTART_COUNT", "1"));
+    job.cue("hurry");
+    job.wait().exits_with(2).says("has been requeued");
+    job.run_instead(&plan);
+    assert!(job.next("restore_finished").snapshot().is_some());
+    job.wait().exits_with(0);
 }

@@ -564,9 +564,9 @@ pub(crate) struct Segment {
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     pub(crate) words: Vec<OsString>,
-    /// For a line of `--multi-prog`: the first rank of its range.
+    /// For a line of `--multi-prog`: see [`cutline_agent::Program::range_start`].
     #[arg(skip)]
-    pub(crate) range_start: Option<u32>,
+    pub(crate) range_start: Option<i64>,
 }
 
 pub(crate) fn parse(words: Vec<OsString>) -> Command {

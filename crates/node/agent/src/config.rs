@@ -81,8 +81,8 @@ pub struct Program {
     pub folder: Option<PathBuf>,
     /// Where that leads on this machine, through any links.
     pub real_folder: Option<PathBuf>,
-    /// If set, `%t` in an argument stands for the rank, and `%o` for its distance from this one.
-    pub range_start: Option<u32>,
+    /// If set, `%t` in an argument stands for the rank, `%o` for the rank less this number, and `%%` for `%`.
+    pub range_start: Option<i64>,
     pub mpi_swap: Option<MpiSwap>,
 }
 

@@ -21,8 +21,14 @@ pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program
     } else {
         [&[Segment { ranks: Some(ranks), ..run.first.clone() }], &run.others[..]].concat()
     };
+    let mut first_rank = 0;
+    let check_next = |segment: &Segment| {
+        let checked = check_one(segment, first_rank);
+        first_rank += i64::from(segment.ranks.unwrap_or(0));
+        checked
+    };
     let (programs, descriptions): (_, Vec<_>) =
-        segments.iter().map(check_one).collect::<anyhow::Result<_>>()?;
+        segments.iter().map(check_next).collect::<anyhow::Result<_>>()?;
     Ok((programs, descriptions.join(" : ")))
 }
 
@@ -36,7 +42,7 @@ fn refuse_launcher(segment: &Segment) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
+fn check_one(segment: &Segment, first_rank: i64) -> anyhow::Result<(Program, String)> {
     let ranks = segment.ranks.context(NO_COUNT)?;
     let folder = segment.wdir.as_deref().unwrap_or(Path::new("."));
     ensure!(folder.is_dir(), "--wdir {} is not a folder; create it first", folder.display());
@@ -59,7 +65,10 @@ fn check_one(segment: &Segment) -> anyhow::Result<(Program, String)> {
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
     let place = describe_folder(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     let task = super::allocation::array_task().map_or(String::new(), |it| format!(" (as array task {it})"));
-    let description = format!("-n {ranks} {}{place}{task} [{checksum:08x}]", said.join(" "));
+    let offset = segment.range_start.map(|start| first_rank - start);
+    let offset = offset.filter(|offset| *offset != 0 && said.iter().any(|word| word.contains("%o")));
+    let offset = offset.map_or(String::new(), |offset| format!(" (%o from {offset})"));
+    let description = format!("-n {ranks} {}{offset}{place}{task} [{checksum:08x}]", said.join(" "));
     Ok((
         Program {
             ranks,

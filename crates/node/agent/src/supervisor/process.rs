@@ -12,7 +12,7 @@ use cutline_guest::{
 };
 use cutline_protocol::Rank;
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
@@ -164,12 +164,8 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     let (_, program) = config.program_of(rank);
     let mut command = Command::new(&program.words[0]);
     command.envs(temporary_directory.map(|path| ("TMPDIR", path)));
-    let numbered = |word: &OsString| match (program.range_start, word.to_str()) {
-        (Some(start), Some(word)) => {
-            word.replace("%t", &rank.to_string()).replace("%o", &(rank.0 - start).to_string()).into()
-        }
-        _ => word.clone(),
-    };
+    let numbered =
+        |word: &OsString| program.range_start.map_or(word.clone(), |start| number(word, rank, start));
     command.args(program.words[1..].iter().map(numbered)).envs(program.environment.iter().cloned());
     // A block never parts, so these stay true when it moves. Another block may come to share its machine.
     let shape = &config.settings.shape;
@@ -199,6 +195,19 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     // UCX, which some MPIs load unused, would patch the C library before our own library has a say.
     command.env("UCX_MEM_EVENTS", "no");
     command
+}
+
+/// See [`crate::Program::range_start`].
+fn number(word: &OsStr, rank: Rank, range_start: i64) -> OsString {
+    let (mut numbered, mut bytes) = (Vec::new(), word.as_encoded_bytes().iter().copied());
+    while let Some(byte) = bytes.next() {
+        match (byte == b'%').then(|| bytes.next()).flatten() {
+            Some(b't') => numbered.extend(rank.to_string().bytes()),
+            Some(b'o') => numbered.extend((i64::from(rank.0) - range_start).to_string().bytes()),
+            _ => numbered.push(byte),
+        }
+    }
+    std::os::unix::ffi::OsStringExt::from_vec(numbered)
 }
 
 /// Gives the child each descriptor under its fixed number, and ties its life to the agent's.
