@@ -35,7 +35,7 @@ impl Mpi {
     }
 
     /// Makes `command`, and whatever it starts, find this MPI.
-    pub(crate) fn offer_to(self, command: &mut Command, sandbox: &Sandbox) {
+    pub fn offer_to(self, command: &mut Command, sandbox: &Sandbox) {
         let Some(wheel) = self.wheel() else { return };
         // The job's user may not be able to reach the repository.
         let copy = sandbox.path("mpi");
@@ -53,7 +53,7 @@ impl Mpi {
     }
 
     /// The MPI's own launcher, made fit for a machine with few cores.
-    pub(crate) fn launcher(self, sandbox: &Sandbox) -> Command {
+    pub fn launcher(self, sandbox: &Sandbox) -> Command {
         let mut launcher = sandbox.command("mpiexec");
         match self {
             Self::OpenMpi | Self::OpenMpi5 => {

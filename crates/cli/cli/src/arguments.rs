@@ -406,6 +406,9 @@ pub(crate) struct Run {
     /// Set a variable in the environment of every program
     #[arg(long, value_name = "NAME[=VALUE]", value_parser = parse_variable)]
     pub(crate) genv: Vec<(OsString, OsString)>,
+    /// A variable that `-x` has given to the first of several programs. Only `cutline run` gives this
+    #[arg(long, hide = true)]
+    pub(crate) leading_x: Vec<OsString>,
     /// A file that every node must see. Only `cutline run` gives this
     #[arg(long, hide = true)]
     pub(crate) shared_mark: Option<PathBuf>,

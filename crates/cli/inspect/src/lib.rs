@@ -49,6 +49,7 @@ pub struct Launch<'a> {
 #[derive(Debug)]
 pub struct Mpi {
     pub library: PathBuf,
+    pub is_open_mpi_5: bool,
     /// Why it has to be replaced, and by what.
     pub swap: Option<(&'static str, Swap)>,
 }
@@ -202,7 +203,7 @@ fn inspect_libraries(file: &Path, loader: PathBuf, launch: Launch) -> Result<Opt
                 Err(Flaw::MpiWithoutFabric { library: library.clone(), obstacle, unsound: unsound.into() })
             }
         });
-    Ok(Some(Mpi { swap: swap.transpose()?, library }))
+    Ok(Some(Mpi { swap: swap.transpose()?, library, is_open_mpi_5: found.family == mpi::Family::OpenMpi5 }))
 }
 
 fn is_privileged(path: &Path) -> bool {

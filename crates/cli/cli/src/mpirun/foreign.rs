@@ -3,12 +3,14 @@
 //! One that changes nothing under cutline is dropped. One that cannot be honoured is refused.
 
 use super::{Part, Values, split_at_equals};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 
 const WHOLE_ENVIRONMENT: &str =
     "the ranks get this command's whole environment, so unset there what they must not see";
 const EVEN_BLOCKS: &str =
     "ranks are dealt to the nodes in even blocks, and may move; see --ntasks-per-node and --map-by";
+const ALL_NODES: &str = "to srun this leaves a node out, and cutline uses all of the allocation's; name those to \
+                         use with --nodelist, or write ./ before a path";
 /// Parameters that Open MPI's launcher reads, and that no rank would act on.
 const FOR_ITS_LAUNCHER: [&str; 6] =
     ["mca_base_env_list", "rmaps_", "hwloc_base_", "hwloc_default_", "orte_default_", "orte_rankfile"];
@@ -25,7 +27,8 @@ pub(super) fn translate(
     match name {
         // ---- The environment ----
         "x" => match values.next()? {
-            given if split_at_equals(&given).1.is_some() => part.add("env", given),
+            given if split_at_equals(&given).1.is_some() => export(given, part),
+            nodes if names_a_node(&nodes) => return refuse(ALL_NODES),
             pattern => pass_on(&pattern.to_string_lossy(), part),
         },
         "env" | "genv" if !has_two_dashes => {
@@ -53,7 +56,13 @@ pub(super) fn translate(
             let Some(("ALL", given)) = Some(list.split_once(',').unwrap_or((&list, ""))) else {
                 return refuse(WHOLE_ENVIRONMENT);
             };
-            given.split(',').filter(|it| it.contains('=')).for_each(|it| part.add("genv", it));
+            if given.contains(['\'', '"']) {
+                return refuse("it has quotes in its list; export that variable before this command");
+            }
+            // After `ALL`, srun keeps the value that a variable has.
+            let is_new =
+                |it: &&str| it.split_once('=').is_some_and(|(name, _)| std::env::var_os(name).is_none());
+            given.split(',').filter(is_new).for_each(|it| part.add("genv", it));
         }
         "genvlist" | "envlist" | "genvnone" | "envnone" => return refuse(WHOLE_ENVIRONMENT),
         "wd" | "chdir" | "D" => part.add("wdir", values.next()?),
@@ -74,6 +83,9 @@ pub(super) fn translate(
             "cyclic" | "cyclic:block" => part.add("rank-by", "node"),
             _ => return refuse(EVEN_BLOCKS),
         },
+        "exclude" if values.attached.iter().chain(values.rest.front()).take(1).any(|it| names_a_node(it)) => {
+            return refuse(ALL_NODES);
+        }
         "f" => part.add("hostfile", values.next()?),
         "hosts" | "nodelist" | "w" => part.add("host", values.next()?),
         "iface" => part.add("interface", values.next()?),
@@ -121,9 +133,35 @@ fn pass_on(pattern: &str, part: &mut Part) {
         |name: &str| pattern.strip_suffix('*').map_or(name == pattern, |start| name.starts_with(start));
     for (name, value) in std::env::vars_os() {
         if name.to_str().is_some_and(matches) && crate::run::ssh::is_private(&name) {
-            part.add("env", [name, value].join("=".as_ref()));
+            export([name, value].join("=".as_ref()), part);
         }
     }
+}
+
+/// `-x NAME=VALUE`. Whether one before the first program is for the others too depends on their MPI.
+fn export(variable: OsString, part: &mut Part) {
+    if part.is_first {
+        part.add(super::LEADING_X, split_at_equals(&variable).0);
+    }
+    part.add("env", variable);
+}
+
+/// Whether this is a list of nodes for srun's `-x` or `--exclude`, with one of this Slurm job's among them.
+fn names_a_node(value: &OsStr) -> bool {
+    let nodes = |list: &OsStr| hostlist_parser::parse(list.to_str()?).ok();
+    let of_job = std::env::var_os("SLURM_JOB_NODELIST").and_then(|list| nodes(&list));
+    of_job.zip(nodes(value)).is_some_and(|(of_job, named)| named.iter().any(|it| of_job.contains(it)))
+}
+
+/// Open MPI's launcher also takes its list of variables from the environment. The other launchers pass it over.
+pub(super) fn check_variable_list(variable: impl Fn(&str) -> Option<String>) -> Result<(), String> {
+    const LIST: &str = "OMPI_MCA_mca_base_env_list";
+    let delimiter = variable(&format!("{LIST}_delimiter")).unwrap_or(";".into());
+    let list = variable(LIST).unwrap_or_default();
+    let mut given = list.split(&delimiter).filter_map(|it| it.split_once('='));
+    given.find(|(name, value)| variable(name).as_deref() != Some(value)).map_or(Ok(()), |(name, _)| {
+        Err(format!("${LIST} sets {name}, which only Open MPI's own launcher would do; export {name} itself"))
+    })
 }
 
 /// Puts the file's lines, with colons between them, in the place of the option.

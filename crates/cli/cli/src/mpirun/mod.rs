@@ -14,6 +14,8 @@ use std::ffi::{OsStr, OsString};
 
 /// Our `mpirun` puts this first, so that options which `srun` has with another meaning are not in doubt.
 const AS_MPIRUN: &str = "--as-mpirun";
+/// Names a variable that `-x` has given to the first of several programs.
+const LEADING_X: &str = "leading-x";
 
 /// One program of the line.
 #[derive(Default)]
@@ -42,6 +44,7 @@ impl Part {
 
 /// `words` are those after `run`. `is_in_slurm` means that the line may have been `srun`'s.
 pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsString>, String> {
+    foreign::check_variable_list(|name| std::env::var(name).ok())?;
     let as_mpirun = words.first().is_some_and(|word| word == AS_MPIRUN);
     let ours = Run::augment_args(clap::Command::new("run"));
     let mut rest = VecDeque::from(words[usize::from(as_mpirun)..].to_vec());
@@ -59,6 +62,9 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsStr
         if rest.pop_front().is_none() {
             break;
         }
+    }
+    if let [only] = &mut parts[..] {
+        only.options.retain(|it| !it.as_encoded_bytes().starts_with(format!("--{LEADING_X}=").as_bytes()));
     }
     let words_of = |part: Part| {
         // An option may be said twice, as by `--cpu-bind=cores --hint=nomultithread`. The last value of a variable counts.
@@ -197,6 +203,8 @@ mod tests {
             ),
             ("--mca btl_tcp_if_include ib0 m", "--interface=ib0 -- m"),
             ("-env A 1 -env B=2 a : -genv C 3 b", "--env=A=1 --env=B=2 --genv=C=3 -- a : -- b"),
+            ("-x A=1 a : -x B=2 b", "--leading-x=A --env=A=1 -- a : --env=B=2 -- b"),
+            ("--export=ALL,PATH=/kept m", "-- m"),
             ("-f h -ppn 2 -prepend-rank m", "--hostfile=h --ntasks-per-node=2 --label -- m"),
             ("-c 4 -N 2 m", "--ntasks-per-node=2 --ntasks=4 -- m"),
             ("-n 8 -c4 --mpi=pmix -K1 -u m", "--ntasks=8 --cpus-per-task=4 -- m"),
@@ -236,6 +244,7 @@ mod tests {
             ("-nolocal m", "has no -nolocal"),
             ("--rankfile f m", "even blocks"),
             ("--export=NONE m", "whole environment"),
+            ("--export=ALL,A='1,2' m", "quotes"),
             ("-genvlist A m", "whole environment"),
             ("--mca mca_base_env_list A=1 m", "mca_base_env_list"),
             ("--cpu-bind=map_cpu:0,2 m", "map_cpu"),

@@ -4,8 +4,9 @@ use super::multi_prog;
 use crate::arguments::{Run, Segment};
 use anyhow::{Context, ensure};
 use cutline_agent::Program;
+use std::ffi::OsString;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const NO_COUNT: &str = "say how many ranks run each program, with -n N; options go before the program, or \
                         before the file of --multi-prog";
@@ -15,12 +16,13 @@ const LAUNCHERS: [&str; 5] = ["mpirun", "mpiexec", "orterun", "prterun", "srun"]
 pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program>, String)> {
     [&run.first].into_iter().chain(&run.others).try_for_each(refuse_launcher)?;
     let ranks = run.first.ranks.or(room.filter(|_| run.others.is_empty())).context(NO_COUNT)?;
-    let segments = if run.placing.multi_prog {
+    let mut segments = if run.placing.multi_prog {
         ensure!(run.others.is_empty(), "--multi-prog takes all programs from its file; leave the colons out");
         multi_prog::read(&run.first, ranks)?
     } else {
         [&[Segment { ranks: Some(ranks), ..run.first.clone() }], &run.others[..]].concat()
     };
+    share_leading_variables(&mut segments, &run.leading_x)?;
     let mut first_rank = 0;
     let check_next = |segment: &Segment| {
         let checked = check_one(segment, first_rank);
@@ -30,6 +32,31 @@ pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program
     let (programs, descriptions): (_, Vec<_>) =
         segments.iter().map(check_next).collect::<anyhow::Result<_>>()?;
     Ok((programs, descriptions.join(" : ")))
+}
+
+/// Open MPI 5 gives every program what `-x` sets before the first. Open MPI 4 gives it to the first alone.
+fn share_leading_variables(segments: &mut [Segment], names: &[OsString]) -> anyhow::Result<()> {
+    let given = |segment: &Segment, name: &OsString| segment.env.iter().rfind(|it| it.0 == *name).cloned();
+    let mpi_of = |segment: &Segment| {
+        let (file, words) = locate(segment);
+        crate::site_mpi::inspect(&file, &words[1..], folder_of(segment), &segment.env).ok()?
+    };
+    let mpi = if names.is_empty() { None } else { segments.iter().find_map(mpi_of) };
+    let Some((first, others)) = segments.split_first_mut() else { return Ok(()) };
+    for (name, value) in names.iter().filter_map(|name| given(first, name)) {
+        for other in others.iter_mut().filter(|it| given(it, &name).is_none()) {
+            match &mpi {
+                Some(mpi) => other.env.extend(mpi.is_open_mpi_5.then(|| (name.clone(), value.clone()))),
+                None => ensure!(
+                    std::env::var_os(&name).as_ref() == Some(&value),
+                    "Open MPI 5 gives -x {} to every program and Open MPI 4 to the first, and these programs do not \
+                     show which they use; write --genv for every program, or --env for the first",
+                    name.display()
+                ),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// By the stem, which takes in `mpirun.openmpi` and `mpiexec.hydra`.
@@ -42,10 +69,13 @@ fn refuse_launcher(segment: &Segment) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_one(segment: &Segment, first_rank: i64) -> anyhow::Result<(Program, String)> {
-    let ranks = segment.ranks.context(NO_COUNT)?;
-    let folder = segment.wdir.as_deref().unwrap_or(Path::new("."));
-    ensure!(folder.is_dir(), "--wdir {} is not a folder; create it first", folder.display());
+fn folder_of(segment: &Segment) -> &Path {
+    segment.wdir.as_deref().unwrap_or(Path::new("."))
+}
+
+/// The program's file, and the words that start it from its folder.
+fn locate(segment: &Segment) -> (PathBuf, Vec<OsString>) {
+    let folder = folder_of(segment);
     let mut words = segment.words.clone();
     let named = Path::new(&words[0]);
     // Like `mpirun`, look along PATH for a bare name, and then in the folder where it starts.
@@ -60,6 +90,14 @@ fn check_one(segment: &Segment, first_rank: i64) -> anyhow::Result<(Program, Str
         }
         None => segment.wdir.as_ref().map_or(named.to_owned(), |folder| folder.join(named)),
     };
+    (file, words)
+}
+
+fn check_one(segment: &Segment, first_rank: i64) -> anyhow::Result<(Program, String)> {
+    let ranks = segment.ranks.context(NO_COUNT)?;
+    let folder = folder_of(segment);
+    ensure!(folder.is_dir(), "--wdir {} is not a folder; create it first", folder.display());
+    let (file, words) = locate(segment);
     let mpi_swap = crate::site_mpi::prepare(&file, &words[1..], folder, &segment.env)?;
     let checksum = checksum(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let said: Vec<_> = segment.words.iter().map(|word| word.to_string_lossy()).collect();
@@ -92,7 +130,7 @@ fn describe_folder(folder: &Path) -> std::io::Result<String> {
     Ok(match real.strip_prefix(std::env::current_dir()?) {
         Ok(inside) if inside.as_os_str().is_empty() => String::new(),
         Ok(inside) => format!(" (in {inside:?})"),
-        Err(_) => format!(" (in {:?})", std::path::PathBuf::from_iter(folder.components())),
+        Err(_) => format!(" (in {:?})", PathBuf::from_iter(folder.components())),
     })
 }
 

@@ -164,6 +164,7 @@ fn program(config: &Config, rank: Rank, temporary_directory: Option<PathBuf>) ->
     let (_, program) = config.program_of(rank);
     let mut command = Command::new(&program.words[0]);
     command.envs(temporary_directory.map(|path| ("TMPDIR", path)));
+    command.envs(program.real_folder.as_ref().map(|path| ("PWD", path)));
     let numbered =
         |word: &OsString| program.range_start.map_or(word.clone(), |start| number(word, rank, start));
     command.args(program.words[1..].iter().map(numbered)).envs(program.environment.iter().cloned());

@@ -25,8 +25,8 @@ const SEEDS: usize = 5;
 /// How long the other hosts get to leave once the job has ended, and to stop once they are told to.
 const PARTING: Duration = Duration::from_secs(10);
 /// Variables that describe this machine or this login. The hosts get all others, as under `srun`.
-const PRIVATE_VARIABLES: [&str; 7] =
-    ["SSH_", "XDG_", "DISPLAY", "HOSTNAME", "TMPDIR", "CUTLINE_DOMAIN", "SLURM_TOPOLOGY_"];
+const PRIVATE_VARIABLES: [&str; 4] = ["DISPLAY", "HOSTNAME", "TMPDIR", "CUTLINE_DOMAIN"];
+const PRIVATE_PREFIXES: [&str; 3] = ["SSH_", "XDG_", "SLURM_TOPOLOGY_"];
 /// The name under which `--dir` keeps the newest record that a host has left, for `status`.
 const MEMORY: &str = "hosts";
 
@@ -145,7 +145,8 @@ pub(crate) fn run(
 }
 
 pub(crate) fn is_private(variable: &OsStr) -> bool {
-    PRIVATE_VARIABLES.iter().any(|private| variable.as_encoded_bytes().starts_with(private.as_bytes()))
+    PRIVATE_VARIABLES.iter().any(|name| variable == *name)
+        || PRIVATE_PREFIXES.iter().any(|start| variable.as_encoded_bytes().starts_with(start.as_bytes()))
 }
 
 /// `--fresh` and running again remove the job's key, and a host that is given a new key discards what it holds.
