@@ -38,6 +38,8 @@ pub(crate) fn allocation_identifiers() -> Vec<String> {
 pub(super) struct Environment {
     /// Each as a hash, or as `None` if it is not to be compared.
     values: BTreeMap<String, Option<u64>>,
+    /// For each program, those that it is given in the place of these.
+    given: Vec<BTreeMap<String, u64>>,
     /// Those that a batch system may change, and that name a directory. What they lead to is compared instead.
     /// Each comes with whether it holds the machine's name or the batch job's number.
     directories: BTreeMap<String, (Vec<u8>, bool)>,
@@ -52,13 +54,26 @@ impl Environment {
         let identifiers = IDENTIFIERS.iter().filter_map(|name| std::env::var(name).ok()).chain([host]);
         let mut environment = Self::inherited(std::env::vars_os(), &Vec::from_iter(identifiers));
         environment.ignored.clone_from(&config.ignored_variables);
-        let mut given = BTreeMap::<String, Vec<u8>>::new();
-        for (name, value) in config.programs.iter().flat_map(|program| &program.environment) {
-            given.entry(name.to_string_lossy().into_owned()).or_default().extend(value.as_encoded_bytes());
-        }
-        environment.directories.retain(|name, _| !given.contains_key(name));
-        environment.values.extend(given.into_iter().map(|(name, values)| (name, Some(xxh3_64(&values)))));
-        environment
+        environment.with_given(config.programs.iter().map(|program| &*program.environment))
+    }
+
+    fn with_given<'a>(mut self, programs: impl Iterator<Item = &'a [(OsString, OsString)]>) -> Self {
+        let hash = |(name, value): &(OsString, OsString)| {
+            (name.to_string_lossy().into_owned(), xxh3_64(value.as_encoded_bytes()))
+        };
+        self.given = programs.map(|variables| variables.iter().map(hash).collect()).collect();
+        self.directories.retain(|name, _| !self.given.iter().all(|given| given.contains_key(name)));
+        self
+    }
+
+    /// What one program finds under this name, in the form of [`Self::values`].
+    fn value(&self, program: usize, name: &str) -> Option<Option<u64>> {
+        let given = self.given.get(program).and_then(|given| given.get(name));
+        given.map(|hash| Some(*hash)).or(self.values.get(name).copied())
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.values.keys().chain(self.given.iter().flat_map(BTreeMap::keys))
     }
 
     fn inherited(variables: impl Iterator<Item = (OsString, OsString)>, identifiers: &[String]) -> Self {
@@ -79,6 +94,7 @@ impl Environment {
         };
         Self {
             ignored: Vec::new(),
+            given: Vec::new(),
             values: named.iter().filter(counts).map(|(name, value)| (name.clone(), hash(value))).collect(),
             directories: named
                 .iter()
@@ -109,18 +125,19 @@ impl Environment {
 
     pub(super) fn compare(&self, now: &Self) -> Vec<InputChange> {
         let change = |name: &String| {
-            let what = match (self.values.get(name), now.values.get(name)) {
-                (Some(Some(before)), Some(Some(after))) if before != after => "has another value",
-                (Some(Some(_)), None) => "is no longer set",
-                (None, Some(Some(_))) => "has been set",
-                _ => return None,
+            let change_for = |program| match (self.value(program, name), now.value(program, name)) {
+                (Some(Some(before)), Some(Some(after))) if before != after => Some("has another value"),
+                (Some(Some(_)), None) => Some("is no longer set"),
+                (None, Some(Some(_))) => Some("has been set"),
+                _ => None,
             };
+            let what = (0..now.given.len().max(1)).find_map(change_for)?;
             Some(InputChange {
                 description: format!("the variable {name} {what}"),
                 unless_written: Vec::new(),
             })
         };
-        BTreeSet::from_iter(self.values.keys().chain(now.values.keys()))
+        BTreeSet::from_iter(self.names().chain(now.names()))
             .into_iter()
             .filter(|name| !now.ignores(name))
             .filter_map(change)
@@ -166,5 +183,25 @@ mod tests {
             Vec::from_iter(changes.iter().map(|it| &it.description)),
             ["the variable OMP_NUM_THREADS has another value"]
         );
+    }
+
+    #[test]
+    fn each_program_is_compared_by_the_value_that_it_gets() {
+        // The exported value, and then what each of two programs is given.
+        let of = |values: [&str; 3]| {
+            let [exported, given @ ..] =
+                values.map(|it| Vec::from_iter((!it.is_empty()).then(|| ("DT".into(), it.into()))));
+            Environment::inherited(exported.into_iter(), &[]).with_given(given.iter().map(|it| &**it))
+        };
+        for (before, after, has_changed) in [
+            (["900", "", "60"], ["450", "", "60"], true),
+            (["900", "", "60"], ["", "", "60"], true),
+            (["900", "", "60"], ["900", "60", ""], true),
+            (["", "1", "23"], ["", "12", "3"], true),
+            (["900", "5", "60"], ["450", "5", "60"], false),
+            (["900", "", "60"], ["60", "900", ""], false),
+        ] {
+            assert_eq!(!of(before).compare(&of(after)).is_empty(), has_changed, "{before:?} to {after:?}");
+        }
     }
 }
