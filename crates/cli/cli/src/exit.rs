@@ -29,6 +29,11 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
         let _ = cutline_private::create_file(&layout.doubt())
             .and_then(|mut file| file.write_all(reason.as_bytes()));
     }
+    announce(ending)
+}
+
+/// Likewise, for a command that has no directory.
+pub(crate) fn announce(ending: &Ending) -> i32 {
     if !matches!(ending, Ending::Finished(_)) {
         say(ending);
     }

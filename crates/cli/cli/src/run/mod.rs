@@ -24,6 +24,7 @@ mod slurm;
 mod slurm_directories;
 pub(crate) mod slurm_queries;
 pub(crate) mod ssh;
+mod step_nodes;
 mod time_limit;
 mod topology;
 mod volatile;

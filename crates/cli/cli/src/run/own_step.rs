@@ -4,10 +4,12 @@
 //! standard error how it has ended, behind a token that is drawn for the step, and the command takes that out again.
 
 use super::configure;
+use super::step_nodes::{Listed, Usable};
 use crate::arguments::Run;
 use crate::{exit, handover, runtime};
 use anyhow::{Context, ensure};
 use cutline_agent::signals::Forwarded;
+use cutline_agent::{Archive, say};
 use cutline_protocol::Ending;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,6 +17,7 @@ use std::ffi::OsString;
 use std::io::{BufRead, BufReader, IsTerminal, PipeReader, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
@@ -29,6 +32,10 @@ const SRUN_INPUTS: &str = "\
 /// Its answer to our `--cpu-bind=none`, where no task is bound anyway.
 const NEEDLESS_NOTICE: &[u8] = b"srun: cluster configuration lacks support for cpu binding\n";
 
+const NO_STEP: &[u8] = b"srun: error: Unable to create ";
+/// For how long one `srun` waits for its step.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
+
 /// Set in a task whose node has left because the job has ended or suspended.
 static HAS_SEEN_END: AtomicBool = AtomicBool::new(false);
 
@@ -39,21 +46,29 @@ struct Verdict {
     is_the_jobs: bool,
 }
 
+enum Outcome {
+    Ended(i32),
+    /// With Slurm's reason. Nothing has run, and standard input is untouched.
+    NoStep(String),
+}
+
 pub(super) fn note_end_of_job() {
     HAS_SEEN_END.store(true, Relaxed);
 }
 
 /// A task's last words.
 pub(crate) fn report(token: &str, code: i32) {
-    cutline_agent::say!("{token}:{code}:{}", HAS_SEEN_END.load(Relaxed));
+    say!("{token}:{code}:{}", HAS_SEEN_END.load(Relaxed));
 }
 
-/// An `srun` that runs the installed command once on each node, with all of the node's share of the allocation.
-fn srun(nodes: u32) -> Command {
+/// An `srun` that runs a command once on each node, with all of the node's share of the allocation.
+fn srun(nodes: &Usable) -> Command {
     let mut srun = Command::new("srun");
-    srun.args([format!("--nodes={nodes}"), format!("--ntasks={nodes}")]);
+    nodes.choose_for(&mut srun);
     srun.args(["--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--disable-status"]);
+    srun.arg(format!("--immediate={}", ASK_AGAIN_AFTER.as_secs()));
     srun.args(["--no-kill", "--kill-on-bad-exit=0", "--wait=0", "/usr/bin/env", "-u", "SLURM_WHOLE"]);
+    srun.args(std::env::var_os("SLURM_OVERLAP").is_none().then_some("-uSLURM_OVERLAP"));
     // Unlike the option, the variable does not upset a Slurm that is too old to need it.
     srun.env("SLURM_WHOLE", "1");
     for (name, value) in std::env::vars_os() {
@@ -61,25 +76,105 @@ fn srun(nodes: u32) -> Command {
             srun.env_remove(&name).arg([name, value].join("=".as_ref()));
         }
     }
-    srun.arg(handover::installed_command());
     srun
 }
 
-pub(super) fn run(mut run: Run, nodes: u32) -> anyhow::Result<i32> {
+pub(super) fn run(run: Run, allocated: u32) -> anyhow::Result<i32> {
     // Each task would find the same, and say so.
     let spares = run.spares.unwrap_or(0);
-    ensure!(spares < nodes, "--spares {spares} leaves none of the allocation's {nodes} nodes to work");
-    configure::check_ranks(&run, Some(nodes - spares))?;
+    ensure!(
+        spares < allocated,
+        "--spares {spares} leaves none of the allocation's {allocated} nodes to work"
+    );
+    configure::check_ranks(&run, Some(allocated - spares))?;
+    runtime::block_on(start_when_free(run, allocated))?
+}
+
+/// Like `srun`, waits for the job's other steps. But no node that is lost meanwhile is waited for.
+async fn start_when_free(run: Run, allocated: u32) -> anyhow::Result<i32> {
+    let (mut requests, began, run) = (Requests::listen()?, Instant::now(), Arc::new(run));
+    let (mut prepared, mut has_told) = (None::<(Listed, Usable, Run)>, false);
+    let too_few = |reason| Ok(exit::announce(&Ending::TooFewMachines(reason)));
+    loop {
+        let (last, whole) = (prepared.take(), run.clone());
+        let (listed, nodes, fitted) = tokio::select! {
+            prepared = tokio::task::spawn_blocking(move || prepare(&whole, allocated, last)) => match prepared?? {
+                Ok(prepared) => prepared,
+                Err(reason) => return too_few(reason),
+            },
+            (_, code) = requests.next() => return Ok(code),
+        };
+        let asked = Instant::now();
+        let refusal = match start(&fitted, &nodes, &mut requests).await? {
+            Outcome::Ended(code) => return Ok(code),
+            Outcome::NoStep(refusal) => refusal,
+        };
+        // `srun` gives up sooner only for a reason that waiting does not cure.
+        let is_busy = asked.elapsed() >= ASK_AGAIN_AFTER - Duration::from_secs(1);
+        if (!is_busy && Listed::ask() == listed) || run.wait.is_some_and(|wait| began.elapsed() > wait) {
+            return too_few(format!("Slurm has not started the job's step: {refusal}"));
+        }
+        if is_busy && !std::mem::replace(&mut has_told, true) {
+            say!("cutline: waiting for Slurm to start the job's step, for --wait at most: {refusal}");
+        }
+        prepared = Some((listed, nodes, fitted));
+    }
+}
+
+/// The nodes that there are now, and the job for them. `last` stands unless Slurm says something new.
+fn prepare(
+    run: &Run,
+    allocated: u32,
+    last: Option<(Listed, Usable, Run)>,
+) -> anyhow::Result<Result<(Listed, Usable, Run), String>> {
+    let listed = Listed::ask();
+    if let Some(last) = last.filter(|last| last.0 == listed) {
+        return Ok(Ok(last));
+    }
+    let nodes = listed.call_roll(allocated, srun, run.rank_timeout);
+    let mut run = match nodes.fit(run, allocated) {
+        Ok(run) => run,
+        Err(reason) => return Ok(Err(reason)),
+    };
+    if nodes.count < allocated {
+        say!("cutline: warning: only {} of the allocation's {allocated} nodes are left", nodes.count);
+    }
     if run.interface.is_empty() {
-        let mut probe = srun(nodes);
-        probe.arg("networks");
-        run = run.with_options(super::network::choose(nodes, vec![probe], run.rank_timeout)?);
+        let mut probe = srun(&nodes);
+        probe.env("SLURM_OVERLAP", "1").arg(handover::installed_command()).arg("networks");
+        run = run.with_options(super::network::choose(nodes.count, vec![probe], run.rank_timeout)?);
+    }
+    Ok(Ok((listed, nodes, run)))
+}
+
+/// The signals that ask this command to stop.
+struct Requests([tokio::signal::unix::Signal; 3]);
+
+impl Requests {
+    fn listen() -> std::io::Result<Self> {
+        let [interrupt, usr1, term] =
+            [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate()];
+        Ok(Self([signal(interrupt)?, signal(usr1)?, signal(term)?]))
     }
 
+    /// What to tell `srun`, and the exit code that is asked for.
+    async fn next(&mut self) -> (Signal, i32) {
+        let ([interrupt, usr1, term], suspension) =
+            (&mut self.0, (Signal::USR1, Ending::Suspended.exit_code()));
+        tokio::select! {
+            _ = interrupt.recv() => (Signal::INT, exit::INTERRUPTED),
+            _ = usr1.recv() => suspension,
+            _ = term.recv() => suspension,
+        }
+    }
+}
+
+async fn start(run: &Run, nodes: &Usable, requests: &mut Requests) -> anyhow::Result<Outcome> {
     let token = format!("cutline{}", super::slurm::drawn_infix());
     // `srun` would split its line at a colon.
     let hide_colon = |word: &OsString| if word == ":" { token.clone().into() } else { word.clone() };
     let (mut srun, (messages, their_stderr)) = (srun(nodes), std::io::pipe()?);
+    srun.arg(handover::installed_command());
     srun.args(["run", crate::arguments::TASK_OF, &token]).args(run.words.iter().map(hide_colon));
     srun.stderr(their_stderr);
     // SIGTERM makes `srun` kill the step, so it is not to get ours. Only the foreground group may read a terminal.
@@ -88,24 +183,24 @@ pub(super) fn run(mut run: Run, nodes: u32) -> anyhow::Result<i32> {
     }
     // SAFETY: between `fork` and `exec` this makes one system call.
     unsafe { srun.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::TERM))?)) };
-    runtime::block_on(attend(srun, messages, token, run.rank_timeout))?
+    attend(srun, messages, token, run, requests).await
 }
 
 async fn attend(
     srun: Command,
     messages: PipeReader,
     token: String,
-    patience: Duration,
-) -> anyhow::Result<i32> {
-    let (mut interrupt, mut forwarded) = (signal(SignalKind::interrupt())?, Forwarded::listen()?);
-    let (mut usr1, mut term) = (signal(SignalKind::user_defined1())?, signal(SignalKind::terminate())?);
+    run: &Run,
+    requests: &mut Requests,
+) -> anyhow::Result<Outcome> {
+    let (mut forwarded, patience) = (Forwarded::listen()?, run.rank_timeout);
     let mut srun = (tokio::process::Command::from(srun).spawn())
         .context("cannot run srun, which starts the job on the allocation's nodes; put it on PATH")?;
     let pid = srun.id().and_then(|id| Pid::from_raw(id as i32)).context("srun has no process id")?;
     // It fails only if `srun` has ended, which is found out below.
     let tell = |signal| _ = kill_process(pid, signal);
     let (sender, mut news) = mpsc::unbounded_channel();
-    std::thread::spawn(move || pass_on_messages(messages, &token, &sender));
+    let reader = std::thread::spawn(move || pass_on_messages(messages, &token, &sender));
 
     let (mut verdicts, mut ticks) = (Vec::<Verdict>::new(), tokio::time::interval(Duration::from_secs(1)));
     let (mut last_progress, mut has_given_up, mut asked_for) = (Instant::now(), false, None);
@@ -116,13 +211,9 @@ async fn attend(
                 verdicts.push(verdict);
                 last_progress = Instant::now();
             }
-            Some(()) = async { tokio::select! { it = usr1.recv() => it, it = term.recv() => it } } => {
-                asked_for.get_or_insert(Ending::Suspended.exit_code());
-                tell(Signal::USR1);
-            }
-            _ = interrupt.recv() => {
-                asked_for = Some(exit::INTERRUPTED);
-                tell(Signal::INT);
+            (signal, code) = requests.next() => {
+                asked_for = asked_for.max(Some(code));
+                tell(signal);
             }
             signal = forwarded.next() => tell(signal),
             _ = ticks.tick() => {
@@ -141,16 +232,24 @@ async fn attend(
     }
     // An `srun` that was killed may have had lines left to print.
     let is_whole = status.signal().is_none() || has_given_up;
-    Ok(match (conclude(&verdicts).filter(|code| *code != 0 || is_whole), asked_for) {
-        (Some(code), _) | (None, Some(code)) => code,
-        (None, None) => {
-            let ending = Ending::TooFewMachines(format!(
+    let refusal = reader.join().ok().flatten().filter(|_| verdicts.is_empty());
+    let is_left_running = || {
+        let note = run.archive.clone().and_then(|it| Archive(it).newest_note().ok()?);
+        note.is_some_and(|it| it.may_be_running())
+    };
+    Ok(Outcome::Ended(
+        match (conclude(&verdicts).filter(|code| *code != 0 || is_whole), asked_for, refusal) {
+            (Some(code), ..) => code,
+            (None, Some(code), None) if code != exit::INTERRUPTED && is_left_running() => {
+                exit::announce(&exit::unconfirmed_suspension())
+            }
+            (None, Some(code), _) => code,
+            (None, None, Some(refusal)) => return Ok(Outcome::NoStep(refusal)),
+            (None, None, None) => exit::announce(&Ending::TooFewMachines(format!(
                 "srun has ended ({status}) before the job's end was reported; the same command resumes the job"
-            ));
-            cutline_agent::say!("cutline: {ending}");
-            ending.exit_code()
-        }
-    })
+            ))),
+        },
+    ))
 }
 
 fn is_output_held_up() -> bool {
@@ -161,13 +260,26 @@ fn is_output_held_up() -> bool {
     ) != Ok(2)
 }
 
-fn pass_on_messages(messages: PipeReader, token: &str, verdicts: &mpsc::UnboundedSender<Verdict>) {
-    let (mut messages, mut line) = (BufReader::new(messages), Vec::new());
+/// Returns `srun`'s reason, if it has made no step.
+fn pass_on_messages(
+    messages: PipeReader,
+    token: &str,
+    verdicts: &mpsc::UnboundedSender<Verdict>,
+) -> Option<String> {
+    let (mut messages, mut line, mut refusal) = (BufReader::new(messages), Vec::new(), None);
+    // After that, such a line may come from an `srun` that a rank has run.
+    let mut has_only_srun_spoken = true;
     while let Ok(1..) = messages.read_until(b'\n', &mut line) {
+        has_only_srun_spoken &= line.starts_with(b"srun: ");
+        if let Some(rest) = line.strip_prefix(NO_STEP).filter(|_| has_only_srun_spoken) {
+            refusal =
+                String::from_utf8_lossy(rest).trim_end().split_once(": ").map(|(_, why)| why.to_owned());
+            line.clear();
+        }
         if let Some((start, verdict)) = find_verdict(&line, token) {
             line.truncate(start);
             if verdicts.send(verdict).is_err() {
-                return;
+                break;
             }
         }
         if line == NEEDLESS_NOTICE {
@@ -176,6 +288,7 @@ fn pass_on_messages(messages: PipeReader, token: &str, verdicts: &mpsc::Unbounde
         // The exit code matters more than whether anybody still listens.
         let _ = std::io::stderr().write_all(&std::mem::take(&mut line));
     }
+    refusal
 }
 
 /// It may follow a line of the job's that has no end.

@@ -81,6 +81,10 @@ pub(super) fn ask_of_job(field: &str) -> Option<String> {
     table.lines().find_map(|line| Some(line.strip_prefix(&job)?.strip_prefix('|')?.trim().to_owned()))
 }
 
+pub(super) fn scontrol(words: &[&str]) -> Option<String> {
+    answer(Command::new("scontrol").args(words), PATIENCE)
+}
+
 pub(super) fn squeue(options: &[&str]) -> Option<String> {
     let mut squeue = Command::new("squeue");
     // A user's defaults, such as SQUEUE_PARTITION, could hide the job.
