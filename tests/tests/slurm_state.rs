@@ -1,0 +1,78 @@
+//! Slurm's variables are inherited and go stale, so the command and the job script go by what Slurm says now.
+
+use cutline_tests::{Sandbox, Slurm, patiently, repository};
+use std::collections::HashSet;
+
+/// Submits `script` by `sbatch`, which may have further words before and after it, and waits for the job's end.
+fn run_script(slurm: &Slurm, sandbox: &Sandbox, sbatch: &str, script: &str) {
+    sandbox.write("job.sh", format!("#!/bin/sh\n{script}\n"));
+    slurm
+        .run(&format!("{sbatch} --open-mode=append --output=../stdout --error=../stderr ../job.sh"))
+        .exits_with(0);
+    await_end(slurm);
+}
+
+fn await_end(slurm: &Slurm) {
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+}
+
+#[test]
+fn a_job_that_is_submitted_from_a_step_of_a_requeued_job_is_neither() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    // The new job gets the step's node too, so the lists of nodes give nothing away.
+    let sbatch = "srun --ntasks=1 env SLURM_RESTART_COUNT=1 sbatch --nodes=4";
+    run_script(&slurm, &sandbox, sbatch, "cutline run sh -c 'echo $SLURMD_NODENAME$SLURM_RESTART_COUNT'");
+    let nodes = HashSet::<_>::from_iter(sandbox.read("stdout").lines().map(String::from));
+    assert_eq!(nodes, HashSet::from_iter(slurm.nodes.clone()));
+}
+
+#[test]
+fn a_chain_that_a_requeued_task_of_an_array_has_submitted_requeues_itself_and_runs_each_segment_once() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("job.sbatch", std::fs::read(repository().join("examples/slurm/job.sbatch")).unwrap());
+    // With four minutes left, every segment but the first of an allocation is left to the next.
+    let submit = "SLURM_RESTART_COUNT=1 SLURM_ARRAY_JOB_ID=77 SLURM_ARRAY_TASK_ID=3 SEGMENTS=2 \
+                  AFTER='echo $SEGMENT $SLURM_RESTART_COUNT >>years' \
+                  sbatch --time=4 --output=../stdout --error=../stderr ../job.sbatch -n 1 true";
+    sandbox.write("submit.sh", submit);
+    slurm.run("sh ../submit.sh").exits_with(0);
+    await_end(&slurm);
+    assert_eq!(sandbox.read("work/years"), "1\n2 1\n");
+}
+
+#[test]
+fn fresh_in_a_requeued_job_of_one_node_repeats_no_run_of_an_earlier_allocation() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let script = "for year in 1 2; do cutline run --fresh -n 1 sh -c 'echo ran'; echo $?; done
+        [ -n \"$SLURM_RESTART_COUNT\" ] || { scontrol requeue $SLURM_JOB_ID; exec sleep 1000; }
+        for year in 1 2; do cutline run --fresh --dir ../new -n 1 true; echo $?; done";
+    run_script(&slurm, &sandbox, "sbatch --requeue", script);
+    assert_eq!(sandbox.read("stdout"), "ran\n0\nran\n0\n2\n2\n0\n0\n");
+}
+
+#[test]
+fn a_command_starts_on_the_nodes_that_are_left_and_waits_for_no_dead_step() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let [.., silent, down] = &slurm.nodes[..] else { unreachable!() };
+    // A step whose `srun` has gone is still running for Slurm, like one that waits for a dead node.
+    let script = format!(
+        "scontrol update NodeName={down} State=DOWN Reason=silent
+        cutline run --spares 0 -n 4 true; echo $?
+        mkfifo ../started
+        setsid srun --nodes=3 sh -c 'echo >../started; sleep 1000' </dev/null >/dev/null 2>&1 &
+        read _ <../started; kill -STOP -$!; kill -KILL -$!; wait $!
+        cutline run --spares 1 -n 3 true; echo $?
+        kill -KILL $(cat ../slurm/{silent}.pid)
+        cutline run sh -c 'echo $SLURMD_NODENAME' | sort | uniq -c | tr -d ' '; echo done"
+    );
+    sandbox.write("job.sh", format!("#!/bin/sh\n{script}\n"));
+    slurm.run("sbatch --nodes=4 --no-kill --output=../stdout --error=../stderr ../job.sh").exits_with(0);
+    patiently("the script to end", || sandbox.read("stdout").ends_with("done\n").then_some(()));
+    let two_on_each = String::from_iter(slurm.nodes[..2].iter().map(|node| format!("2{node}\n")));
+    assert_eq!(sandbox.read("stdout"), format!("69\n0\n{two_on_each}done\n"));
+    assert!(sandbox.read("stderr").contains("1 of the allocation's 4 nodes are lost"));
+}
