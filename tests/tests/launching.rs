@@ -149,22 +149,39 @@ fn threads_that_are_pinned_stay_so_in_a_rank_that_has_moved_to_other_cores() {
     assert!(are_pinned_to(&job, [second, third]));
 }
 
-#[test]
-fn a_signal_reaches_each_rank_once_and_one_that_a_restore_would_undo_stops_the_run() {
-    let mut job = Workload::new(3, program("launch/signalled")).protected().interval("off").start();
+/// The job has a commit, and has had a signal. `fault` keeps the snapshot that follows from committing.
+fn signal_after_a_commit(options: &str, fault: &str) -> Job {
+    let plan = Workload::new(3, program("launch/signalled")).protected().interval("off");
+    let mut job = plan.options(options).fault(fault).start();
     job.prints("ready");
     job.snapshot_now();
     job.signal_command(Signal::USR2);
-    job.prints("signalled");
-    job.kill_rank(1);
+    job
+}
+
+#[test]
+fn a_signal_reaches_each_rank_once_and_one_that_a_restore_would_undo_stops_the_run() {
+    let mut job = signal_after_a_commit("", "prepared@2:kill_rank");
     job.wait().exits_with(65).says("from before signal 12");
     job.run_again();
     job.next("restore_finished");
     job.signal_command(Signal::USR2);
-    job.snapshot_now();
+    job.next("snapshot_committed");
+    job.kill_rank(1);
+    job.next("restore_finished");
     job.cue("hurry");
     job.wait().exits_with(0);
     assert!(job.stdout().ends_with("signalled\n3 signals\n"), "{}", job.stdout());
+}
+
+#[test]
+fn a_resume_after_a_kill_does_not_undo_a_signal() {
+    let mut job = signal_after_a_commit("--failure-timeout 1m", "prepared@2:freeze");
+    job.next("snapshot_started");
+    job.kill_everything();
+    job.cue("hurry");
+    job.run_instead(&Workload::new(3, program("launch/signalled")).protected());
+    job.wait().exits_with(65).says("from before signal 12");
 }
 
 #[test]

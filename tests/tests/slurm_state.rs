@@ -1,6 +1,6 @@
 //! Slurm's variables are inherited and go stale, so the command and the job script go by what Slurm says now.
 
-use cutline_tests::{Sandbox, Slurm, patiently, repository};
+use cutline_tests::{Sandbox, Slurm, patiently, program, repository};
 use std::collections::HashSet;
 
 /// Submits `script` by `sbatch`, which may have further words before and after it, and waits for the job's end.
@@ -75,4 +75,46 @@ fn a_command_starts_on_the_nodes_that_are_left_and_waits_for_no_dead_step() {
     let two_on_each = String::from_iter(slurm.nodes[..2].iter().map(|node| format!("2{node}\n")));
     assert_eq!(sandbox.read("stdout"), format!("69\n0\n{two_on_each}done\n"));
     assert!(sandbox.read("stderr").contains("1 of the allocation's 4 nodes are lost"));
+}
+
+#[test]
+fn signals_reach_the_ranks_from_the_command_and_under_the_job_script() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let count = |word, count| {
+        patiently(word, || (sandbox.read("stdout").matches(word).count() == count).then_some(()))
+    };
+    sandbox.write("job.sbatch", std::fs::read(repository().join("examples/slurm/job.sbatch")).unwrap());
+    let line =
+        format!("--exclude ../cues -n 2 {}", sandbox.install(&program("launch/names_signals")).display());
+    sandbox.write("job.sh", format!("#!/bin/sh\necho $$ >../pid; exec cutline run {line}\n"));
+    let submit = |script: &str| {
+        let files = "--open-mode=append --output=../stdout --error=../stderr";
+        slurm
+            .run(&format!("sbatch --parsable --nodes=2 {files} {script}"))
+            .exits_with(0)
+            .stdout
+            .trim()
+            .to_owned()
+    };
+    let own = submit("../job.sh");
+    count("ready", 2);
+    // `srun` passes neither on.
+    for name in ["ALRM", "URG"] {
+        sandbox
+            .run(sandbox.command("sh").args(["-c", &format!("kill -s {name} $(cat ../pid)")]))
+            .exits_with(0);
+        count(name, 2);
+    }
+    sandbox.make_folder("other");
+    let of_script = submit(&format!("--chdir=../other ../job.sbatch {line}"));
+    count("ready", 4);
+    slurm.run(&format!("scancel --signal=USR2 {of_script}")).exits_with(0);
+    count("USR2", 2);
+    sandbox.write("cues/hurry", "");
+    await_end(&slurm);
+    for job in [own, of_script] {
+        let shown = slurm.ask(&format!("scontrol show job {job}"));
+        assert!(shown.contains("JobState=COMPLETED") && shown.contains("Restarts=0"), "{shown}");
+    }
 }

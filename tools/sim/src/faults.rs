@@ -240,6 +240,7 @@ impl Group {
             self.process(pid).node.desired_state().map(|desired_state| desired_state.record.last_snapshot)
         {
             self.process(pid).is_shut_down |= then == Then::ShutDown;
+            self.oracle.was_signalled |= matches!(then, Then::Signal(_));
             // It is about what has committed already.
             let after = if then == Then::Vouch { Epoch(self.committed().0 - 1) } else { after };
             self.report(pid, Report::UserRequest(UserRequest { after, then }));

@@ -21,6 +21,8 @@ use std::time::Duration;
 
 pub struct Group {
     pub setup: Setup,
+    /// How often a block has been sent a signal.
+    pub signalled_blocks: u32,
     pub(crate) now: Duration,
     pub(crate) dice: fastrand::Rng,
     pub(crate) agenda: Agenda,
@@ -126,6 +128,7 @@ impl Group {
             file: SharedFile::new(setup.ranks),
             shared_hung_since: None,
             archive: Archive::default(),
+            signalled_blocks: 0,
             pattern,
             block_of: shape
                 .all_blocks()

@@ -23,6 +23,8 @@ pub struct Setup {
     pub keep: u32,
     pub from: Option<Epoch>,
     pub has_archive: bool,
+    /// See [`cutline_protocol::Rerun::told`].
+    pub told: Vec<u64>,
     pub retention: cutline_protocol::Retention,
     pub steps_back: bool,
     /// Names, addresses and paths as long as on a real cluster, for counting bytes.
@@ -66,6 +68,7 @@ impl Setup {
             keep: 1,
             from: None,
             has_archive: false,
+            told: Vec::new(),
             retention: cutline_protocol::Retention { last: 2, hourly: 3, ..Default::default() },
             steps_back: false,
             has_long_names: false,
@@ -130,7 +133,7 @@ impl Setup {
             keep,
             from,
             has_archive,
-            rerun: Default::default(),
+            rerun: cutline_protocol::Rerun { told: self.told.clone(), ..Default::default() },
             last_claim: note.map(|note| note.claim).unwrap_or_default(),
             heritage: note.cloned().map(Ok),
             shape: self.shape(),

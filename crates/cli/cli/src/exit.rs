@@ -29,7 +29,15 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
         let _ = cutline_private::create_file(&layout.doubt())
             .and_then(|mut file| file.write_all(reason.as_bytes()));
     }
-    announce(ending)
+    let code = announce(ending);
+    if let Ending::InDoubt(reason) = ending
+        && let Err(error) = cutline_agent::signals::leave_receipt(layout, reason)
+    {
+        say(format!(
+            "warning: the next command will stop likewise, since this one cannot leave a note: {error}"
+        ));
+    }
+    code
 }
 
 /// Likewise, for a command that has no directory.

@@ -64,6 +64,10 @@ impl Addressee {
     }
 }
 
+pub(crate) fn look_gap(desired_state: &DesiredState) -> Duration {
+    LOOK_EVERY.max(LOOK_GAP_PER_NODE * desired_state.roster.len() as u32)
+}
+
 fn is_same_run(first: &Record, now: &Record) -> bool {
     let run = |it: &Record| (it.job, it.operator_key, it.allocation, it.resumed_after);
     run(first) == run(now)
@@ -109,7 +113,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                     last.restore_point()
                 );
                 progress.set(activity(user_request, desired_state));
-                sleep(LOOK_EVERY.max(LOOK_GAP_PER_NODE * desired_state.roster.len() as u32));
+                sleep(look_gap(desired_state));
             }
         }
         match addressee.find_end(about, &mut job, &last)? {
@@ -166,7 +170,7 @@ pub(crate) fn last_snapshot(layout: &Layout) -> anyhow::Result<Epoch> {
 pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
     match then {
         _ if about.json => answer!("{}", serde_json::json!({ "snapshot": snapshot })),
-        Then::Continue | Then::Vouch => answer!("snapshot {snapshot} committed"),
+        Then::Continue | Then::Vouch | Then::Signal(_) => answer!("snapshot {snapshot} committed"),
         Then::Prune => answer!("only snapshot {snapshot} is kept"),
         Then::Suspend | Then::ShutDown => answer!("suspended at snapshot {snapshot}"),
         Then::Drain(node) => answer!("{node} is drained, at snapshot {snapshot}"),
@@ -209,6 +213,7 @@ fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool 
         && match &user_request.then {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
             Then::Vouch => record.settled_point() > user_request.after,
+            Then::Signal(_) => !desired_state.is_pending(user_request),
             Then::Prune => !record.has_older(),
             // Granted when the command has returned.
             Then::Suspend | Then::ShutDown => false,

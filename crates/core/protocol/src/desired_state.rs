@@ -230,6 +230,7 @@ impl DesiredState {
         let lacks_commit = self.record.restore_point() <= user_request.after;
         match &user_request.then {
             Then::Continue => lacks_commit,
+            Then::Signal(signal) => !self.record.signals.include(signal, user_request.after),
             Then::Suspend | Then::ShutDown => true,
             Then::Vouch => (self.record.settled_point()..self.record.oldest_restore_point())
                 .contains(&user_request.after),

@@ -34,6 +34,7 @@ mod rerun;
 mod retention;
 mod secret;
 mod settings;
+pub mod signals;
 mod slow_nodes;
 mod status;
 pub mod time;

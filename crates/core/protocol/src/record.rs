@@ -78,6 +78,7 @@ pub struct Record {
     /// When the hosts were chosen, no node had seen the job run. So the user has given the command again.
     pub is_new_command: bool,
     pub history: History,
+    pub signals: crate::signals::Notes,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

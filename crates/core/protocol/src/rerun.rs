@@ -52,6 +52,9 @@ pub struct Rerun {
     pub starts_anywhere: bool,
     /// The newest incarnation that this job's undo journals had seen when the command was started.
     pub journaled: Option<(JobId, crate::Incarnation)>,
+    /// The [receipts](crate::signals::receipt_for) that earlier commands have left.
+    #[serde(default)]
+    pub told: Vec<u64>,
 }
 
 impl Rerun {

@@ -49,6 +49,8 @@ pub struct NodeReport {
     pub rehearsed: Option<(Stamp, Result<(), crate::RehearsalFault>)>,
     /// The commit named by the last note that it wrote in the archive, as coordinator.
     pub noted: Option<Result<Epoch, String>>,
+    /// The id of the newest signal in that note.
+    pub noted_signal: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -194,6 +196,8 @@ pub enum Then {
     Vouch,
     /// The machine that wishes this is being shut down. If most are, that is a batch system's notice, and suspends the job.
     ShutDown,
+    /// Note a signal for the ranks. Needs no commit.
+    Signal(crate::signals::Signal),
 }
 
 impl NodeReport {

@@ -70,6 +70,8 @@ pub enum Direction {
     Close(Epoch),
     /// Every block of the job has exited, so no more snapshots will be taken. Print the rest of the output.
     PrintRest,
+    /// Send this signal to the ranks, before any later direction.
+    Signal(i32),
 }
 
 /// Why a piece has not got into the archive.
@@ -121,6 +123,8 @@ pub enum Report {
     /// The coordinator's driver puts every record that it is to remember into the archive as well. This is
     /// the archived commit that the last one named.
     Noted(Result<Epoch, String>),
+    /// The archive has the signals up to the one with this id.
+    NotedSignal(u64),
     Left,
 }
 

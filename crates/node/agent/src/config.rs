@@ -60,8 +60,6 @@ pub struct Config {
     /// Likewise, the file that its standard output goes to.
     pub output_file: Option<PathBuf>,
     pub binding: crate::binding::Binding,
-    /// Slurm sends a signal to every process of a step, so the node does not pass it on.
-    pub do_signals_reach_ranks: bool,
     /// False with `--local-nodes`, where `SLURM_PROCID` may tell the members of an ensemble apart.
     pub are_ranks_slurm_tasks: bool,
     /// `--ignore-env`.

@@ -112,7 +112,8 @@ async fn serve(
     identity: Identity,
     console: Console<'_>,
 ) -> Result<Departure, Box<dyn Error + Send + Sync>> {
-    let mut forwarded = crate::signals::Forwarded::listen()?;
+    // They reach the ranks through the command and the ledger, and must not kill a node that is sent one too.
+    let _ignored = crate::signals::Forwarded::listen()?;
     Layout::create_private(&config.layout.node(&identity.name))?;
     let key = Key::load(&config.key_file)?;
     let network = Network::new(&key);
@@ -127,9 +128,7 @@ async fn serve(
     let on_sigterm = if config.is_local() { Then::Suspend } else { Then::ShutDown };
     let (inputs, mut inbox) = Inputs::open();
     let link_broker = cutline_link_broker::LinkBroker::start(channel_listener, key.derive("channels"))?;
-    let signals = Arc::new(crate::signals::Relay::default());
     let site = worker::Site {
-        signals: signals.clone(),
         is_clearing_up: Arc::default(),
         on_clearing_up: console.on_clearing_up,
         is_relaying: Arc::default(),
@@ -204,11 +203,6 @@ async fn serve(
             (purpose, connection) = listener.accept() => driver.handle_connection(purpose, connection).map(Exit::Own),
             _ = usr1.recv() => driver.handle_notice(Then::Suspend).map(Exit::Own),
             _ = term.recv() => driver.handle_notice(on_sigterm.clone()).map(Exit::Own),
-            signal = forwarded.next() => {
-                let last_snapshot = driver.node.desired_state().map(|it| it.record.last_snapshot);
-                signals.send(&driver.config, signal, last_snapshot.unwrap_or(cutline_protocol::Epoch(u64::MAX)));
-                None
-            }
             () = &mut control_socket => None,
         };
         if let Some(exit) = outcome.or_else(|| driver.carry_out_actions().map(Exit::Own)) {

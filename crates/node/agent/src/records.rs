@@ -12,6 +12,7 @@ use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{
     Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
 };
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -22,7 +23,9 @@ use tokio::task::{JoinHandle, spawn_blocking};
 pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
 
 /// Raise the version with any change to [`Record`] after a release. A [`Label`] follows the envelope.
-const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 5 };
+const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 6 };
+/// A record of this version lacks only the last fields. These are their bytes when they are empty.
+const RELEASED: (u32, &[u8]) = (5, &[0]);
 /// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
 const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
 /// Also how soon a write that has failed is tried again.
@@ -80,15 +83,22 @@ pub(crate) fn decode(bytes: &[u8]) -> Result<Record, Unreadable> {
 
 /// Returns what follows the record, too.
 fn open(bytes: &[u8]) -> Result<(Record, &[u8]), Unreadable> {
-    let (record, rest) = match PACKED_FORMAT.open(bytes) {
+    let open_as = |version| match (Format { version, ..PACKED_FORMAT }).open(bytes) {
         Err(OpenError::Foreign) => {
-            FORMAT.open(bytes).map(|(plain, rest)| (postcard::from_bytes(plain), rest))?
+            Format { version, ..FORMAT }.open(bytes).map(|(plain, rest)| (Cow::Borrowed(plain), rest))
         }
         packed => {
             let (packed, rest) = packed?;
-            (postcard::from_bytes(&unpack(packed, MESSAGE_BYTES_MAX).or(Err(OpenError::Damaged))?), rest)
+            Ok((unpack(packed, MESSAGE_BYTES_MAX).or(Err(OpenError::Damaged))?.into(), rest))
         }
     };
+    let (plain, rest) = match open_as(FORMAT.version) {
+        Err(OpenError::OtherVersion { found, .. }) if found == RELEASED.0 => {
+            open_as(found).map(|(plain, rest)| ([&plain, RELEASED.1].concat().into(), rest))?
+        }
+        opened => opened?,
+    };
+    let record = postcard::from_bytes(&plain);
     Ok((record.ok().filter(Record::is_sound).ok_or(OpenError::Damaged)?, rest))
 }
 
@@ -188,6 +198,7 @@ impl Memory {
                 tracing::debug!("the archive takes no name either: {error}");
             }
             if noted.is_ok() {
+                record.signals.newest_id().into_iter().for_each(|id| inputs.report(Report::NotedSignal(id)));
                 removal.call_once(|| remove_discarded_pieces(&archive, record));
             }
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
@@ -340,6 +351,15 @@ mod tests {
     use super::*;
     use cutline_protocol::{AgentInstance, Commit, Digest, Epoch, Features, Host, Piece, Secret};
     use xxhash_rust::xxh3::xxh3_64;
+
+    #[test]
+    fn a_record_of_the_last_release_opens_whole() {
+        let stored = include_bytes!("runtime/golden/record-5.bin");
+        let (record, _) = open(stored).unwrap();
+        assert!(record.commit.is_some());
+        let (plain, _) = Format { version: RELEASED.0, ..FORMAT }.open(stored).unwrap();
+        assert!(postcard::to_stdvec(&record).unwrap().starts_with(plain));
+    }
 
     #[test]
     fn a_ledger_that_others_can_read_does_not_show_the_jobs_secret() {

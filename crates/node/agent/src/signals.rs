@@ -1,20 +1,20 @@
 //! The signals that `mpirun` passes on to the ranks. SIGUSR1 and SIGTERM are not among them, since they suspend the job.
 
-use cutline_protocol::Epoch;
+use crate::{Config, Layout};
+use cutline_protocol::signals::receipt_for;
 use rustix::process::Signal;
-use std::sync::Mutex;
+use std::io;
+use std::path::PathBuf;
 use tokio::signal::unix::{self, SignalKind};
-use tokio::sync::broadcast;
 
 pub const FORWARDED: [Signal; 3] = [Signal::USR2, Signal::ALARM, Signal::URG];
-/// How many may wait in a channel. Like the kernel, it does not count repeats exactly.
-pub const BACKLOG: usize = 2 * FORWARDED.len();
+const RECEIPT: &str = ".told-";
 
 /// Listens for them in this process.
 pub struct Forwarded(Vec<(Signal, unix::Signal)>);
 
 impl Forwarded {
-    pub fn listen() -> std::io::Result<Self> {
+    pub fn listen() -> io::Result<Self> {
         let listen = |signal: Signal| Ok((signal, unix::signal(SignalKind::from_raw(signal.as_raw()))?));
         FORWARDED.into_iter().map(listen).collect::<Result<_, _>>().map(Self)
     }
@@ -32,39 +32,22 @@ impl Forwarded {
     }
 }
 
-/// Takes them from a node's driver to its supervisors.
-pub(crate) struct Relay {
-    sender: broadcast::Sender<Signal>,
-    /// The last one, and the newest snapshot that had been begun by then.
-    last: Mutex<Option<(Signal, Epoch)>>,
+/// Leaves a receipt if the user has just been told that a signal is undone. Only then does the same command go on.
+pub fn leave_receipt(layout: &Layout, reason: &str) -> io::Result<()> {
+    let Some(receipt) = receipt_for(reason) else { return Ok(()) };
+    // If a power cut takes it, the user is told once more.
+    receipt_folders(&layout.read_config()?).try_for_each(|folder| {
+        Layout::create_private(&folder)?;
+        cutline_private::create_file(&folder.join(format!("{RECEIPT}{receipt}"))).map(drop)
+    })
 }
 
-impl Default for Relay {
-    fn default() -> Self {
-        Self { sender: broadcast::Sender::new(BACKLOG), last: Mutex::default() }
-    }
+/// One that cannot be found makes the run stop once more.
+pub fn receipts(config: &Config) -> Vec<u64> {
+    let entries = receipt_folders(config).flat_map(std::fs::read_dir).flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(RECEIPT)?.parse().ok()).collect()
 }
 
-impl Relay {
-    pub(crate) fn send(&self, config: &crate::Config, signal: Signal, last_snapshot: Epoch) {
-        *self.last.lock().unwrap() = Some((signal, last_snapshot));
-        if !config.do_signals_reach_ranks {
-            // A spare has no receiver.
-            let _ = self.sender.send(signal);
-        }
-    }
-
-    pub(crate) fn subscribe(&self) -> broadcast::Receiver<Signal> {
-        self.sender.subscribe()
-    }
-
-    /// A reason to stop, if ranks that start from `snapshot` may not have had the last signal.
-    pub(crate) fn missed_by(&self, snapshot: Epoch) -> Option<String> {
-        let (signal, _) = self.last.lock().unwrap().take_if(|(_, begun)| snapshot <= *begun)?;
-        Some(format!(
-            "the ranks would go on from before signal {}; the last commit is intact; run the same command, and send \
-             the signal again if they need it",
-            signal.as_raw()
-        ))
-    }
+fn receipt_folders(config: &Config) -> impl Iterator<Item = PathBuf> {
+    [config.layout.logs()].into_iter().chain(config.archive.as_ref().map(|it| it.0.join("logs")))
 }

@@ -48,7 +48,6 @@ pub(crate) struct Site {
     pub(crate) is_relaying: Arc<AtomicBool>,
     /// Set once the node has been told to stop by a signal.
     pub(crate) has_notice: Arc<AtomicBool>,
-    pub(crate) signals: Arc<crate::signals::Relay>,
     /// Why this node must not return the job's exit code 0.
     pub(crate) shortfall: Arc<OnceLock<String>>,
 }

@@ -37,9 +37,11 @@ impl Group {
     pub(crate) fn write_note(&mut self, pid: Pid, record: Arc<Record>) {
         self.later(pid, millis(30), move |group| {
             let (archived, order) = (archived_in(&record), |note: &Record| (note.term, note.sequence));
+            let signal = record.signals.newest_id();
             if group.archive.note.as_deref().map(order) < Some(order(&record)) {
                 group.archive.note = Some(record);
             }
+            signal.into_iter().for_each(|id| group.report(pid, Report::NotedSignal(id)));
             group.report(pid, Report::Noted(Ok(archived)));
         });
     }

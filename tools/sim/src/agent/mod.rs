@@ -86,6 +86,9 @@ impl Group {
             }
             // Simulated ranks print nothing, and never hold back.
             Task::Direct(Direction::PrintRest | Direction::Hurry) => {}
+            Task::Direct(Direction::Signal(_)) => {
+                self.signalled_blocks += u32::from(self.process(pid).agent.supervisor.is_some());
+            }
             Task::Direct(Direction::Run) => self.release_ranks(pid),
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),

@@ -46,6 +46,7 @@ pub(crate) struct Oracle {
     /// Faults beyond what cutline survives. It must then stop in doubt.
     pub(crate) are_all_copies_lost: bool,
     pub(super) may_deadlock: bool,
+    pub(crate) was_signalled: bool,
     pub(crate) is_ledger_behind: bool,
 }
 
@@ -68,6 +69,7 @@ impl Oracle {
             announcements: Announcements::new(setup.ranks, Epoch(0)),
             are_all_copies_lost: false,
             may_deadlock: false,
+            was_signalled: false,
             is_ledger_behind: false,
         }
     }
@@ -209,6 +211,7 @@ impl Oracle {
             {
                 Ok(())
             }
+            Ending::InDoubt(reason) if self.was_signalled && reason.contains("before signal") => Ok(()),
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),
         }

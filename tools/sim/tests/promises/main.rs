@@ -18,4 +18,5 @@ mod requests;
 mod restore;
 mod scale;
 mod seeds;
+mod signals;
 mod stalls;

@@ -147,7 +147,6 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         input_file: find_file("/proc/self/fd/0"),
         output_file: find_file("/proc/self/fd/1"),
         binding,
-        do_signals_reach_ranks: false,
         are_ranks_slurm_tasks: run.local_nodes.is_none() && std::env::var_os("SLURM_JOB_ID").is_some(),
         ignored_variables: run.ignore_env.clone(),
         rank_files: rank_files.map(|directory| RankFiles { directory, ranks }),

@@ -20,6 +20,7 @@ mod requeue;
 mod rerun;
 mod resume;
 pub(crate) mod retention;
+mod signals;
 mod slurm;
 mod slurm_directories;
 pub(crate) mod slurm_queries;
@@ -36,6 +37,7 @@ use allocation::{Allocation, BatchSystem};
 use anyhow::ensure;
 use cutline_agent::Archive;
 use cutline_agent::output::{InitialSizes, LogPlaces};
+use cutline_protocol::signals::Recipients;
 use reporter::Reporter;
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
@@ -112,7 +114,6 @@ fn run_here(
 ) -> anyhow::Result<i32> {
     let mut config = configure::job(run)?;
     config.is_started_together = is_step;
-    config.do_signals_reach_ranks = is_step;
     configure::warn_of_lone_spare(&config, run);
     crate::site_mpi::announce(&config);
     limits::check(&config, run.cluster.nodes.is_none())?;
@@ -135,6 +136,7 @@ fn run_here(
     if place.is_none() && claim.record.is_none() {
         handover::check_released_marks(&config)?;
     }
+    config.settings.rerun.told = cutline_agent::signals::receipts(&config);
     cleanup::begin(&config.layout)?;
     handover::store_runtime(&config.layout);
     let has_old_input = cutline_agent::output::keeps_old_input(&config.layout.input_spool());
@@ -144,18 +146,23 @@ fn run_here(
     reporter::engage_archive_io(&config, place.is_none())?;
     let printer = reporter::open_streams(&config, run.label, sizes, LogPlaces::of(&config))?;
     let (for_nodes, printed) = (config.clone(), printer.clone());
-    let (job, code) = block_on(async {
+    let recipients = match &place {
+        // Slurm sends a signal to every process of a step.
+        _ if is_step => Recipients::Nobody,
+        Some(place) => Recipients::On(place.name.clone()),
+        None => Recipients::All,
+    };
+    let mut job = None;
+    let code = block_on(signals::forward_during(&config.layout.0, recipients, async {
         tokio::spawn(time_limit::suspend_after(time_limit::time_to_work(run, system)));
-        match place {
-            Some(place) => {
-                cluster::run(for_nodes, place, &run.cluster.join, has_old_input, printer, reporter).await
-            }
-            None => Ok((
-                None,
-                local::run(for_nodes, &run.domain, claim.record.as_ref(), printer, reporter).await?,
-            )),
-        }
-    })??;
+        let Some(place) = place else {
+            return local::run(for_nodes, &run.domain, claim.record.as_ref(), printer, reporter).await;
+        };
+        let code;
+        (job, code) =
+            cluster::run(for_nodes, place, &run.cluster.join, has_old_input, printer, reporter).await?;
+        Ok(code)
+    }))??;
     if code == exit::INTERRUPTED && run.cluster.nodes.is_none() {
         config.handle_interrupt();
     }

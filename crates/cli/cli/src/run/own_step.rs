@@ -8,9 +8,9 @@ use super::step_nodes::{Listed, Usable};
 use crate::arguments::Run;
 use crate::{exit, handover, runtime};
 use anyhow::{Context, ensure};
-use cutline_agent::signals::Forwarded;
 use cutline_agent::{Archive, say};
 use cutline_protocol::Ending;
+use cutline_protocol::signals::Recipients;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use std::ffi::OsString;
@@ -87,7 +87,13 @@ pub(super) fn run(run: Run, allocated: u32) -> anyhow::Result<i32> {
         "--spares {spares} leaves none of the allocation's {allocated} nodes to work"
     );
     configure::check_ranks(&run, Some(allocated - spares))?;
-    runtime::block_on(start_when_free(run, allocated))?
+    // Not through `srun`, which drops some, and gives the ranks the others before anything is noted.
+    let archive = run.archive.clone().context("a job on several nodes of an allocation needs --archive")?;
+    runtime::block_on(super::signals::forward_during(
+        &archive,
+        Recipients::All,
+        start_when_free(run, allocated),
+    ))?
 }
 
 /// Like `srun`, waits for the job's other steps. But no node that is lost meanwhile is waited for.
@@ -193,7 +199,6 @@ async fn attend(
     run: &Run,
     requests: &mut Requests,
 ) -> anyhow::Result<Outcome> {
-    let (mut forwarded, patience) = (Forwarded::listen()?, run.rank_timeout);
     let mut srun = (tokio::process::Command::from(srun).spawn())
         .context("cannot run srun, which starts the job on the allocation's nodes; put it on PATH")?;
     let pid = srun.id().and_then(|id| Pid::from_raw(id as i32)).context("srun has no process id")?;
@@ -215,12 +220,11 @@ async fn attend(
                 asked_for = asked_for.max(Some(code));
                 tell(signal);
             }
-            signal = forwarded.next() => tell(signal),
             _ = ticks.tick() => {
                 // `srun` waits for ever for a node that hangs. But it may also be holding lines for a slow reader.
                 if !verdicts.iter().any(|it| it.is_the_jobs) || is_output_held_up() {
                     last_progress = Instant::now();
-                } else if last_progress.elapsed() > patience {
+                } else if last_progress.elapsed() > run.rank_timeout {
                     tell(if std::mem::replace(&mut has_given_up, true) { Signal::KILL } else { Signal::TERM });
                     last_progress = Instant::now();
                 }

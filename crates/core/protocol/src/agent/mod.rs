@@ -4,6 +4,7 @@ mod fetches;
 mod keeping;
 mod rehearsal;
 
+use crate::signals::{Note, Recipients};
 use crate::tree::ReportPriority;
 use crate::{Action, Block, BlockNews, BlockReport, BlockState, DesiredState, Direction, Epoch, NodeReport};
 use crate::{
@@ -30,6 +31,8 @@ pub(crate) struct Agent {
     /// The newest of [`crate::Orders::printed`].
     printed: Epoch,
     prints_rest: bool,
+    /// The id of the last signal that this node has dealt with.
+    last_signal: Option<u64>,
     /// This incarnation's ranks have been told to stop, because the node is cut off.
     is_abandoned: bool,
     is_leaving: bool,
@@ -61,6 +64,7 @@ impl Agent {
             archived: None,
             rehearsed: None,
             noted: None,
+            noted_signal: None,
         };
         Self {
             facts: Arc::new(facts),
@@ -73,6 +77,7 @@ impl Agent {
             witnessing: None,
             printed: Epoch(0),
             prints_rest: false,
+            last_signal: None,
             is_hurried: false,
             is_abandoned: false,
             is_leaving: false,
@@ -152,6 +157,10 @@ impl Agent {
                 facts.rehearsed = facts.rehearsed.take().max(Some((id, outcome)))
             }
             Report::Noted(outcome) => facts.noted = Some(outcome),
+            Report::NotedSignal(id) => {
+                facts.noted_signal = Some(id);
+                return ReportPriority::AtOnce;
+            }
             Report::Left => facts.progress = Progress::Left,
         }
         ReportPriority::WhenSettled
@@ -193,6 +202,7 @@ impl Agent {
             if desired_state.orders.prints_rest && !std::mem::replace(&mut self.prints_rest, true) {
                 work(Task::Direct(Direction::PrintRest));
             }
+            self.pass_on_signals(desired_state, &mut work);
             self.advance_snapshot(desired_state.orders.snapshot, &mut work);
             if desired_state.orders.is_urgent && !std::mem::replace(&mut self.is_hurried, true) {
                 work(Task::Direct(Direction::Hurry));
@@ -248,6 +258,7 @@ impl Agent {
             Report::UserRequest(user_request) => self.facts.user_requests.contains(user_request),
             Report::Unreachable(addresses) => *addresses == self.facts.unreachable,
             Report::Vote(has_vote) => *has_vote == self.facts.has_vote,
+            Report::NotedSignal(id) => self.facts.noted_signal == Some(*id),
             Report::Rates(rates) => rates.resemble(&self.facts.rates),
             _ => false,
         }
@@ -344,6 +355,26 @@ impl Agent {
                 }
             }
             Stage::Run => work(Task::Direct(Direction::Run)),
+        }
+    }
+
+    /// A note is dropped only after a commit that has its signal, so no host can miss one.
+    fn pass_on_signals(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        if self.begun != Stage::Run {
+            return;
+        }
+        let notes = &desired_state.record.signals.0;
+        let done = notes.iter().rposition(|it| Some(it.signal.id) == self.last_signal).map_or(0, |it| it + 1);
+        for Note { signal, .. } in notes[done..].iter().take_while(|note| note.is_released) {
+            self.last_signal = Some(signal.id);
+            let is_for_me = match &signal.to {
+                Recipients::All => true,
+                Recipients::On(name) => *name == self.facts.member.name,
+                Recipients::Nobody => false,
+            };
+            if is_for_me && signal.incarnation == Some(self.facts.incarnation) {
+                work(Task::Direct(Direction::Signal(signal.number)));
+            }
         }
     }
 

@@ -26,6 +26,7 @@ mod rehearsal;
 mod restore;
 mod schedule;
 mod shutdowns;
+mod signals;
 mod slowness;
 mod snapshot;
 mod stalls;
@@ -95,6 +96,8 @@ pub(crate) struct Coordinator {
     exit_heartbeat: Option<Stamp>,
     /// After transient errors, no restore begins before this.
     restore_at: Time,
+    /// Since when a signal has waited for its note in the archive.
+    signal_held_since: Option<Time>,
     /// How long a suspension has waited for a snapshot that was not being written.
     waited_to_stop: Duration,
     /// The nodes that are being shut down, and since when.
@@ -293,6 +296,10 @@ impl Coordinator {
         self.copies.review(now, &self.members, &mut self.events);
         self.record.commit.iter_mut().for_each(|commit| commit.announced = true);
         self.tend_shutdowns(now);
+        self.tend_signals(now);
+        if self.ending.is_some() && !self.record.signals.are_released() {
+            return;
+        }
         self.tend_ranks(now, dead);
         self.tend_handovers(now);
         self.hurry_suspension(now, now - self.reviewed_at);

@@ -89,6 +89,10 @@ impl Coordinator {
                     }
                     return;
                 }
+                self.stop_for_signal(now);
+                if self.ending.is_some() {
+                    return;
+                }
                 if let Some(excuse) = placement::excuse(&self.settings, &hosts, self.members.is_new()) {
                     self.warn(excuse);
                 }

@@ -134,6 +134,7 @@ impl Coordinator {
         let has_room_for_copies = self.members.facts().count() >= self.settings.replicas as usize;
         if has_room_for_copies
             && !self.is_suspending()
+            && self.record.signals.are_released()
             && !self.is_beyond_saving()
             && self.schedule.poll_due(now, &self.settings, &self.record, is_wished)
         {

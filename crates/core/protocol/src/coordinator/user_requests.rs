@@ -10,16 +10,15 @@ const LAST_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Coordinator {
     pub(super) fn is_snapshot_wished(&self) -> bool {
-        self.user_requests().any(|user_request| user_request.after >= self.record.restore_point())
+        self.user_requests().any(|user_request| !self.has_commit_for(user_request))
+            || self.does_signal_await_snapshot()
             || self.does_move_await_commit()
     }
 
     pub(super) fn is_snapshot_urgent(&self) -> bool {
         let is_leaving =
             |user_request: &&UserRequest| !matches!(user_request.then, Then::Continue | Then::Prune);
-        self.user_requests()
-            .filter(is_leaving)
-            .any(|user_request| user_request.after >= self.record.restore_point())
+        self.user_requests().filter(is_leaving).any(|user_request| !self.has_commit_for(user_request))
             || self.does_move_await_commit()
     }
 
@@ -29,7 +28,7 @@ impl Coordinator {
 
     /// The commit that a suspension asked for is there, and any newer one would only have to be archived too.
     pub(super) fn is_suspending(&self) -> bool {
-        self.suspensions().any(|user_request| user_request.after < self.record.restore_point())
+        self.suspensions().any(|user_request| self.has_commit_for(user_request))
     }
 
     pub(super) fn suspend_once_archived(&mut self, now: Time) {
@@ -68,11 +67,10 @@ impl Coordinator {
         let immovable = self.immovable.iter().copied();
         self.immovable =
             immovable.filter(|&it| self.is_working(it) && !self.has_spare_for(now, it)).collect();
-        let ripe =
-            self.user_requests().filter(|user_request| user_request.after < self.record.restore_point());
+        let ripe = self.user_requests().filter(|user_request| self.has_commit_for(user_request));
         for then in Vec::from_iter(ripe.map(|user_request| user_request.then.clone())) {
             match then {
-                Then::Continue => {}
+                Then::Continue | Then::Signal(_) => {}
                 Then::Vouch => {
                     self.record.stalls.vouched =
                         self.record.stalls.vouched.max(self.record.oldest_restore_point())
@@ -105,6 +103,7 @@ impl Coordinator {
     }
 
     fn user_requests(&self) -> impl Iterator<Item = &UserRequest> {
-        self.members.all_facts().flat_map(|facts| &facts.user_requests)
+        let all = self.members.all_facts().flat_map(|facts| &facts.user_requests);
+        all.filter(|user_request| !matches!(user_request.then, Then::Signal(_)))
     }
 }

@@ -32,7 +32,6 @@ use std::os::fd::AsFd;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -54,7 +53,6 @@ enum News {
     /// The ranks have exited, and no snapshot will need their processes any more.
     EndRanks,
     Dismissed,
-    Signal(rustix::process::Signal),
     /// From the rank at this index in the block.
     Said(usize, FromRank),
     Exited(usize, ExitStatus),
@@ -155,7 +153,6 @@ impl SupervisorTask {
                 News::Overdue(epoch) => self.report_children_in_the_way(epoch),
                 News::Tick => self.read_gauge(),
                 News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
-                News::Signal(signal) => self.processes.iter().for_each(|process| process.signal(signal)),
                 News::Said(index, message) => self.handle_message(index, message),
                 News::Exited(index, status) => self.handle_exit(index, status),
                 News::Saving(epoch, Saving::Saved(digest, figures)) if epoch == self.epoch => {
@@ -180,7 +177,6 @@ impl SupervisorTask {
         match direction {
             Direction::Run => {
                 self.tell_all(&ToRank::Run);
-                self.forward_signals();
                 self.announce_offsets();
                 self.gauge = Gauge::start(self.processes.len() as u32, self.reading());
                 self.read_gauge_later();
@@ -224,26 +220,9 @@ impl SupervisorTask {
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }
+            Direction::Signal(number) => self.processes.iter().for_each(|process| process.signal(number)),
             Direction::PrintRest => _ = self.have_all_exited.send_replace(true),
         }
-    }
-
-    fn forward_signals(&mut self) {
-        let (site, inbox) = (&self.job_context.site, self.inbox.clone());
-        let mut signals = site.signals.subscribe();
-        let snapshot = self.launch.piece.map_or(Epoch(0), |(piece, _)| piece.snapshot);
-        if let Some(reason) = site.signals.missed_by(snapshot) {
-            self.report_run_failure(RunFailure::InDoubt(reason));
-        }
-        self.tasks.spawn(async move {
-            loop {
-                match signals.recv().await {
-                    Ok(signal) => inbox.send(News::Signal(signal)),
-                    Err(RecvError::Lagged(_)) => {}
-                    Err(RecvError::Closed) => return,
-                }
-            }
-        });
     }
 
     fn handle_message(&mut self, index: usize, message: FromRank) {

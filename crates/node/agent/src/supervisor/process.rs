@@ -130,8 +130,9 @@ impl Process {
     }
 
     /// A rank that has finished is only kept for the snapshots of the others.
-    pub(super) fn signal(&self, signal: Signal) {
-        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| !self.is_gone && !self.has_finished) {
+    pub(super) fn signal(&self, number: i32) {
+        let pid = Pid::from_raw(self.pid as i32).filter(|_| !self.is_gone && !self.has_finished);
+        if let Some((pid, signal)) = pid.zip(Signal::from_named_raw(number)) {
             // An error means that it is dead, which its exit will report.
             let _ = rustix::process::kill_process(pid, signal);
         }

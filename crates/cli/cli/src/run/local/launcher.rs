@@ -91,7 +91,6 @@ pub(crate) async fn run(
     let [mut interrupt, mut usr1, mut term, mut child] =
         [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate(), SignalKind::child()]
             .map(|kind| signal(kind).expect("these can be handled"));
-    let mut forwarded = cutline_agent::signals::Forwarded::listen()?;
     launcher.start_all(earlier).await?;
 
     loop {
@@ -101,7 +100,6 @@ pub(crate) async fn run(
             _ = child.recv() => launcher.reap(),
             _ = usr1.recv() => launcher.suspend(),
             _ = term.recv() => launcher.suspend(),
-            signal = forwarded.next() => launcher.signal_nodes(signal),
             _ = interrupt.recv() => return Ok(exit::interrupted()),
             () = sleep_until(launcher.deadline.unwrap_or_else(Instant::now)), if launcher.deadline.is_some() => {
                 // A program that has failed may have left much to print.

@@ -4,12 +4,13 @@ use super::line::{Intent, Line, News, RemoteShell};
 use super::{Farewell, HostConfig, Hosts};
 use crate::arguments::Run;
 use crate::run::reporter::{self, Reporter};
-use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume, time_limit};
+use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume, signals, time_limit};
 use crate::{exit, runtime};
 use anyhow::{Context, ensure};
 use cutline_agent::output::{InitialSizes, LogPlaces, Printer};
 use cutline_agent::{Config, Departure, records};
 use cutline_net::Key;
+use cutline_protocol::signals::Recipients;
 use cutline_protocol::{Ending, Event, Record};
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
 const SEEDS: usize = 5;
@@ -112,13 +113,12 @@ pub(crate) fn run(
         (Reporter::new(run.events.as_deref())?, reporter::open_streams(&config, run.label, sizes, logs)?);
 
     let ((intent, _), (sender, news)) = (watch::channel(Intent::Run), mpsc::unbounded_channel());
-    let (shell, signals) = (RemoteShell::of(&run)?, broadcast::Sender::new(cutline_agent::signals::BACKLOG));
+    let shell = RemoteShell::of(&run)?;
     let is_fresh = Arc::new(AtomicBool::new(run.fresh));
     let lines = hosts.iter().map(|host| Line {
         is_fresh: is_fresh.clone(),
         host: host.clone(),
         shell: shell.clone(),
-        signals: signals.clone(),
         briefing: briefing(host),
         layout: config.layout.clone(),
         printer: printer.clone(),
@@ -139,7 +139,7 @@ pub(crate) fn run(
     };
     let code = runtime::block_on(async {
         tokio::spawn(time_limit::suspend_after(time_to_work));
-        launcher.run(lines, news, &signals, &printer).await
+        signals::forward_during(&config.layout.0, Recipients::All, launcher.run(lines, news, &printer)).await
     })??;
     Ok(reporter::unless_lines_are_lost(&config, &printer, cleanup::finish(&config, None, code)?))
 }
@@ -171,6 +171,7 @@ fn brief(
         last_hosts: cutline_agent::ended::last_hosts(&config.layout)?,
         unfinished: (records::recall(&config.layout.memory(MEMORY))?.filter(|it| it.exit_code.is_none()))
             .map(|it| (it.job, super::age(&it))),
+        told: cutline_agent::signals::receipts(config),
         address: String::new(),
         is_fresh: false,
     };
@@ -186,13 +187,11 @@ impl Launcher {
         mut self,
         lines: Vec<Line>,
         mut news: mpsc::UnboundedReceiver<(String, News)>,
-        signals: &broadcast::Sender<i32>,
         printer: &Printer,
     ) -> anyhow::Result<i32> {
         let [mut interrupt, mut usr1, mut term] =
             [SignalKind::interrupt(), SignalKind::user_defined1(), SignalKind::terminate()]
                 .map(|kind| signal(kind).expect("these can be handled"));
-        let mut forwarded = cutline_agent::signals::Forwarded::listen()?;
         let _lines: tokio::task::JoinSet<()> = lines.into_iter().map(Line::hold).collect();
         let mut is_interrupted = false;
         loop {
@@ -200,9 +199,6 @@ impl Launcher {
                 news = news.recv() => match news {
                     Some((host, news)) => self.handle(&host, news),
                     None => break,
-                },
-                signal = forwarded.next() => if signals.send(signal.as_raw()).is_err() {
-                    self.warn(format!("no host is connected, so signal {} has reached no rank", signal.as_raw()));
                 },
                 _ = usr1.recv() => self.intend(Intent::Suspend),
                 _ = term.recv() => self.intend(Intent::Suspend),

@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 const REFUSAL_WITHIN: Duration = Duration::from_secs(2);
 const REDIAL_AFTER: Duration = Duration::from_secs(5);
@@ -86,7 +86,6 @@ pub(super) struct Line {
     pub(super) layout: Layout,
     pub(super) printer: Printer,
     pub(super) intent: watch::Receiver<Intent>,
-    pub(super) signals: broadcast::Sender<i32>,
     pub(super) news: mpsc::UnboundedSender<(String, News)>,
 }
 
@@ -200,11 +199,9 @@ impl Line {
     ) -> io::Result<()> {
         let (mut intent, mut heartbeats) = (self.intent.clone(), tokio::time::interval(HEARTBEAT_EVERY));
         let (spool, mut offset) = (self.layout.input_spool(), Some(0));
-        let mut signals = self.signals.subscribe();
         loop {
             let message = tokio::select! {
                 Some(message) = outbox.recv() => message,
-                Ok(signal) = signals.recv() => ToHost::Signal(signal),
                 _ = heartbeats.tick() => ToHost::Heartbeat,
                 _ = intent.changed() => match *intent.borrow() {
                     Intent::Suspend => ToHost::Suspend,

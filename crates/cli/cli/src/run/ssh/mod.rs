@@ -45,6 +45,8 @@ struct HostConfig {
     seeds: Vec<String>,
     /// Where the last job's blocks ended. The hosts have removed their own records of it.
     last_hosts: cutline_protocol::LastHosts,
+    /// See [`cutline_protocol::Rerun::told`].
+    told: Vec<u64>,
     /// The job, allocation and sequence number of the newest record that any host has left, if it has no exit code.
     unfinished: Option<(cutline_protocol::JobId, (u64, u64))>,
     address: String,
@@ -68,8 +70,6 @@ enum ToHost {
     Printed(Option<cutline_agent::output::Receipt>),
     /// The job's last record is on the command's disk.
     Remembered,
-    /// For the ranks.
-    Signal(i32),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -77,7 +77,7 @@ async fn serve(briefing: HostConfig, outbox: &Outbox) -> anyhow::Result<Option<F
     let key = Key::from(briefing.key);
     let (is_dir_named, is_fresh, last_hosts) =
         (run.dir.is_some(), briefing.is_fresh, briefing.last_hosts.clone());
-    let unfinished = briefing.unfinished;
+    let (unfinished, told) = (briefing.unfinished, briefing.told.clone());
     complete(&mut run, briefing);
     let mut config = configure::job(&run)?;
     config.is_started_together = true;
@@ -99,6 +99,7 @@ async fn serve(briefing: HostConfig, outbox: &Outbox) -> anyhow::Result<Option<F
         resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
         resume::Start::Go(_claim) => {
             crate::handover::store_runtime(&layout);
+            config.settings.rerun.told = told;
             config.settings.rerun.last_hosts = crate::run::rerun::hosts_to_keep(&config, last_hosts);
             let farewell = be_node(config.clone(), place, &mut orders, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {
@@ -212,9 +213,6 @@ async fn obey(
                     _ = unconfirmed.pop_front().zip(receipt).map(|(printed, receipt)| printed.send(receipt));
                 }
                 Some(ToHost::Suspend) => kill_process(getpid(), Signal::USR1)?,
-                Some(ToHost::Signal(number)) => {
-                    Signal::from_named_raw(number).map_or(Ok(()), |signal| kill_process(getpid(), signal))?;
-                }
                 Some(ToHost::Visit(request)) => _ = outbox.send(FromHost::View(visit(layout, request).await)),
                 Some(ToHost::Input(bytes)) => {
                     spool = tokio::task::spawn_blocking(move || spool.append(&bytes).map(|()| spool)).await??;
