@@ -355,7 +355,7 @@ task='out=$1 err=$2 state=$3 name=$4 allocation=$5 patience=$6 tracking=$7 in_sl
     ! is_here "$err" || exec 2>>"${err#*:}"
     # Where Slurm knows a task by its process group, cutline has to lead that.
     case $tracking in */pgid) exec cutline run "$@" ;; esac
-    trap : TERM USR1
+    trap : TERM USR1 USR2 ALRM
     cutline run "$@"
     code=$?
     [ $code != 65 ] || mkdir "$state/$name.in-doubt-$allocation" 2>/dev/null
