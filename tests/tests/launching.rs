@@ -233,3 +233,16 @@ fn fresh_in_a_requeued_job_on_one_machine_discards_no_commit() {
     assert!(job.next("restore_finished").snapshot().is_some());
     job.wait().exits_with(0);
 }
+
+#[test]
+fn a_batch_server_that_has_not_answered_is_asked_for_the_time_limit_again() {
+    let sandbox = Sandbox::default();
+    sandbox.write("nodes", "localhost\n");
+    let qstat = "#!/bin/sh\n! mkdir ../asked && echo '    Resource_List.walltime = 00:00:01'\n";
+    sandbox.write("batch/qstat", qstat);
+    sandbox.run(sandbox.command("chmod").args(["+x", "../batch/qstat"])).exits_with(0);
+    let mut command = sandbox.cutline();
+    command.env("PATH", format!("{}:/usr/bin:/bin", sandbox.path("batch").display()));
+    command.env("PBS_NODEFILE", sandbox.path("nodes")).env("PBS_JOBID", "4711");
+    sandbox.run(command.args(["run", "sleep", "1000"])).exits_with(75).says("time is up");
+}

@@ -1,6 +1,7 @@
 //! `cutline run`: checks everything that can be checked beforehand, then starts the node or nodes.
 
 mod allocation;
+mod asking;
 mod background_writer;
 mod cleanup;
 mod cluster;
@@ -74,8 +75,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
             )?);
         }
         crate::slurm_jobs::register(&run);
-        let time = time_limit::time_to_work(&run, system);
-        return ssh::run(run, hosts, sizes, time);
+        return ssh::run(run, hosts, sizes, system);
     }
     if let Some(nodes) = allocation.map(|it| it.nodes).filter(|nodes| *nodes > 1) {
         return own_step::run(run, nodes);
@@ -154,7 +154,7 @@ fn run_here(
     };
     let mut job = None;
     let code = block_on(signals::forward_during(&config.layout.0, recipients, async {
-        tokio::spawn(time_limit::suspend_after(time_limit::time_to_work(run, system)));
+        tokio::spawn(time_limit::suspend_in_time(run, system));
         let Some(place) = place else {
             return local::run(for_nodes, &run.domain, claim.record.as_ref(), printer, reporter).await;
         };

@@ -46,7 +46,7 @@ fn holds_work(place: &Path, read: Option<Option<Record>>, label: Option<Label>) 
 fn is_requeued() -> bool {
     let is_above = |count: Option<String>, first| count.and_then(|it| it.parse::<u32>().ok()) > Some(first);
     let runs_under_pbs = || {
-        let shown = super::time_limit::ask_pbs()?;
+        let shown = super::time_limit::ask_pbs().ok()??;
         shown.lines().find_map(|line| Some(line.trim().strip_prefix("run_count = ")?.to_owned()))
     };
     slurm_jobs::restarts() > 0

@@ -91,7 +91,7 @@ impl Step {
         let is_bound_to_nodes = self.hosts.len() > 1 && run.archive.is_none();
         let command = self.describe(run)?;
         ensure!(
-            !is_bound_to_nodes || time_limit::time_left(BatchSystem::Slurm).is_none(),
+            !is_bound_to_nodes || !matches!(time_limit::time_left(BatchSystem::Slurm), Ok(Some(_))),
             "this Slurm job has a time limit, and with no --archive the next allocation would not find its \
              snapshots; add --archive with a directory on shared storage"
         );

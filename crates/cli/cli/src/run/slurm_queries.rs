@@ -2,15 +2,13 @@
 //! submits, and Slurm overwrites only the ones that apply to the new job.
 
 use super::allocation::variable;
+use super::asking::{answer, ask};
 use crate::arguments::Run;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::collections::HashSet;
-use std::io::Read;
-use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::Command;
+use std::time::Duration;
 
-/// Slurm's commands give up on the controller sooner, but wait for ever for a `slurmstepd` that hangs.
-const PATIENCE: Duration = Duration::from_secs(90);
+/// `scontrol` waits for ever for a `slurmstepd` that hangs.
 const LOCAL_PATIENCE: Duration = Duration::from_secs(10);
 /// The starts of the names of the variables that only a task of a step has.
 const OF_A_STEP: [&str; 3] = ["SLURM_STEP_", "SLURM_STEPID", "SLURM_SRUN_COMM_"];
@@ -61,7 +59,7 @@ fn is_step_inherited(job: &str) -> bool {
         variable("SLURM_TASK_PID")?;
         let mut scontrol = Command::new("scontrol");
         scontrol.args(["listpids", "*"]).args(variable("SLURMD_NODENAME"));
-        let (table, own) = (answer(&mut scontrol, LOCAL_PATIENCE)?, std::process::id().to_string());
+        let (table, own) = (answer(&mut scontrol, LOCAL_PATIENCE).ok()?.0, std::process::id().to_string());
         let step = variable("SLURM_STEP_ID")?;
         table.lines().find_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
             [pid, its_job, its_step, ..] if pid == own => Some((its_job, its_step) != (job, &*step)),
@@ -76,38 +74,20 @@ fn is_step_inherited(job: &str) -> bool {
 /// One of the fields of `squeue --Format`.
 pub(super) fn ask_of_job(field: &str) -> Option<String> {
     let job = variable("SLURM_JOB_ID")?;
-    let table = squeue(&[&format!("--Format=JobID:0|,{field}:0"), "--jobs", &job])?;
+    let table = squeue(&[&format!("--Format=JobID:0|,{field}:0"), "--jobs", &job]).ok()?;
     // The number of an array's last task also names the whole array.
     table.lines().find_map(|line| Some(line.strip_prefix(&job)?.strip_prefix('|')?.trim().to_owned()))
 }
 
 pub(super) fn scontrol(words: &[&str]) -> Option<String> {
-    answer(Command::new("scontrol").args(words), PATIENCE)
+    ask(Command::new("scontrol").args(words)).ok()
 }
 
-pub(super) fn squeue(options: &[&str]) -> Option<String> {
+pub(super) fn squeue(options: &[&str]) -> std::io::Result<String> {
     let mut squeue = Command::new("squeue");
     // A user's defaults, such as SQUEUE_PARTITION, could hide the job.
     for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SQUEUE_")) {
         squeue.env_remove(name);
     }
-    answer(squeue.arg("--noheader").args(options), PATIENCE)
-}
-
-/// What the command has printed when it ends or the time is up. This starts no thread.
-pub(super) fn answer(command: &mut Command, patience: Duration) -> Option<String> {
-    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().ok()?;
-    let (mut stdout, deadline) = (child.stdout.take()?, Instant::now() + patience);
-    let (mut said, mut buffer) = (Vec::new(), [0; 4096]);
-    while let Ok(left) = Timespec::try_from(deadline.saturating_duration_since(Instant::now())) {
-        match poll(&mut [PollFd::new(&stdout, PollFlags::IN)], Some(&left)) {
-            Err(rustix::io::Errno::INTR) => continue,
-            Ok(0) | Err(_) => break,
-            Ok(_) => {}
-        }
-        let Ok(len @ 1..) = stdout.read(&mut buffer) else { break };
-        said.extend(&buffer[..len]);
-    }
-    let _ = (child.kill(), child.wait());
-    String::from_utf8(said).ok()
+    ask(squeue.arg("--noheader").args(options))
 }

@@ -1,7 +1,8 @@
 //! The nodes that a new step can have. A script goes on after a command that has survived a loss, and Slurm takes minutes
 //! to give a dead node up. Until then the node counts as the job's, and the last step holds all the others.
 
-use super::slurm_queries::{answer, ask_of_job, scontrol};
+use super::asking::answer;
+use super::slurm_queries::{ask_of_job, scontrol};
 use crate::arguments::Run;
 use std::collections::HashSet;
 use std::process::Command;
@@ -49,7 +50,7 @@ impl Listed {
         if let Some(nodes) = &self.nodes {
             let said =
                 answer(srun(&usable).args(["printenv", "SLURMD_NODENAME"]), patience.max(ROLL_CALL_MIN));
-            let answers = HashSet::<_>::from_iter(said.iter().flat_map(|it| it.lines()));
+            let answers = HashSet::<_>::from_iter(said.iter().flat_map(|(said, _)| said.lines()));
             let silent = Vec::from_iter(nodes.iter().filter(|it| !answers.contains(&***it)).cloned());
             if silent.len() < nodes.len() {
                 (usable.count, usable.silent) = (count - silent.len() as u32, silent);

@@ -1,60 +1,93 @@
 //! When a job has to suspend: shortly before its batch job's time limit, or after `--timeout`.
 
 use super::allocation::{BatchSystem, variable};
+use super::asking::ask;
+use super::slurm_queries::squeue;
 use crate::arguments::Run;
-use std::process::{Command, Stdio};
+use cutline_agent::say;
+use std::io;
+use std::process::Command;
 use std::time::Duration;
 
-/// How long the job may run. It leaves `--stop-before` for the suspension, or a quarter of the time if that is less.
-pub(super) fn time_to_work(run: &Run, system: Option<BatchSystem>) -> Option<Duration> {
-    let allowed = system.and_then(time_left).map(|left| left - run.stop_before.min(left / 4));
-    allowed.into_iter().chain(run.timeout).min()
-}
+const ASK_AGAIN_MIN: Duration = Duration::from_secs(2);
+const ASK_AGAIN_MAX: Duration = Duration::from_secs(60);
 
-/// Every kind of launcher takes SIGUSR1 for a request to suspend.
-pub(super) async fn suspend_after(time: Option<Duration>) {
-    let Some(time) = time else { return };
-    tokio::time::sleep(time).await;
-    cutline_agent::say!("cutline: the job's time is up, so it is being suspended");
-    rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1)
-        .expect("a process may signal itself");
-}
-
-/// `None` if the batch job has no limit, or the batch system does not say.
-pub(super) fn time_left(system: BatchSystem) -> Option<Duration> {
-    match system {
-        BatchSystem::Slurm => ask_slurm(),
-        BatchSystem::Pbs => {
-            // The server hears of the time used only every few minutes. This file was written when the job began.
-            let age = || std::fs::metadata(variable("PBS_NODEFILE")?).ok()?.modified().ok()?.elapsed().ok();
-            parse_qstat(&ask_pbs()?, age())
+/// Asks this process to suspend when the time is up. Every kind of launcher takes SIGUSR1 for that.
+pub(super) fn suspend_in_time(run: &Run, system: Option<BatchSystem>) -> impl Future<Output = ()> + use<> {
+    let (timeout, stop_before) = (run.timeout, run.stop_before);
+    async move {
+        let at_limit = async {
+            // It leaves `--stop-before` for the suspension, or a quarter of the time if that is less.
+            sleep(ask_until_answered(system).await.map(|left| left - stop_before.min(left / 4))).await
+        };
+        tokio::select! {
+            () = sleep(timeout) => {}
+            () = at_limit => {}
         }
-        BatchSystem::Lsf => {
-            let index = variable("LSB_JOBINDEX").filter(|index| index != "0");
-            let job = variable("LSB_JOBID")? + &index.map_or(String::new(), |index| format!("[{index}]"));
-            parse_bjobs(&ask(Command::new("bjobs").args(["-noheader", "-o", "runtimelimit run_time", &job]))?)
-        }
-        BatchSystem::GridEngine => None,
+        say!("cutline: the job's time is up, so it is being suspended");
+        rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1)
+            .expect("a process may signal itself");
     }
 }
 
-fn ask(command: &mut Command) -> Option<String> {
-    String::from_utf8(command.stdin(Stdio::null()).output().ok()?.stdout).ok()
+async fn sleep(time: Option<Duration>) {
+    match time {
+        Some(time) => tokio::time::sleep(time).await,
+        None => std::future::pending().await,
+    }
 }
 
-pub(super) fn ask_pbs() -> Option<String> {
-    ask(Command::new("qstat").args(["-f", &variable("PBS_JOBID")?]))
+/// The time that is left. A server that does not answer has not said that there is no limit.
+async fn ask_until_answered(system: Option<BatchSystem>) -> Option<Duration> {
+    let (system, mut pause) = (system?, ASK_AGAIN_MIN);
+    loop {
+        match tokio::task::spawn_blocking(move || time_left(system)).await.ok()? {
+            Ok(left) => return left,
+            // One failure is no news, and the pause has this length only once.
+            Err(error) if pause == ASK_AGAIN_MIN * 4 => say!(
+                "cutline: warning: the job's time limit is not known, so the run may not be suspended before it: \
+                 {error}; cutline keeps asking, and --timeout needs no answer"
+            ),
+            Err(_) => {}
+        }
+        tokio::time::sleep(pause).await;
+        pause = ASK_AGAIN_MAX.min(pause * 2);
+    }
 }
 
-fn ask_slurm() -> Option<Duration> {
-    // The number of an array's last task also names the whole array.
-    let task = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
-    let job = task.map(|(array, task)| format!("{array}_{task}")).or_else(|| variable("SLURM_JOB_ID"))?;
-    // An array that is used as a chain has unset the task's number, and may get a line for each task.
-    super::slurm_queries::squeue(&["--format=%L", "--jobs", &job])?
-        .split_whitespace()
-        .filter_map(parse_clock)
-        .min()
+/// `None` if the batch job has no limit, or the batch system has no way to say.
+pub(super) fn time_left(system: BatchSystem) -> io::Result<Option<Duration>> {
+    Ok(match system {
+        BatchSystem::Slurm => {
+            // The number of an array's last task also names the whole array.
+            let task = variable("SLURM_ARRAY_JOB_ID").zip(variable("SLURM_ARRAY_TASK_ID"));
+            let job =
+                task.map(|(array, task)| format!("{array}_{task}")).or_else(|| variable("SLURM_JOB_ID"));
+            let answer = job.map(|job| squeue(&["--format=%L", "--jobs", &job])).transpose()?;
+            // An array that is used as a chain has unset the task's number, and may get a line for each task.
+            answer.and_then(|it| it.split_whitespace().filter_map(parse_clock).min())
+        }
+        BatchSystem::Pbs => {
+            // The server hears of the time used only every few minutes. This file was written when the job began.
+            let age = || std::fs::metadata(variable("PBS_NODEFILE")?).ok()?.modified().ok()?.elapsed().ok();
+            ask_pbs()?.and_then(|it| parse_qstat(&it, age()))
+        }
+        BatchSystem::Lsf => {
+            let index = variable("LSB_JOBINDEX").filter(|index| index != "0");
+            let job = variable("LSB_JOBID")
+                .map(|job| job + &index.map_or(String::new(), |index| format!("[{index}]")));
+            let show = |job: String| {
+                ask(Command::new("bjobs").args(["-noheader", "-o", "runtimelimit run_time", &job]))
+            };
+            job.map(show).transpose()?.and_then(|it| parse_bjobs(&it))
+        }
+        BatchSystem::GridEngine => None,
+    })
+}
+
+/// `None` outside a PBS job.
+pub(super) fn ask_pbs() -> io::Result<Option<String>> {
+    variable("PBS_JOBID").map(|job| ask(Command::new("qstat").args(["-f", &job]))).transpose()
 }
 
 fn parse_qstat(answer: &str, age: Option<Duration>) -> Option<Duration> {

@@ -3,6 +3,7 @@
 use super::line::{Intent, Line, News, RemoteShell};
 use super::{Farewell, HostConfig, Hosts};
 use crate::arguments::Run;
+use crate::run::allocation::BatchSystem;
 use crate::run::reporter::{self, Reporter};
 use crate::run::{cleanup, configure, folder, limits, meeting, rerun, resume, signals, time_limit};
 use crate::{exit, runtime};
@@ -50,11 +51,11 @@ struct Launcher {
     deadline: Option<Instant>,
 }
 
-pub(crate) fn run(
+pub(in crate::run) fn run(
     mut run: Run,
     Hosts(hosts): Hosts,
     sizes: InitialSizes,
-    time_to_work: Option<Duration>,
+    system: Option<BatchSystem>,
 ) -> anyhow::Result<i32> {
     let spares = *run.spares.get_or_insert(0);
     let nodes = (hosts.len() as u32).saturating_sub(spares);
@@ -138,7 +139,7 @@ pub(crate) fn run(
         deadline,
     };
     let code = runtime::block_on(async {
-        tokio::spawn(time_limit::suspend_after(time_to_work));
+        tokio::spawn(time_limit::suspend_in_time(&run, system));
         signals::forward_during(&config.layout.0, Recipients::All, launcher.run(lines, news, &printer)).await
     })??;
     Ok(reporter::unless_lines_are_lost(&config, &printer, cleanup::finish(&config, None, code)?))
