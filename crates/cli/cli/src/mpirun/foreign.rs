@@ -47,8 +47,8 @@ pub(super) fn translate(
             }
             (key, networks) if key == "btl_tcp_if_include" => part.add("interface", networks),
             (key, value) => {
-                let scope = if part.is_first || name == "gmca" { "genv" } else { "env" };
-                part.add(scope, format!("OMPI_MCA_{key}={value}"));
+                part.add("genv", format!("OMPI_MCA_{key}={value}"));
+                part.own_parameters.extend(part.options.last().filter(|_| name == "mca").cloned());
             }
         },
         "export" => {
@@ -179,6 +179,13 @@ fn read_app_file(values: &mut Values, part: &Part) -> Result<(), String> {
         return Err(unusable(&format!(
             "launchers differ on quotes, backslashes, # and //, as in {word}; put the programs on the command line, \
              with colons between them"
+        )));
+    }
+    let is_for_open_mpi = flag.trim_start_matches('-') == "app";
+    let differs = |word: &&String| ["-mca", "--mca"].contains(&&***word) || (*word == ":" && is_for_open_mpi);
+    if let Some(word) = lines.iter().flatten().find(differs) {
+        return Err(unusable(&format!(
+            "launchers differ on `{word}` in it; give each program a line, and put --mca before {flag}"
         )));
     }
     if part.options.iter().any(|it| super::is_for_one_program(it)) {

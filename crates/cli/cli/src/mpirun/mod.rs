@@ -26,6 +26,8 @@ struct Part {
     c: Option<OsString>,
     has_capital_n: bool,
     is_first: bool,
+    /// Those of the options that `--mca` has given.
+    own_parameters: Vec<OsString>,
 }
 
 impl Part {
@@ -54,6 +56,11 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsStr
         settle_letters(&mut part, is_in_slurm && !as_mpirun)?;
         // Drivers repeat the job's options before each program.
         if let Some(first) = parts.first_mut() {
+            if !part.own_parameters.iter().all(|it| first.options.contains(it)) {
+                return Err("launchers differ on an --mca after a colon; put it before the first program, or give that \
+                            program alone -x OMPI_MCA_NAME=VALUE"
+                    .into());
+            }
             let is_for_all = |option: &mut OsString| option.as_encoded_bytes().starts_with(b"--genv=");
             first.options.extend(part.options.extract_if(.., is_for_all));
             part.options.retain(|option| is_for_one_program(option) || !first.options.contains(option));
@@ -198,8 +205,8 @@ mod tests {
             ("-n2 -Hmain -- m -N 1", "--ntasks=2 --host=main -- m -N 1"),
             ("-x A=1=2 -x PATH --oversubscribe -q m", "--env=A=1=2 --oversubscribe -- m"),
             (
-                "--mca io romio321 a : --mca b 1 b",
-                "--genv=OMPI_MCA_io=romio321 -- a : --env=OMPI_MCA_b=1 -- b",
+                "--mca io romio321 a : --mca io romio321 --gmca b 1 b",
+                "--genv=OMPI_MCA_io=romio321 --genv=OMPI_MCA_b=1 -- a : -- b",
             ),
             ("--mca btl_tcp_if_include ib0 m", "--interface=ib0 -- m"),
             ("-env A 1 -env B=2 a : -genv C 3 b", "--env=A=1 --env=B=2 --genv=C=3 -- a : -- b"),
@@ -231,7 +238,7 @@ mod tests {
         let refusal =
             |before| rewritten(&format!("{before} --app {}", file.path().display()), false).unwrap_err();
         assert!(["-wdir d", "-x A=1"].map(refusal).iter().all(|it| it.contains("launchers differ")));
-        for word in ["'x y'", "x\\y", "x#y", "// y"] {
+        for word in ["'x y'", "x\\y", "x#y", "// y", ": -np 1 b", "\n--mca k v -np 1 b"] {
             std::fs::write(&file, format!("-np 2 a {word}")).unwrap();
             assert!(refusal("-l").contains("launchers differ"), "{word}");
         }
@@ -245,6 +252,7 @@ mod tests {
             ("--rankfile f m", "even blocks"),
             ("--export=NONE m", "whole environment"),
             ("--export=ALL,A='1,2' m", "quotes"),
+            ("-n 1 a : --mca k v -n 1 b", "after a colon"),
             ("-genvlist A m", "whole environment"),
             ("--mca mca_base_env_list A=1 m", "mca_base_env_list"),
             ("--cpu-bind=map_cpu:0,2 m", "map_cpu"),
