@@ -220,3 +220,13 @@ fn machines_that_start_together_elect_one_coordinator_once() {
     let events = group.pass(secs(20));
     assert_eq!(events.iter().filter(|event| matches!(event, Event::CoordinatorElected { .. })).count(), 1);
 }
+
+#[test]
+fn a_new_coordinator_keeps_to_the_interval_of_the_last() {
+    let mut group = Setup { interval: Interval::Every(secs(60)), ..Setup::of(3, 2) }.running_under_a_spare();
+    let saved_at = group.now();
+    group.pass(secs(45));
+    group.destroy(group.coordinator());
+    group.next_commit();
+    assert!((secs(58)..secs(62)).contains(&(group.now() - saved_at)) && group.rollbacks() == 0);
+}

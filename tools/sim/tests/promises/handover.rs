@@ -81,3 +81,19 @@ fn a_drained_machine_takes_no_copy_along_that_the_commit_needs() {
     assert!((0..6).all(|block| group.holders(Block(block)).len() >= 2));
     group.finish();
 }
+
+#[test]
+fn a_drain_outlasts_a_cut_and_the_coordinator() {
+    let (mut group, drained) = (Setup::of(3, 2).running_under(Machine(0)), Machine(1));
+    group.user_request(drained, Then::Drain(drained.to_string()));
+    group.next_restore();
+    group.isolate(drained);
+    group.until_lost(drained);
+    group.heal();
+    group.until(|group| group.roster().contains(&drained));
+    group.pass(secs(5));
+    group.destroy(Machine(0));
+    group.next_restore();
+    assert!(!group.hosts().contains(&drained));
+    assert_eq!(group.orders().unwrap().drained.len(), 1);
+}

@@ -6,8 +6,9 @@
 use super::Coordinator;
 use super::phase::Phase;
 use super::targets::Spread;
-use crate::{AgentInstance, Time};
+use crate::{AgentInstance, Leaving, Orders, Time};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// From the notice or the drain. systemd kills after 90 s.
@@ -32,6 +33,15 @@ enum Risk {
 }
 
 impl Coordinator {
+    /// Takes over the drains in the last orders that this node has heard. Machines that are shut down say so themselves.
+    pub(crate) fn inherit_drains(&mut self, last: &Orders) {
+        let drained = last.leaving.iter().filter(|it| !it.is_shut_down);
+        let leaving = Vec::from_iter(drained.map(|it| Leaving { has_handed_over: false, ..*it }));
+        leaving.iter().for_each(|it| self.members.drain(it.life));
+        // For the next coordinator, should this one not live to its first decision.
+        Arc::make_mut(&mut self.orders).leaving = leaving;
+    }
+
     pub(super) fn tend_handovers(&mut self, now: Time) {
         let shut_down = self.lone_shutdowns(now).filter(|(life, _)| self.members.is_left_out(*life));
         let drained = self.members.lives().filter(|&it| self.members.is_drained(it) && !self.is_working(it));
@@ -54,9 +64,9 @@ impl Coordinator {
         }
     }
 
-    /// See [`crate::Orders::leaving`].
-    pub(super) fn leaving(&self) -> Vec<crate::Leaving> {
-        let describe = |(&life, handover): (&AgentInstance, &Handover)| crate::Leaving {
+    /// See [`Orders::leaving`].
+    pub(super) fn leaving(&self) -> Vec<Leaving> {
+        let describe = |(&life, handover): (&AgentInstance, &Handover)| Leaving {
             life,
             is_shut_down: self.shutdowns.contains_key(&life) && self.members.is_left_out(life),
             has_handed_over: handover.is_done,

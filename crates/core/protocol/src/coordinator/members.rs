@@ -26,6 +26,8 @@ pub(super) struct Members {
     is_new: bool,
     /// The slow machines, and whether each has been replaced.
     slow: BTreeMap<AgentInstance, bool>,
+    /// They stay so if they are cut off and come back.
+    drained: BTreeSet<AgentInstance>,
     /// For a host that stayed when it and a peer could not reach each other: the peer that was moved.
     moved_for: BTreeMap<AgentInstance, AgentInstance>,
     /// See [`super::handover`].
@@ -41,7 +43,6 @@ struct Entry {
     avoided_until: Time,
     /// When it last reported a transient error.
     failed_at: Option<Time>,
-    is_drained: bool,
     /// It has said that it must not run ranks.
     is_left_out: bool,
     /// Something hangs on it. It keeps its place in the tree, and otherwise counts as lost.
@@ -71,7 +72,6 @@ impl Members {
                     heard_at: now,
                     avoided_until: now,
                     failed_at: None,
-                    is_drained: false,
                     is_left_out: false,
                     is_given_up: false,
                 },
@@ -86,6 +86,7 @@ impl Members {
             patience: Patience::default(),
             is_new: roster.is_empty(),
             slow: BTreeMap::new(),
+            drained: BTreeSet::new(),
             moved_for: BTreeMap::new(),
             leaving: BTreeSet::new(),
         }
@@ -193,11 +194,11 @@ impl Members {
 
     /// Avoids it for good.
     pub(super) fn drain(&mut self, life: AgentInstance) {
-        self.entries.entry(life).and_modify(|entry| entry.is_drained = true);
+        self.drained.insert(life);
     }
 
     pub(super) fn is_drained(&self, life: AgentInstance) -> bool {
-        self.entries.get(&life).is_some_and(|entry| entry.is_drained)
+        self.drained.contains(&life)
     }
 
     pub(super) fn set_leaving(&mut self, lives: BTreeSet<AgentInstance>) {
@@ -256,12 +257,15 @@ impl Members {
     }
 
     pub(super) fn drained(&self) -> impl Iterator<Item = AgentInstance> {
-        self.entries.iter().filter(|(_, entry)| entry.is_drained || entry.is_given_up).map(|(life, _)| *life)
+        self.entries
+            .iter()
+            .filter(|(life, entry)| self.is_drained(**life) || entry.is_given_up)
+            .map(|(life, _)| *life)
     }
 
     pub(super) fn is_avoided(&self, now: Time, life: AgentInstance) -> bool {
         self.entries.get(&life).is_some_and(|entry| {
-            entry.is_drained || entry.is_left_out || entry.is_given_up || now < entry.avoided_until
+            self.is_drained(life) || entry.is_left_out || entry.is_given_up || now < entry.avoided_until
         }) || self.slow.get(&life) == Some(&true)
     }
 
@@ -374,7 +378,6 @@ impl Members {
                 heard_at: now,
                 avoided_until: now,
                 failed_at: None,
-                is_drained: false,
                 is_left_out: false,
                 is_given_up: false,
             },

@@ -41,6 +41,9 @@ impl Coordinator {
         } else if self.all_blocks(|block| block.state >= BlockState::Running) {
             self.members.settle();
             self.phase = Phase::Running;
+            let unsaved_ms =
+                self.settings.unix_ms(now).saturating_sub(self.record.history.unsaved_since_unix_ms);
+            self.schedule.inherit(now, Duration::from_millis(unsaved_ms));
             if self.record.is_restoring {
                 self.announce_ranks();
                 self.finish_start(now);

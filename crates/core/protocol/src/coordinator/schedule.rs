@@ -11,6 +11,8 @@ const RETRY_MAX: Duration = Duration::from_secs(30);
 pub(super) struct Schedule {
     /// The start of the last snapshot that committed, or of the ranks.
     saved_at: Time,
+    /// How old the last commit was by then, if another coordinator had made it.
+    inherited_age: Duration,
     opened_at: Time,
     aborts_in_a_row: u32,
     retry_at: Time,
@@ -22,6 +24,7 @@ impl Schedule {
     pub(super) fn new(now: Time) -> Self {
         Self {
             saved_at: now,
+            inherited_age: Duration::ZERO,
             opened_at: now,
             aborts_in_a_row: 0,
             retry_at: now,
@@ -34,9 +37,19 @@ impl Schedule {
         *self = Self { has_warned_of_wear: self.has_warned_of_wear, ..Self::new(now) };
     }
 
+    /// The ranks run on, and have done `unsaved` work since the last commit.
+    pub(super) fn inherit(&mut self, now: Time, unsaved: Duration) {
+        (self.saved_at, self.inherited_age) = (now, unsaved);
+    }
+
+    fn unsaved(&self, now: Time) -> Duration {
+        (now - self.saved_at).saturating_add(self.inherited_age)
+    }
+
     pub(super) fn handle_outcome(&mut self, now: Time, is_commit: bool) {
         if is_commit {
             (self.saved_at, self.warned_at, self.aborts_in_a_row) = (self.opened_at, now, 0);
+            self.inherited_age = Duration::ZERO;
         } else {
             self.retry_at = now + RETRY_MAX.min(RETRY_FIRST * (1 << self.aborts_in_a_row.min(10)));
             self.aborts_in_a_row += 1;
@@ -53,8 +66,8 @@ impl Schedule {
     ) -> bool {
         let interval = interval(now, settings, record);
         let retry_at = self.retry_at.min(self.opened_at + interval.unwrap_or(RETRY_MAX));
-        let is_due = now >= retry_at
-            && (is_wished || interval.is_some_and(|interval| now - self.saved_at >= interval));
+        let is_due =
+            now >= retry_at && (is_wished || interval.is_some_and(|interval| self.unsaved(now) >= interval));
         if is_due {
             self.opened_at = now;
         }
@@ -75,7 +88,7 @@ impl Schedule {
                 record.history.attempts.back().and_then(|attempt| attempt.outcome.as_ref().err());
             format!(
                 "the last commit is older than twice the interval: a failure now would lose {} s of work{}",
-                (now - self.saved_at).as_secs(),
+                self.unsaved(now).as_secs(),
                 last_abort.map_or(String::new(), |reason| format!(" (the last snapshot aborted: {reason})"))
             )
         })

@@ -14,8 +14,10 @@ impl Node {
                 .is_none_or(|found| self.would_replace(found))
                 .then_some(JobId(self.me().life.nonce));
             let roster = self.desired_state.as_ref().map(|desired_state| desired_state.roster.as_slice());
-            self.coordinator =
-                Some(Coordinator::stand(now, self.settings.clone(), self.me(), job, found, roster));
+            let mut coordinator =
+                Coordinator::stand(now, self.settings.clone(), self.me(), job, found, roster);
+            self.desired_state.iter().for_each(|last| coordinator.inherit_drains(&last.orders));
+            self.coordinator = Some(coordinator);
         }
     }
 
