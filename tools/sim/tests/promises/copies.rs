@@ -211,3 +211,17 @@ fn stores_keep_only_the_newest_commit_and_the_open_snapshot() {
     let mut pieces = (0..3).map(|block| PieceName { snapshot: old, block: Block(block) });
     assert!(!pieces.any(|piece| group.machines().any(|machine| group.stores(machine, piece))));
 }
+
+#[test]
+fn a_rack_whose_only_disk_is_full_stops_no_commit_and_gets_its_copies_once_it_has_room() {
+    let mut group = Setup { machines_per_rack: 4, ..Setup::of(4, 1) }.running_under(Machine(0));
+    group.set_disk_full(Machine(4), true);
+    group.next_warning("copies that share a failure domain");
+    group.next_commit();
+    group.set_disk_full(Machine(4), false);
+    group.next(|event| matches!(event, Event::RedundancyRestored { .. }).then_some(()));
+    for _ in 0..3 {
+        assert!((0..4).all(|block| group.holders(Block(block)).contains(&Machine(4))));
+        group.next_commit();
+    }
+}

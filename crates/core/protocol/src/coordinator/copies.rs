@@ -24,6 +24,8 @@ pub(super) struct Copies {
     /// How many of those come from each node.
     sending: BTreeMap<AgentInstance, usize>,
     disk_failed_at: BTreeMap<AgentInstance, Time>,
+    /// Those of them that have taken no copy since.
+    refusing: BTreeSet<AgentInstance>,
     route_failed_at: BTreeMap<(AgentInstance, AgentInstance), Time>,
     /// Hosts whose disk refused the piece that they are to restore.
     unfit_hosts: BTreeSet<AgentInstance>,
@@ -72,6 +74,7 @@ impl Copies {
             under_way: BTreeMap::new(),
             sending: BTreeMap::new(),
             disk_failed_at: BTreeMap::new(),
+            refusing: BTreeSet::new(),
             route_failed_at: BTreeMap::new(),
             unfit_hosts: BTreeSet::new(),
             failed_fetches: BTreeMap::new(),
@@ -108,6 +111,7 @@ impl Copies {
     pub(super) fn review(&mut self, now: Time, members: &Members, events: &mut Vec<Event>) {
         self.unfit_hosts.clear();
         self.disk_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
+        self.refusing.retain(|life| self.disk_failed_at.contains_key(life));
         self.route_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
         let transfers = Vec::from_iter(self.under_way.values().flatten().copied());
         let failed = BTreeSet::from_iter(
@@ -129,7 +133,13 @@ impl Copies {
         let CopyOrder { id, piece, from, to, .. } = transfer.order;
         let Some(target) = members.facts_of(to).filter(|_| members.contains(from)) else { return true };
         match target.failed_copies.iter().find(|(failed, _)| *failed == id) {
-            None => return transfer.purpose.late().is_some_and(|late| members.is_fresh(now, late)),
+            None => {
+                let is_since = self.disk_failed_at.get(&to).is_some_and(|&at| at < transfer.ordered_at);
+                if is_since && target.holdings.iter().any(|(held, _)| *held == piece) {
+                    self.refusing.remove(&to);
+                }
+                return transfer.purpose.late().is_some_and(|late| members.is_fresh(now, late));
+            }
             Some((_, CopyFault::Source(reason))) => {
                 self.route_failed_at.insert((from, to), now);
                 if !matches!(transfer.purpose, Purpose::Restore(_)) {
@@ -141,6 +151,7 @@ impl Copies {
             }
             Some((_, CopyFault::Disk(reason))) => {
                 let is_news = self.disk_failed_at.insert(to, now).is_none();
+                self.refusing.insert(to);
                 let is_for_restore = matches!(transfer.purpose, Purpose::Restore(_));
                 let upshot = match is_for_restore {
                     true => "its ranks' snapshot, so the restore needs room there, or a spare",
@@ -173,6 +184,10 @@ impl Copies {
     pub(super) fn may_try(&self, now: Time, from: AgentInstance, to: AgentInstance) -> bool {
         self.disk_failed_at.get(&to).is_none_or(|&failed_at| now - failed_at >= SHUN_DISK)
             && self.route_failed_at.get(&(from, to)).is_none_or(|&failed_at| now - failed_at >= SHUN_ROUTE)
+    }
+
+    pub(super) fn has_disk_failed(&self, life: AgentInstance) -> bool {
+        self.refusing.contains(&life)
     }
 
     /// When this way last failed, if it did so lately.

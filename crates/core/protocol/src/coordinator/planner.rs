@@ -23,6 +23,8 @@ pub(super) struct Planner<'a> {
     members: &'a Members,
     holders: Holders<'a>,
     spread: Spread,
+    /// See [`Spread::for_commit`].
+    for_commit: Spread,
     /// See [`Spread::without_leaving`].
     lasting: Option<Spread>,
     copies: &'a mut Copies,
@@ -45,6 +47,7 @@ impl<'a> Planner<'a> {
             members,
             holders: members.holders(),
             spread: Spread::new(settings, members),
+            for_commit: Spread::for_commit(settings, members, copies),
             lasting: Spread::without_leaving(settings, members),
             copies,
             targets: None,
@@ -179,7 +182,7 @@ impl<'a> Planner<'a> {
     }
 
     pub(super) fn are_half_copied(&self, drafts: &[Draft]) -> bool {
-        let copied = drafts.iter().filter(|draft| self.spread.is_met_by(self.holders_of(draft))).count();
+        let copied = drafts.iter().filter(|draft| self.for_commit.is_met_by(self.holders_of(draft))).count();
         copied > 0 && copied * 2 >= drafts.len()
     }
 
@@ -203,7 +206,7 @@ impl<'a> Planner<'a> {
             let target = self.member(transfer.order.to).filter(|_| !has_arrived);
             if is_late { &mut stragglers } else { &mut expected }.extend(target);
         }
-        while !self.spread.is_met_by(&expected) {
+        while !self.for_commit.is_met_by(&expected) {
             let Some(target) = self.choose(draft.name, host, &expected, &stragglers) else {
                 return !stragglers.is_empty();
             };
@@ -233,7 +236,7 @@ impl<'a> Planner<'a> {
             return true;
         };
         expected.extend(coming);
-        while !self.spread.is_met_by(&expected) {
+        while !self.for_commit.is_met_by(&expected) {
             let Some(target) = self.choose(draft.name, source, &expected, &[host]) else { return false };
             self.order(draft.name, Purpose::Draft, source.life, target);
             expected.push(target);
@@ -256,7 +259,7 @@ impl<'a> Planner<'a> {
         expected: &[&'a Member],
         unfit: &[&'a Member],
     ) -> Option<&'a Member> {
-        self.choose_for(self.spread, piece, source, expected, unfit)
+        self.choose_for(self.for_commit, piece, source, expected, unfit)
     }
 
     fn choose_for(

@@ -180,7 +180,8 @@ impl Coordinator {
         now: Time,
         open: &OpenSnapshot,
     ) -> Result<(Vec<Piece>, SnapshotStats), NodeName> {
-        let (holders, spread) = (self.members.holders(), Spread::new(&self.settings, &self.members));
+        let (holders, spread) =
+            (self.members.holders(), Spread::for_commit(&self.settings, &self.members, &self.copies));
         let (mut pieces, mut total) = (Vec::new(), SnapshotStats::default());
         for (block, (host, saving)) in self.record.shape.all_blocks().zip(self.savings(open.epoch)) {
             let Some(&Saving::Saved(digest, figures)) = saving else { return Err(host.name.clone()) };
@@ -216,7 +217,17 @@ impl Coordinator {
         self.make_newest(Commit { snapshot: open.epoch, pieces, figures: total, work_ms, announced: false });
         self.record.setbacks = Default::default();
         self.events.push(Event::committed(open.epoch, total, self.record.shape.ranks));
-        if std::mem::take(&mut self.is_degraded) {
+        let (holders, spread) = (self.members.holders(), Spread::new(&self.settings, &self.members));
+        let mut pieces =
+            self.record.shape.all_blocks().filter_map(|block| self.record.committed_piece(block));
+        let is_narrow = pieces.any(|piece| !spread.is_met_by(holders.of(piece)));
+        let was_degraded = std::mem::replace(&mut self.is_degraded, is_narrow);
+        if is_narrow && !was_degraded {
+            self.warn(format!(
+                "snapshot {} has copies that share a failure domain, since no disk in another takes them",
+                open.epoch
+            ));
+        } else if was_degraded && !is_narrow {
             self.events.push(Event::RedundancyRestored { snapshot: open.epoch });
         }
         self.close_snapshot(now, Ok(total));

@@ -23,6 +23,14 @@ impl Spread {
         Self::among(settings.replicas as usize, &Vec::from_iter(members.facts().map(|it| &it.member)))
     }
 
+    /// What a snapshot needs to commit. A domain in which every disk has lately refused a copy holds none up, and gets
+    /// its copies from the repair.
+    pub(super) fn for_commit(settings: &Settings, members: &Members, copies: &Copies) -> Self {
+        let able = members.facts().map(|it| &it.member).filter(|it| !copies.has_disk_failed(it.life));
+        let (all, able) = (Self::new(settings, members), Vec::from_iter(able));
+        Self { domains: all.domains.min(Self::among(all.nodes, &able).domains), ..all }
+    }
+
     /// What the nodes that stay must hold by themselves, as far as there are enough of them. `None` if all stay.
     pub(super) fn without_leaving(settings: &Settings, members: &Members) -> Option<Self> {
         members.is_any_leaving().then(|| {
