@@ -84,6 +84,8 @@ pub struct Orders {
     pub witnesses: Option<Witnesses>,
     /// Why the job is halted, if it is waiting for something.
     pub refusal: Option<String>,
+    /// It is, or too few nodes have reported to this coordinator to run it.
+    pub cannot_run: bool,
     pub ending: Option<Ending>,
 }
 

@@ -230,3 +230,19 @@ fn a_new_coordinator_keeps_to_the_interval_of_the_last() {
     group.next_commit();
     assert!((secs(58)..secs(62)).contains(&(group.now() - saved_at)) && group.rollbacks() == 0);
 }
+
+#[test]
+fn two_spares_that_reach_only_each_other_and_the_ledger_soon_leave_the_job_alone() {
+    for (seed, interval) in (0..8).zip([secs(2), secs(100)].into_iter().cycle()) {
+        let setup = Setup { seed, interval: Interval::Every(interval), steps: 100_000, ..Setup::of(3, 2) };
+        let mut group = setup.running_under(Machine(0));
+        for (spare, host) in [3, 4].into_iter().flat_map(|spare| (0..3).map(move |host| (spare, host))) {
+            group.block(Machine(spare), Machine(host));
+            group.block(Machine(host), Machine(spare));
+        }
+        group.pass(secs(600));
+        let is_election = |(_, event): &&(_, Event)| matches!(event, Event::CoordinatorElected { .. });
+        assert!(group.events().iter().filter(is_election).count() <= 5 && group.rollbacks() <= 2);
+        group.next_commit();
+    }
+}

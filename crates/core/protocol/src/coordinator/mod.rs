@@ -229,6 +229,7 @@ impl Coordinator {
             relaying: self.relaying_hosts(),
             witnesses: self.hangs.witnesses.clone(),
             refusal: self.phase.refusal(),
+            cannot_run: self.cannot_run(),
             ending: self.ending.clone(),
         };
         if *self.orders != orders {
@@ -237,6 +238,12 @@ impl Coordinator {
         if self.record != **self.confirmed() {
             self.cas_writer.write(self.record.clone());
         }
+    }
+
+    fn cannot_run(&self) -> bool {
+        let lacks_hosts =
+            || !self.settings.pack && self.members.facts().count() < self.record.shape.blocks as usize;
+        self.phase.refusal().is_some() || (self.phase.stage() == crate::Stage::Wait && lacks_hosts())
     }
 
     fn is_review_due(&self, now: Time, dead: &BTreeSet<AgentInstance>) -> bool {

@@ -20,9 +20,9 @@ const CROWD_LOOK_EACH: Duration = Duration::from_millis(3);
 const LEISURE_MAX: Duration = Duration::from_secs(5);
 /// A new coordinator has to answer everybody, and the last to hear it must not depose it.
 const CROWD_JOIN_EACH: Duration = Duration::from_millis(15);
-/// A node that reaches the ledger but no peer would seize the job again and again. Each term that nobody
-/// followed it in makes it this much more patient, until it waits longer than a working coordinator ever
-/// leaves the ledger unchanged.
+/// Nodes that reach the ledger but too few peers would seize the job again and again. Each term in which they could not
+/// run it, and that a coordinator out of their reach has ended, makes them this much more patient, until they wait longer
+/// than a working coordinator ever leaves the ledger unchanged.
 const LONELY_FACTOR: u32 = 16;
 const LONELY_TERMS_MAX: u32 = 2;
 
@@ -36,6 +36,7 @@ pub(crate) struct Election {
     term_found_at: Time,
     write_found_at: Time,
     lonely_terms: u32,
+    last_lonely_term: Option<Term>,
     contact: Option<Contact>,
     /// When the open read was sent, and how far the ledger was known to have got by then.
     asked: Option<(Time, Option<Knowledge>)>,
@@ -136,7 +137,8 @@ impl Election {
     fn is_overdue(&self, now: Time, outlook: Outlook) -> bool {
         let Some(found) = &self.found else { return false };
         // Seizing a job that has ended disturbs nobody, and is the way to leave it.
-        let lonely_terms = if found.exit_code.is_some() { 0 } else { self.lonely_terms };
+        let has_heard = outlook.heard.is_some_and(|(term, _)| term >= found.term);
+        let lonely_terms = if found.exit_code.is_some() || has_heard { 0 } else { self.lonely_terms };
         let silent_since = match outlook.heard {
             _ if lonely_terms > 0 => self.write_found_at,
             Some((term, heard_at)) if term >= found.term => heard_at,
@@ -153,9 +155,16 @@ impl Election {
             && self.contact.is_some_and(|contact| contact.is_steady(now))
     }
 
-    /// This node was deposed from an office in which it had no other node with it.
-    pub(crate) fn handle_lonely_term(&mut self) {
-        self.lonely_terms = LONELY_TERMS_MAX.min(self.lonely_terms + 1);
+    /// This node has led or followed in a term that had too few nodes, and that others have ended.
+    pub(crate) fn handle_lonely_term(&mut self, term: Term) {
+        if self.last_lonely_term.replace(term) != Some(term) {
+            self.lonely_terms = LONELY_TERMS_MAX.min(self.lonely_terms + 1);
+        }
+    }
+
+    /// Whether the ledger has had a later term than this for so long that its coordinator would have been heard.
+    pub(crate) fn is_superseded(&self, now: Time, term: Term) -> bool {
+        self.found.as_ref().is_some_and(|found| found.term > term) && now - self.term_found_at >= SILENCE
     }
 
     pub(crate) fn handle_company(&mut self) {

@@ -5,7 +5,7 @@ use super::election::{Finding, Outlook};
 use crate::coordinator::{LeaseBound, ledger_is_behind};
 use crate::crowd::Crowd;
 use crate::tree::Grant;
-use crate::{Ending, LedgerAnswer, LedgerRequest, LinkId, Record, Stamp, Time};
+use crate::{Ending, LedgerAnswer, LedgerRequest, LinkId, Record, Stage, Stamp, Time};
 
 impl Node {
     pub(super) fn follow(&mut self, now: Time) {
@@ -37,7 +37,9 @@ impl Node {
             return;
         }
         if heartbeat > self.branch.uplink.heartbeat() {
-            self.election.handle_company();
+            if self.desired_state.as_ref().is_some_and(|it| it.orders.stage > Stage::Wait) {
+                self.election.handle_company();
+            }
             self.lease_bound = self
                 .desired_state
                 .as_ref()
@@ -67,6 +69,11 @@ impl Node {
             }
             Finding::Job(found) => {
                 self.take_bearings();
+                if let Some(last) = self.desired_state.as_ref().filter(|it| it.orders.cannot_run)
+                    && self.election.is_superseded(now, last.stamp.term)
+                {
+                    self.election.handle_lonely_term(last.stamp.term);
+                }
                 if let Some(ending) = self.objection(&found) {
                     self.exit(ending);
                 } else if self.election.should_stand(now, self.me(), self.outlook()) {

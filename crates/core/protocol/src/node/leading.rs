@@ -52,8 +52,8 @@ impl Node {
             let message =
                 format!("{} cannot reach the ledger; nothing commits until some node can", self.me().name);
             self.actions.push_back(Action::Announce(Event::Warning { message }));
-        } else if coordinator.is_alone() {
-            self.election.handle_lonely_term();
+        } else if let Some(last) = self.desired_state.as_ref().filter(|_| coordinator.is_alone()) {
+            self.election.handle_lonely_term(last.stamp.term);
         }
     }
 }
