@@ -10,6 +10,9 @@ And when a rank's log of reads was deleted, redone work read the next input. All
 **Fix.** `ENOTDIR` is noted like an absence, and given again. A creation, link or rename whose directory is missing is numbered under that directory, and fails as often again if somebody else has made it since.
 Each log has an empty directory beside it, which a purge leaves, and a rollback stops if the log is gone. Removing that directory lets it go on.
 
+**What failed on the way.** At first every `ENOTDIR` counted. But `cp` and `install` open their target as a directory, and get that error for a file that is there. After a power cut the file
+then passed for one that had come, and a job that was alone stopped. The program of random calls showed that in 3 seeds of 9.
+
 **Not taken.** Counting each creation as a look at its directory would note far more, for the calls that succeed.
 
 **Cost, counted and not timed.** One more `stat` for each creation, and one `mkdir` for each rank that reads in an epoch.

@@ -234,6 +234,9 @@ fn a_look_below_a_file_and_a_creation_in_a_missing_directory_fail_again() {
         "error(c.access(b'warm/a', 0)), error(c.rename(b'in/a', b'new/a')), error(c.creat(b'new/b', 0o600))";
     let change = "rm warm; mkdir warm new; touch warm/a";
     assert_eq!(seen_again(before, ("pass", calls), (false, change)), "20 2 2");
+    // The same error does not make a file that is there absent.
+    let mut job = restore("at('saved'); os.system('cp in/a warm; ls warm/ || true'); at('lost')");
+    assert!(!finish(&mut job).exits_with(0).stderr.contains("has come"));
 }
 
 /// B1183.

@@ -246,12 +246,15 @@ impl InputReplay {
         result: Option<isize>,
         is_hidden: bool,
     ) -> io::Result<()> {
+        // A call that asks for a directory has the same error for a file that is there.
+        let is_below_a_file = result == Some(BELOW_A_FILE) && Status::at(name).is_err();
+        let is_absent = result == Some(ABSENT) || is_below_a_file;
         if !is_hidden && is_due(key) {
-            self.skip_if_astray(key, result.is_some_and(is_absence));
+            self.skip_if_astray(key, is_absent);
         }
         let (is_noted, is_during_cut) = (!is_software(name) || may_be_input(name), page().is_snapshot_open());
         let found = match result.filter(|_| is_noted) {
-            Some(ABSENT | BELOW_A_FILE) => Some(None),
+            Some(_) if is_absent => Some(None),
             Some(0..) => what_is_seen(name)?.map(Some),
             _ => None,
         };
@@ -259,7 +262,6 @@ impl InputReplay {
             self.count_redone(key);
             return Ok(());
         };
-        let is_below_a_file = result == Some(BELOW_A_FILE);
         // A directory's time moves with every file in it.
         let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
         let describe = |(domain, real): (_, PathBuf)| {
