@@ -395,6 +395,12 @@ fn on_mpich_too_a_rank_may_wait_for_a_flag_in_its_own_window_in_every_way() {
 }
 
 #[test]
+fn an_mpich_with_no_call_that_only_polls_serves_its_window_too() {
+    let waiting = corner(Mpi::Mpich, "own_window").on(Mpi::Mpich4).env("EVERY_WAY", "1");
+    assert_eq!(waiting.protected().interval("off").run().exits_with(0).stdout.lines().count(), 5);
+}
+
+#[test]
 fn open_mpi_5_loses_no_memory_with_each_communicator() {
     let outcome = corner(Mpi::OpenMpi5, "leaks_of_communicators").protected().interval("off").run();
     assert_eq!(outcome.exits_with(0).stdout, "");

@@ -113,6 +113,24 @@ fn serve_windows() {
     } else if *HAS_STREAMS.get_or_init(|| symbols::find(c"PMPIX_Stream_progress").is_some()) {
         // SAFETY: this is MPICH's own call for one poll of everything.
         unsafe { call!(PMPIX_Stream_progress(MPIX_STREAM_NULL)) };
+    } else {
+        probe_in_vain();
+    }
+}
+
+/// Older MPICH and Intel MPI have no call that only polls.
+fn probe_in_vain() {
+    const MPI_COMM_SELF: usize = 0x4400_0001;
+    const MPI_STATUS_IGNORE: usize = 1;
+    /// The highest that every MPI allows. A probe that finds a message takes nothing, but does not poll.
+    const TAG: usize = 32767;
+    let mut answer: c_int = 0;
+    // SAFETY: these are the calls' types. A program that has only sessions has no such communicator.
+    unsafe {
+        call!(PMPI_Initialized(&raw mut answer));
+        if answer != 0 {
+            call!(PMPI_Iprobe(0, TAG, MPI_COMM_SELF, &raw mut answer, MPI_STATUS_IGNORE));
+        }
     }
 }
 

@@ -1,0 +1,13 @@
+# B1320: On Intel MPI, waiting for a flag with `MPI_Win_sync` hung (fixed)
+
+**Found by** independent testing of the clients.
+
+**How it showed.** With no failure. A rank looped on `MPI_Win_sync` and a flag in its window, as the manual advises, and never served the other rank's accumulate.
+
+**Cause.** We poll before such a call, by `opal_progress` or `MPIX_Stream_progress`. Intel MPI has neither, and nor has MPICH before 4.1.
+
+**Fix.** There we probe for a message from the rank to itself, which polls if it finds none.
+
+**Cost.** One probe for each flush, unlock or sync on those MPIs.
+
+**Test.** `an_mpich_with_no_call_that_only_polls_serves_its_window_too`.
