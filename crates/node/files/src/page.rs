@@ -51,6 +51,8 @@ pub(crate) struct Page {
     pub has_had_child: AtomicBool,
     /// The rank or a descendant has started an excluded program without our library, in any incarnation.
     pub has_started_unguarded: AtomicBool,
+    /// The rank or a descendant has locked a file. A lock can outlast both `exec` and the child that took it.
+    pub has_locked: AtomicBool,
     /// How often the rank has asked after its children without waiting for them.
     pub child_polls: AtomicU64,
     /// How often a thread other than its first has done so.

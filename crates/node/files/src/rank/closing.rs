@@ -30,22 +30,29 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         known::forget(fd);
         result
     };
-    let flags = {
+    let (flags, may_unlock) = {
         let _shield = CriticalSection::raise();
-        rustix::fs::fcntl_getfl(borrow(fd)).unwrap_or(OFlags::PATH)
+        let flags = rustix::fs::fcntl_getfl(borrow(fd)).unwrap_or(OFlags::PATH);
+        (flags, locks::may_hold_any() && !matches!(locks::subject(fd), Ok(None)))
     };
     let is_writable = flags.intersects(OFlags::RWMODE);
-    if flags.contains(OFlags::PATH) || !(is_writable || locks::ever_locked()) || !known::may_be_file(fd) {
+    if flags.contains(OFlags::PATH) || !(may_unlock || (is_writable && known::may_be_file(fd))) {
         return call();
     }
     // A network client sends its writes now, and a cut must not come before they have arrived.
     operation::change(&[], || {
-        let Some(subject) = known::subject(fd)?.filter(|_| owns_memory()) else { return Ok(call()) };
-        let was_locked = locks::ever_locked() && readers::is_kept(subject.file, Reason::Locked);
-        if was_locked {
+        if !owns_memory() {
+            return Ok(call());
+        }
+        let lockable = if locks::may_hold_any() { locks::subject(fd)? } else { None };
+        // A lock of `fcntl` goes with any descriptor for its file, and the other kinds with their own.
+        let was_locked = lockable.filter(|it| readers::is_kept(it.file, Reason::Locked));
+        if let Some(subject) = lockable
+            && (was_locked.is_some() || !locks::held_by(borrow(fd)).is_ok_and(|it| it.is_empty()))
+        {
             locks::claim(subject, &(0..u64::MAX))?;
         }
-        if is_writable {
+        if let Some(subject) = known::subject(fd)?.filter(|_| is_writable) {
             // It may have been open at the cut, and the checkpointer would come too late to pin it.
             let is_unsealed = page().epoch().0 > 0 && page().prepared.load(SeqCst) == page().epoch().0;
             if is_unsealed && is_rank() && recorders::open_output(subject.domain, subject.file).is_none() {
@@ -56,7 +63,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
             let _ = end_change(fd, subject);
         }
         let result = call();
-        if was_locked && result != -libc::EBADF as isize {
+        if let Some(subject) = was_locked.filter(|_| result != -libc::EBADF as isize) {
             // With the recorder held, since another thread may be reading old bytes through it.
             let _recorders = recorders::RECORDERS.lock();
             readers::release(subject.file, Reason::Locked);

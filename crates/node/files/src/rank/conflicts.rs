@@ -1,7 +1,8 @@
 //! Finds out whether another rank has got to something first, after its cut, while this one had not cut yet.
 
 use super::kernel::{as_path, borrow};
-use super::known;
+use super::known::{self, Subject};
+use super::locks;
 use super::place::{absolute, is_programs_error};
 use super::process::settings;
 use cutline_protocol::Epoch;
@@ -50,13 +51,14 @@ impl Target<'_> {
     /// Whether a rank that has cut has claimed it in `records`.
     pub(super) fn is_claimed(self, records: &Records) -> io::Result<bool> {
         let is_claimed = |file: Option<FileId>| file.map_or(Ok(false), |file| records.is_file_claimed(file));
-        let file_of = |fd| known::subject(fd).map(|subject| subject.map(|it| it.file));
         match self {
-            Self::Fd(fd) => is_claimed(file_of(fd)?),
+            Self::Fd(fd) => is_claimed(known::subject(fd)?.map(|it| it.file)),
             Self::Met(file) => is_claimed(file.get()),
-            Self::Lock(fd, start, end) => file_of(fd)?.map_or(Ok(false), |file| {
-                Ok(records.claimant(file, Access::Lock, &(start..end), settings().rank)?.is_some())
-            }),
+            Self::Lock(fd, start, end) => {
+                locks::subject(fd)?.map_or(Ok(false), |Subject { file, .. }| {
+                    Ok(records.claimant(file, Access::Lock, &(start..end), settings().rank)?.is_some())
+                })
+            }
             Self::Path(..) => {
                 for path in self.paths()? {
                     if has_claimed_part(&path, records)? {

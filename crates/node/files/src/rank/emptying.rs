@@ -10,7 +10,7 @@ use super::operation::{self, Stall, Standstill, leased};
 use super::outcome::record_outcome;
 use super::place::{Found, Place};
 use super::process::{has_descendants, is_rank, settings};
-use super::{contents, known, readers, recorders, virtual_stat};
+use super::{contents, known, locks, readers, recorders, virtual_stat};
 use cutline_undo::disk::{read_or_zeros, unless_absent};
 use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
 use cutline_undo::{COPY_BYTES_MAX, Intent, Recorder};
@@ -87,7 +87,9 @@ fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
     let old = Inode::new(fd)?;
     let Some(subject) = known::classify(&old)?.filter(|it| !it.is_remote) else { return Ok(0) };
     let Found::Place(place) = Place::find(libc::AT_FDCWD, &kernel_name(fd)?)? else { return Ok(0) };
-    let is_plain = readers::kept(old.id).is_none() && rustix::fs::listxattr_query(magic_link(fd)) == Ok(0);
+    let is_plain = readers::kept(old.id).is_none()
+        && locks::held_by(fd)?.is_empty()
+        && rustix::fs::listxattr_query(magic_link(fd)) == Ok(0);
     if place.changeable_domain()? != Some(subject.domain) || !is_plain {
         return Ok(0);
     }

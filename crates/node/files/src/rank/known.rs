@@ -100,7 +100,7 @@ pub(super) fn subject(fd: RawFd) -> io::Result<Option<Subject>> {
     }
 }
 
-fn has_contents(status: Status) -> bool {
+pub(super) fn has_contents(status: Status) -> bool {
     matches!(status.kind(), FileType::RegularFile | FileType::Directory | FileType::Symlink)
 }
 

@@ -6,23 +6,45 @@
 use super::conflicts::Target;
 use super::kernel::{Arguments, borrow, nap_ns, raw};
 use super::known::{self, Subject};
-use super::process::{owns_memory, settings};
+use super::process::{owns_memory, page, settings};
 use super::readers::{self, Reason};
 use super::{operation, recorders};
+use crate::places::Domain;
 use cutline_undo::Access;
-use cutline_undo::identity::FileId;
+use cutline_undo::identity::{FileId, Inode, Medium, Status};
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::ffi::{c_int, c_long};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// These spare programs that never lock anything the bookkeeping.
-static EVER_LOCKED: AtomicBool = AtomicBool::new(false);
 static EVER_LOCKED_BY_FCNTL: AtomicBool = AtomicBool::new(false);
 
-pub(super) fn ever_locked() -> bool {
-    EVER_LOCKED.load(SeqCst)
+/// This spares programs that never lock anything the bookkeeping.
+pub(super) fn may_hold_any() -> bool {
+    page().has_locked.load(SeqCst) || page().has_started_unguarded.load(SeqCst)
+}
+
+/// The locks that were taken through `fd` or a duplicate of it, by whichever process. Only the kernel knows.
+pub(super) fn held_by(fd: BorrowedFd) -> io::Result<Vec<Held>> {
+    if !may_hold_any() {
+        return Ok(Vec::new());
+    }
+    Ok(listed_in(&std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", fd.as_raw_fd()))?))
+}
+
+/// The file, and the journal in which its locks are put in order. Those of an excluded file come back after a restore too.
+pub(super) fn subject(fd: RawFd) -> io::Result<Option<Subject>> {
+    match Status::glance(borrow(fd)) {
+        Err(error) if error.raw_os_error() != Some(libc::EBADF) => return Err(error),
+        Ok(status) if known::has_contents(status) && Medium::of(borrow(fd))? != Medium::Synthetic => {}
+        _ => return Ok(None),
+    }
+    let excluded = || {
+        let (inode, domain) = (Inode::new(borrow(fd))?, settings().layout.nearest(Domain::Shared).0);
+        Ok(Subject { file: inode.id, domain, is_remote: inode.file_system.is_remote() })
+    };
+    known::subject(fd)?.map_or_else(excluded, Ok).map(Some)
 }
 
 /// Whether closing a descriptor may drop a lock that was taken through another.
@@ -40,13 +62,12 @@ pub(super) fn bytes_of(lock: &libc::flock) -> Range<u64> {
 
 /// Makes a call that takes or drops a lock on `bytes` without waiting. If `waits`, repeats it until it is not refused.
 pub(super) fn change(number: c_long, arguments: Arguments, bytes: Range<u64>, waits: bool) -> isize {
-    EVER_LOCKED.store(true, SeqCst);
     EVER_LOCKED_BY_FCNTL.fetch_or(number == libc::SYS_fcntl, SeqCst);
     let (fd, mut pause_ns) = (arguments[0] as RawFd, 20_000);
     let is_refusal = |result: isize| [-libc::EAGAIN as isize, -libc::EACCES as isize].contains(&result);
     loop {
         let result = operation::look(&[Target::Lock(fd, bytes.start, bytes.end)], is_refusal, || {
-            if let Some(subject) = known::subject(fd)? {
+            if let Some(subject) = subject(fd)? {
                 note_locking(borrow(fd), subject.file);
                 claim(subject, &bytes)?;
             }
@@ -78,6 +99,7 @@ fn alarm_interrupts() -> bool {
 
 /// Comes before the first lock on a file.
 pub(super) fn note_locking(fd: BorrowedFd, file: FileId) {
+    page().has_locked.store(true, SeqCst);
     if owns_memory() {
         // If the file cannot be read now, nor can its old bytes later, so no descriptor of ours will drop the lock.
         let _ = readers::keep(file, fd, Reason::Locked);
@@ -105,7 +127,7 @@ pub(super) struct Held {
 }
 
 /// The locks that `/proc/self/fdinfo` lists, in lines like `lock: 1: POSIX ADVISORY WRITE 71 fe:00:12 0 EOF`.
-pub(super) fn listed_in(fdinfo: &str) -> Vec<Held> {
+fn listed_in(fdinfo: &str) -> Vec<Held> {
     let parse = |line: &str| {
         let [_, kind, _, access, _, _, first, last] =
             line.strip_prefix("lock:")?.split_whitespace().collect::<Vec<_>>()[..]

@@ -111,12 +111,7 @@ impl Survey {
         if let Some(stream) = self.standard_stream(this).filter(|_| !flags.contains(OFlags::ASYNC)) {
             Ok(Object::Standard(stream))
         } else if is_file(this, &name) {
-            let (inode, fdinfo) = (Inode::new(fd)?, format!("/proc/thread-self/fdinfo/{}", fd.as_raw_fd()));
-            let locks = if locks::ever_locked() {
-                locks::listed_in(&std::fs::read_to_string(fdinfo)?)
-            } else {
-                Vec::new()
-            };
+            let (inode, locks) = (Inode::new(fd)?, locks::held_by(fd)?);
             let subject = known::classify(&inode)?.filter(|_| flags.intersects(OFlags::RWMODE));
             if subject.map_or(Ok(false), |it| unseen::was_written(fd, flags, it, offset()?))? {
                 let resource = format_args!("written to {} without the C library", name.display());

@@ -1,0 +1,24 @@
+/* Holds an flock on the file "table", of which it has closed a second descriptor. The argument says what it does on the cue "go".
+ * With "inherited" the lock is on descriptor 9, and the program takes none itself. */
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "cues.h"
+
+int main(int argc, char **argv) {
+    const char *way = argv[1];
+    int lock = strcmp(way, "inherited") ? open("table", strcmp(way, "truncate") ? O_RDONLY : O_RDWR) : 9;
+    if (lock != 9 && flock(lock, LOCK_EX)) return 1;
+    close(open("table", O_RDONLY));
+    puts("locked"), fflush(stdout);
+    await_cue("go");
+    if (!strcmp(way, "truncate") && ftruncate(lock, 0)) return 1;
+    if (!strcmp(way, "unlock")) flock(lock, LOCK_UN);
+    if (!strcmp(way, "close")) close(lock);
+    puts("done"), fflush(stdout);
+    await_cue("end");
+    return 0;
+}

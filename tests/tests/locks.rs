@@ -1,0 +1,49 @@
+//! A lock on a file lasts exactly as long as in a plain run, and no snapshot has two holders of one.
+
+use cutline_tests::*;
+use std::fs::File;
+
+/// Large enough to be exchanged for a new file when it is emptied.
+fn with_table(workload: Workload) -> Workload {
+    workload.input("table", vec![b'x'; 2 << 20])
+}
+
+fn holding(way: &str) -> Plan {
+    with_table(Workload::new(1, program("files/lock_holder"))).arg(way).protected().interval("off")
+}
+
+fn saved_with_its_lock(mut job: Job) -> Job {
+    job.prints("locked");
+    job.snapshot_now();
+    job
+}
+
+fn is_locked(job: &Job) -> bool {
+    File::open(job.sandbox.path("work/table")).unwrap().try_lock().is_err()
+}
+
+#[test]
+fn a_lock_outlasts_the_emptying_of_its_file() {
+    let mut job = saved_with_its_lock(holding("truncate").start());
+    job.cue("go");
+    job.prints("done");
+    assert!(is_locked(&job));
+    job.finish().exits_with(0);
+}
+
+#[test]
+fn a_lock_that_a_wrapper_has_taken_comes_back() {
+    let script = "exec 9>>table; flock 9; exec ../bin/lock_holder inherited";
+    let wrapped = with_table(Workload::new(1, "bash")).arg("-c").arg(script);
+    let sandbox = wrapped.sandbox();
+    sandbox.install(&program("files/lock_holder"));
+    let mut job = saved_with_its_lock(wrapped.protected().interval("off").start_in(sandbox));
+    // The second snapshot is of a process that has had its lock from a restore.
+    for _ in 0..2 {
+        job.kill_rank(0);
+        job.next("restore_finished");
+        job.snapshot_now();
+        assert!(is_locked(&job));
+    }
+    job.finish().exits_with(0);
+}
