@@ -8,6 +8,8 @@
 
 **Fix.** There we probe for a message from the rank to itself, which polls if it finds none.
 
+**What failed on the way.** A probe on `MPI_COMM_SELF` cured Intel MPI, but MPICH 4.0 does not poll for that one.
+
 **Cost.** One probe for each flush, unlock or sync on those MPIs.
 
 **Test.** `an_mpich_with_no_call_that_only_polls_serves_its_window_too`.

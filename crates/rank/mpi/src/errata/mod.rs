@@ -120,16 +120,17 @@ fn serve_windows() {
 
 /// Older MPICH and Intel MPI have no call that only polls.
 fn probe_in_vain() {
-    const MPI_COMM_SELF: usize = 0x4400_0001;
+    /// A probe on `MPI_COMM_SELF` would not poll.
+    const MPI_COMM_WORLD: usize = 0x4400_0000;
     const MPI_STATUS_IGNORE: usize = 1;
     /// The highest that every MPI allows. A probe that finds a message takes nothing, but does not poll.
     const TAG: usize = 32767;
-    let mut answer: c_int = 0;
+    let (own_rank, mut answer): (_, c_int) = (crate::this_rank().world.rank.0, 0);
     // SAFETY: these are the calls' types. A program that has only sessions has no such communicator.
     unsafe {
         call!(PMPI_Initialized(&raw mut answer));
         if answer != 0 {
-            call!(PMPI_Iprobe(0, TAG, MPI_COMM_SELF, &raw mut answer, MPI_STATUS_IGNORE));
+            call!(PMPI_Iprobe(own_rank, TAG, MPI_COMM_WORLD, &raw mut answer, MPI_STATUS_IGNORE));
         }
     }
 }
