@@ -24,6 +24,8 @@ const CUT_POLL_NS: u64 = 100_000;
 pub(super) const JOB_HAS_ENDED: isize = -512;
 
 static IN_PROGRESS: AtomicU32 = AtomicU32::new(0);
+/// How many have begun so far.
+static BEGUN: AtomicU64 = AtomicU64::new(0);
 /// How many [`Standstill`]s there are.
 static STANDSTILLS: AtomicU32 = AtomicU32::new(0);
 /// The snapshot that this process has given up waiting for.
@@ -342,6 +344,7 @@ struct Progress;
 impl Progress {
     fn begin() -> Option<Self> {
         IN_PROGRESS.fetch_add(1, SeqCst);
+        BEGUN.fetch_add(1, SeqCst);
         // A child in its parent's memory must get on: the parent cannot be parked until it has.
         Some(Self).filter(|_| STANDSTILLS.load(SeqCst) == 0 || !is_rank())
     }
@@ -383,6 +386,22 @@ impl Standstill {
 impl Drop for Standstill {
     fn drop(&mut self) {
         STANDSTILLS.fetch_sub(1, SeqCst);
+    }
+}
+
+/// A moment at which no other thread was in an operation.
+#[derive(Clone, Copy)]
+pub(super) struct Alone(u64);
+
+impl Alone {
+    /// From within an operation.
+    pub(super) fn now() -> Option<Self> {
+        Some(Self(BEGUN.load(SeqCst))).filter(|_| is_the_only_one())
+    }
+
+    /// From within the same operation. None if another thread has begun one since.
+    pub(super) fn keep(self) -> Option<Standstill> {
+        Standstill::for_others().filter(|_| BEGUN.load(SeqCst) == self.0)
     }
 }
 

@@ -7,6 +7,7 @@ use super::conflicts::Target;
 use super::input_replay::{Reading, read_within};
 use super::kernel::{Arguments, blocking, borrow, raw};
 use super::known::{self, may_be_file};
+use super::operation::Alone;
 use super::recorders::RECORDERS;
 use super::writing::Write;
 use super::{operation, unseen};
@@ -15,6 +16,7 @@ use cutline_guest::detour::{TRANSFER_BYTES_MAX, until_done};
 use cutline_undo::identity::Medium;
 use rustix::fd::RawFd;
 use rustix::fs::{FileType, OFlags, SeekFrom, major, minor};
+use std::cell::Cell;
 use std::ffi::{c_int, c_long};
 
 const PIECE_BYTES: usize = 2 << 20;
@@ -22,11 +24,15 @@ const RWF_NOAPPEND: c_int = 0x20;
 
 /// Makes a call that reads from a file. `moves_offset` says whether it reads where the descriptor stands.
 fn read_file(fd: RawFd, moves_offset: bool, call: impl Fn() -> isize) -> isize {
+    let alone = Cell::new(None);
     let take_back = |count: isize| {
-        count <= 0 || !moves_offset || rustix::fs::seek(borrow(fd), SeekFrom::Current(-count as i64)).is_ok()
+        let seek_back = |_standstill| rustix::fs::seek(borrow(fd), SeekFrom::Current(-count as i64)).is_ok();
+        // Another thread may have read on, and a seek would then go back over its bytes.
+        count <= 0 || !moves_offset || alone.get().and_then(Alone::keep).is_some_and(seek_back)
     };
     // The descriptor is classified so that an excluded file is known for one at the next call.
     operation::look(&[Target::Fd(fd)], take_back, || {
+        alone.set(Alone::now());
         let (subject, count) = (known::subject(fd)?, call());
         subject.map_or(Ok(()), |it| super::input_replay::check_read(fd, it))?;
         Ok(count)

@@ -318,9 +318,7 @@ impl Write<'_> {
             recorder.note_write(subject.file, &range);
             start.set(Some(offset));
             // With the recorder still held, no other thread's write moves the descriptor's offset or changes the old bytes.
-            let is_exclusive = (self.offset.is_none() && offset < size_at_cut)
-                || recorder.is_checked(subject.file)?
-                || !owns_memory();
+            let is_exclusive = self.offset.is_none() || recorder.is_checked(subject.file)? || !owns_memory();
             let kind = if is_rank() { WriteKind::ByRank } else { WriteKind::ByChild };
             let expected = self.log(recorder, subject, (offset, self.len), kind)?;
             let done = is_exclusive.then(|| leased(call));
