@@ -19,4 +19,4 @@ An excluded file's locks are ordered in the shared journal.
 
 **Cost.** Once a rank has locked anything, each close of a file reads one file in `/proc`. It was not timed.
 
-**Tests.** The three of `tests/tests/locks.rs`. That of B1321 looks for the marker and makes no skew; the tester's scripts do.
+**Tests.** Those of `tests/tests/locks.rs`, and `a_lock_that_passes_to_a_rank_that_has_not_cut_has_one_holder_in_the_snapshot`.

@@ -100,3 +100,42 @@ fn a_stream_outlasts_a_late_cut_and_the_attempt_that_holds_it_reports_the_pause(
     assert_eq!(job.next("restore_finished").snapshot(), commit.snapshot());
     job.ends_as_a_plain_run();
 }
+
+/// Waits until the open snapshot lacks nothing but this `task` of the node of `rank`.
+fn await_straggler(job: &mut Job, rank: usize, task: &str) {
+    let node = job.node_of(rank);
+    job.wait_until("all but one node", |job| {
+        let status = job.cutline("status --json").json();
+        let pending = status["progress"]["pending"].as_array();
+        pending.is_some_and(|it| it.len() == 1 && it[0]["node"] == *node && it[0]["task"] == task)
+    });
+}
+
+#[test]
+fn a_lock_that_passes_to_a_rank_that_has_not_cut_has_one_holder_in_the_snapshot() {
+    for (way, options) in [("close", ""), ("close", "--exclude table"), ("unlock", "--exclude table")] {
+        let sharing = Workload::new(2, program("files/lock_holder")).arg(way).input("table", "");
+        let mut job = sharing.protected().nodes(2).interval("off").options(options).start();
+        job.wait_until("both ranks", |job| job.stdout().lines().count() == 2);
+        job.signal_rank(0, Signal::STOP);
+        let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+        await_straggler(&mut job, 0, "preparing");
+        let stopped = StoppedCheckpointer::of(&job, 1);
+        job.signal_rank(0, Signal::CONT);
+        await_straggler(&mut job, 1, "cutting");
+        job.cue("go");
+        job.cue("take");
+        job.wait_until("the second holder", |job| job.stdout().matches("done").count() == 2);
+        drop(stopped);
+        asking.wait().unwrap();
+        job.snapshot_now();
+        let aborted = job.all("snapshot_aborted");
+        assert!(
+            aborted.iter().any(|it| it["reason"].as_str().unwrap().contains("table")),
+            "{way} {options}: {aborted:?}"
+        );
+        job.kill_rank(0);
+        job.next("restore_finished");
+        job.finish().exits_with(0);
+    }
+}

@@ -1,7 +1,8 @@
 /* Holds an flock on the file "table", of which it has closed a second descriptor. The argument says what it does on the cue "go".
- * With "inherited" the lock is on descriptor 9, and the program takes none itself. */
+ * With "inherited" the lock is on descriptor 9, and the program takes none itself. A second rank takes the lock on the cue "take". */
 #include <fcntl.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -9,7 +10,8 @@
 #include "cues.h"
 
 int main(int argc, char **argv) {
-    const char *way = argv[1];
+    const char *way = atoi(getenv("PMI_RANK")) ? "keep" : argv[1];
+    if (!strcmp(way, "keep")) puts("waiting"), fflush(stdout), await_cue("take");
     int lock = strcmp(way, "inherited") ? open("table", strcmp(way, "truncate") ? O_RDONLY : O_RDWR) : 9;
     if (lock != 9 && flock(lock, LOCK_EX)) return 1;
     close(open("table", O_RDONLY));
