@@ -15,6 +15,8 @@ An excluded file's locks are ordered in the shared journal.
 
 **Options.** Asking at every cut, with no flag, would lengthen the pause of a rank with many open files.
 
+**What failed on the way.** The first fix kept a descriptor of ours for each excluded file that was locked, so forty of them stopped all commits under a limit of 1,024 (B1360, found by an independent attack on it). After a restore they still get one each, as in B1172.
+
 **What is left.** Where machines share no journal, the locks of an excluded file on a file server are ordered only within each machine. That was not run.
 
 **Cost.** Once a rank has locked anything, each close of a file reads one file in `/proc`. It was not timed.

@@ -47,3 +47,10 @@ fn a_lock_that_a_wrapper_has_taken_comes_back() {
     }
     job.finish().exits_with(0);
 }
+
+#[test]
+fn locks_on_excluded_files_take_no_descriptors_of_ours() {
+    let many = with_table(Workload::new(1, program("files/lock_holder"))).arg("many").input("locks/0", "");
+    let plan = many.protected().interval("off").options("--exclude locks");
+    saved_with_its_lock(plan.start()).finish().exits_with(0);
+}

@@ -5,6 +5,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "cues.h"
@@ -15,6 +16,9 @@ int main(int argc, char **argv) {
     int lock = strcmp(way, "inherited") ? open("table", strcmp(way, "truncate") ? O_RDONLY : O_RDWR) : 9;
     if (lock != 9 && flock(lock, LOCK_EX)) return 1;
     close(open("table", O_RDONLY));
+    if (!strcmp(way, "many") && setrlimit(RLIMIT_NOFILE, &(struct rlimit){1024, 1024})) return 1;
+    for (char name[] = "locks/0"; !strcmp(way, "many") && name[6] < '0' + 40; name[6]++)
+        if (flock(open(name, O_RDONLY | O_CREAT, 0644), LOCK_EX)) return 1;
     puts("locked"), fflush(stdout);
     await_cue("go");
     if (!strcmp(way, "truncate") && ftruncate(lock, 0)) return 1;

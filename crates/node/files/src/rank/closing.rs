@@ -47,8 +47,10 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         let lockable = if locks::may_hold_any() { locks::subject(fd)? } else { None };
         // A lock of `fcntl` goes with any descriptor for its file, and the other kinds with their own.
         let was_locked = lockable.filter(|it| readers::is_kept(it.file, Reason::Locked));
+        let may_be_locked =
+            was_locked.is_some() || (locks::ever_locked_by_fcntl() && known::subject(fd)?.is_none());
         if let Some(subject) = lockable
-            && (was_locked.is_some() || !locks::held_by(borrow(fd)).is_ok_and(|it| it.is_empty()))
+            && (may_be_locked || !locks::held_by(borrow(fd)).is_ok_and(|it| it.is_empty()))
         {
             locks::claim(subject, &(0..u64::MAX))?;
         }

@@ -68,7 +68,7 @@ pub(super) fn change(number: c_long, arguments: Arguments, bytes: Range<u64>, wa
     loop {
         let result = operation::look(&[Target::Lock(fd, bytes.start, bytes.end)], is_refusal, || {
             if let Some(subject) = subject(fd)? {
-                note_locking(borrow(fd), subject.file);
+                note_locking(borrow(fd), known::subject(fd)?.map(|it| it.file));
                 claim(subject, &bytes)?;
             }
             Ok(raw(number, arguments))
@@ -97,10 +97,10 @@ fn alarm_interrupts() -> bool {
     action.sa_sigaction > libc::SIG_IGN && action.sa_flags & libc::SA_RESTART == 0
 }
 
-/// Comes before the first lock on a file.
-pub(super) fn note_locking(fd: BorrowedFd, file: FileId) {
+/// Comes before the first lock on a file. `file` is None for an excluded one, whose old bytes are never read.
+pub(super) fn note_locking(fd: BorrowedFd, file: Option<FileId>) {
     page().has_locked.store(true, SeqCst);
-    if owns_memory() {
+    if let Some(file) = file.filter(|_| owns_memory()) {
         // If the file cannot be read now, nor can its old bytes later, so no descriptor of ours will drop the lock.
         let _ = readers::keep(file, fd, Reason::Locked);
     }

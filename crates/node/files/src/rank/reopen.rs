@@ -295,7 +295,7 @@ fn settle_in(captured: &Captured) -> Result<(), ReopenError> {
                     emptying::note_held_by_path(fd).map_err(&failed)?;
                 }
                 for lock in locks {
-                    locks::note_locking(fd, identify(fd).map_err(&failed)?);
+                    locks::note_locking(fd, Some(identify(fd).map_err(&failed)?));
                     lock.take_again(fd).map_err(&failed)?;
                 }
             }
