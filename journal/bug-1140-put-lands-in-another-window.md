@@ -13,6 +13,8 @@ The bundle had 5.0.2, while the tests asked for `5.0.*` and had moved on to 5.0.
 
 **Cost.** On those MPIs, one more collective call and one more communicator for each window. So a program can have half as many windows at once.
 
+**B1374.** Behind a profiling library the call passes us twice, and the first fix gave only one of the two communicators back. An independent attack on the fix found that. Its test is `a_profiling_library_makes_no_window_keep_a_communicator`.
+
 **Test.** `on_mpich_a_window_may_outlast_its_communicator`, on 4.0.3 and 5.0.3.
 
 ## B1147: the swapped MPICH aborted on structures that a rank sent to itself

@@ -11,7 +11,9 @@
 **What was in the way.** mpi4py finds our twin even if the MPI has none. So each twin falls back on the older call, and its lists of counts have to be copied into narrower ones (`calls/large_counts.rs`).
 Hiding the twin by an indirect function was given up on paper: its resolver would run inside the loader, before our library is ready.
 
-**Cost.** mpi4py on Open MPI 5 now has its lists narrowed by us and not by itself. A count of 2^31 or more there ends the job with 2, where it raised an error.
+**Cost.** mpi4py on Open MPI 5 now has its lists narrowed by us and not by itself.
+
+**B1371.** The first fix ended the job with 2 at a count of 2^31 or more, where mpi4py raises an error that a program may handle. An independent attack on the fix found that. The call now fails with `MPI_ERR_ARG`.
 
 **Tests.** `every_blocking_collective_is_seen_and_every_twin_of_a_call_that_is`, `a_shared_window_with_large_counts_is_refused_too`, `a_form_with_large_counts_works_whether_or_not_the_mpi_has_it`, and a row of `a_deadlock_that_comes_again_stops_the_run_and_says_who_waits_for_whom`.
 

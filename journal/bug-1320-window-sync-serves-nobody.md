@@ -9,6 +9,7 @@
 **Fix.** There we probe for a message from the rank to itself, which polls if it finds none.
 
 **What failed on the way.** A probe on `MPI_COMM_SELF` cured Intel MPI, but MPICH 4.0 does not poll for that one.
+The first fix also crashed under the standard interface, whose handles differ (B1370, found by an independent attack on it; `a_window_is_served_under_the_standard_interface_too`).
 
 **Cost.** One probe for each flush, unlock or sync on those MPIs.
 

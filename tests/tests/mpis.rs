@@ -310,6 +310,22 @@ fn on_mpich_a_window_may_outlast_its_communicator() {
 }
 
 #[test]
+fn a_profiling_library_makes_no_window_keep_a_communicator() {
+    let making = corner(Mpi::Mpich, "windows_of_freed_communicators").on(Mpi::Mpich4);
+    let sandbox = making.sandbox();
+    let library = sandbox.install(&Mpi::Mpich.program("mpi/profiled_windows"));
+    let plan = making.protected().interval("off").env("LD_PRELOAD", library.to_str().unwrap());
+    plan.start_in(sandbox).finish().exits_with(0);
+}
+
+#[test]
+fn a_window_is_served_under_the_standard_interface_too() {
+    let waiting = Workload::new(2, Mpi::Mpich.program("mpi/corners_abi")).arg("own_window").on(Mpi::Mpich);
+    let outcome = waiting.env("EVERY_WAY", "1").protected().interval("off").run();
+    assert_eq!(outcome.exits_with(0).stdout.lines().count(), 5);
+}
+
+#[test]
 fn on_the_bundled_version_of_mpich_a_rank_may_send_itself_many_structures() {
     assert_eq!(
         corner(Mpi::Mpich, "structures_to_oneself").protected().interval("off").run().exits_with(0).stdout,

@@ -446,7 +446,7 @@ static void probing_master(void) {
 
 /* Each window's communicator is freed at once, so that the next has its number. There are more in all than MPICH has numbers. */
 static void windows_of_freed_communicators(void) {
-    enum { KINDS = 3, ROUNDS = 800 };
+    enum { KINDS = 3, ROUNDS = 1100 };
     for (int round = 0; round < ROUNDS; round++) {
         MPI_Win windows[KINDS];
         int *cells[KINDS] = {in, in + 16};

@@ -59,5 +59,9 @@ int main(int argc, char **argv) {
         CALL(Neighbor_alltoallv, out, LIST(ones), LIST(places), MPI_INT, in, LIST(ones), LIST(places), MPI_INT, shapes[i]);
         CALL(Neighbor_alltoallw, out, LIST(ones), bytes, ints, in, LIST(ones), bytes, ints, shapes[i]);
     }
+#if MPI_VERSION < 4
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    if (large_Gatherv && large_Gatherv(out, ONE << 31, MPI_INT, in, NULL, NULL, MPI_INT, 1, WORLD) != MPI_ERR_ARG) return 1;
+#endif
     return MPI_Finalize();
 }

@@ -1,22 +1,38 @@
 //! Makes a call with large counts on an MPI that has only the older form.
 //!
 //! mpi4py takes a form with large counts whenever it finds one, and so finds ours even if the MPI has none. Then we do
-//! as it would have done, and make the older call, for which each count must fit an `int`.
+//! as it would have done, and make the older call, or fail if a count does not fit an `int`.
 
 use super::Word;
-use crate::{errata, refuse};
+use crate::{errata, symbols};
 use std::ffi::c_int;
 
 /// Owns the lists of a call until it returns. A list that the call ignores on this rank is null.
 #[derive(Default)]
-pub(crate) struct Narrowed(Vec<Vec<c_int>>);
+pub(crate) struct Narrowed {
+    lists: Vec<Vec<c_int>>,
+    has_overflowed: bool,
+}
 
 /// # Safety
 /// A communicator is one of the MPI's, and a list that is not null has as many entries as that gives it.
 #[allow(clippy::missing_safety_doc, reason = "it is said once")]
 impl Narrowed {
     pub(crate) fn count(&mut self, count: Word) -> Word {
-        narrow(count as i64) as Word
+        self.narrow(count as i64) as Word
+    }
+
+    /// The call's result, if a count has not fitted. The program's handler of errors may end it first.
+    pub(crate) fn error(&self) -> Option<c_int> {
+        self.has_overflowed.then(|| {
+            let (self_communicator, bad_argument) = match errata::is_open_mpi() {
+                true => (symbols::variable(c"ompi_mpi_comm_self") as Word, 13),
+                false => (0x4400_0001, 12),
+            };
+            // SAFETY: these are `MPI_COMM_SELF` and `MPI_ERR_ARG`. The standard's own interface has every form.
+            unsafe { call!(PMPI_Comm_call_errhandler(self_communicator, bad_argument)) };
+            bad_argument
+        })
     }
 
     /// One for each rank of this group.
@@ -61,14 +77,14 @@ impl Narrowed {
         }
         // SAFETY: passed on. Counts and displacements are equally wide.
         let wide = unsafe { std::slice::from_raw_parts(list as *const i64, len as usize) };
-        self.0.push_mut(wide.iter().copied().map(narrow).collect()).as_ptr() as Word
+        let narrow = wide.iter().map(|it| self.narrow(*it)).collect();
+        self.lists.push_mut(narrow).as_ptr() as Word
     }
-}
 
-fn narrow(count: i64) -> c_int {
-    count.try_into().unwrap_or_else(|_| {
-        refuse("this MPI takes no count or displacement of 2^31 or more; make the call in parts")
-    })
+    fn narrow(&mut self, count: i64) -> c_int {
+        self.has_overflowed |= c_int::try_from(count).is_err();
+        count as c_int
+    }
 }
 
 /// How many sources and how many targets this rank has.

@@ -33,7 +33,7 @@ macro_rules! intercept {
                     static OLDER: Foreign = Foreign::named(concat!($older, "\0"));
                     let mut narrowed = $crate::calls::large_counts::Narrowed::default();
                     $(let $wide = narrowed.$how($wide $(, $of)?);)*
-                    return intercept!(@call OLDER $arguments);
+                    return narrowed.error().unwrap_or_else(|| intercept!(@call OLDER $arguments));
                 }
             )?
             intercept!(@call REAL $arguments)

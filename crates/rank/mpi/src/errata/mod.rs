@@ -118,19 +118,18 @@ fn serve_windows() {
     }
 }
 
-/// Older MPICH and Intel MPI have no call that only polls.
+/// Older MPICH, `libmpi_abi` and Intel MPI have no call that only polls.
 fn probe_in_vain() {
-    /// A probe on `MPI_COMM_SELF` would not poll.
-    const MPI_COMM_WORLD: usize = 0x4400_0000;
-    const MPI_STATUS_IGNORE: usize = 1;
     /// The highest that every MPI allows. A probe that finds a message takes nothing, but does not poll.
     const TAG: usize = 32767;
     let (own_rank, mut answer): (_, c_int) = (crate::this_rank().world.rank.0, 0);
-    // SAFETY: these are the calls' types. A program that has only sessions has no such communicator.
+    // A probe on `MPI_COMM_SELF` would not poll.
+    let (world, mut status) = (if has_standard_handles() { 0x101 } else { 0x4400_0000 }, [0 as c_int; 8]);
+    // SAFETY: these are the calls' types, and no status is longer. A program that has only sessions has no such communicator.
     unsafe {
         call!(PMPI_Initialized(&raw mut answer));
         if answer != 0 {
-            call!(PMPI_Iprobe(own_rank, TAG, MPI_COMM_WORLD, &raw mut answer, MPI_STATUS_IGNORE));
+            call!(PMPI_Iprobe(own_rank, TAG, world, &raw mut answer, status.as_mut_ptr()));
         }
     }
 }

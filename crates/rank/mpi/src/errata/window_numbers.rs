@@ -14,10 +14,10 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 const FIRST_RIGHT_VERSION: [u32; 3] = [5, 0, 3];
 
-/// By their windows.
-static COMMUNICATORS: Mutex<BTreeMap<Word, Word>> = Mutex::new(BTreeMap::new());
+/// By their windows. One has two if a profiling library has passed the call on to us again.
+static COMMUNICATORS: Mutex<BTreeMap<Word, Vec<Word>>> = Mutex::new(BTreeMap::new());
 
-fn communicators() -> MutexGuard<'static, BTreeMap<Word, Word>> {
+fn communicators() -> MutexGuard<'static, BTreeMap<Word, Vec<Word>>> {
     COMMUNICATORS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -51,7 +51,7 @@ pub(crate) fn make_window(
         // SAFETY: after a success the handle is there, and after a failure nothing uses our communicator.
         unsafe {
             match result {
-                0 => _ = communicators().insert(handle_at(window), own),
+                0 => communicators().entry(handle_at(window)).or_default().push(own),
                 _ => _ = call!(PMPI_Comm_free(&raw mut own)),
             }
         }
@@ -67,8 +67,10 @@ pub(super) fn free_window(window: Word, free: impl FnOnce() -> c_int) -> c_int {
     let kept = handle.and_then(|it| communicators().remove_entry(&it));
     let result = free();
     match kept {
-        // SAFETY: the communicator is ours, and its window has gone.
-        Some((_, mut own)) if result == 0 => _ = unsafe { call!(PMPI_Comm_free(&raw mut own)) },
+        Some((_, all)) if result == 0 => {
+            // SAFETY: the communicators are ours, and their window has gone.
+            all.into_iter().for_each(|mut own| _ = unsafe { call!(PMPI_Comm_free(&raw mut own)) });
+        }
         _ => communicators().extend(kept),
     }
     result
