@@ -21,14 +21,19 @@ install -D -t "$prefix/libexec/cutline/bin" "$source/scripts/mpirun"
 install "$source/scripts/mpirun" "$prefix/libexec/cutline/bin/mpiexec"
 find "$lib" -mindepth 1 -maxdepth 1 -name 'build-*' ! -name "$own" -exec rm -r {} +
 umask 022
-# Running ranks have the old files mapped, so those are replaced and never overwritten.
-for mpi in mpich openmpi-4 openmpi-5; do
-    [ -n "$bundle" ] && [ -d "$bundle/$mpi" ] || continue
-    ! cmp -s "$bundle/$mpi/recipe" "$lib/mpi/$mpi/recipe" || continue
-    rm -rf "$lib/mpi/$mpi"
-    mkdir -p "$lib/mpi"
-    cp -R "$bundle/$mpi" "$lib/mpi"
-done
+# A job that is suspended counts its MPI among its inputs. So each set of MPIs has a folder of its own, which stays.
+recipes=$(if [ -n "$bundle" ]; then cat "$bundle"/*mpi*/recipe 2>/dev/null || true; fi)
+if [ -n "$recipes" ]; then
+    mpis=mpi-$(echo "$recipes" | cksum | cut -d ' ' -f 1)
+    if [ ! -d "$lib/$mpis" ]; then
+        rm -rf "$lib/$mpis.partial"
+        mkdir "$lib/$mpis.partial"
+        cp -R "$bundle"/*mpi*/ "$lib/$mpis.partial"
+        mv "$lib/$mpis.partial" "$lib/$mpis"
+    fi
+    echo "$mpis" >"$lib/mpi-in-use.partial"
+    mv "$lib/mpi-in-use.partial" "$lib/mpi-in-use"
+fi
 if [ -n "$bundle" ] && [ -d "$bundle/etcd" ]; then
     install -t "$lib" "$bundle/etcd/etcd"
     install -D -m 644 "$bundle/etcd/licences/etcd/LICENSE" "$docs/licences/etcd"

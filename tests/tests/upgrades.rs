@@ -2,7 +2,7 @@
 
 use cutline_tests::{
     Cluster, Event, Job, Plan, Sandbox, Signal, Slurm, Sshd, Workload, as_root, in_namespaces, patiently,
-    program, released_build,
+    program, released_build, repository,
 };
 use std::fs;
 use std::os::unix::fs::{FileExt, PermissionsExt, symlink};
@@ -339,4 +339,30 @@ fn a_job_of_the_release_that_has_lost_its_dir_is_not_started_again_on_top_of_its
     job.finish().exits_with(0);
     job.run_instead(&local());
     job.wait().exits_with(0);
+}
+
+#[test]
+fn an_install_with_another_bundled_mpi_leaves_the_last_ones_files_as_they_are() {
+    let sandbox = Sandbox::default();
+    let built = Path::new(sandbox.cutline().get_program()).with_file_name("");
+    let install_with = |version: &str| {
+        for file in ["recipe", "lib/libmpi.so.12"] {
+            sandbox.write(format!("bundle/mpich/{file}"), version);
+        }
+        let mut install = Command::new(repository().join("scripts/install.sh"));
+        assert!(
+            install
+                .args([&built, &sandbox.path("prefix"), &sandbox.path("bundle")])
+                .status()
+                .unwrap()
+                .success()
+        );
+        let in_use = sandbox.read("prefix/lib/cutline/mpi-in-use");
+        format!("prefix/lib/cutline/{}/mpich/lib/libmpi.so.12", in_use.trim())
+    };
+    // Where the release 882756b8 has it.
+    let released = "prefix/lib/cutline/mpi/mpich/lib/libmpi.so.12".to_owned();
+    sandbox.write(&released, "1");
+    let libraries = [released, install_with("2"), install_with("3")];
+    assert_eq!(libraries.map(|it| sandbox.read(it)), ["1", "2", "3"]);
 }

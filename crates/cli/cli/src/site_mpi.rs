@@ -69,7 +69,9 @@ pub(crate) fn describe(mpi: &Mpi) -> String {
     }
 }
 
+/// `scripts/install.sh` leaves earlier ones in place, for the jobs that use them.
 fn bundles() -> PathBuf {
     let prefix = crate::handover::installed_command().ancestors().nth(2).unwrap_or("/".as_ref());
-    prefix.join("lib/cutline/mpi")
+    let lib = prefix.join("lib/cutline");
+    lib.join(std::fs::read_to_string(lib.join("mpi-in-use")).as_deref().map_or("mpi", str::trim))
 }
