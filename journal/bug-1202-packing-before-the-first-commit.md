@@ -1,4 +1,4 @@
-# B1202: `--pack` does nothing before the first commit (fixed)
+# B1202: `--pack` does nothing before the first commit (fixed for jobs on shared disks)
 
 **Found by** independent testing of the cluster's core.
 
@@ -10,5 +10,7 @@
 
 **Cost.** No size is known then, so memory is not checked. The ranks begin again and may never have reached their full size, so what the hosts last used would prove nothing either.
 If they do not fit, the kernel kills them and the job ends with that. No saved work is at stake.
+
+**Left.** A job with a directory on its machines' own disks still waits: see [B1372](bug-1372-packed-blocks-pass-for-peers.md).
 
 **Test.** `a_block_that_is_lost_before_the_first_commit_is_packed_too`.

@@ -228,6 +228,13 @@ impl Group {
         self.oracle.wanted_retreat = Some(snapshot);
     }
 
+    pub fn give_own_directories(&mut self, machine: Machine) {
+        self.hardware[machine.0]
+            .running
+            .into_iter()
+            .for_each(|pid| self.report(pid, Report::HasOwnDirectories));
+    }
+
     /// The simulated ledger has no members, so a script says which machines would have one.
     pub fn set_vote(&mut self, machine: Machine, has_vote: bool) {
         self.hardware[machine.0].running.into_iter().for_each(|pid| self.report(pid, Report::Vote(has_vote)));

@@ -37,6 +37,8 @@ pub struct NodeReport {
     pub has_listed_holdings: bool,
     /// The group's own ledger has a member on it, and is not yet ready to lose that.
     pub has_vote: bool,
+    /// Its working directory, or one that `--local` names, is on its own disk.
+    pub has_own_directories: bool,
     pub failed_copies: Vec<(CopyId, CopyFault)>,
     /// The channel addresses of nodes that its ranks have long been unable to reach.
     pub unreachable: Vec<String>,

@@ -114,6 +114,8 @@ pub enum Report {
     Unreachable(Vec<String>),
     /// See [`crate::NodeReport::has_vote`].
     Vote(bool),
+    /// See [`crate::NodeReport::has_own_directories`]. It comes before any other input, if at all.
+    HasOwnDirectories,
     Hang(Option<crate::Hang>),
     Rates(crate::Rates),
     UserRequest(UserRequest),

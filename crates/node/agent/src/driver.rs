@@ -190,6 +190,10 @@ async fn serve(
         count_heads_at: now,
     };
 
+    if crate::startup::has_own_directories(&driver.config, &driver.me.name) {
+        driver.node.handle_report(clock::now(), Report::HasOwnDirectories);
+    }
+
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut control_socket = std::pin::pin!(

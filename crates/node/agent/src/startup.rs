@@ -91,6 +91,11 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
     }
 }
 
+/// See [`cutline_protocol::NodeReport::has_own_directories`].
+pub(crate) fn has_own_directories(config: &Config, node: &str) -> bool {
+    !config.local_folders.is_empty() || config.places(Default::default(), node).has_own_working_directory()
+}
+
 /// `$TMPDIR`, and a directory that is named after the batch job or the machine, are other ones in the next allocation.
 fn lasting_directories(config: &Config) -> Directories {
     let temporary = std::env::temp_dir();

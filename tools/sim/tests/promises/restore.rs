@@ -243,3 +243,18 @@ fn a_block_that_is_lost_before_the_first_commit_is_packed_too() {
         group.finish();
     }
 }
+
+#[test]
+fn blocks_with_directories_of_their_own_are_packed_only_after_the_first_commit() {
+    let mut group = Setup { pack: true, interval: Interval::Off, ..Setup::of(3, 0) }.start();
+    group.machines().for_each(|machine| group.give_own_directories(machine));
+    group.until_stage(Stage::Run);
+    group.destroy(group.worker());
+    assert!(group.next_refusal().contains("add 1"));
+    group.add_machine();
+    assert_eq!(group.next_restore(), None);
+    group.user_request(group.coordinator(), cutline_protocol::Then::Continue);
+    let saved = group.next_commit();
+    group.destroy(group.worker());
+    assert_eq!(group.next_restore(), Some(saved));
+}

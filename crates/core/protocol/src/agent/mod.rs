@@ -56,6 +56,7 @@ impl Agent {
             holdings: Vec::new(),
             has_listed_holdings: false,
             has_vote: false,
+            has_own_directories: false,
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
             hang: None,
@@ -127,6 +128,7 @@ impl Agent {
                 facts.unreachable = addresses;
                 return ReportPriority::WithNextHeartbeat;
             }
+            Report::HasOwnDirectories => facts.has_own_directories = true,
             Report::Vote(has_vote) => {
                 facts.has_vote = has_vote;
                 return ReportPriority::WithNextHeartbeat;

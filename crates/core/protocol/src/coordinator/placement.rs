@@ -121,9 +121,11 @@ fn plan_avoiding(
             free.remove(&name)
         })
         .collect();
-    // A job that has yet to start waits for the machines that it was promised.
-    let may_pack =
-        settings.pack && (record.commit.is_some() || !(record.hosts.is_empty() || members.is_new()));
+    // A job that has yet to start waits for the machines that it was promised. And blocks that share a directory at
+    // their first snapshot are taken to have begun in it, so nothing would keep their files apart.
+    let may_pack_unsaved =
+        || !(record.hosts.is_empty() || members.is_new() || members.facts().any(|it| it.has_own_directories));
+    let may_pack = settings.pack && (record.commit.is_some() || may_pack_unsaved());
     let missing_piece = check_pieces(record, members, &holders);
     for block in record.shape.all_blocks() {
         if hosts[block.0 as usize].is_some() {
