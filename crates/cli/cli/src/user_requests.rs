@@ -181,7 +181,9 @@ fn check_spare(then: &Then, desired_state: &DesiredState) -> anyhow::Result<()> 
     let Then::Drain(node) = then else { return Ok(()) };
     let is_working = desired_state.record.hosts.iter().any(|host| host.name == *node);
     let aside = match &*desired_state.orders {
-        _ if desired_state.has_spare() => ", and a node that hangs or lacks its processor's features is none",
+        _ if desired_state.has_spare() => {
+            ", since each idle node hangs, lacks processor features or is needed for packed ranks"
+        }
         orders if !orders.drained.is_empty() => ", and a drained node is none",
         orders if !orders.avoided.is_empty() => ", and a node that has failed or is left out is none",
         _ => "",
