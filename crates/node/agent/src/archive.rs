@@ -14,6 +14,10 @@
 //! A node that was given up may still write here. Its note sorts below its successor's, and it never
 //! deletes a piece that the highest note names or that is newer than its own.
 
+mod names;
+
+pub(crate) use names::{Kind, number_in};
+
 use crate::clock;
 use crate::fence::Fence;
 use crate::records::{self, Unreadable};
@@ -35,8 +39,8 @@ use std::time::{Duration, Instant, SystemTime};
 pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
 /// A writer that has been relieved may be just about to finish.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
-const UNNOTED: &str = "unnoted-";
-const ENDED: &str = "unnoted_end-";
+const UNNOTED: &str = Kind::Unnoted.prefix();
+const ENDED: &str = Kind::Ended.prefix();
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Archive(pub PathBuf);
@@ -88,11 +92,11 @@ impl ArchiveError {
 impl Archive {
     /// Every name that cutline uses at the top. The job's listings leave these out, so a new one belongs here too.
     pub(crate) const NAMES: &[&str] = &[
-        "block-",
-        crate::claim::PREFIX,
+        Kind::Store.prefix(),
+        Kind::Claim.prefix(),
         crate::kept_files::NAME,
         "logs",
-        "note-",
+        Kind::Note.prefix(),
         "printed",
         storage::DIRECTORY,
         ENDED,
@@ -172,7 +176,7 @@ impl Archive {
                 command_hash: hash.parse().ok()?,
             })
         };
-        Ok(self.entries(ENDED)?.pop().and_then(parse))
+        Ok(self.entries(Kind::Ended)?.pop().and_then(parse))
     }
 
     /// The term of the highest note, also if that cannot be read.
@@ -185,7 +189,7 @@ impl Archive {
     pub fn unnoted_commit(&self) -> io::Result<Option<Epoch>> {
         let number =
             |path: PathBuf| path.file_name()?.to_str()?.strip_prefix(UNNOTED)?.parse().ok().map(Epoch);
-        Ok(self.entries(UNNOTED)?.pop().and_then(number))
+        Ok(self.entries(Kind::Unnoted)?.pop().and_then(number))
     }
 
     pub(crate) fn signs_of_life(&self) -> io::Result<SignsOfLife> {
@@ -253,10 +257,11 @@ impl Archive {
         }
         // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
         let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
-        let mut outdated = self.entries(UNNOTED)?;
+        let mut outdated = self.entries(Kind::Unnoted)?;
         if written.is_ok() {
-            outdated
-                .extend(self.notes()?.into_iter().filter(|older| *older < path).chain(self.entries(ENDED)?));
+            outdated.extend(
+                self.notes()?.into_iter().filter(|older| *older < path).chain(self.entries(Kind::Ended)?),
+            );
         } else {
             let _ = fs::remove_file(path.with_extension("new"));
             cutline_private::create_file(&unnoted)?.sync_all()?;
@@ -291,7 +296,7 @@ impl Archive {
         } else {
             let end = record.ended().filter(|_| record.is_over());
             let name = |end: EndedJob| format!("{ENDED}{}-{}", end.command_hash, end.exit_code);
-            (self.entries(ENDED)?.pop(), end.map(|end| self.0.join(name(end))))
+            (self.entries(Kind::Ended)?.pop(), end.map(|end| self.0.join(name(end))))
         };
         match (old, new) {
             (old, new) if old == new => return Ok(()),
@@ -300,29 +305,6 @@ impl Archive {
             (None, new) => new.iter().try_for_each(|new| cutline_private::create_file(new).map(drop))?,
         }
         File::open(&self.0)?.sync_all()
-    }
-
-    /// Removes what cutline has put here, and nothing else.
-    pub fn discard(&self) -> io::Result<()> {
-        [self.notes()?, self.entries(UNNOTED)?, self.entries(ENDED)?]
-            .concat()
-            .iter()
-            .try_for_each(fs::remove_file)?;
-        for folder in [self.entries("block-")?, self.entries(crate::claim::PREFIX)?]
-            .concat()
-            .into_iter()
-            .chain([self.printed_marks(), self.runtimes()])
-        {
-            if folder.is_file() {
-                continue;
-            }
-            match with_retries(|| cutline_private::remove_all(&folder)) {
-                Err(none)
-                    if matches!(none.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {}
-                removed => removed?,
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
@@ -336,14 +318,14 @@ impl Archive {
         Ok(if is_offered {
             Vec::new()
         } else {
-            [self.entries("block-")?, vec![self.printed_marks(), self.runtimes()]].concat()
+            [self.entries(Kind::Store)?, vec![self.printed_marks(), self.runtimes()]].concat()
         })
     }
 
     /// Durably. Several machines may do this at once, while the next job is already archiving.
     pub fn remove_pieces(&self, job: JobId) -> io::Result<()> {
         // The stores, the runtimes and the copy of what was printed each have a subdirectory for the job.
-        self.entries("block-")?.iter().try_for_each(|store| remove_subdirectory(store, job))?;
+        self.entries(Kind::Store)?.iter().try_for_each(|store| remove_subdirectory(store, job))?;
         remove_subdirectory(&self.runtimes(), job)?;
         self.remove_printed(job)
     }
@@ -401,21 +383,6 @@ impl Archive {
         let try_one =
             |folder: PathBuf| Some(lock(&folder, LOCK_PATIENCE).transpose()?.map(|it| (folder, it)));
         folders.find_map(try_one).expect("there is no end of names")
-    }
-
-    fn notes(&self) -> io::Result<Vec<PathBuf>> {
-        Ok(self.entries("note-")?.into_iter().filter(|path| path.extension().is_none()).collect())
-    }
-
-    /// In order.
-    pub(crate) fn entries(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
-        let has_prefix =
-            |path: &Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(prefix));
-        let mut paths: Vec<_> =
-            with_retries(|| fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect())?;
-        paths.retain(|path| has_prefix(path));
-        paths.sort();
-        Ok(paths)
     }
 }
 
@@ -502,6 +469,8 @@ pub(crate) fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
     match cutline_private::remove_all(&parent.join(job.to_string())) {
         // Another machine is at it too, and the last one finds the directory empty.
         Err(error) if is_removed_by_another(&error) => Ok(()),
+        // A file of the user's has the parent's name.
+        Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(()),
         removed => removed.and_then(|()| File::open(parent)?.sync_all()),
     }
 }

@@ -5,7 +5,7 @@
 //! [`TakeoverWatch::STOPS_WITHIN`], and its successor waits for so long unless it is known to have stopped. It is told
 //! among the job's files too ([`Fence`]), since it may have been taken for dead because it cannot reach the archive.
 
-use crate::archive::TakeoverWatch;
+use crate::archive::{Kind, TakeoverWatch, number_in};
 use crate::fence::Fence;
 use crate::{Archive, ArchiveError, clock};
 use cutline_private::with_retries;
@@ -15,7 +15,7 @@ use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-pub(crate) const PREFIX: &str = "claim-";
+const PREFIX: &str = Kind::Claim.prefix();
 
 impl Archive {
     /// The default if there is none.
@@ -26,14 +26,14 @@ impl Archive {
     /// Oldest first.
     fn claims(&self) -> io::Result<Vec<Claim>> {
         let mut claims = Vec::new();
-        for directory in self.entries(PREFIX)? {
+        for directory in self.entries(Kind::Claim)? {
             let number = directory.file_name().and_then(|name| name.to_str()?[PREFIX.len()..].parse().ok());
             let Some(number) = number else { continue };
             let names = match with_retries(|| fs::read_dir(&directory)?.collect::<io::Result<Vec<_>>>()) {
                 Err(outdated) if outdated.kind() == ErrorKind::NotFound => continue,
                 names => names?,
             };
-            let owner = names.iter().find_map(|it| u64::from_str_radix(it.file_name().to_str()?, 16).ok());
+            let owner = names.iter().find_map(|it| number_in(&it.path()));
             claims.extend(owner.map(|owner| Claim { number, owner }));
         }
         Ok(claims)

@@ -1,7 +1,7 @@
 //! All that the printer does to the transcripts' files. They may lie in the archive, so it goes through the [`archive_io`].
 
 use crate::archive_io::{self, IoRequest, encode};
-use cutline_private::{Missing, is_numbered, remove_all};
+use cutline_private::{Missing, remove_all};
 use rustix::fs::{FallocateFlags, OFlags};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -122,7 +122,8 @@ fn list(directory: &Path) -> impl Iterator<Item = PathBuf> {
 fn begin_job(own: &Path) -> bool {
     close_all();
     let was_there = own.exists();
-    let others = own.parent().into_iter().flat_map(list).filter(|path| path != own && is_numbered(path));
+    let is_of_a_job = |path: &Path| crate::archive::number_in(path).is_some() && path.is_dir();
+    let others = own.parent().into_iter().flat_map(list).filter(|path| path != own && is_of_a_job(path));
     others.for_each(|it| _ = remove_all(&it));
     let _ = cutline_private::directory(own, Missing::Create);
     was_there
