@@ -208,6 +208,59 @@ fn a_full_archive_holds_up_no_restore_of_a_job_that_has_once_gone_back() {
     job.ends_as_a_plain_run();
 }
 
+fn purge(job: &Job, words: &str) {
+    job.sandbox
+        .run(job.sandbox.command("find").args(words.split(' ')).args(["-type", "f", "-delete"]))
+        .exits_with(0);
+}
+
+#[test]
+fn what_is_purged_from_an_archive_is_written_again_and_verify_agrees_with_a_resume() {
+    let mut job = archived(ring()).start();
+    job.prints("step 10:");
+    archive_now(&mut job);
+    let purge_runtime = |job: &Job| purge(job, "../archive/cutline-runtime -name libcutline.so");
+    purge_runtime(&job);
+    verify_archive(&job).exits_with(1);
+    let suspended = job.cutline("suspend --json").exits_with(0).json()["snapshot"].as_u64();
+    job.wait().exits_with(75);
+    verify_archive(&job).exits_with(0);
+
+    purge(&job, "../archive/block-1 -name *.pack");
+    job.run_again();
+    assert_eq!(job.next("snapshot_archived").snapshot(), suspended);
+    verify_archive(&job).exits_with(0);
+    assert_eq!(job.cutline("status --json").json()["older"], serde_json::json!([]));
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75).says("gone from the archive");
+
+    purge(&job, "../state/nodes -name *.pack");
+    job.cutline("verify").exits_with(1);
+    let journal = job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/"])).stdout;
+    purge(&job, journal.trim());
+    job.cutline("verify").exits_with(65);
+    verify_archive(&job).exits_with(65);
+}
+
+#[test]
+fn a_machine_that_does_not_see_the_archive_writes_no_piece_to_its_own_disk() {
+    let mut cluster = Cluster::new(&ring(), 3, 1).options("--interval off --archive ../archive");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |it| it.all("rank_started").len() == 4);
+    let mut cluster = cluster.without("--archive ../archive").options("--archive ../own-disk");
+    cluster.start(3);
+    cluster.wait_until("the spare", |it| it.all("node_up").iter().any(|up| it.machine_in(up) == 3));
+    let drain = format!("drain {}", cluster.name_of(cluster.worker()));
+    cluster.cutline(cluster.coordinator(), &drain).exits_with(0);
+    cluster.cutline(cluster.coordinator(), "suspend").exits_with(0);
+    cluster.all_exit_with(75);
+    assert!(
+        !tree(&cluster.sandbox.path("own-disk")).iter().any(|it| it.extension() == Some("piece".as_ref()))
+    );
+    let mut verify = cluster.sandbox.cutline();
+    cluster.sandbox.run(verify.args(["verify", "--dir", "../archive"])).exits_with(0);
+}
+
 /// Each rank appends a line to a file of its own, and waits to be hurried.
 fn appender() -> Workload {
     let script = "echo result >>result.$PMI_RANK; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";

@@ -12,7 +12,7 @@ use anyhow::{bail, ensure};
 use cutline_agent::{Archive, Config};
 use cutline_protocol::{Block, Digest, Epoch, PieceName, Record};
 use serde::Serialize;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const MISSING: &str = "the copy is missing";
 
@@ -51,11 +51,11 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         job = since;
     };
     let snapshot = job.record.commit.as_ref().map(|commit| commit.snapshot);
-    let lost_journal = find_lost_journal(&job);
+    let (journal_fault, damaged_runtime) = (find_journal_fault(&job), find_damaged_runtime(&job));
     let is_lost = snapshot.is_none()
-        || lost_journal.is_some()
+        || journal_fault.is_some()
         || verdicts.iter().any(|verdict| verdict.intact.is_empty() && verdict.elsewhere.is_empty());
-    let is_flawed = verdicts.iter().any(|verdict| !verdict.damaged.is_empty());
+    let is_flawed = damaged_runtime.is_some() || verdicts.iter().any(|verdict| !verdict.damaged.is_empty());
     let intact: usize = verdicts.iter().map(|verdict| verdict.intact.len()).sum();
     let unread = Vec::from_iter(verdicts.iter().flat_map(|verdict| &verdict.elsewhere));
     if let Some(holder) = unread.first().filter(|_| intact == 0 && !is_flawed && !is_lost) {
@@ -75,9 +75,13 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
         {
             answer!("block {block} is damaged on {node}: {reason}");
         }
-        if let Some(place) = &lost_journal {
-            answer!("the job's undo records are missing from {place}");
+        if let Some(place) = &damaged_runtime {
+            answer!(
+                "the job's build is damaged in {}; resume the job before you upgrade cutline",
+                place.display()
+            );
         }
+        journal_fault.iter().for_each(|fault| answer!("{fault}"));
         let upshot = if is_lost {
             "it cannot be restored"
         } else if !unread.is_empty() {
@@ -94,50 +98,52 @@ pub(crate) fn verify(about: &About, snapshot: Option<Epoch>) -> anyhow::Result<i
     Ok(if is_lost { exit::NO_INTACT_SNAPSHOT } else { is_flawed.into() })
 }
 
-/// Where the journal of a job on one machine should be, if it is not there. Without it no snapshot can be restored. A
-/// cluster's may lie where this machine cannot see it.
-fn find_lost_journal(job: &Job) -> Option<String> {
+/// Why the files of a job on one machine could not be rolled back to the snapshot. A cluster's journal may lie where this
+/// machine cannot see it.
+fn find_journal_fault(job: &Job) -> Option<String> {
     let record = &job.record;
     // A job that is running may end, and remove it, at any moment.
     if !record.shape.shares_all_files || job.live.is_some() {
         return None;
     }
-    let journal = if job.is_from_archive {
+    let places = if job.is_from_archive {
         // The archive may be verified where the job's files cannot be seen. It does not say where the journal of a
         // read-only directory went.
-        let working = Path::new(record.working_directory.as_ref()?);
-        rustix::fs::access(working, rustix::fs::Access::WRITE_OK).ok()?;
-        working.join(format!(".cutline-{}", record.job))
+        rustix::fs::access(record.working_directory.as_ref()?, rustix::fs::Access::WRITE_OK).ok()?;
+        Config::places_of_local_job(record)?
     } else {
         // The directory may have been moved since.
         let config = Config { layout: job.layout.clone(), ..job.layout.read_config().ok()? };
-        config.find_shared_journal(record.job)?
+        config.places_with_key(record.job, &record.secret, "")
     };
-    matches!(journal.try_exists(), Ok(false)).then(|| journal.display().to_string())
+    let journal = places.find_shared_journal()?;
+    if matches!(journal.try_exists(), Ok(false)) {
+        return Some(format!("the job's undo records are missing from {}", journal.display()));
+    }
+    let fault = places.check_undo_records(record.restore_point(), record.incarnation).err()?;
+    // The journal of a running job is no fault for changing while it is read.
+    let is_running = match job.is_from_archive {
+        true => record.may_be_running() && Archive(job.layout.0.clone()).is_being_renewed(),
+        false => job.layout.is_in_use(),
+    };
+    (!is_running).then(|| fault.to_string())
+}
+
+/// Without an intact copy of its build, a job cannot be resumed after an upgrade.
+fn find_damaged_runtime(job: &Job) -> Option<PathBuf> {
+    let has_snapshot = job.is_from_archive && job.record.commit.is_some();
+    let directory = Archive(job.layout.0.clone()).runtime_of(job.record.job);
+    (has_snapshot && !cutline_agent::runtime::storage::is_intact(&directory)).then_some(directory)
 }
 
 fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict> {
     let piece = job.record.committed_piece(block)?;
     let holders = &job.record.commit.as_ref()?.pieces[block.0 as usize].holders;
     let mut verdict = PieceVerdict { block, intact: Vec::new(), damaged: Vec::new(), elsewhere: Vec::new() };
-    // After a resume from the archive, no node is known to hold the piece until its host has fetched it.
-    let is_yet_to_be_fetched = holders.is_empty() && job.record.is_archived();
-    let archive = match job.is_from_archive {
-        true => Some(Archive(job.layout.0.clone())),
-        false => is_yet_to_be_fetched.then(|| job.layout.read_config().ok()?.archive).flatten(),
-    };
-    if let Some(archive) = archive {
-        let node = String::from("the archive");
-        match check_copy(&job.record, &archive.store_of(job.record.job, piece.0), piece)
-            .unwrap_or(Err(MISSING.into()))
-        {
-            Ok(()) => verdict.intact.push(node),
-            Err(reason) => verdict.damaged.push(Damage { node, reason }),
-        }
-        return Some(verdict);
-    }
-    let is_local = job.layout.read_config().is_ok_and(|config| config.is_local());
-    for node in here.iter().chain(holders.iter().filter(|holder| !here.contains(holder))).cloned() {
+    let config = job.layout.read_config().ok().filter(|_| !job.is_from_archive);
+    let is_local = config.as_ref().is_some_and(Config::is_local);
+    let nodes = here.iter().chain(holders.iter().filter(|holder| !here.contains(holder)));
+    for node in nodes.filter(|_| !job.is_from_archive).cloned() {
         match check_copy(&job.record, &job.layout.pieces(&node), piece) {
             Some(Ok(())) => verdict.intact.push(node),
             Some(Err(reason)) => verdict.damaged.push(Damage { node, reason }),
@@ -146,6 +152,23 @@ fn check_piece(job: &Job, here: &[String], block: Block) -> Option<PieceVerdict>
                 verdict.damaged.push(Damage { node, reason: MISSING.into() })
             }
             None => verdict.elsewhere.push(node),
+        }
+    }
+    // A restore turns to the archive for a piece that no node has.
+    let is_needed = verdict.intact.is_empty()
+        && verdict.elsewhere.is_empty()
+        && job.record.archive.as_ref().is_some_and(|archive| archive.holds(piece.0.snapshot));
+    let archive = match job.is_from_archive {
+        true => Some(Archive(job.layout.0.clone())),
+        false => config.and_then(|config| config.archive).filter(|_| is_needed),
+    };
+    if let Some(archive) = archive {
+        let node = String::from("the archive");
+        match check_copy(&job.record, &archive.store_of(job.record.job, piece.0), piece)
+            .unwrap_or(Err(MISSING.into()))
+        {
+            Ok(()) => verdict.intact.push(node),
+            Err(reason) => verdict.damaged.push(Damage { node, reason }),
         }
     }
     Some(verdict)

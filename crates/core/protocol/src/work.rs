@@ -31,8 +31,9 @@ pub enum Task {
     },
     /// The fetch of this piece is no longer wanted. It may succeed all the same.
     CallOff(PieceName),
-    /// Write these pieces to the archive. Answer [`Report::Archived`].
-    Archive(Stamp, Vec<(PieceName, Digest)>),
+    /// Look in the archive for all that the record has there of these pieces' blocks. Then write the pieces, unless
+    /// they are among that. Answer [`Report::Archived`].
+    Archive(Stamp, Vec<(PieceName, Digest)>, std::sync::Arc<crate::Record>),
     /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].
     Unarchive(Incarnation, (PieceName, Digest)),
     /// Answer [`Report::Rehearsed`].
@@ -79,6 +80,15 @@ pub enum Direction {
 pub struct ArchiveFault {
     pub reason: String,
     pub is_full: bool,
+    /// Snapshots that the record has for archived, and of which a file is gone.
+    pub lost: Vec<Epoch>,
+}
+
+impl ArchiveFault {
+    /// The archive is neither full nor known to have lost anything.
+    pub fn other(reason: String) -> Self {
+        Self { reason, is_full: false, lost: Vec::new() }
+    }
 }
 
 /// Which snapshots a store still needs.

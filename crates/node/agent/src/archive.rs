@@ -15,6 +15,7 @@
 //! deletes a piece that the highest note names or that is newer than its own.
 
 mod names;
+mod pieces;
 
 pub(crate) use names::{Kind, number_in};
 
@@ -24,21 +25,17 @@ use crate::records::{self, Unreadable};
 use crate::runtime::{self, Label, storage};
 use cutline_private::{Untrusted, with_retries};
 use cutline_protocol::{
-    Block, Claim, Classified, Digest, EndedJob, Ending, Epoch, ErrorClass, JobId, LeftFiles, PieceName,
-    Record, Secret, Term, Time, is_io_failure,
+    Block, Claim, Classified, EndedJob, Ending, Epoch, ErrorClass, JobId, LeftFiles, Record, Term, Time,
 };
-use cutline_store::{Store, StoreError};
-use std::fs::{self, File, TryLockError};
+use cutline_store::StoreError;
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
 pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
-/// A writer that has been relieved may be just about to finish.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const UNNOTED: &str = Kind::Unnoted.prefix();
 const ENDED: &str = Kind::Ended.prefix();
 
@@ -58,16 +55,21 @@ pub enum ArchiveError {
     Note(PathBuf, Unreadable),
     #[error("the job in {} is running on other machines; stop it there first", .0.display())]
     InUse(PathBuf),
+    #[error("the coordinator's note is not in {}; mount the same archive there on every machine", .0.display())]
+    NotShared(PathBuf),
+    /// These snapshots.
+    #[error("files are missing from the archive")]
+    Lost(Vec<Epoch>),
 }
 
 impl Classified for ArchiveError {
     fn class(&self) -> ErrorClass {
         match self {
             Self::Io(error) if Untrusted::behind(error).is_some() => ErrorClass::Unsupported,
-            Self::Io(_) => ErrorClass::Transient,
+            Self::Io(_) | Self::NotShared(_) => ErrorClass::Transient,
             Self::Store(error) if error.is_disk_trouble() => ErrorClass::Transient,
             Self::Store(StoreError::Connection(_) | StoreError::Cancelled { .. }) => ErrorClass::Transient,
-            Self::Store(_) | Self::InUse(_) => ErrorClass::Corrupt,
+            Self::Store(_) | Self::InUse(_) | Self::Lost(_) => ErrorClass::Corrupt,
             Self::Note(_, unreadable) => unreadable.class(),
         }
     }
@@ -113,24 +115,6 @@ impl Archive {
         self.0.join("logs").join(job.to_string())
     }
 
-    /// The store that has this piece, or else the block's first.
-    pub fn store_of(&self, job: JobId, piece: PieceName) -> PathBuf {
-        let has_piece = |store: &PathBuf| {
-            cutline_store::inspect(store)
-                .is_ok_and(|all| all.iter().any(|it| (it.job, it.name) == (job, piece)))
-        };
-        self.stores(piece.block).find(has_piece).unwrap_or_else(|| self.store(piece.block, 1))
-    }
-
-    /// Those that there are.
-    fn stores(&self, block: Block) -> impl Iterator<Item = PathBuf> {
-        (1..).map(move |number| self.store(block, number)).take_while(|store| store.exists())
-    }
-
-    fn store(&self, block: Block, number: u32) -> PathBuf {
-        self.0.join(if number == 1 { format!("block-{block}") } else { format!("block-{block}.{number}") })
-    }
-
     /// Never falls back on a lower note: the job's files may have moved on from it.
     pub fn newest_note(&self) -> Result<Option<Record>, ArchiveError> {
         let Some((path, bytes)) = self.read_newest_note()? else { return Ok(None) };
@@ -162,8 +146,14 @@ impl Archive {
         self.0.join(storage::DIRECTORY)
     }
 
+    /// The directory of the build that the job runs with.
+    pub fn runtime_of(&self, job: JobId) -> PathBuf {
+        self.runtimes().join(job.to_string())
+    }
+
+    /// Reads the copy that is there, and replaces it unless it is intact.
     pub(crate) fn store_runtime(&self, job: JobId) -> io::Result<()> {
-        runtime::own()?.store(&self.runtimes().join(job.to_string()))
+        runtime::own()?.store(&self.runtime_of(job))
     }
 
     /// The end of a job that has never been able to write a note here, and is later than any that has. Its id is not kept.
@@ -333,57 +323,6 @@ impl Archive {
     pub fn remove_printed(&self, job: JobId) -> io::Result<()> {
         remove_subdirectory(&self.printed_marks(), job)
     }
-
-    /// Only chunks that the archive lacks are written.
-    pub(crate) fn put(
-        &self,
-        job: JobId,
-        secret: &Secret,
-        piece: (PieceName, Digest),
-        from: &Store,
-    ) -> Result<(), ArchiveError> {
-        // An earlier order's copy may still be going on here, and is no reason for a second store.
-        static TURN: Mutex<()> = Mutex::new(());
-        let _turn = TURN.lock().expect("a panic ends the process");
-        // No commit counts as archived without the build that can restore it.
-        if piece.0.block == Block(0) && !storage::is_stored(&self.runtimes().join(job.to_string())) {
-            self.store_runtime(job)?;
-        }
-        let (folder, _lock) = self.lock_a_store(piece.0.block)?;
-        let open = |folder: &Path| -> Result<Store, ArchiveError> {
-            let store = Store::open(folder, job, secret)?;
-            let noted = self.newest_note()?.and_then(|note| note.archive).unwrap_or_default();
-            store.retain(|other| noted.holds(other.snapshot) || other.snapshot >= piece.0.snapshot);
-            Ok(store)
-        };
-        for other in self.stores(piece.0.block).filter(|other| *other != folder) {
-            // This only frees room.
-            if let Ok(Some(_lock)) = lock(&other, Duration::ZERO) {
-                let _ = open(&other);
-            }
-        }
-        copy(piece, from, &open(&folder)?)
-    }
-
-    /// Takes no lock: no writer touches a piece that is offered.
-    pub(crate) fn get(
-        &self,
-        job: JobId,
-        secret: &Secret,
-        piece: (PieceName, Digest),
-        into: &Store,
-    ) -> Result<(), ArchiveError> {
-        copy(piece, &Store::open_to_read(&self.store_of(job, piece.0), job, secret)?, into)
-    }
-
-    /// A node that hangs keeps its lock, and so does a dead one on some file servers. Breaking the lock would let that
-    /// node delete what it does not know, so its store is left to it.
-    fn lock_a_store(&self, block: Block) -> io::Result<(PathBuf, File)> {
-        let mut folders = (1..).map(|number| self.store(block, number));
-        let try_one =
-            |folder: PathBuf| Some(lock(&folder, LOCK_PATIENCE).transpose()?.map(|it| (folder, it)));
-        folders.find_map(try_one).expect("there is no end of names")
-    }
 }
 
 fn label_of(note: &Path, bytes: &[u8]) -> Option<Label> {
@@ -446,23 +385,6 @@ impl End {
         let left_files = LeftFiles { run: self.run, blocks: self.block_with_files.into_iter().collect() };
         Record { exit_code: Some(self.exit_code), is_suspended: false, left_files, ..note }
     }
-}
-
-/// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.
-fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
-    let (file, started) = (cutline_private::append_to_file(&store.join("lock"))?, Instant::now());
-    let is_taken = || match file.try_lock() {
-        Err(TryLockError::WouldBlock) => Ok(true),
-        Err(TryLockError::Error(error)) if is_io_failure(&error) => Err(error),
-        _ => Ok(false),
-    };
-    while with_retries(is_taken)? {
-        if started.elapsed() >= patience {
-            return Ok(None);
-        }
-        std::thread::sleep(patience / 20);
-    }
-    Ok(Some(file))
 }
 
 pub(crate) fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
@@ -548,14 +470,4 @@ impl TakeoverWatch {
                 || matches!(among_files.await, Ok(Ok(true))));
         (is_ousted || note.as_ref().is_some_and(has_taken_over)).then(|| self.archive.taken_over())
     }
-}
-
-/// The same copy as between two nodes, so it is verified and incremental in the same way.
-fn copy((name, digest): (PieceName, Digest), from: &Store, to: &Store) -> Result<(), ArchiveError> {
-    let (near, far) = UnixStream::pair()?;
-    std::thread::scope(|scope| {
-        std::thread::Builder::new().spawn_scoped(scope, || from.serve(far))?;
-        to.fetch(name, Some(digest), near)?;
-        Ok(())
-    })
 }

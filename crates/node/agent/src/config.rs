@@ -12,6 +12,8 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+const UNDO_KEY: &str = "undo records";
+
 // What is off by default here is explained at its option, in crates/cli/cli/src/arguments.rs.
 /// What all nodes of one machine have in common.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,7 +151,18 @@ impl Config {
 
     /// For those who write or read undo records.
     pub fn places_with_key(&self, job: JobId, secret: &Secret, node: &str) -> Places {
-        Places { undo_key: secret.derive("undo records"), ..self.places(job, node) }
+        Places { undo_key: secret.derive(UNDO_KEY), ..self.places(job, node) }
+    }
+
+    /// Enough of those to read the undo records of a job on one machine, of which only `record` is known.
+    pub fn places_of_local_job(record: &cutline_protocol::Record) -> Option<Places> {
+        Some(Places {
+            job: record.job,
+            undo_key: record.secret.derive(UNDO_KEY),
+            working_folder: record.working_directory.as_ref()?.into(),
+            shared: vec!["/".into()],
+            ..Places::default()
+        })
     }
 
     pub fn find_shared_journal(&self, job: JobId) -> Option<PathBuf> {

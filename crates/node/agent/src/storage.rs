@@ -10,7 +10,7 @@ use cutline_guest::background::step_back;
 use cutline_net::{Connection, Purpose};
 use cutline_protocol::{
     ArchiveFault, Block, Classified, CopyFault, CopyOrder, Digest, ErrorClass, Incarnation, JobId, Keep,
-    PieceName, Report, Secret, Stamp,
+    PieceName, Record, Report, Secret, Stamp,
 };
 use cutline_store::{Store, StoreError};
 use std::path::Path;
@@ -161,18 +161,18 @@ pub(crate) async fn fetch(job_context: &JobContext, order: CopyOrder, address: &
     job_context.report(Report::Fetched(order.id, result));
 }
 
-pub(crate) fn archive(job_context: &JobContext, id: Stamp, pieces: &[(PieceName, Digest)]) {
+pub(crate) fn archive(job_context: &JobContext, id: Stamp, pieces: &[(PieceName, Digest)], record: &Record) {
+    let name = &job_context.site.name;
     let outcome = match &job_context.site.config.archive {
-        Some(archive) => pieces
-            .iter()
-            .try_for_each(|&piece| {
-                archive.put(job_context.job, &job_context.secret, piece, &job_context.storage.store)
-            })
-            .map_err(|error| ArchiveFault { reason: error.to_string(), is_full: error.is_full() }),
-        None => Err(ArchiveFault {
-            reason: format!("{} was started without --archive", job_context.site.name),
-            is_full: false,
+        Some(archive) => archive.put(record, pieces, &job_context.storage.store).map_err(|error| {
+            let (reason, is_full) = (error.to_string(), error.is_full());
+            match error {
+                ArchiveError::Lost(lost) => ArchiveFault { reason, is_full, lost },
+                ArchiveError::NotShared(_) => ArchiveFault::other(format!("on {name}, {reason}")),
+                _ => ArchiveFault { is_full, ..ArchiveFault::other(reason) },
+            }
         }),
+        None => Err(ArchiveFault::other(format!("{name} was started without --archive"))),
     };
     job_context.report(Report::Archived(id, outcome));
 }

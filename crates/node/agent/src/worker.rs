@@ -347,8 +347,8 @@ impl ActiveWork {
                     spawn_blocking(move || job_context.trim_journal());
                 }
             }
-            Task::Archive(id, pieces) => {
-                drop(spawn_blocking(move || crate::storage::archive(&job_context, id, &pieces)))
+            Task::Archive(id, pieces, record) => {
+                drop(spawn_blocking(move || crate::storage::archive(&job_context, id, &pieces, &record)))
             }
             Task::Unarchive(incarnation, piece) => {
                 drop(spawn_blocking(move || crate::storage::unarchive(&job_context, incarnation, piece)))

@@ -4,8 +4,9 @@ use crate::folder::Folder;
 use crate::index::{Index, Summary};
 use crate::reader::PackReader;
 use crate::{Result, StoreError};
-use cutline_protocol::{JobId, PieceName, Secret};
+use cutline_protocol::{Digest, JobId, PieceName, Secret};
 use std::path::Path;
+use std::{fs, io};
 
 const READS_AHEAD: usize = 4;
 
@@ -26,6 +27,36 @@ pub fn inspect(store: &Path) -> Result<Vec<Found>> {
     }
     found.sort_by_key(|piece| (piece.job, piece.name));
     Ok(found)
+}
+
+/// Whether a piece's index is sound, and its packs are there and not cut short. Unlike [`Found::summary`], this takes no
+/// error of the disk for damage.
+pub fn is_present(store: &Path, job: JobId, (name, digest): (PieceName, Digest)) -> io::Result<bool> {
+    let folder = Folder::new(store, job);
+    let path = folder.index_path(name);
+    let mut judged = None;
+    // A writer replaces an index before it removes that one's packs.
+    while let Some(bytes) = unless_absent(|| fs::read(&path))?.filter(|it| Some(it) != judged.as_ref()) {
+        let index = Index::decode(&bytes, &path, job, name).ok();
+        let Some(index) = index.filter(|index| index.contents.digest() == digest) else { break };
+        let mut is_whole = true;
+        for (&pack, &length) in &index.pack_bytes {
+            is_whole &=
+                unless_absent(|| fs::metadata(folder.pack_path(pack)))?.is_some_and(|it| it.len() >= length);
+        }
+        if is_whole {
+            return Ok(true);
+        }
+        judged = Some(bytes);
+    }
+    Ok(false)
+}
+
+fn unless_absent<T>(read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    match cutline_private::with_retries(read) {
+        Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some),
+    }
 }
 
 impl Found {

@@ -36,7 +36,7 @@ mod wire;
 pub use draft::{Draft, PartWriter};
 pub use error::StoreError;
 pub use index::Summary;
-pub use inspect::{Found, inspect};
+pub use inspect::{Found, inspect, is_present};
 pub use read::PartReader;
 pub use store::Store;
 

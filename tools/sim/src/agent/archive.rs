@@ -3,7 +3,7 @@
 use crate::disk::{Content, Disk};
 use crate::group::Pid;
 use crate::ledger::Ledger;
-use crate::{Group, millis, secs};
+use crate::{Group, Machine, millis, secs};
 use cutline_protocol::{
     ArchiveFault, Archived, Digest, Epoch, Incarnation, PieceName, Record, Report, RunFailure, Stamp,
 };
@@ -16,12 +16,18 @@ pub(crate) struct Archive {
     /// The one with the highest term and sequence.
     pub(crate) note: Option<Arc<Record>>,
     pub(super) pieces: BTreeMap<PieceName, Rc<Content>>,
+    hidden_from: Vec<Machine>,
 }
 
 impl Group {
     /// The snapshot that a later allocation would resume from.
     pub fn archived(&self) -> Epoch {
         self.archive.note.as_deref().map_or(Epoch(0), archived_in)
+    }
+
+    /// The machine can no longer write pieces there.
+    pub fn unmount_archive(&mut self, machine: Machine) {
+        self.archive.hidden_from.push(machine);
     }
 
     /// Ends the allocation without warning, and runs the command on new machines with a new ledger.
@@ -46,18 +52,43 @@ impl Group {
         });
     }
 
-    pub(super) fn put_in_archive(&mut self, pid: Pid, id: Stamp, pieces: &[(PieceName, Digest)]) {
-        let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
-        let outcome = pieces.iter().try_for_each(|&(name, _)| {
-            let content = self
-                .read_piece(pid, name)
-                .ok_or(ArchiveFault { reason: "the piece cannot be read".into(), is_full: false })?;
-            let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
-            self.archive.pieces.retain(|other, _| noted.holds(other.snapshot) || !is_obsolete(other));
-            self.archive.pieces.insert(name, content);
-            Ok(())
-        });
+    pub(super) fn put_in_archive(
+        &mut self,
+        pid: Pid,
+        id: Stamp,
+        pieces: &[(PieceName, Digest)],
+        record: &Record,
+    ) {
+        let outcome = self.write_to_archive(pid, pieces, &record.archive.clone().unwrap_or_default());
         self.report(pid, Report::Archived(id, outcome));
+    }
+
+    fn write_to_archive(
+        &mut self,
+        pid: Pid,
+        pieces: &[(PieceName, Digest)],
+        recorded: &Archived,
+    ) -> Result<(), ArchiveFault> {
+        if self.archive.hidden_from.contains(&self.machine_of(pid)) {
+            return Err(ArchiveFault::other("the coordinator's note is not there".into()));
+        }
+        let is_lost = |&snapshot: &Epoch| {
+            pieces.iter().any(|&(name, _)| !self.archive.pieces.contains_key(&PieceName { snapshot, ..name }))
+        };
+        let lost = Vec::from_iter(recorded.commits().map(|commit| commit.snapshot).filter(is_lost));
+        if !lost.is_empty() {
+            return Err(ArchiveFault { lost, ..ArchiveFault::other("files are missing".into()) });
+        }
+        let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
+        for &(name, _) in pieces.iter().filter(|(name, _)| !recorded.holds(name.snapshot)) {
+            let content =
+                self.read_piece(pid, name).ok_or(ArchiveFault::other("the piece cannot be read".into()))?;
+            let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
+            let is_offered = |snapshot| noted.holds(snapshot) || recorded.holds(snapshot);
+            self.archive.pieces.retain(|other, _| is_offered(other.snapshot) || !is_obsolete(other));
+            self.archive.pieces.insert(name, content);
+        }
+        Ok(())
     }
 
     pub(super) fn get_from_archive(

@@ -98,8 +98,10 @@ impl Group {
                 let (now, since) = (self.now, &mut self.process(pid).agent.witness_since);
                 *since = places.map(|_| since.unwrap_or(now));
             }
-            Task::Archive(id, pieces) => {
-                self.later(pid, disk_work + moment * 20, move |group| group.put_in_archive(pid, id, &pieces));
+            Task::Archive(id, pieces, record) => {
+                self.later(pid, disk_work + moment * 20, move |group| {
+                    group.put_in_archive(pid, id, &pieces, &record)
+                });
             }
             Task::Unarchive(incarnation, piece) => {
                 self.later(pid, disk_work, move |group| group.get_from_archive(pid, incarnation, piece));

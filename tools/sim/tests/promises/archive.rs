@@ -1,6 +1,6 @@
 //! Resuming in a later allocation, and going back to an older commit when the user asks: P4 and P18.
 
-use cutline_protocol::{Block, Ending, Epoch, Retention, Then};
+use cutline_protocol::{Block, Ending, Epoch, PieceName, Retention, Then};
 use cutline_sim::{Group, Machine, Setup, secs};
 
 fn archived_job() -> Group {
@@ -30,6 +30,52 @@ fn pieces_that_have_lost_every_copy_come_back_from_the_archive() {
     group.start_all();
     assert_eq!(group.next_restore(), Some(saved));
     group.finish();
+}
+
+#[test]
+fn a_resumed_job_archives_again_what_was_purged_while_it_was_suspended() {
+    let mut group = archived_job();
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    let snapshot = group.committed();
+    group.purge_from_archive(PieceName { snapshot, block: Block(1) });
+    group.start_all();
+    group.until(|group| group.archived() != snapshot);
+    assert!(group.archived() < snapshot);
+    group.until(|group| group.archived() >= snapshot);
+    let saved = group.archived();
+    group.move_to_new_allocation();
+    assert_eq!(group.next_restore(), Some(saved));
+    group.finish();
+}
+
+#[test]
+fn an_older_snapshot_that_is_purged_is_no_longer_offered() {
+    let mut group = with_history(50);
+    let (snapshot, other) = (offered(&group)[0], offered(&group)[1]);
+    group.purge_from_archive(PieceName { snapshot, block: Block(2) });
+    let purged_at = group.committed();
+    group.until(|group| group.archived() > purged_at);
+    assert_eq!(offered(&group)[0], other);
+    group.finish();
+}
+
+#[test]
+fn another_holder_archives_the_piece_of_a_machine_that_cannot() {
+    let mut group = archived_job();
+    group.unmount_archive(group.worker());
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    assert_eq!(group.archived(), group.committed());
+}
+
+#[test]
+fn a_coordinator_that_nobody_shares_its_archive_with_does_not_fill_it_alone() {
+    let mut group = Setup { has_archive: true, ..Setup::of(2, 0) }.running();
+    group.unmount_archive(group.worker());
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 2]);
+    assert!(group.archived() < group.committed());
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Agent {
             .map(|((block, piece), _)| (PieceName { snapshot: order.snapshot, block }, piece.digest))
             .collect();
         if !pieces.is_empty() {
-            work(Task::Archive(order.id, pieces));
+            work(Task::Archive(order.id, pieces, desired_state.record.clone()));
         }
     }
 

@@ -3,9 +3,13 @@
 //! One commit at a time: a holder of each piece writes it there, the ledger then names the commit as
 //! archived, and the coordinator's node *notes* that record in the archive itself. Only the note makes it
 //! visible to a later allocation, so the commit before it stays usable until then.
+//!
+//! Files may be purged there. So each courier first looks for its block's pieces of the snapshots that the ledger has
+//! for archived. A new coordinator has that done even if there is nothing to write.
 
 use super::Coordinator;
-use crate::{ArchiveOrder, Commit, Epoch, Event, Stamp, Time};
+use crate::{AgentInstance, ArchiveOrder, Commit, Epoch, Event, Stamp, Time};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Shared storage is everybody's, so it is left alone this many times as long as it was used.
@@ -29,6 +33,10 @@ pub(super) struct ArchiveScheduler {
     freeing_until: Time,
     /// What was last warned of.
     trouble: Option<String>,
+    /// The couriers have found in the archive all that the record has there.
+    is_checked: bool,
+    /// Those that have failed as couriers, the latest last.
+    failed: Vec<AgentInstance>,
 }
 
 impl Coordinator {
@@ -52,14 +60,21 @@ impl Coordinator {
         match self.archivist.order.clone() {
             Some(order) => self.follow_archiving(now, &order),
             None if is_due && archived < self.record.restore_point() => self.order_archiving(now),
+            None if is_due && self.can_check_archive() => self.order_archiving(now),
             None => {}
         }
+    }
+
+    /// A snapshot that no node holds is the job's last hope, and is not struck from the record.
+    fn can_check_archive(&self) -> bool {
+        !self.archivist.is_checked && self.record.is_archived() && self.choose_couriers().is_some()
     }
 
     /// True when stopping now would leave nothing out of the archive that waiting could get into it.
     pub(super) fn is_archive_settled(&self) -> bool {
         self.archivist.urgent_failures >= FAILURES_MAX
-            || self.record.archive.as_ref().is_none_or(|archive| archive.noted == self.record.restore_point())
+            || (self.record.archive.as_ref().is_none_or(|it| it.noted == self.record.restore_point())
+                && !self.can_check_archive())
     }
 
     /// Something has hung for too long on a node that is writing to the archive.
@@ -89,18 +104,30 @@ impl Coordinator {
         self.members.any_facts_of(self.record.coordinator.life)?.noted.clone()
     }
 
-    fn order_archiving(&mut self, now: Time) {
+    /// If the coordinator alone would write after others have failed, it may be the one that lacks the mount.
+    fn choose_couriers(&self) -> Option<Vec<AgentInstance>> {
+        let has_another = |all: &Vec<_>| all.iter().any(|&life| life != self.record.coordinator.life);
+        self.choose_couriers_avoiding(&self.archivist.failed)
+            .filter(has_another)
+            .or_else(|| self.choose_couriers_avoiding(&[]))
+    }
+
+    fn choose_couriers_avoiding(&self, failed: &[AgentInstance]) -> Option<Vec<AgentInstance>> {
         let holders = self.members.holders();
         let courier = |block| {
             let (holders, host) =
                 (holders.of(self.record.committed_piece(block)?), self.record.hosts.get(block.0 as usize));
-            // The host, if it can, so that every node has one piece to write.
-            holders
-                .iter()
-                .map(|holder| holder.life)
-                .max_by_key(|&life| host.is_some_and(|host| host.life == life))
+            // The host, so that every node has one piece to write, unless it has failed at that.
+            holders.iter().map(|holder| holder.life).max_by_key(|&life| {
+                let failure = failed.iter().position(|&it| it == life);
+                (std::cmp::Reverse(failure), host.is_some_and(|host| host.life == life))
+            })
         };
-        let Some(couriers) = self.record.shape.all_blocks().map(courier).collect() else {
+        self.record.shape.all_blocks().map(courier).collect()
+    }
+
+    fn order_archiving(&mut self, now: Time) {
+        let Some(couriers) = self.choose_couriers() else {
             if self.members.have_all_reported() && !self.members.is_new() {
                 self.archive_failed(now, "a piece has no live copy".into());
             }
@@ -113,22 +140,36 @@ impl Coordinator {
     }
 
     fn follow_archiving(&mut self, now: Time, order: &ArchiveOrder) {
-        let mut is_done = true;
+        let (mut is_done, mut faults) = (true, Vec::new());
         for &courier in &order.couriers {
             let Some(facts) = self.members.facts_of(courier) else {
                 return self.archive_failed(now, "a node was lost while it wrote".into());
             };
             match facts.archived.clone().filter(|(id, _)| *id == order.id) {
-                Some((_, Err(fault))) => {
-                    if fault.is_full {
-                        self.give_up_oldest_archived(now);
-                    }
-                    return self.archive_failed(now, fault.reason);
-                }
+                Some((_, Err(fault))) => faults.push((courier, fault)),
                 outcome => is_done &= outcome.is_some(),
             }
         }
-        if is_done {
+        let lost = BTreeSet::from_iter(faults.iter().flat_map(|(_, fault)| fault.lost.iter().copied()));
+        if !lost.is_empty() {
+            return self.forget_archived(&lost);
+        }
+        for (courier, _) in faults.iter().filter(|(_, fault)| !fault.is_full) {
+            self.archivist
+                .failed
+                .retain(|failed| failed != courier && self.members.facts_of(*failed).is_some());
+            self.archivist.failed.push(*courier);
+        }
+        if let Some((_, fault)) = faults.into_iter().next() {
+            if fault.is_full {
+                self.give_up_oldest_archived(now);
+            }
+            return self.archive_failed(now, fault.reason);
+        }
+        if is_done && self.record.archive.as_ref().is_some_and(|archive| archive.holds(order.snapshot)) {
+            (self.archivist.order, self.archivist.is_checked) = (None, true);
+            self.drop_old_commits(self.settings.keep);
+        } else if is_done {
             self.add_to_archive(order.snapshot);
             let rest_until = now + (now - self.archivist.ordered_at) * REST_FACTOR;
             let (orders_given, unannounced) = (self.archivist.orders_given, Some(order.snapshot));
@@ -137,10 +178,29 @@ impl Coordinator {
                 orders_given,
                 unannounced,
                 has_warned_of_room: self.archivist.has_warned_of_room,
+                is_checked: true,
+                failed: std::mem::take(&mut self.archivist.failed),
                 ..ArchiveScheduler::default()
             };
             self.drop_old_commits(self.settings.keep);
         }
+    }
+
+    /// The next order, which is given at once, writes the newest commit if need be.
+    fn forget_archived(&mut self, lost: &BTreeSet<Epoch>) {
+        (self.archivist.order, self.archivist.is_checked) = (None, false);
+        let Some(archive) = &mut self.record.archive else { return };
+        archive.older.retain(|commit| !lost.contains(&commit.snapshot));
+        if lost.contains(&archive.snapshot()) {
+            // The one that becomes its newest may be resumed from with no questions asked.
+            archive.older.retain(|commit| commit.snapshot >= self.record.stalls.vouched);
+            archive.commit = archive.older.pop();
+            archive.noted = archive.noted.min(archive.snapshot());
+        }
+        let lost = Vec::from_iter(lost.iter().map(Epoch::to_string)).join(", ");
+        self.warn(format!(
+            "files of snapshot {lost} have gone from the archive, which no longer offers that; exempt it from any purge"
+        ));
     }
 
     /// Makes this commit the archive's newest, and thins the others.

@@ -85,8 +85,13 @@ pub fn directories_in(top: &Path) -> Vec<PathBuf> {
 }
 
 /// The manifest is written last.
-pub(crate) fn is_stored(directory: &Path) -> bool {
+fn is_stored(directory: &Path) -> bool {
     directory.join(manifest::NAME).exists()
+}
+
+/// Reads every byte of a stored runtime.
+pub fn is_intact(directory: &Path) -> bool {
+    Runtime::open(directory).is_ok_and(|it| holds(directory, &it.manifest.digest()))
 }
 
 fn places(digest: &str) -> impl Iterator<Item = PathBuf> {
