@@ -704,6 +704,41 @@ fn in_the_place_of_mpirun_a_job_outlives_a_node_and_its_allocation_with_no_optio
 }
 
 #[test]
+fn the_same_nodes_go_on_from_their_own_copies_if_the_archive_is_behind_or_damaged() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("model.sh", "until [ -e ../cues/end ]; do sleep 0.05; done; [ ! -e ../cues/fail ]");
+    let submit = |options: &str| {
+        sandbox.write("events", "");
+        let line =
+            format!("--interval off --archive ../archive --exclude ../cues {options} -n 4 bash ../model.sh");
+        submit_in_place(&slurm, &sandbox, "--nodes=4", &line);
+    };
+    let shell = |script| sandbox.run(sandbox.command("sh").args(["-ec", script])).exits_with(0);
+    submit("");
+    await_nth(&sandbox, 4, "rank_started");
+    sandbox.run(sandbox.cutline().args(["snapshot", "--dir", "../archive"])).exits_with(0);
+    await_nth(&sandbox, 1, "snapshot_archived");
+    shell("chmod u-w ../archive");
+    signal_command(&sandbox, Signal::TERM);
+    assert_eq!(await_code(&sandbox), 75);
+    let newest = await_nth(&sandbox, 2, "snapshot_committed").snapshot();
+
+    shell("chmod u+w ../archive");
+    submit("--from archive");
+    assert_eq!(await_nth(&sandbox, 1, "restore_finished").snapshot(), newest);
+    assert_eq!(await_nth(&sandbox, 1, "snapshot_archived").snapshot(), newest);
+    shell("touch ../cues/fail ../cues/end");
+    assert_eq!(await_code(&sandbox), 1);
+
+    shell("rm ../cues/fail; for pack in ../archive/block-1/*/*.pack; do shred -n1 $pack; done");
+    submit("--retry");
+    assert_eq!(await_code(&sandbox), 0);
+    assert_eq!(await_nth(&sandbox, 1, "restore_finished").snapshot(), newest);
+    assert_eq!(directories_in(&sandbox, "../tmp"), "");
+}
+
+#[test]
 fn in_the_place_of_mpirun_a_signal_reaches_each_rank_once_and_a_spare_that_hangs_is_not_waited_for() {
     let sandbox = Sandbox::default();
     let slurm = Slurm::start(&sandbox);

@@ -261,6 +261,20 @@ fn a_machine_that_does_not_see_the_archive_writes_no_piece_to_its_own_disk() {
     cluster.sandbox.run(verify.args(["verify", "--dir", "../archive"])).exits_with(0);
 }
 
+#[test]
+fn a_commit_that_an_unwritable_archive_has_not_heard_of_is_not_given_up_unasked() {
+    let mut job = archived(ring()).start();
+    job.prints("step 10:");
+    archive_now(&mut job);
+    let allow = |job: &Job, mode| job.sandbox.run(job.sandbox.command("chmod").args([mode, "../archive"]));
+    allow(&job, "u-w").exits_with(0);
+    job.cutline("suspend").exits_with(1);
+    job.wait().exits_with(75);
+    allow(&job, "u+w").exits_with(0);
+    job.next_allocation(&archived(ring()));
+    job.wait().exits_with(65).says("--from archive");
+}
+
 /// Each rank appends a line to a file of its own, and waits to be hurried.
 fn appender() -> Workload {
     let script = "echo result >>result.$PMI_RANK; until [ -e $TEST_CUES/hurry ]; do sleep 0.05; done";

@@ -136,6 +136,7 @@ impl Setup {
             rerun: cutline_protocol::Rerun { told: self.told.clone(), ..Default::default() },
             last_claim: note.map(|note| note.claim).unwrap_or_default(),
             heritage: note.cloned().map(Ok),
+            resumes_from_disks: false,
             shape: self.shape(),
             spares,
             surplus: 0,

@@ -46,6 +46,9 @@ pub struct Settings {
     pub has_archive: bool,
     /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
     pub heritage: Option<Result<Record, String>>,
+    /// The job goes on from the newest commit of its heritage, which is on the machines' disks and not in the archive.
+    #[serde(default)]
+    pub resumes_from_disks: bool,
     /// The archive's newest claim when this command started.
     pub last_claim: crate::Claim,
     /// The secret of the job that this node would found.

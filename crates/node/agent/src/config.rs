@@ -56,6 +56,12 @@ pub struct Config {
     /// The job that the archive held unfinished when this command was started, so that its end is this command's.
     #[serde(skip)]
     pub awaited_job: Option<JobId>,
+    /// Where earlier Slurm steps with this archive have left pieces on this machine, the latest first.
+    #[serde(default)]
+    pub earlier_dirs: Vec<Layout>,
+    /// The last record in those, if the nodes of this step may go on from its commit.
+    #[serde(skip)]
+    pub earlier_record: Option<cutline_protocol::Record>,
     /// One launcher has started all the machines under a key of this run's own, so none joins unannounced.
     pub is_started_together: bool,
     /// `--resume`: go on although files that the job had read, or its environment, have been changed.

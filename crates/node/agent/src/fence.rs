@@ -5,14 +5,16 @@
 
 use cutline_files::Places;
 use cutline_private::{Missing, OFlags, with_retries};
-use cutline_protocol::{Claim, JobId};
+use cutline_protocol::{Claim, Epoch, JobId, Record, Term};
 use rustix::fd::OwnedFd;
 use rustix::io::Errno;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const SIGN_OF_LIFE: &str = "coordinator-is-alive";
+/// Holds `TERM SEQUENCE SNAPSHOT`.
+const NEWEST_COMMIT: &str = "newest-commit";
 
 pub struct Fence(Places);
 
@@ -45,6 +47,33 @@ impl Fence {
             cutline_private::file_in(journal, SIGN_OF_LIFE.as_ref(), OFlags::RDONLY)?.metadata()?.modified()
         };
         self.journals(job).filter_map(|(_, journal)| time(journal).ok()).collect()
+    }
+
+    /// Tells a later allocation of the record's commit, which an archive that cannot be written would hide from it.
+    pub(crate) fn mark_commit(&self, record: &Record) -> io::Result<()> {
+        let text = format!("{} {} {}", record.term.0, record.sequence, record.restore_point().0);
+        let draft = format!("{NEWEST_COMMIT}.new");
+        let write = |journal: &OwnedFd| {
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC;
+            let mut file = cutline_private::file_in(journal, draft.as_ref(), flags)?;
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
+            rustix::fs::renameat(journal, &draft, journal, NEWEST_COMMIT)?;
+            Ok(rustix::fs::fsync(journal)?)
+        };
+        self.journals(record.job).try_for_each(|(_, journal)| with_retries(|| write(&journal)))
+    }
+
+    /// A newer commit than that of `note`, if one has been marked since.
+    pub fn commit_after(&self, note: &Record) -> Option<Epoch> {
+        let read = |journal: OwnedFd| {
+            let open = || cutline_private::file_in(&journal, NEWEST_COMMIT.as_ref(), OFlags::RDONLY);
+            let text = with_retries(|| io::read_to_string(open()?)).ok()?;
+            let numbers: Option<Vec<u64>> = text.split(' ').map(|it| it.parse().ok()).collect();
+            let [term, sequence, snapshot] = numbers?[..] else { return None };
+            Some(((Term(term), sequence), Epoch(snapshot)))
+        };
+        let (position, snapshot) = self.journals(note.job).filter_map(|(_, journal)| read(journal)).max()?;
+        (position > note.position() && snapshot > note.restore_point()).then_some(snapshot)
     }
 
     /// Gives `question` to the first `candidate` that asks, for good. Any other is told why it has to wait, and so is one

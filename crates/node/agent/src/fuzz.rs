@@ -40,6 +40,7 @@ impl Obedient {
             from: None,
             has_archive: ledger.as_ref().is_some_and(|record| record.archive.is_some()),
             heritage: None,
+            resumes_from_disks: false,
             last_claim: Default::default(),
             unix_origin: Duration::ZERO,
             timeouts: Default::default(),

@@ -1,6 +1,7 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
 use crate::claim::{Outcome, Owner};
+use crate::fence::Fence;
 use crate::inputs::{Input, Inputs};
 use crate::runtime::Label;
 use crate::{Archive, Config, Layout};
@@ -10,7 +11,7 @@ use cutline_net::{Key, MESSAGE_BYTES_MAX, Seal};
 use cutline_private::with_retries;
 use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{
-    Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
+    Archived, Classified, EndedJob, Epoch, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
 };
 use std::borrow::Cow;
 use std::fs::File;
@@ -171,6 +172,8 @@ impl LedgerClient {
 pub(crate) struct Memory {
     newest: watch::Sender<Option<Arc<Record>>>,
     writer: JoinHandle<()>,
+    /// Gets the same records, and does not wait for this one's disk.
+    beside: Option<Box<Self>>,
 }
 
 impl Memory {
@@ -184,7 +187,8 @@ impl Memory {
     pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
         let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
         let storing = Once::new();
-        Self::keep(true, move |record| {
+        let beside = Some(Box::new(Self::of_journal(config.fence())));
+        let notes = Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {
                     inputs.send(Input::Quit(archive.taken_over()));
@@ -209,6 +213,19 @@ impl Memory {
                 storing.call_once(|| _ = archive.store_runtime(record.job));
             }
             noted
+        });
+        Self { beside, ..notes }
+    }
+
+    fn of_journal(fence: Fence) -> Self {
+        let marked = Mutex::new(Epoch(0));
+        Self::keep(false, move |record| {
+            let mut marked = marked.lock().unwrap();
+            if *marked != record.restore_point() && !record.is_over() {
+                fence.mark_commit(record)?;
+                *marked = record.restore_point();
+            }
+            Ok(())
         })
     }
 
@@ -229,16 +246,20 @@ impl Memory {
                     .unwrap_or(false);
             }
         });
-        Self { newest, writer }
+        Self { newest, writer, beside: None }
     }
 
     pub(crate) fn update(&self, record: Arc<Record>) {
+        self.beside.iter().for_each(|beside| beside.update(record.clone()));
         self.newest.send_replace(Some(record));
     }
 
     pub(crate) async fn finish(self) {
         drop(self.newest);
-        let _ = self.writer.await;
+        let beside = self.beside.map(|it| it.writer);
+        for writer in beside.into_iter().chain([self.writer]) {
+            let _ = writer.await;
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Keeps the store in order, and moves pieces between nodes.
 
+use crate::Config;
 use crate::archive::{Archive, ArchiveError};
 use crate::fault;
 use crate::inputs::{Input, Inputs};
@@ -13,7 +14,6 @@ use cutline_protocol::{
     PieceName, Record, Report, Secret, Stamp,
 };
 use cutline_store::{Store, StoreError};
-use std::path::Path;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -37,13 +37,22 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn open(
-        folder: &Path,
+        (config, node): (&Config, &str),
         job: JobId,
         secret: &Secret,
         inputs: Inputs,
     ) -> Result<Arc<Self>, StoreError> {
         let (keeps, orders) = mpsc::channel();
-        let store = Store::open(folder, job, secret)?;
+        let store = Store::open(&config.layout.pieces(node), job, secret)?;
+        for earlier in &config.earlier_dirs {
+            // Under Slurm a node's name has the step's port in it.
+            let names = earlier.node_names().unwrap_or_default();
+            for name in names.iter().filter(|name| !config.is_local() || *name == node) {
+                if let Err(error) = store.take_up(&earlier.pieces(name)) {
+                    tracing::warn!("cannot use the pieces in {}: {error}", earlier.0.display());
+                }
+            }
+        }
         let storage =
             Arc::new(Self { store, overflow: Overflow::default(), keeps, inputs: Mutex::new(inputs) });
         storage.report_holdings();

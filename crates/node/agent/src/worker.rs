@@ -224,12 +224,12 @@ impl JobContext {
         secret: Secret,
         printer: watch::Receiver<String>,
     ) -> Result<Self, Box<dyn Error>> {
-        let (config, layout) = (&site.config, &site.config.layout);
+        let config = &site.config;
         config.discard_old_journals(job, |places| calls_in_flight::discard(&site, places));
         let file_manager = FileManager::new(config.places_with_key(job, &secret, &site.name))
             .on_machine(calls_in_flight::machine_name(&site))
             .unprotected(config.settings.interval == Interval::Off);
-        let storage = Storage::open(&layout.pieces(&site.name), job, &secret, site.inputs.clone())?;
+        let storage = Storage::open((config, &site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
         Ok(Self {
             site,

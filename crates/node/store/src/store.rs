@@ -8,8 +8,9 @@ use crate::open_piece::OpenPiece;
 use crate::reader::PackReader;
 use crate::{Result, StoreError, lock};
 use cutline_protocol::{Digest, JobId, PieceName, Secret};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::{fs, io};
 
 /// One job's pieces in one folder. Only one process at a time may open it; others can [`crate::inspect`].
 #[derive(Clone)]
@@ -36,6 +37,24 @@ impl Store {
             Store(Arc::new(Shared { folder, catalog: Mutex::default(), publishing: Mutex::default() }));
         store.retain(|_| true);
         Ok(store)
+    }
+
+    /// Takes up the pieces of another store on this disk, by links, so that it loses nothing.
+    pub fn take_up(&self, other: &Path) -> Result<()> {
+        let (ours, theirs) = (self.folder(), Folder::new(other, self.folder().job));
+        let _publishing = lock(&self.0.publishing);
+        let (names, packs) = theirs.list()?;
+        let link = |from: PathBuf, to: PathBuf| match fs::hard_link(&from, &to) {
+            Err(cause) if cause.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            Err(_) => fs::copy(from, &to).map(drop).map_err(|cause| StoreError::writing(&to, cause)),
+            Ok(()) => Ok(()),
+        };
+        packs.into_iter().try_for_each(|pack| link(theirs.pack_path(pack), ours.pack_path(pack)))?;
+        for name in names {
+            link(theirs.index_path(name), ours.index_path(name))?;
+            self.adopt(name);
+        }
+        Ok(())
     }
 
     /// For [`Store::serve`] alone. It removes nothing, so another process may have the folder open.

@@ -91,7 +91,8 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     crate::slurm_jobs::register(&run);
     let directories = step.as_ref().and_then(|step| step.directories(&run, is_dir_named));
     directories.iter().for_each(slurm_directories::Directories::remove_obsolete);
-    let outcome = run_here(&run, step.is_some(), system, sizes).map_err(|error| name_full_disk(error, &run));
+    let outcome = run_here(&run, step.is_some(), directories.as_ref(), system, sizes)
+        .map_err(|error| name_full_disk(error, &run));
     cutline_agent::archive_io::dismiss();
     step.iter().for_each(|step| step.handle_end(&run));
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
@@ -114,11 +115,13 @@ fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
 fn run_here(
     run: &Run,
     is_step: bool,
+    directories: Option<&slurm_directories::Directories>,
     system: Option<BatchSystem>,
     sizes: InitialSizes,
 ) -> anyhow::Result<i32> {
     let mut config = configure::job(run)?;
     config.is_started_together = is_step;
+    directories.inspect(|it| it.offer_earlier(&mut config, run));
     configure::warn_of_lone_spare(&config, run);
     crate::site_mpi::announce(&config);
     limits::check(&config, run.cluster.nodes.is_none())?;

@@ -25,11 +25,38 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     }
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
     let is_being_claimed = look_at_claims(config, run, note.as_ref())?;
-    let start = choose_start(config, run, note)?;
+    let on_disks = find_commit_on_disks(config, note.as_ref())?;
+    config.settings.resumes_from_disks = on_disks.is_some();
+    let start = choose_start(config, run, on_disks.or(note))?;
     if let Some(archive) = config.archive.as_ref().filter(|_| is_being_claimed) {
         config.settings.heritage = Some(Err(rerun::running_elsewhere(archive)));
     }
     Ok(start)
+}
+
+/// The record to go on from in place of the archive's `note`, if an earlier Slurm step has left a newer commit here.
+fn find_commit_on_disks(config: &Config, note: Option<&Record>) -> anyhow::Result<Option<Record>> {
+    let Some(earlier) = config.earlier_record.as_ref() else { return Ok(None) };
+    // Whoever has removed the archive and the job's files wants a new job.
+    let is_wanted = note.map_or_else(
+        || config.find_shared_journal(earlier.job).is_some_and(|it| it.exists()),
+        |note| note.job == earlier.job,
+    );
+    let last = note.filter(|note| note.position() > earlier.position()).unwrap_or(earlier);
+    let archived = note.and_then(|note| note.archive.as_ref()).map_or(Epoch(0), |it| it.snapshot());
+    let is_usable = is_wanted
+        && !last.is_over()
+        && last.shape == config.settings.shape
+        && last.restore_point() == earlier.restore_point()
+        && last.restore_point() > archived
+        && find_unnoted_commit(config, last)? <= Some(last.restore_point());
+    Ok(is_usable.then(|| last.clone()))
+}
+
+/// A commit that the archive has taken no note of since `note`.
+fn find_unnoted_commit(config: &Config, note: &Record) -> std::io::Result<Option<Epoch>> {
+    let named = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
+    Ok(named.max(config.fence().commit_after(note)))
 }
 
 /// True if another run has claimed the archive, is alive, and has yet to write its first note.
@@ -212,14 +239,14 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         claim.exclude_copies(config)?;
     }
     config.awaited_job = note.as_ref().filter(|note| note.ended().is_none()).map(|note| note.job);
-    let unnoted = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
+    let unnoted = note.as_ref().map(|note| find_unnoted_commit(config, note)).transpose()?.flatten();
     let may_be_running = claim.record.is_none() && note.as_ref().is_some_and(Record::may_be_running);
     config.settings.heritage = match &config.archive {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
         Some(archive) if may_be_running && archive.is_in_use(&config.fence())? => {
             Some(Err(rerun::running_elsewhere(archive)))
         }
-        _ => note.map(|note| inherit(note, unnoted, run.from)),
+        _ => note.map(|note| inherit(note, unnoted, run.from, config.settings.resumes_from_disks)),
     };
     Ok(Start::Go(Box::new(claim)))
 }
@@ -402,7 +429,12 @@ fn adopt_shape(config: &mut Config, note: &Record) -> anyhow::Result<()> {
 }
 
 /// What an empty ledger is to be founded on. If a ledger turns out to be there, this is not used.
-fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<Origin>) -> Result<Record, String> {
+fn inherit(
+    mut note: Record,
+    unnoted: Option<Epoch>,
+    from: Option<Origin>,
+    is_on_disks: bool,
+) -> Result<Record, String> {
     let newest = note.restore_point().max(unnoted.unwrap_or_default());
     note.last_snapshot = note.last_snapshot.max(newest);
     // The job has run since, and could not say so.
@@ -413,6 +445,7 @@ fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<Origin>) -> Re
         it == archived || (it != note.retreats.asked && note.archive.iter().any(|archive| archive.holds(it)))
     };
     if archived == newest
+        || is_on_disks
         || from == Some(Origin::Archive)
         || matches!(from, Some(Origin::Snapshot(it)) if is_archived(it))
     {
@@ -421,6 +454,6 @@ fn inherit(mut note: Record, unnoted: Option<Epoch>, from: Option<Origin>) -> Re
     let held = if archived == Epoch(0) { "no snapshot".into() } else { format!("snapshot {archived}") };
     Err(format!(
         "the archive holds {held}, but snapshot {newest} was committed on the job's last machines; \
-         run there with their --dir, or give up the work in between with --from archive"
+         run there with their --dir (under Slurm, ask for the same nodes), or give up the work in between with --from archive"
     ))
 }

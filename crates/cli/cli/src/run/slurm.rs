@@ -245,7 +245,8 @@ impl Step {
     pub(super) fn directories(&self, run: &Run, is_dir_named: bool) -> Option<Directories> {
         let own = run.dir.clone().filter(|_| self.hosts.len() > 1 || !is_dir_named)?;
         let slurm_job = self.name.split('-').next().unwrap_or_default().to_owned();
-        Some(Directories { own, slurm_job, host: self.host.clone(), keeps_logs: is_dir_named })
+        let (host, hosts, archive) = (self.host.clone(), self.hosts.clone(), run.archive.clone());
+        Some(Directories { own, slurm_job, host, hosts, archive, keeps_logs: is_dir_named })
     }
 
     /// A few machines are enough for that, and spare the controller thousands of questions.
@@ -286,7 +287,7 @@ fn users_key() -> anyhow::Result<Key> {
 }
 
 /// Slurm's names for its nodes need not be host names. If one is not, Slurm's addresses stand for them all.
-fn locate(nodes: Vec<String>) -> Vec<String> {
+pub(super) fn locate(nodes: Vec<String>) -> Vec<String> {
     if nodes.iter().all(|node| (node.as_str(), 0).to_socket_addrs().is_ok()) {
         return nodes;
     }

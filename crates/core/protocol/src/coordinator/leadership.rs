@@ -230,6 +230,9 @@ fn bequeath(mut noted: Record, settings: &Settings, me: &Member) -> Record {
         commit.announced = true;
         commit.forget_holders();
     }
+    if settings.resumes_from_disks {
+        commit = noted.commit.take().map(|commit| crate::Commit { announced: true, ..commit });
+    }
     // With no snapshot to hold it to its blocks, the job is dealt anew.
     if let Some(last) = noted.hosts.last().cloned() {
         noted.hosts.resize(settings.shape.blocks as usize, last);
