@@ -15,6 +15,8 @@ And only the archive could say that it was behind.
 - An earlier directory is removed only when its job is over, or when the archive has the files of its commit or a newer one. A step never removes the commit that it is resuming from.
 - The coordinator writes the number of each commit into the journal among the job's files. Any resume from an archive that is behind that is refused without `--from archive`.
 
+**On the way.** That number also refused an old copy of the archive that the user had put back, which two tests rightly allow. So it is removed once the archive has the note of a suspension.
+
 **Options.** Taking the earlier step's name, key and ledger over, as a step without an archive does, needs the very same list of nodes and a quorum of their directories. Where a site
 clears some of them, a job that could go on from the archive would stop. Falling back on the archive inside the protocol would undo files past a commit that the note still names.
 

@@ -49,8 +49,7 @@ impl Fence {
         self.journals(job).filter_map(|(_, journal)| time(journal).ok()).collect()
     }
 
-    /// Tells a later allocation of the record's commit, which an archive that cannot be written would hide from it.
-    pub(crate) fn mark_commit(&self, record: &Record) -> io::Result<()> {
+    fn mark_commit(&self, record: &Record) -> io::Result<()> {
         let text = format!("{} {} {}", record.term.0, record.sequence, record.restore_point().0);
         let draft = format!("{NEWEST_COMMIT}.new");
         let write = |journal: &OwnedFd| {
@@ -106,6 +105,36 @@ impl Fence {
         let open =
             |path: PathBuf| Some((path.clone(), cutline_private::directory(&path, Missing::Fail).ok()?));
         Places { job, ..self.0.clone() }.journals_among_files().into_iter().filter_map(open)
+    }
+}
+
+/// Tells a later allocation of the newest commit, which an archive that cannot be written would hide from it.
+pub(crate) struct CommitMark {
+    fence: Fence,
+    /// The position and the commit of the last record that has been dealt with.
+    last: ((Term, u64), Epoch),
+}
+
+impl CommitMark {
+    pub(crate) fn new(fence: Fence) -> Self {
+        Self { fence, last: Default::default() }
+    }
+
+    pub(crate) fn update(&mut self, record: &Record) -> io::Result<()> {
+        let (position, commit) = self.last;
+        if record.position() > position && record.restore_point() != commit && !record.is_over() {
+            self.fence.mark_commit(record)?;
+            self.last = (record.position(), record.restore_point());
+        }
+        Ok(())
+    }
+
+    /// The archive has the run's last `record`. If it shows an older one later, the user has put that back.
+    pub(crate) fn remove(&mut self, record: &Record) {
+        self.last = (record.position(), record.restore_point());
+        for (_, journal) in self.fence.journals(record.job) {
+            let _ = rustix::fs::unlinkat(journal, NEWEST_COMMIT, rustix::fs::AtFlags::empty());
+        }
     }
 }
 

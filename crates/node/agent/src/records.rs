@@ -1,7 +1,7 @@
 //! The ledger's record as bytes: in the ledger, and in a node's own memory of it.
 
 use crate::claim::{Outcome, Owner};
-use crate::fence::Fence;
+use crate::fence::CommitMark;
 use crate::inputs::{Input, Inputs};
 use crate::runtime::Label;
 use crate::{Archive, Config, Layout};
@@ -11,7 +11,7 @@ use cutline_net::{Key, MESSAGE_BYTES_MAX, Seal};
 use cutline_private::with_retries;
 use cutline_protocol::envelope::{Format, OpenError};
 use cutline_protocol::{
-    Archived, Classified, EndedJob, Epoch, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
+    Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
 };
 use std::borrow::Cow;
 use std::fs::File;
@@ -187,7 +187,11 @@ impl Memory {
     pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
         let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
         let storing = Once::new();
-        let beside = Some(Box::new(Self::of_journal(config.fence())));
+        let mark = Arc::new(Mutex::new(CommitMark::new(config.fence())));
+        let beside = Some(Box::new(Self::keep(false, {
+            let mark = mark.clone();
+            move |record| mark.lock().unwrap().update(record)
+        })));
         let notes = Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {
                 Ok(Outcome::Ousted) if record.may_be_running() => {
@@ -208,6 +212,9 @@ impl Memory {
             let archived = record.archive.as_ref().map(Archived::snapshot).unwrap_or_default();
             let failure = |error: &io::Error| format!("cannot write in {}: {error}", archive.0.display());
             inputs.report(Report::Noted(noted.as_ref().map(|()| archived).map_err(failure)));
+            if noted.is_ok() && record.is_suspended {
+                mark.lock().unwrap().remove(record);
+            }
             if noted.is_ok() && !record.is_over() {
                 // If this fails, the first piece that is archived tries again, and reports it.
                 storing.call_once(|| _ = archive.store_runtime(record.job));
@@ -215,18 +222,6 @@ impl Memory {
             noted
         });
         Self { beside, ..notes }
-    }
-
-    fn of_journal(fence: Fence) -> Self {
-        let marked = Mutex::new(Epoch(0));
-        Self::keep(false, move |record| {
-            let mut marked = marked.lock().unwrap();
-            if *marked != record.restore_point() && !record.is_over() {
-                fence.mark_commit(record)?;
-                *marked = record.restore_point();
-            }
-            Ok(())
-        })
     }
 
     /// With `renews`, the record is written again and again as a sign of life.
