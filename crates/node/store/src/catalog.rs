@@ -69,9 +69,9 @@ impl Catalog {
 
     /// Picks the garbage among the packs that were just found in the folder, and forgets about it.
     pub(crate) fn take_garbage(&mut self, mut found: Vec<PackId>) -> Vec<PackId> {
-        // A pack that we have never heard of may belong to an index that we cannot read today.
+        // Any pack may belong to an index that we cannot read today.
         let knows_all = self.bad_indexes.iter().all(|name| self.pieces.contains_key(name));
-        found.retain(|pack| self.pins.get(pack).map_or(knows_all, |pins| pins.strong_count() == 0));
+        found.retain(|pack| knows_all && self.pins.get(pack).is_none_or(|pins| pins.strong_count() == 0));
         self.pins.retain(|_, pins| pins.strong_count() > 0);
         self.bad_chunks.retain(|bad| self.pins.contains_key(&bad.place.pack));
         found

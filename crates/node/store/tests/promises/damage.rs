@@ -80,6 +80,20 @@ fn an_index_that_cannot_be_read_keeps_its_packs() {
 }
 
 #[test]
+fn also_those_that_it_shares_with_a_piece_that_is_dropped() {
+    let mut node = Node::new();
+    node.save(1, &[1, 2]);
+    node.save(2, &[1, 2, 3]);
+    let index = node.files("2-0.piece").remove(0);
+    flip_bit(&index, 8);
+    node.restart();
+    node.keep_only(2);
+    flip_bit(&index, 8);
+    node.keep_only(2);
+    node.assert_holds(2, &[1, 2, 3]);
+}
+
+#[test]
 fn a_reader_gets_no_byte_of_a_bad_chunk() {
     let node = Node::new();
     let digest = node.save(1, &[1, 2, 3]);
