@@ -121,6 +121,10 @@ impl Storage {
             let pieces = self.store.pieces();
             thread::sleep(rest);
             let started = Instant::now();
+            // An error that has passed must not cost the job what may be its last copy.
+            for piece in self.store.damaged() {
+                let _still_damaged = self.store.verify_paced(piece, SCRUB_BYTES_PER_SECOND);
+            }
             for (piece, _) in pieces {
                 if let Err(error @ StoreError::Damaged { .. }) =
                     self.store.verify_paced(piece, SCRUB_BYTES_PER_SECOND)

@@ -17,7 +17,12 @@ pub enum StoreError {
     #[error("{name} is not in this store")]
     Absent { name: PieceName },
     #[error("{path} is damaged: {how}")]
-    Damaged { path: PathBuf, how: String },
+    Damaged {
+        path: PathBuf,
+        how: String,
+        /// The disk has refused a read, and may yet allow one.
+        may_pass: bool,
+    },
     #[error("the peer does not have {name}")]
     PeerLacks { name: PieceName },
     #[error("the peer's copy of {name} is bad: {how}")]
@@ -53,11 +58,14 @@ impl StoreError {
             Some(
                 Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::STALE | Errno::TIMEDOUT | Errno::SHUTDOWN,
             ) => StoreError::writing(path, cause),
-            _ => StoreError::damaged(path, cause),
+            _ => {
+                let may_pass = cutline_protocol::is_io_failure(&cause);
+                StoreError::Damaged { path: path.to_owned(), how: cause.to_string(), may_pass }
+            }
         }
     }
 
     pub(crate) fn damaged(path: &Path, how: impl ToString) -> StoreError {
-        StoreError::Damaged { path: path.to_owned(), how: how.to_string() }
+        StoreError::Damaged { path: path.to_owned(), how: how.to_string(), may_pass: false }
     }
 }

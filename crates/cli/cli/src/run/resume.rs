@@ -400,6 +400,12 @@ pub(super) fn read_note(archive: &Archive, run: &Run) -> anyhow::Result<Option<R
         };
         return Ok(note.filter(|_| run.cluster.nodes.is_some()));
     }
+    let note = match note {
+        Err(ArchiveError::Io(error)) if cutline_protocol::is_io_failure(&error) => {
+            return Err(error).with_context(|| format!("cannot read {folder}"));
+        }
+        note => note,
+    };
     if note.as_ref().is_err_and(ArchiveError::is_of_other_version) {
         return Ok(note?);
     }

@@ -5,7 +5,7 @@ use cutline_private::with_retries;
 use cutline_protocol::{
     Archived, Block, Commit, Digest, Epoch, JobId, PieceName, Record, Secret, is_io_failure,
 };
-use cutline_store::Store;
+use cutline_store::{Store, StoreError};
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::net::UnixStream;
@@ -143,7 +143,14 @@ impl Archive {
         piece: (PieceName, Digest),
         into: &Store,
     ) -> Result<(), ArchiveError> {
-        copy(piece, &Store::open_to_read(&self.store_of(job, piece.0), job, secret)?, into)
+        let outcome = copy(piece, &Store::open_to_read(&self.store_of(job, piece.0), job, secret)?, into);
+        // A store leaves out a piece whose index it could not read.
+        if matches!(outcome, Err(ArchiveError::Store(StoreError::PeerLacks { .. })))
+            && self.has_piece(job, piece)?
+        {
+            return Err(io::Error::other("its index could not be read").into());
+        }
+        outcome
     }
 
     /// A node that hangs keeps its lock, and so does a dead one on some file servers. Breaking the lock would let that
@@ -176,8 +183,50 @@ fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
 fn copy((name, digest): (PieceName, Digest), from: &Store, to: &Store) -> Result<(), ArchiveError> {
     let (near, far) = UnixStream::pair()?;
     std::thread::scope(|scope| {
-        std::thread::Builder::new().spawn_scoped(scope, || from.serve(far))?;
-        to.fetch(name, Some(digest), near)?;
-        Ok(())
+        let server = std::thread::Builder::new().spawn_scoped(scope, || from.serve(far))?;
+        let fetched = to.fetch(name, Some(digest), near);
+        match (fetched, server.join().expect("a panic ends the process")) {
+            (Err(_), Err(error @ StoreError::Damaged { may_pass: true, .. })) => {
+                Err(io::Error::other(error.to_string()).into())
+            }
+            (fetched, _) => Ok(fetched.map(drop)?),
+        }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use cutline_protocol::{Classified, ErrorClass};
+
+    #[test]
+    fn a_file_that_cannot_be_read_just_now_is_tried_again_and_one_that_is_gone_is_not() {
+        for extension in ["piece", "pack"] {
+            let top = cutline_fuzz::scratch_folder();
+            let (archive, job, secret) = (Archive(top.path().join("archive")), JobId(1), Secret::default());
+            let name = PieceName { snapshot: Epoch(1), block: Block(0) };
+            let draft =
+                Store::open(&archive.store(name.block, 1), job, &secret).unwrap().draft(name).unwrap();
+            let mut part = draft.part("image");
+            part.push(&[7; 5000]).and_then(|()| part.finish()).unwrap();
+            let (piece, node) =
+                ((name, draft.seal().unwrap()), Store::open(top.path(), job, &secret).unwrap());
+            let opened = Store::open_to_read(&archive.store(name.block, 1), job, &secret).unwrap();
+            let class = || match extension {
+                "piece" => archive.get(job, &secret, piece, &node).unwrap_err().class(),
+                _ => copy(piece, &opened, &node).unwrap_err().class(),
+            };
+
+            let files = archive.store(name.block, 1).join(job.to_string()).read_dir().unwrap();
+            let file = files
+                .map(|it| it.unwrap().path())
+                .find(|it| it.extension() == Some(extension.as_ref()))
+                .unwrap();
+            std::fs::remove_file(&file).unwrap();
+            assert_eq!(class(), ErrorClass::Corrupt);
+            // A read at its start gives `EIO`.
+            std::os::unix::fs::symlink("/proc/self/mem", &file).unwrap();
+            assert_eq!(class(), ErrorClass::Transient);
+        }
+    }
 }
