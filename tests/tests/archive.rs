@@ -334,6 +334,8 @@ fn a_later_allocation_goes_back_to_an_older_snapshot_of_the_archive_with_its_fil
 
     job.next_allocation(&plan().options(&format!("--from {dropped}")));
     job.wait().exits_with(2).says(&format!("--from can be one of: {wanted}, "));
+    job.next_allocation(&plan().options(&format!("--from {wanted} --output committed")));
+    job.wait().exits_with(2).says("has printed as final");
     job.next_allocation(&plan().options(&format!("--from {wanted}")));
     assert_eq!(job.next("restore_finished").snapshot(), Some(wanted));
     job.ends_as_a_plain_run();

@@ -2,7 +2,7 @@
 
 use super::folder::{self, Claim};
 use super::{cleanup, programs, rerun};
-use crate::arguments::{Origin, Run};
+use crate::arguments::{Origin, Output, Run};
 use crate::exit::NotIntact;
 use crate::verify;
 use anyhow::{Context, bail, ensure};
@@ -205,6 +205,11 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
             Vec::from_iter(offered.map(|it| it.to_string())).join(", ")
         );
         if snapshot != known.restore_point() {
+            ensure!(
+                run.output != Output::Committed,
+                "--from {snapshot} undoes commits, whose lines --output committed has printed as final; leave one of \
+                 the two out"
+            );
             check_copies(config, known, snapshot, run.cluster.nodes.is_none())?;
             let places = config.places_with_key(known.job, &known.secret, "");
             // The rollback's own advice is for a job that has no other snapshot.
