@@ -7,7 +7,7 @@
 **Cause.** Whether the job had changed a name on the way was asked of the path as it was spelled and as it was finally resolved. `current` is in neither. So the change passed for a script's,
 and a look shows the file that the next open is going to find.
 
-**Fix.** `steps_to` resolves a path hop by hop, and `Own::has_moved` asks about each name that it passes.
+**Fix.** `steps_to` resolves a path hop by hop, and `Own::has_changed_way` asks about each name that it passes. The first version excused too much: see [B1361](bug-1361-own-link-turns-the-replay-off.md).
 
 **Not taken.** A look could go by its own note alone. But a rank that polls by the clock is out of step with its lost work, and would then be told one size and read another.
 

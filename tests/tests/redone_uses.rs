@@ -217,6 +217,23 @@ fn nor_what_lies_below_one_that_it_has_moved() {
     assert_eq!(seen_again("pass", work, (true, "mv in aside; mv other in")), "a b");
 }
 
+/// B1361.
+#[test]
+fn nor_what_lies_behind_a_link_that_it_has_moved() {
+    let (before, own) = ("os.symlink('first', 'deep')", "os.rename('second', 'first')");
+    let work = (own, "exists('deep/c'), os.path.getsize('deep/a'), read('deep/a')");
+    assert_eq!(seen_again(before, work, (false, "cd other; touch c; echo 33 >b; mv b a")), "False 2 3");
+
+    let model = model(&format!("at('saved'); {own}; os.link('deep/a', 'taken'); at('lost')"));
+    let mut job = save(&model, model.sandbox());
+    shell(&job.sandbox, "ln -s first deep");
+    run_to_the_loss(&mut job);
+    job.kill_rank(0);
+    job.next("restore_finished");
+    shell(&job.sandbox, "mv in/b other/a");
+    finish(&mut job).exits_with(65).says("work/deep/a");
+}
+
 /// B1180.
 #[test]
 fn nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode() {

@@ -570,8 +570,13 @@ impl Own {
             && self.files.get(&read.file).is_some_and(|found_ns| !is_earlier(found_ns))
     }
 
-    /// Whether the job has made, removed or renamed `path`, or a directory or a symbolic link on the way to it.
+    /// Whether the job has made, removed or renamed `path`, or a directory above it.
     pub fn has_moved(&self, path: &Path) -> bool {
+        !self.names.is_empty() && path.ancestors().filter_map(hash_at).any(|it| self.names.contains(&it))
+    }
+
+    /// Likewise for any name on the way, also behind a symbolic link. The path may still lead where it did.
+    pub fn has_changed_way(&self, path: &Path) -> bool {
         !self.names.is_empty()
             && steps_to(path).iter().filter_map(|it| hash_at(it)).any(|it| self.names.contains(&it))
     }

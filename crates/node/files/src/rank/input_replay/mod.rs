@@ -403,7 +403,15 @@ fn note_overtaken(due: &[Lost], epoch: Epoch) -> io::Result<()> {
     let changed = Vec::from_iter(due.iter().filter(has_come_or_gone));
     let Some(first) = changed.first() else { return Ok(()) };
     let own = Own::before(&first.journal, settings().incarnation, epoch)?;
-    let is_moved = |it: &&Lost| own.has_moved(&it.entry.read.real) || own.has_moved(&it.entry.read.path);
+    let is_moved = |it: &&Lost| {
+        let read = &it.entry.read;
+        own.has_moved(&read.real)
+            || if read.kept == Kept::Source {
+                own.has_moved(&read.path)
+            } else {
+                own.has_changed_way(&read.path)
+            }
+    };
     let mut overtaken = Vec::new();
     for lost in changed.into_iter().filter(is_moved) {
         let read = &lost.entry.read;
@@ -785,7 +793,7 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
         return Ok(Answer::AsItIs);
     }
     let may_have_moved =
-        [&*lost.own, own].iter().any(|it| it.has_moved(&read.path) || it.has_moved(&read.real))
+        [&*lost.own, own].iter().any(|it| it.has_changed_way(&read.path) || it.has_moved(&read.real))
             || lost.is_overtaken()?;
     if may_have_moved
         && Owners::read(lost, own)?.of_path(&read.path, now.as_ref().map(|it| it.0.id))? != Owner::Other
