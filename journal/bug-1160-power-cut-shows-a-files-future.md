@@ -9,6 +9,7 @@ With more than 256 KiB, every resume stopped with 65.
 The rollback then went by that log, and counted as an input any file that had been read before the job changed it. So its later states were replayed too.
 
 **Fix.** A record, `FILE.write`, comes before a process's first change in an epoch to a file that it has not made itself. It lies in the same journal as the log, so no later entry can outlast it.
+The first version also voided the reads from before that change: see [B1363](bug-1363-marked-input-is-read-in-a-later-version.md).
 
 | Option | Why not |
 |---|---|

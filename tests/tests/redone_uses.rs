@@ -549,27 +549,39 @@ fn a_use_that_cannot_be_noted_on_a_full_disk_waits_for_room() {
     }
 }
 
-/// B1160 and B1161. Which unsynced bytes outlast a power cut is chance. Here the logs of reads do, and the notes of writes do not.
+/// Which unsynced bytes outlast a power cut is chance. Here the logs of reads do, and the notes and receipts of writes do not.
+fn result_after_losing_the_notes(lost: &str, change: &str) -> Option<String> {
+    let model = model(&format!("at('saved')\n{lost}\nat('lost')"));
+    let sandbox = model.sandbox();
+    let disk = Disk::forgetful(sandbox.path("work"))?;
+    let mut job = save(&model, sandbox);
+    run_to_the_loss(&mut job);
+    job.kill_everything();
+    shell(&job.sandbox, change);
+    let unsynced = "$(find .cutline* -type f -path '*/notes.*' -o -type f -path '*/receipts.*')";
+    shell(&job.sandbox, &format!("truncate -s 0 {unsynced}; sync {unsynced} .cutline*/epoch.*/reads.*"));
+    disk.lose_power();
+    job.run_again();
+    finish(&mut job).exits_with(0);
+    Some(job.sandbox.read("work/result"))
+}
+
+/// B1363.
+#[test]
+fn what_the_job_has_read_before_it_has_marked_an_input_is_replayed_after_a_power_cut() {
+    let lost = "say(read('in/a')); os.chmod('in/a', 0o600)";
+    let result = result_after_losing_the_notes(lost, "echo 9 >in/a; sync in/a");
+    result.inspect(|it| assert_eq!(it, "1\n"));
+}
+
+/// B1160 and B1161.
 #[test]
 fn a_file_that_the_job_has_read_and_then_written_is_its_own_after_a_power_cut() {
     let append = "for n in range(3): read('in/a'); print(os.path.getsize('in/a'), file=open('in/a', 'a'))
 say(read('in/a').split())";
     let shorten = "say(read('other/a')); open('other/a', 'w').close(); os.rename('other/a', 'other/b'); read('other/b')";
-    let lost = format!("{append}\n{shorten}");
-    let model = model(&format!("at('saved')\n{lost}\nat('lost')"));
-    let sandbox = model.sandbox();
-    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
-    let mut job = save(&model, sandbox);
-    run_to_the_loss(&mut job);
-    job.kill_everything();
-    shell(
-        &job.sandbox,
-        "truncate -s 0 .cutline*/epoch.*/notes.*/*; sync .cutline*/epoch.*/notes.*/* .cutline*/epoch.*/reads.*",
-    );
-    disk.lose_power();
-    job.run_again();
-    finish(&mut job).exits_with(0);
-    assert_eq!(job.sandbox.read("work/result"), "['1', '2', '4', '6']\n3\n");
+    let result = result_after_losing_the_notes(&format!("{append}\n{shorten}"), "true");
+    result.inspect(|it| assert_eq!(it, "['1', '2', '4', '6']\n3\n"));
 }
 
 /// B1162.

@@ -376,6 +376,8 @@ pub struct Entry {
 pub struct Own {
     /// With the time of modification that each had when the job began to change it.
     files: BTreeMap<FileId, u64>,
+    /// After a power cut, for those that are older than the cut: the epoch of its first [`Write`], and the time that it had then.
+    first_writes: BTreeMap<FileId, (Epoch, u64)>,
     names: BTreeSet<KeyHash>,
     /// The files that were under those names before.
     moved: BTreeSet<FileId>,
@@ -482,7 +484,12 @@ impl Own {
         let (mut foreign, mut paths, mut made) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let mut read_at = BTreeSet::new();
         for (index, records) in past.epochs.iter().enumerate() {
-            records.all(&[Write::KIND])?.into_iter().for_each(|it| self.add_write(it));
+            for write in records.all::<Write>(&[Write::KIND])? {
+                if past.original(write.file).is_some() {
+                    self.first_writes.entry(write.file).or_insert((records.epoch, write.found_ns));
+                }
+                self.add_write(write);
+            }
             // The rank has only asked its own epoch.
             let is_from_earlier = |read: &Read| {
                 let name = name_when_read(read, past);
@@ -562,8 +569,13 @@ impl Own {
         self.made.contains(&directory)
     }
 
-    /// False also if somebody else has edited the file between that read and the job's first write.
-    fn explains(&self, Entry { read, is_closed, .. }: &Entry) -> bool {
+    /// For a read in `epoch`. False also if somebody else has edited the file between that and the job's first write. After a
+    /// power cut the rollback may miss a later edit too, so whatever was read before that write is still compared.
+    fn explains(&self, Entry { read, is_closed, .. }: &Entry, epoch: Epoch) -> bool {
+        let is_before = |(first, found_ns): &(Epoch, u64)| epoch <= *first && read.modified_ns <= *found_ns;
+        if read.is_foreign && self.first_writes.get(&read.file).is_some_and(is_before) {
+            return false;
+        }
         let is_earlier =
             |found_ns: &u64| read.modified_ns < *found_ns && *is_closed && read.kept == Kept::Copy;
         read.kept != Kept::Presence
@@ -1076,7 +1088,7 @@ impl Journal {
             let (own, log, incarnation) = (Arc::new(own), Arc::new(log), records.incarnation);
             let status = unless_absent(Status::at(&records.path(&own_key())))?;
             let rolled_back_ns = status.map_or(0, |it| it.modified_ns());
-            found.retain(|it| !own.explains(it) && !own.doubts.cover(&it.read));
+            found.retain(|it| !own.explains(it, records.epoch) && !own.doubts.cover(&it.read));
             let lost = |entry| Lost {
                 entry,
                 own: own.clone(),
