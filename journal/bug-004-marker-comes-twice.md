@@ -10,6 +10,7 @@ But that archiver asks cutline first.
 
 **Fix.** `cutline confirm` and `cutline files --settled` leave a note in the shared journal. Until one has, each snapshot lists the outputs that are no longer there.
 A rollback stops if an output that was there at its cut has gone since, the job has no record of that name, and the lost work has changed any name or file. `--if-taken redo` accepts that.
+The first snapshot that finds such a file gone warns of the stop.
 
 **What failed on the way.**
 - Taking every listed output for present would stop a job that is alone. The list is made while the job runs on, so it has files that are younger than the cut, which the rollback removes.
@@ -25,6 +26,5 @@ The test `a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warnin
 - A script that removes the files only after the rollback has looked, or in the moment between the cut and its snapshot's list.
 - Files on a machine's own disk.
 - One question vouches for all scripts of the job.
-- Nothing warns of the habit before the first loss.
 
-**Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the two after it.
+**Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the three after it.

@@ -262,6 +262,7 @@ impl FileManager {
                     | Notice::Beside(_)
                     | Notice::Spare(_)
                     | Notice::TakenUnsettled(..)
+                    | Notice::TakenUnasked(..)
             )
         });
         // After a power cut most of these are the job's own bytes. Others are likeliest to have written to a log.

@@ -4,9 +4,11 @@ use super::file_manager::FileManager;
 use super::outputs;
 use super::undo_log::Journal;
 use cutline_protocol::{Epoch, Incarnation};
+use cutline_undo::identity::RawPath;
 use cutline_undo::{Notice, Output, RedoneList, RollbackError, Survey, TakenFiles};
 use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 
 impl FileManager {
@@ -27,6 +29,33 @@ impl FileManager {
             self.add_notices(vec![Notice::TakenUnsettled(first.clone(), taken.0.len() - 1)]);
         }
         Ok(survey)
+    }
+
+    /// Comes when a snapshot finds outputs `missing`. The block itself has changed these `names` since its last.
+    pub(super) fn warn_of_taken_outputs(
+        &self,
+        (journal, incarnation): (&Journal, Incarnation),
+        missing: &BTreeSet<RawPath>,
+        names: &BTreeSet<PathBuf>,
+    ) {
+        if !self.places.stops_if_taken || self.has_warned_of_taking.load(SeqCst) {
+            return;
+        }
+        let is_others = |path: &&RawPath| !path.ancestors().any(|it| names.contains(it));
+        let others = missing.iter().filter(is_others).map(|it| it.to_path_buf()).collect();
+        let find = || {
+            let floor = journal.floor()?;
+            let taken = journal.taken_outputs((incarnation.next(), floor), others)?;
+            // A commit or the next rollback may have been removing the records.
+            self.permit(incarnation)?;
+            io::Result::Ok(if journal.floor()? == floor { taken } else { BTreeSet::new() })
+        };
+        // If this fails, the next such file brings the warning.
+        let taken = find().unwrap_or_default();
+        if let Some(first) = taken.first() {
+            self.has_warned_of_taking.store(true, SeqCst);
+            self.add_notices(vec![Notice::TakenUnasked(first.clone(), taken.len() - 1)]);
+        }
     }
 
     /// Comes before the shared files are rolled back to `epoch`, which then stops for what is noted here. See [`Journal::taken_outputs`].

@@ -221,6 +221,23 @@ fn committed_files_that_a_script_has_taken_without_asking_stop_the_restore() {
 }
 
 #[test]
+fn the_first_snapshot_that_finds_such_a_file_gone_warns_of_the_stop() {
+    let mut scene =
+        Scene::new(Stage::sharing_node, "patch 1 0 x; patch 2 0 x; patch 3 0 x; patch x/4 0 x", "");
+    for (orders, script, warns) in [
+        ("child remove 1; rename x y", "true", false),
+        ("append log 1", "rm 2", true),
+        ("append log 2", "rm 3", false),
+    ] {
+        scene.obey(orders);
+        scene.script(script);
+        scene.commit();
+        let notices = scene.node.file_manager.take_notices().concat();
+        assert_eq!(notices.contains("has not asked cutline"), warns, "{script}: {notices}");
+    }
+}
+
+#[test]
 fn but_not_if_they_went_before_the_cut_or_no_work_is_lost_or_a_script_has_asked() {
     for case in ["before", "nothing lost", "asked"] {
         let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1; open log; write 1", "");

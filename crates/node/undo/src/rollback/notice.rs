@@ -22,6 +22,8 @@ pub enum Notice {
     Spare(PathBuf),
     /// Another program has taken this file and so many more, before a commit had them.
     TakenUnsettled(PathBuf, usize),
+    /// Likewise for files that a commit has, while no script has asked which those are.
+    TakenUnasked(PathBuf, usize),
     /// Somebody has moved the directory, which is made again for the job's latest files.
     DirectoryMoved {
         path: PathBuf,
@@ -60,6 +62,7 @@ impl fmt::Display for Notice {
         | Self::Beside(path)
         | Self::Spare(path)
         | Self::TakenUnsettled(path, _)
+        | Self::TakenUnasked(path, _)
         | Self::DirectoryMoved { path, .. }
         | Self::Unfinished(path, _)
         | Self::CutShort(path, _)
@@ -101,11 +104,15 @@ impl fmt::Display for Notice {
                 "is a spare copy of a file that the job had to make again, and that another program has read before it \
                  was whole; if that was an archiver, its copy is short, and otherwise delete this one",
             ),
-            Self::TakenUnsettled(_, more) => write!(
+            Self::TakenUnsettled(_, more) | Self::TakenUnasked(_, more) => write!(
                 f,
-                "{} removed or renamed by another program before being settled; if such work is lost, the run stops with \
-                 exit code 65; {}, or give --if-taken redo if they are safe to repeat",
+                "{} removed or renamed by another program {}, the run stops with exit code 65; {}, or give --if-taken redo if \
+                 they are safe to repeat",
                 if *more == 0 { "was".into() } else { format!("and {more} more files were") },
+                match self {
+                    Self::TakenUnsettled(..) => "before being settled; if such work is lost",
+                    _ => "that has not asked cutline; if a loss follows that before the next commit",
+                },
                 crate::TakenFiles::CURES
             ),
             Self::DirectoryMoved { now, .. } => write!(
