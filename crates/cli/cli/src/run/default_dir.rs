@@ -19,7 +19,7 @@ pub(super) enum Choice {
     Own(PathBuf),
 }
 
-pub(super) fn choose(run: &Run) -> Choice {
+pub(super) fn choose(run: &Run, has_archive: bool) -> Choice {
     let (usual, hash) = (Layout(DEFAULT_DIR.into()), hash_of_programs(run));
     let own = PathBuf::from(format!("{OWN_PREFIX}{hash:08x}"));
     if own.exists() {
@@ -28,11 +28,13 @@ pub(super) fn choose(run: &Run) -> Choice {
     let is_taken = usual.is_in_use() || crate::handover::holds_unfinished_job(&usual);
     // The release has not said which command it ran, and took this directory for all.
     let holder = crate::handover::read_config(&usual).map(|it| it["hash_of_programs"].as_u64());
-    if is_taken && holder.is_some_and(|it| it.is_none_or(|it| it == u64::from(hash))) {
+    // Only the directory can tell `--once` that the job has run, so the next command must not take it over.
+    let must_last = run.once && !has_archive;
+    if (is_taken || must_last) && holder.is_some_and(|it| it.is_none_or(|it| it == u64::from(hash))) {
         return Choice::Usual { _lock: None };
     }
     // The lock does not reach other machines, on which an array's tasks start together.
-    if is_taken || array_task().is_some() {
+    if is_taken || must_last || array_task().is_some() {
         return Choice::Own(own);
     }
     // What fails here fails again when the directory is used, and is explained there.

@@ -51,14 +51,14 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         run.cluster.nodes.is_none() || !run.cluster.join.is_empty() || allocation.is_some(),
         "--nodes needs --join and --key, unless the command stands in a batch script in the place of mpirun"
     );
+    let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
     // The tasks of a step have directories of their own, and leave the command's alone.
     let starts_step = allocation.as_ref().is_some_and(|it| it.starts_step(&run));
-    let choice =
-        (allocation.is_some() && !starts_step && run.dir.is_none()).then(|| default_dir::choose(&run));
+    let choice = (allocation.is_some() && !starts_step && run.dir.is_none())
+        .then(|| default_dir::choose(&run, archive.is_some()));
     if let Some(default_dir::Choice::Own(dir)) = &choice {
         run = run.with_options([format!("--default-dir={}", dir.display())]);
     }
-    let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
     let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
     let dirs = dirs.unwrap_or(vec![run.dir_or_default().into()]);
     if run.fresh {
