@@ -76,7 +76,7 @@ fn an_open_input_that_is_not_proved_the_same_stops_the_restore() {
 }
 
 #[test]
-fn a_large_open_input_that_grows_throughout_its_snapshot_is_proved_by_the_hash_of_its_old_length() {
+fn a_large_open_input_that_grows_all_the_time_is_proved_by_the_hash_of_its_old_length() {
     let mut job = start("truncate -s 64M input", OPENS, "true");
     let mut input = std::fs::File::options().append(true).open(job.sandbox.path("work/input")).unwrap();
     let (stop, stopped) = mpsc::channel::<()>();
@@ -86,11 +86,11 @@ fn a_large_open_input_that_grows_throughout_its_snapshot_is_proved_by_the_hash_o
         }
     });
     job.snapshot_now();
-    drop(stop);
-    download.join().unwrap();
     job.kill_rank(0);
     job.next("restore_finished");
     job.finish().exits_with(0);
+    drop(stop);
+    download.join().unwrap();
 }
 
 #[test]

@@ -238,6 +238,8 @@ pub(crate) struct Settings {
     pub substitutes: std::collections::BTreeMap<RawPath, RawPath>,
     /// The [`FileVersion::id`] of what the agent has checked or rolled back, by the hash of its path.
     pub checked: std::collections::BTreeMap<u64, u64>,
+    /// The open inputs that have grown since the cut, and whose old bytes the agent has proved by a hash.
+    pub grown: std::collections::BTreeSet<cutline_undo::identity::FileId>,
     /// A new command begins the job again. Its user may well mean it to read what has been edited.
     pub is_begun_anew: bool,
     /// It runs under `--interval off`, perhaps because it holds something for which a snapshot would refuse it.

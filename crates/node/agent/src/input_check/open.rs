@@ -179,6 +179,9 @@ impl OpenInputs {
                 .and_then(|pin| Some((pin, file_manager.pinned_path(pin)?)))
                 .filter(|_| !is_very_file);
             if (pinned.is_none() || is_rebuilt || then.bytes <= SMALL_BYTES) && input.is_at(&path)? {
+                if is_very_file && now.is_some_and(|it| it.version.bytes > then.bytes) {
+                    file_manager.note_grown(block, input.id);
+                }
                 continue;
             }
             // A file that has been edited in place has been so under its pin too.

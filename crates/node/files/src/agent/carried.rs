@@ -29,6 +29,7 @@ pub(super) struct BlockFiles {
     pub checked: BTreeMap<u64, u64>,
     /// Those of the open files that have come from the piece.
     pub placed: BTreeSet<RawPath>,
+    pub grown: std::collections::BTreeSet<cutline_undo::identity::FileId>,
     pub is_begun_anew: bool,
     pub chunks: StoredChunks,
     /// The files that were open at the last cut.

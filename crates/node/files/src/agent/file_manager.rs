@@ -110,6 +110,7 @@ impl FileManager {
                 (it.substitutes.clone(), it.checked.clone(), it.is_begun_anew, it.former_temporaries.clone())
             })
             .unwrap_or_default();
+        let grown = self.roster().blocks.get(&block).map(|it| it.grown.clone()).unwrap_or_default();
         Note::Settings.write(
             fd.as_fd(),
             &Settings {
@@ -120,6 +121,7 @@ impl FileManager {
                 incarnation,
                 substitutes,
                 checked,
+                grown,
                 is_begun_anew,
                 is_unprotected: self.is_unprotected,
                 stops_if_taken: self.places.stops_if_taken,
@@ -138,6 +140,11 @@ impl FileManager {
             roster.enrol(rank, Attached { block, first_epoch: epoch, fd: fd.try_clone()?, page });
         }
         Ok(fd)
+    }
+
+    /// For a block that has been loaded. See `Settings::grown`.
+    pub fn note_grown(&self, block: Block, file: cutline_undo::identity::FileId) {
+        self.roster().blocks.entry(block).and_modify(|it| _ = it.grown.insert(file));
     }
 
     /// For a block that has been begun. See `Settings::is_begun_anew`.

@@ -138,7 +138,8 @@ pub(in super::super) fn watch_restored(
         *used += if fits { read.size_bytes } else { 0 };
         fits
     };
-    if fits && !flags.contains(OFlags::DIRECT) {
+    // Only a hash tells further growth from an edit.
+    if (fits || settings().grown.contains(&read.file)) && !flags.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
     }
     cut_bytes.map(|it| WATCH.lock().first_bytes.insert(read.file, it));
