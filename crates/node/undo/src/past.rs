@@ -42,7 +42,7 @@ impl Successors {
         crate::disk::sync(&records.directory)
     }
 
-    fn read(journal: &Journal) -> io::Result<Self> {
+    pub(crate) fn read(journal: &Journal) -> io::Result<Self> {
         let mut all = Vec::new();
         for ([number, _], _) in journal.numbered("incarnation")? {
             let pairs =
@@ -56,6 +56,11 @@ impl Successors {
     pub(crate) fn of(&self, file: FileId, incarnation: Incarnation) -> FileId {
         let later = self.0.iter().filter(|(it, _)| *it > incarnation);
         later.fold(file, |file, (_, replaced)| *replaced.get(&file).unwrap_or(&file))
+    }
+
+    /// Whether a rollback after `incarnation` has put `file` in the place of another.
+    pub(crate) fn has_adopted(&self, file: FileId, incarnation: Incarnation) -> bool {
+        self.0.iter().filter(|it| it.0 > incarnation).flat_map(|it| it.1.values()).any(|it| *it == file)
     }
 
     pub(crate) fn has_replaced(&self, file: FileId) -> bool {

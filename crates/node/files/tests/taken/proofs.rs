@@ -269,6 +269,29 @@ fn a_directory_that_the_job_moves_hides_no_such_meeting() {
 }
 
 #[test]
+fn a_new_directory_that_a_rollback_takes_for_the_snapshots_has_the_snapshots_files() {
+    let anew = "remove jan/out; remove jan; mkdir jan; mkdir one; rename one two";
+    for foreign in [None, Some("jan/late"), Some("two/out")] {
+        let lost = format!("{anew}; truncate two/out");
+        let mut scene = Scene::new(
+            Stage::sharing_node,
+            "mkdir jan; truncate jan/out",
+            &format!("{lost}; truncate jan/late"),
+        );
+        scene.restore();
+        scene.obey(anew);
+        scene.restore();
+        scene.obey("try create jan/out");
+        scene.obey(anew);
+        if let Some(name) = foreign {
+            scene.script(&format!("echo answer >{name}"));
+            scene.obey(&format!("try create {name}"));
+        }
+        assert_eq!(scene.node.file_manager.finish(Block(0)).is_err(), foreign.is_some(), "{foreign:?}");
+    }
+}
+
+#[test]
 fn an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_long_or_shared_log() {
     let (append, edit) = ("printf - >>out", "printf X | dd of=out conv=notrunc status=none bs=1 seek");
     // The scripts before the job starts, in the lost work and after the restore, and the offset of the edit.

@@ -7,6 +7,7 @@ use super::Survey;
 use crate::disk;
 use crate::identity::{FileId, Inode, RawPath, hash_path};
 use crate::journal::Journal;
+use crate::past::Successors;
 use crate::record::{Key, Name};
 use crate::records::Records;
 use cutline_protocol::Incarnation;
@@ -95,7 +96,8 @@ pub(crate) fn list(
 /// At a rollback's end: takes over what the job had not come to since earlier ones, and follows remade directories.
 pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
     let last_restored = journal.numbered("undone")?.last().map_or(0, |([by, _], _)| *by);
-    let (own, successor) = (journal.rollback_records(incarnation), journal.successors()?);
+    let (own, successors) = (journal.rollback_records(incarnation), Successors::read(journal)?);
+    let successor = |directory| successors.of(directory, Incarnation(0));
     for ([number, _], _) in journal.numbered("incarnation")? {
         if (last_restored..=incarnation.0).contains(&number) {
             let earlier = journal.rollback_records(Incarnation(number));
@@ -117,7 +119,10 @@ pub(crate) fn carry_over(journal: &Journal, incarnation: Incarnation) -> io::Res
                     Spot::Anywhere(_) => {}
                 }
             }
-            for directory in earlier.all::<FileId>(&[MADE])? {
+            let mut made = earlier.all::<FileId>(&[MADE])?;
+            // Such a one now stands for an older directory. It has that one's files, and awaits what that one did.
+            made.retain(|it| !successors.has_adopted(*it, Incarnation(number)));
+            for directory in made {
                 for name in &adrift {
                     if !is_filled(&earlier, &Name { directory, name: name.clone() })? {
                         spots.push((
