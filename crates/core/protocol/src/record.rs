@@ -149,7 +149,7 @@ pub struct Archived {
     pub oldest_noted: Option<Epoch>,
     /// Earlier ones that stay there, oldest first: by the [`crate::Retention`], or because the newest may hold a deadlock.
     pub older: Vec<Commit>,
-    /// Nothing after this one of them is settled.
+    /// Nothing after this snapshot is settled, whether or not it is still kept.
     pub held: Option<Epoch>,
 }
 

@@ -27,7 +27,8 @@ impl Retention {
         by_rules.into_iter().fold(if self.settle_after.is_zero() { 0 } else { 2 }, u32::saturating_add)
     }
 
-    /// Those to keep of `commits`, which come oldest first, and the one that holds settling back.
+    /// Those to keep of `commits`, which come oldest first, and the one that holds settling back. That is the
+    /// beginning, if none is old enough.
     pub(crate) fn select(&self, commits: &[&Commit]) -> (BTreeSet<Epoch>, Option<Epoch>) {
         let mut kept =
             BTreeSet::from_iter(commits.iter().rev().take(self.last.max(1) as usize).map(|it| it.snapshot));
@@ -43,9 +44,9 @@ impl Retention {
             Duration::from_millis(newest.work_ms.saturating_sub(it.work_ms)) >= self.settle_after
         };
         // The next one stays too, or none would ever grow old enough to take its place.
-        let held = &commits[commits.iter().rposition(is_old).unwrap_or(0)..];
-        kept.extend(held.iter().take(2).map(|it| it.snapshot));
-        (kept, Some(held[0].snapshot))
+        let old = commits.iter().rposition(is_old);
+        kept.extend(commits[old.unwrap_or(0)..].iter().take(2).map(|it| it.snapshot));
+        (kept, Some(old.map_or(Epoch(0), |old| commits[old].snapshot)))
     }
 }
 
@@ -94,7 +95,12 @@ mod tests {
         let retention =
             Retention { last: 1, settle_after: Duration::from_secs(6 * 3600), ..Retention::default() };
         three_weeks(retention, |minute, ages, held| {
-            assert!(ages.contains(&held.unwrap()) && (minute <= 360 || (360..=720).contains(&held.unwrap())));
+            let held = held.unwrap();
+            assert!(if minute <= 360 {
+                held == minute
+            } else {
+                ages.contains(&held) && (360..=720).contains(&held)
+            });
         });
     }
 }

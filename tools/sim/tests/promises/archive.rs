@@ -156,3 +156,23 @@ fn no_step_back_undoes_what_a_script_was_told_is_final() {
     crash_thrice(&mut group);
     assert_eq!(group.endings(), vec![Ending::Finished(139); 4]);
 }
+
+#[test]
+fn nothing_settles_before_its_time_and_all_does_after_it_however_often_the_archive_is_pruned() {
+    let retention = Retention { last: 2, settle_after: secs(60), ..Retention::default() };
+    let mut group = Setup { has_archive: true, retention, ..Setup::of(3, 1) }.running();
+    let mut work_ms = std::collections::BTreeMap::new();
+    while work_ms.values().all(|&it| it < 180_000) {
+        let snapshot = group.next_commit();
+        let newest_ms = group.record().unwrap().commit.as_ref().unwrap().work_ms;
+        work_ms.insert(snapshot, newest_ms);
+        let settled = group.record().unwrap().settled_point();
+        if settled > Epoch(0) {
+            assert!(newest_ms - work_ms.range(..=settled).next_back().map_or(0, |(_, then)| *then) >= 60_000);
+            return group.finish();
+        }
+        group.user_request(Machine(0), Then::Prune);
+        group.pass(secs(5));
+    }
+    panic!("nothing has settled");
+}

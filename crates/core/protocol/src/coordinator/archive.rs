@@ -37,6 +37,15 @@ pub(super) struct ArchiveScheduler {
     is_checked: bool,
     /// Those that have failed as couriers, the latest last.
     failed: Vec<AgentInstance>,
+    ripening: Option<Ripening>,
+}
+
+/// A snapshot up to which output settles once it is old enough, even if the archive has not kept it.
+#[derive(Clone, Copy, Debug)]
+struct Ripening {
+    snapshot: Epoch,
+    work_ms: u64,
+    retreats: u32,
 }
 
 impl Coordinator {
@@ -179,6 +188,7 @@ impl Coordinator {
                 unannounced,
                 has_warned_of_room: self.archivist.has_warned_of_room,
                 is_checked: true,
+                ripening: self.archivist.ripening,
                 failed: std::mem::take(&mut self.archivist.failed),
                 ..ArchiveScheduler::default()
             };
@@ -213,7 +223,19 @@ impl Coordinator {
         let last_good = stalls.fallback.map(|(good, _)| good).filter(|&good| good < snapshot);
         kept.extend(archive.older.iter().map(|it| it.snapshot).rfind(|&it| Some(it) <= last_good));
         archive.older.retain(|commit| kept.contains(&commit.snapshot));
-        archive.held = held;
+        let (work_ms, retreats) =
+            (archive.commit.as_ref().map_or(0, |it| it.work_ms), self.record.retreats.count);
+        let ripening = &mut self.archivist.ripening;
+        ripening.take_if(|it| it.retreats != retreats);
+        let settle_after = self.settings.retention.settle_after;
+        let ripe =
+            ripening.take_if(|it| Duration::from_millis(work_ms.saturating_sub(it.work_ms)) >= settle_after);
+        ripening.get_or_insert(Ripening { snapshot, work_ms, retreats });
+        archive.held = match held {
+            // The snapshots that are old enough may have been pruned, or given up for their room.
+            Some(Epoch(0)) => held.max(archive.held).max(ripe.map(|it| it.snapshot)),
+            held => held,
+        };
         // They would only make the record longer.
         archive.older.iter_mut().for_each(Commit::forget_holders);
     }
@@ -224,8 +246,6 @@ impl Coordinator {
             return;
         };
         let snapshot = archive.older.remove(0).snapshot;
-        let oldest = archive.commits().next().map(|it| it.snapshot);
-        archive.held = archive.held.and(archive.held.max(oldest));
         // A suspension tries on for as long as that helps.
         (self.archivist.urgent_failures, self.archivist.freeing_until) = (0, now + URGENT_RETRY_AFTER);
         if !std::mem::replace(&mut self.archivist.has_warned_of_room, true) {

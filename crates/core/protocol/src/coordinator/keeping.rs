@@ -160,7 +160,7 @@ fn go_back(record: &mut Record, snapshot: Epoch) -> bool {
         archive.older.retain(|commit| (record.stalls.vouched..=snapshot).contains(&commit.snapshot));
         archive.commit = archive.older.pop();
         archive.noted = archive.commit.as_ref().map_or(snapshot, |commit| commit.snapshot).min(archive.noted);
-        archive.held = archive.held.filter(|&held| archive.holds(held));
+        archive.held = archive.held.map(|held| held.min(snapshot));
     }
     record.stalls.fallback = None;
     (record.retreats.count, record.retreats.last) = (record.retreats.count + 1, snapshot);

@@ -77,7 +77,7 @@ impl Coordinator {
                 }
                 Then::Prune => {
                     self.record.stalls.fallback = None;
-                    self.record.archive.iter_mut().for_each(|it| (it.older, it.held) = Default::default());
+                    self.record.archive.iter_mut().for_each(|it| it.older.clear());
                     self.drop_old_commits(1)
                 }
                 Then::ShutDown if !self.are_most_shutting_down() => {}
