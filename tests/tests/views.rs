@@ -46,6 +46,31 @@ fn the_report_tells_the_jobs_story_in_a_browser_with_no_network() {
 }
 
 #[test]
+fn the_metrics_follow_a_chain_to_its_next_segment() {
+    let segment = |number| {
+        let archive = format!("--archive ../chain/segment-{number}");
+        Workload::new(2, program("ring")).protected().interval("off").options(&archive)
+    };
+    let mut job = segment(1).start();
+    job.finish().exits_with(0);
+    job.sandbox.write("chain/submission", "");
+    let mut serving = job.sandbox.cutline();
+    serving.args(["metrics", "--listen", "127.0.0.1:0", "--dir", "../chain"]);
+    let mut server = job.sandbox.spawn(serving.stderr(File::create(job.sandbox.path("server")).unwrap()));
+    let url = patiently("the server", || {
+        Some(job.sandbox.read("server").strip_suffix('\n')?.rsplit(' ').next()?.to_owned())
+    });
+    let metrics = |job: &Job| job.sandbox.run(job.sandbox.command("curl").args(["--silent", &url])).stdout;
+    assert!(metrics(&job).contains("\ncutline_finished 1\n"));
+    fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+    job.next_allocation(&segment(2));
+    job.next("rank_started");
+    assert!(metrics(&job).contains("\ncutline_finished 0\n"));
+    server.kill().and_then(|()| server.wait()).unwrap();
+    job.finish().exits_with(0);
+}
+
+#[test]
 fn prometheus_accepts_the_metrics_and_the_alert_rules() {
     let (job, _) = job_with_a_past();
     let mut serving = job.sandbox.cutline();

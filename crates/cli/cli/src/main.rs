@@ -104,16 +104,16 @@ fn hand_over(command: &mut Command) -> anyhow::Result<()> {
         Snapshot(about)
         | Suspend(about)
         | Prune(about)
-        | Top(about)
         | Confirm { about, .. }
         | Stack { about, .. }
         | Drain { about, .. }
-        | Metrics { about, .. }
         | Verify { about, .. }
         | Node(NodeCommand::Start { about, .. } | NodeCommand::Off { about, .. }) => {
             slurm_jobs::resolve(about)?;
             handover::before_using(&about.dir)
         }
+        // These follow a chain from one segment to the next.
+        Top(about) | Metrics { about, .. } => handover::before_using(&slurm_jobs::resolved(about)?.dir),
         Doctor(options) => handover::before_using(&options.dir),
         Run(_)
         | Agent { .. }

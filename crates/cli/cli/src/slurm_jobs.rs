@@ -130,6 +130,12 @@ fn has_moved_aside(number: &str) -> bool {
         .is_some_and(|it| it.dir.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix)))
 }
 
+/// Likewise, for a command that asks again with each look.
+pub(crate) fn resolved(about: &About) -> anyhow::Result<About> {
+    let mut about = about.clone();
+    resolve(&mut about).map(|()| about)
+}
+
 /// The one that may be running, or else the newest. Another run's suspension is no small mistake, so it does not guess.
 fn choose(number: &str, mut entries: Vec<Entry>) -> anyhow::Result<Entry> {
     let may_be_running = |entry: &Entry| match (&entry.archive, &entry.contact) {

@@ -3,6 +3,7 @@
 use super::status::{Status, word};
 use crate::arguments::About;
 use crate::job::Job;
+use crate::slurm_jobs::resolved;
 use anyhow::anyhow;
 use cutline_agent::say;
 use cutline_protocol::PAUSE_CLASSES_MS;
@@ -23,7 +24,7 @@ static TURN: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 pub(crate) fn run(about: &About, listen: Option<&str>) -> anyhow::Result<()> {
     let Some(address) = listen else {
-        crate::answer::write(render(&Job::find_with_progress(about)?));
+        crate::answer::write(render(&Job::find_with_progress(&resolved(about)?)?));
         return Ok(());
     };
     crate::runtime::block_on(serve(about, address))?
@@ -60,7 +61,7 @@ async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()>
     let turn = TURN.lock().await;
     let rendering = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        Job::find_with_progress(&about).map(|job| render(&job))
+        Job::find_with_progress(&resolved(&about)?).map(|job| render(&job))
     });
     let (status, body) = match rendering.await? {
         Ok(text) => ("200 OK", text),

@@ -5,6 +5,7 @@ use super::snapshots;
 use super::status::{NodeStatus, Status};
 use crate::arguments::About;
 use crate::job::Job;
+use crate::slurm_jobs::resolved;
 use crate::units;
 use cutline_protocol::{Outage, Period};
 use ratatui::Frame;
@@ -40,9 +41,9 @@ enum Mark {
 
 pub(crate) fn run(about: &About) -> anyhow::Result<()> {
     if about.json || !std::io::stdout().is_terminal() {
-        return super::status::show(about).map(drop);
+        return super::status::show(&resolved(about)?).map(drop);
     }
-    let (mut job, mut trouble) = (Job::find_with_progress(about)?, None);
+    let (mut job, mut trouble) = (Job::find_with_progress(&resolved(about)?)?, None);
     // A node that does not answer must not keep a key from being heard.
     let (about, (sender, looks)) = (about.clone(), mpsc::sync_channel(0));
     std::thread::spawn(move || {
@@ -50,7 +51,7 @@ pub(crate) fn run(about: &About) -> anyhow::Result<()> {
         loop {
             std::thread::sleep(rest);
             let started = Instant::now();
-            let look = Job::find_with_progress(&about);
+            let look = resolved(&about).and_then(|about| Job::find_with_progress(&about));
             rest = (started.elapsed() * REST_FACTOR).clamp(REFRESH, REST_MAX);
             if sender.send(look).is_err() {
                 return;
