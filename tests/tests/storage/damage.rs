@@ -32,6 +32,24 @@ fn the_scrub_finds_a_rotten_copy_and_has_it_repaired() {
 }
 
 #[test]
+fn the_last_copy_counts_again_once_it_can_be_read_again() {
+    let (mut job, saved) = saved_once(ballast(2).spares(0).options("--pack"));
+    let packs = files_of(&job, &job.node_of(0), "pack");
+    let lost = job.node_of(1);
+    let allow = |job: &Job, mode| {
+        job.sandbox.run(job.sandbox.command("chmod").arg(mode).args(&packs)).exits_with(0);
+    };
+    // It must not repair the other's copies meanwhile.
+    job.freeze_node(&lost);
+    allow(&job, "0");
+    job.destroy_node(&lost);
+    job.next("restore_refused");
+    allow(&job, "600");
+    assert_eq!(job.next("restore_finished").snapshot(), saved);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
 fn a_restore_that_meets_a_rotten_copy_uses_the_good_one() {
     let (mut job, saved) = saved_once(ballast(2));
     rot(&job, &job.node_of(0));
