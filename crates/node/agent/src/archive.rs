@@ -33,6 +33,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
+use tokio::sync::Semaphore;
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
 pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
@@ -410,12 +411,17 @@ pub(crate) struct TakeoverWatch {
     archive: Archive,
     fence: Arc<Fence>,
     looked_at: tokio::sync::Mutex<Time>,
+    /// For looks at the archive, and among the job's files.
+    threads: [Arc<Semaphore>; 2],
 }
 
 impl TakeoverWatch {
     const LOOK_EVERY: Duration = Duration::from_secs(3);
     /// An archive that hangs must not cost the job its lease.
     const PATIENCE: Duration = Duration::from_secs(1);
+
+    /// Nor all of the node's threads, since a look that is stuck keeps its own.
+    const THREADS_MAX: usize = 16;
 
     /// After this long, a run that has been ousted has no lease left. It allows for clocks that run apart.
     pub(crate) const STOPS_WITHIN: Duration = Self::LOOK_EVERY
@@ -424,7 +430,19 @@ impl TakeoverWatch {
         .saturating_add(Duration::from_millis(500));
 
     pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
-        Self { archive, fence: Arc::new(fence), looked_at: Default::default() }
+        let threads = [(); 2].map(|()| Arc::new(Semaphore::new(Self::THREADS_MAX)));
+        Self { archive, fence: Arc::new(fence), looked_at: Default::default(), threads }
+    }
+
+    /// Starts `look` at once, unless so many are stuck already. The answer is `None` then, and if it takes too long.
+    fn start<T: Send + 'static>(
+        threads: &Arc<Semaphore>,
+        look: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = Option<T>> {
+        let thread = threads.clone().try_acquire_owned().ok();
+        let looking = thread.map(|thread| tokio::task::spawn_blocking(move || (look(), drop(thread)).0));
+        let looking = looking.map(|it| tokio::time::timeout(Self::PATIENCE, it));
+        async { looking?.await.ok()?.ok() }
     }
 
     /// Why the job of this record must stop here, if it must.
@@ -443,20 +461,18 @@ impl TakeoverWatch {
     pub(crate) async fn look(&self, record: &Record) -> Option<Ending> {
         let (fence, job, own, is_running) =
             (self.fence.clone(), record.job, record.claim, record.may_be_running());
-        let among_files = tokio::task::spawn_blocking(move || {
+        let among_files = Self::start(&self.threads[1], move || {
             let is_ousted = fence.is_ousted(job, own);
             if is_running && !is_ousted {
                 fence.give_sign_of_life(job);
             }
             is_ousted
         });
-        let among_files = tokio::time::timeout(Self::PATIENCE, among_files);
         let archive = self.archive.clone();
-        let reading = tokio::task::spawn_blocking(move || {
+        let reading = Self::start(&self.threads[0], move || {
             (archive.newest_claim().ok(), archive.newest_note().ok().flatten())
         });
-        let (claim, note) =
-            tokio::time::timeout(Self::PATIENCE, reading).await.ok().and_then(Result::ok).unwrap_or_default();
+        let (claim, note) = reading.await.unwrap_or_default();
         if let Some(ended) = note.as_ref().and_then(|note| note.earlier_job(record.job)) {
             return record.exit_code.is_none().then_some(Ending::Finished(ended.exit_code));
         }
@@ -467,7 +483,33 @@ impl TakeoverWatch {
         // The next job of a loop claims the archive while the last nodes of this one are leaving.
         let is_ousted = record.may_be_running()
             && (claim.is_some_and(|claim| record.claim.is_ousted_by(claim))
-                || matches!(among_files.await, Ok(Ok(true))));
+                || among_files.await == Some(true));
         (is_ousted || note.as_ref().is_some_and(has_taken_over)).then(|| self.archive.taken_over())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn looks_at_an_archive_that_hangs_leave_the_node_its_threads() {
+        const THREADS: usize = 3 * TakeoverWatch::THREADS_MAX;
+        let (top, record) = (cutline_fuzz::scratch_folder(), crate::fuzz::some_records()[0].clone());
+        // Opening it waits for a writer.
+        rustix::fs::mkfifoat(rustix::fs::CWD, top.path().join(name_of_note(&record)), rustix::fs::Mode::RUSR)
+            .unwrap();
+        let fence = crate::fence::tests::fence_in(top.path(), record.job);
+        let watch = Arc::new(TakeoverWatch::new(Archive(top.path().into()), fence));
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().max_blocking_threads(THREADS).build().unwrap();
+        let other_work = runtime.block_on(async {
+            let looks = (0..2 * THREADS).map(|_| (watch.clone(), record.clone()));
+            let looks = looks.map(|(watch, record)| async move { watch.look(&record).await });
+            tokio::task::JoinSet::from_iter(looks).join_all().await;
+            tokio::time::timeout(Duration::from_secs(60), tokio::task::spawn_blocking(|| ())).await
+        });
+        runtime.shutdown_background();
+        assert!(other_work.is_ok());
     }
 }
