@@ -17,18 +17,17 @@ or was of another directory that a script had put in its place.
 | A directory on the way is not the one that the job has last put there | Somebody else's |
 | Otherwise: the job has led the path into another directory | Unknown, and shown as it is |
 
-"Somebody else's" needs evidence in each row, so a job that is alone meets no new replay and no new stop.
+That needs every record since the snapshot, so each commit of redone work keeps them: see [B1391](bug-1391-own-change-is-hidden-after-a-commit.md).
 
 | Option | Why not |
 |---|---|
 | Replay the job's own names too | A rank would see a flag that its maker has yet to make again. |
 | Go by the entry alone | A rank that is ahead may have moved in another directory, whose entries have no records. |
 | Stop wherever the job has changed a directory on the way, as a fix that never shipped did | It stops the ordinary model that polls in a directory of its own. That fix also judged by times. |
-| Keep every record through each commit of redone work | A look at a temporary name is never redone, so that list would grow for the rest of the run. It is kept for listings, and for vain looks into a new directory. |
 
 **Cost, counted and not timed.** The first look at a path or open of it in an epoch takes about six more calls. A verdict in redone work also reads the records `placed`, and the findings of every loss.
 New stops come only after a loss, where a script has removed or changed something that cannot be replayed, such as a large input in a directory that the job has moved.
 
-**Left open.** The last row. The sources of renames and links, creations that fail, and the doubt after a power cut still go by the directories above a name. A name that has a record passes for the job's, although a script may have changed it since.
+**Left open.** The last row, a machine's own disks, and looks while the ranks cut. The sources of renames and links, creations that fail, and the doubt after a power cut still go by the directories above a name. A name that has a record passes for the job's, although a script may have changed it since.
 
 **Tests.** `what_lies_below_a_directory_that_the_job_has_made_is_not_therefore_its_own` and `nor_what_lies_below_one_that_it_has_moved`.

@@ -175,6 +175,14 @@ fn nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved() {
     }
 }
 
+/// Commits until the records since the first snapshot have gone.
+fn drop_records(job: &mut Job) {
+    job.wait_until("commits to drop the records", |job| {
+        job.snapshot_now();
+        job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/epoch.1.*"])).code != 0
+    });
+}
+
 /// Has a script make a `change` in answer to the lost `look`, once the redone work has done its `own` again, and that perhaps
 /// `is_committed`. Returns what that work has seen.
 fn seen_again(before: &str, (own, look): (&str, &str), (is_committed, change): (bool, &str)) -> String {
@@ -187,10 +195,7 @@ fn seen_again(before: &str, (own, look): (&str, &str), (is_committed, change): (
     job.kill_rank(0);
     job.wait_until("the redone work", |job| job.sandbox.path("cues/done").exists());
     if is_committed {
-        job.wait_until("commits to drop the records", |job| {
-            job.snapshot_now();
-            job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/epoch.1.*"])).code != 0
-        });
+        drop_records(&mut job);
     }
     shell(&job.sandbox, change);
     job.cue("used");
@@ -237,10 +242,29 @@ fn nor_what_lies_behind_a_link_that_it_has_moved() {
 /// B1180.
 #[test]
 fn nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode() {
-    let before = "[print(22222, file=open(it, 'w')) for it in ('old', 'older')]; os.chmod('in/b', 0o644)";
-    let look = "exists('older'), os.path.getsize('in/a'), oct(os.stat('in/b').st_mode)";
+    let before = "[print(22222, file=open(it, 'w')) for it in ('old', 'older')]";
+    let look = "exists('older'), os.path.getsize('in/a'), os.stat('in/b').st_mode & 0o111";
     let change = "gzip older; cp -p old in/a; chmod +x in/b";
-    assert_eq!(seen_again(before, ("pass", look), (false, change)), "True 2 0o100644");
+    assert_eq!(seen_again(before, ("pass", look), (false, change)), "True 2 0");
+}
+
+/// B1390 and B1391. The lost work has only looked, so each of its notes is still due when the changes have been committed.
+#[test]
+fn the_jobs_own_changes_are_seen_after_the_commits_that_have_dropped_their_records() {
+    let change = "open('run/ready', 'w'); os.remove('run/b'); os.mkdir('run/new'); os.chmod('warm', 0o400)";
+    let look = "exists('run/ready'), exists('run/b'), os.system('echo >run/new/a') == 0, os.stat('warm').st_mode & 0o777 == 0o400";
+    let script = format!(
+        "at('saved'); os.rename('in', 'run')
+if exists(os.environ['TEST_CUES'] + '/sooner'): {change}; open(os.environ['TEST_CUES'] + '/done', 'w'); at('changed')
+say({look}); at('lost')"
+    );
+    let mut job = restore(&script);
+    ["sooner", "saved"].iter().for_each(|it| job.cue(it));
+    job.wait_until("the changes", |job| job.sandbox.path("cues/done").exists());
+    drop_records(&mut job);
+    job.cue("changed");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True False True True\n");
 }
 
 /// B1183.

@@ -19,12 +19,12 @@ const GIVEN_UP: &str = "given-up";
 const ASKED: &str = "asked";
 
 impl Records {
-    fn has_mark(&self, mark: &str) -> bool {
+    pub(super) fn has_mark(&self, mark: &str) -> bool {
         self.directory.join(mark).is_symlink()
     }
 
     /// Durably, unless a commit has just removed the directory.
-    fn set_mark(&self, mark: &str, is_set: bool) -> io::Result<()> {
+    pub(super) fn set_mark(&self, mark: &str, is_set: bool) -> io::Result<()> {
         let path = self.directory.join(mark);
         let change = || match is_set {
             true => is_first(rustix::fs::symlink(mark, &path)).map(drop),

@@ -19,6 +19,8 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
+const INCOMPLETE: &str = "handled-incomplete";
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Handled {
     names: BTreeSet<KeyHash>,
@@ -26,6 +28,8 @@ pub struct Handled {
     files: BTreeSet<FileId>,
     /// What the last rollback has left under each name that no later work has changed before a cut.
     left: BTreeMap<KeyHash, Entry>,
+    /// The names that redone work has changed before a cut, and the files that it has written.
+    committed: (BTreeSet<KeyHash>, BTreeSet<FileId>),
     /// See [`made_in`].
     made: BTreeSet<FileId>,
     /// What the last call of the incarnation `filled_in` has put under each name, where that is known.
@@ -58,6 +62,14 @@ impl Handled {
 
     pub fn has_entry(&self, name: &Name) -> bool {
         self.names.contains(&name_hash(name))
+    }
+
+    pub fn has_committed_entry(&self, name: &Name) -> bool {
+        self.committed.0.contains(&name_hash(name))
+    }
+
+    pub fn has_committed_write(&self, file: FileId) -> bool {
+        self.committed.1.contains(&file)
     }
 
     pub fn has_made(&self, directory: FileId) -> bool {
@@ -116,7 +128,11 @@ impl Handled {
             all.names.contains(name)
                 && (all.left.get(name), all.filled.get(name)) == (self.left.get(name), self.filled.get(name))
         };
-        if self.names.iter().all(is_known) && self.files.is_subset(&all.files) {
+        if self.names.iter().all(is_known)
+            && self.files.is_subset(&all.files)
+            && self.committed.0.is_subset(&all.committed.0)
+            && self.committed.1.is_subset(&all.committed.1)
+        {
             return Ok(());
         }
         all.names.extend(&self.names);
@@ -124,6 +140,8 @@ impl Handled {
         all.left.retain(|name, _| !self.names.contains(name));
         all.left.extend(&self.left);
         all.made.extend(&self.made);
+        all.committed.0.extend(&self.committed.0);
+        all.committed.1.extend(&self.committed.1);
         all.filled.retain(|name, _| !self.names.contains(name));
         all.filled.extend(&self.filled);
         let draft = lost.directory.join(format!("handled.{:x}", random()?));
@@ -146,8 +164,17 @@ impl Handled {
         let filled_in = past.epochs.last().map_or(Incarnation(0), |it| it.incarnation);
         let filled = journal.work(filled_in, Epoch(0)..Epoch(u64::MAX))?.fillings()?;
         let filled = filled.into_iter().map(|(name, file)| (name_hash(&name), file)).collect();
-        Self { left: BTreeMap::new(), made: made_in(&past)?, filled, filled_in, ..Self::of_past(&past) }
-            .add_to(lost)?;
+        let Own { names, files, .. } = Own::before(journal, filled_in, epoch)?;
+        let committed = (names, files.into_keys().collect());
+        Self {
+            committed,
+            left: BTreeMap::new(),
+            made: made_in(&past)?,
+            filled,
+            filled_in,
+            ..Self::of_past(&past)
+        }
+        .add_to(lost)?;
         disk::sync(&lost.directory)
     }
 }
@@ -159,32 +186,38 @@ impl Lost {
 
     /// Keeps [`Self::handled`] complete through the commit of `epoch`.
     pub fn hold_handled(&self, epoch: Epoch) -> io::Result<()> {
-        Handled::hold(&self.journal, &self.records(), epoch)
+        match Handled::hold(&self.journal, &self.records(), epoch) {
+            // A short link takes no block, and the commit may be what makes room.
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                self.records().set_mark(INCOMPLETE, true)
+            }
+            held => held,
+        }
+    }
+
+    /// Whether some commit has had no room for that.
+    pub fn is_handled_incomplete(&self) -> bool {
+        self.records().has_mark(INCOMPLETE)
     }
 }
 
 impl Journal {
-    /// Whether `path` is another directory than the last call of `incarnation` has put there. What commits have kept of those
-    /// calls is asked only of a `lost` log for which every commit has held it.
-    pub fn is_exchanged(
-        &self,
-        incarnation: Incarnation,
-        path: &Path,
-        lost: Option<&Lost>,
-    ) -> io::Result<bool> {
+    /// Whether `path` is another directory than the last call of `incarnation` has put there. The `lost` log has what commits have kept of those calls.
+    pub fn is_exchanged(&self, incarnation: Incarnation, path: &Path, lost: &Lost) -> io::Result<bool> {
         let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);
         let Some((directory, last)) = directory.zip(path.file_name()) else { return Ok(false) };
         let name = Name { directory: directory.id, name: last.into() };
         let last_call = || self.work(incarnation, Epoch(0)..Epoch(u64::MAX))?.last_call(&name);
         let (call, found) = (last_call()?, Inode::open_in(&directory.fd, &name.name)?);
         // In this order, since a commit drops records only once they are among the handled.
-        let placed = match (call, lost) {
-            (Some((_, placed)), _) => placed,
-            (None, Some(lost)) => {
+        let placed = match call {
+            Some((_, placed)) => placed,
+            None => {
                 let handled = Some(lost.handled()?).filter(|it| it.filled_in == incarnation);
                 handled.and_then(|it| it.filled.get(&name_hash(&name)).copied())
             }
-            (None, None) => None,
         };
         let is_another =
             found.zip(placed).is_some_and(|(it, placed)| it.glance.is_directory() && it.id != placed);

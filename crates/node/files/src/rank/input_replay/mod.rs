@@ -367,7 +367,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
             if held.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold(epoch)?;
             }
-            if owners::needs_handled(&lost) && listed.insert((domain, lost.incarnation, lost.epoch)) {
+            if read.kept != Kept::End && listed.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold_handled(epoch)?;
             }
             let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);

@@ -70,18 +70,10 @@ fn has_any_in(all: &BTreeSet<RawPath>, path: &Path) -> bool {
 pub(super) struct Owners<'a> {
     lost: &'a Lost,
     so_far: &'a Own,
-    /// Commits keep this complete only while some notes need it. See [`needs_handled`].
     handled: Handled,
     /// Of every loss whose work is still being redone. After going back, one may have come before this log.
     all_lost: Vec<Own>,
     outputs: BTreeSet<RawPath>,
-}
-
-/// Whether a commit has to keep what its records say for the sake of this note.
-pub(super) fn needs_handled(lost: &Lost) -> bool {
-    let read = &lost.entry.read;
-    let is_in_new_directory = read.end.as_ref().is_some_and(|it| lost.own.has_made(it.directory));
-    read.kept == Kept::Listing || (read.kept == Kept::Absence && is_in_new_directory)
 }
 
 impl<'a> Owners<'a> {
@@ -126,12 +118,17 @@ impl<'a> Owners<'a> {
         let real = links_from(&read.real).last().unwrap_or_default();
         let is_written = self.all_lost.iter().chain([self.so_far]).any(|it| it.has_written(file))
             || edits::is_being_written(journal, file)?
-            || (status.mode() == read.mode && is_output(journal, &real, file, status)?);
+            || self.handled.has_committed_write(file)
+            || is_output(journal, &real, file, status)?;
         Ok(match () {
             () if is_written || is_excluded(path) => Owner::Job,
             // A rename gives the job the names, and not the bytes.
             () if file != read.file => self.of_path(path, Some(file))?,
-            () if self.may_lack_records()? && has_any_in(&self.outputs, &real) => Owner::Unknown,
+            () if self.may_lack_records()?
+                && (has_any_in(&self.outputs, &real) || self.lost.own.has_moved(&real)) =>
+            {
+                Owner::Unknown
+            }
             () => Owner::Other,
         })
     }
@@ -142,7 +139,9 @@ impl<'a> Owners<'a> {
             return Ok(Owner::Job);
         }
         let is_output = paths.iter().any(|it| has_any_in(&self.outputs, it));
-        if is_output && self.may_lack_records()? {
+        let steps = paths.iter().flat_map(|it| steps_to(it));
+        let changed = Vec::from_iter(steps.filter(|it| name_at(it).is_some_and(|it| self.has_changed(&it))));
+        if (is_output || !changed.is_empty()) && self.may_lack_records()? {
             return Ok(Owner::Unknown);
         }
         // Nothing records these, so they come and go with their directory.
@@ -156,8 +155,6 @@ impl<'a> Owners<'a> {
         if ends.iter().any(|it| self.has_changed(&it.entry)) {
             return Ok(Owner::Job);
         }
-        let steps = paths.iter().flat_map(|it| steps_to(it));
-        let changed = Vec::from_iter(steps.filter(|it| name_at(it).is_some_and(|it| self.has_changed(&it))));
         if (is_output || !changed.is_empty()) && ends.iter().any(|it| self.may_have_changed(&it.entry)) {
             return Ok(Owner::Unknown);
         }
@@ -175,6 +172,7 @@ impl<'a> Owners<'a> {
     fn has_changed(&self, entry: &Name) -> bool {
         self.lost.own.has_entry(entry)
             || self.so_far.has_entry(entry)
+            || self.handled.has_committed_entry(entry)
             || (self.lost.entry.read.kept == Kept::Listing && self.handled.has_entry(entry))
     }
 
@@ -195,13 +193,14 @@ impl<'a> Owners<'a> {
     /// there one of the files that an agent has brought back from another machine.
     fn may_lack_records(&self) -> io::Result<bool> {
         let read = &self.lost.entry.read;
-        Ok(read.is_during_cut || resolve(&read.real)?.is_some_and(|it| it.0.travels()))
+        Ok(read.is_during_cut
+            || self.lost.is_handled_incomplete()
+            || resolve(&read.real)?.is_some_and(|it| it.0.travels()))
     }
 
     /// Whether `step` is another directory than the redone work has last put there.
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
-        let (incarnation, handled) = (settings().incarnation, needs_handled(self.lost).then_some(self.lost));
-        self.lost.journal.is_exchanged(incarnation, step, handled)
+        self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
     }
 }
 
