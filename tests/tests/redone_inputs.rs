@@ -891,6 +891,29 @@ fn going_on_after_a_failure_stops_at_what_has_changed_since_until_the_user_choos
     }
 }
 
+/// B1393. `--exclude` would take these out of the rollback.
+#[test]
+fn a_cure_at_a_path_that_the_job_writes_is_accepted_without_excluding_it() {
+    for (work, cure, asks) in
+        [("echo 1 >>out/log", "mkdir out", false), ("cat old && echo 1 >>old", "touch old", true)]
+    {
+        let plan = plan(&model(&format!("at saved; {work} || exit 1; echo done >&5")));
+        let mut job = plan.clone().start();
+        job.prints("at saved");
+        job.snapshot_now();
+        job.cue("saved");
+        job.wait().exits_with(1);
+        shell(&job, cure);
+        job.run_instead(&plan.options("--retry"));
+        if asks {
+            job.wait().exits_with(65).says("/lost instead");
+            shell(&job, "rm -r .cutline-*/lost");
+            job.run_again();
+        }
+        assert_eq!(result(job), "done\n");
+    }
+}
+
 /// B989. The work after snapshot 1 runs `probe`, a script answers with `answer`, and a new command goes back with `--from`.
 #[test]
 fn going_back_stops_at_names_that_have_come_or_gone_since_until_the_user_chooses() {

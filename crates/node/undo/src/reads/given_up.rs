@@ -64,6 +64,15 @@ impl Journal {
 }
 
 impl Lost {
+    pub fn is_given_up(&self) -> bool {
+        self.records().has_mark(GIVEN_UP)
+    }
+
+    /// Without that directory, nothing of this journal's lost work is replayed.
+    pub fn all_logs(&self) -> std::path::PathBuf {
+        self.journal.directory.join("lost")
+    }
+
     /// Whether redone work has to stop and ask before this note is replayed. If so, the question counts as put.
     pub fn has_to_ask(&self) -> io::Result<bool> {
         let lost = self.records();

@@ -47,10 +47,10 @@ impl InputReplay {
         };
         let Some((found, _)) = what_is_named(directory, true)? else { return Ok(0) };
         let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
-        // A rank that had not cut yet may have made it, and no list of outputs has a directory.
+        // A rank that had not cut yet may have made it, and no list of outputs has a directory. Or the user has, as a cure.
         let is_hidden = !lost.entry.read.is_during_cut
+            && !lost.is_given_up()
             && Owners::read(&lost, &so_far)?.of_path(directory, Some(found.id))? == Owner::Other;
-        is_hidden.then(|| check_replay(&lost, directory, "come")).transpose()?;
         self.count_redone(&key);
         Ok(if is_hidden { -libc::ENOENT as isize } else { 0 })
     }

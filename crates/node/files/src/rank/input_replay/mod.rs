@@ -522,8 +522,10 @@ fn check_replay(lost: &Lost, name: &Path, change: &str) -> io::Result<()> {
     }
     (hooks().doubt)(&format!(
         "is redoing work that --from or --retry has given up, and {0} has {change} since that work looked for it; run the \
-         command again with --resume to have it see what it saw then, or with --exclude {0} to have it see what is there now",
-        name.display()
+         command again with --resume to have it see what it saw then, or with --exclude {0} to have it see what is there now if \
+         the job never writes there; if it does, remove the directory {1} instead, and it sees every input as it is now",
+        name.display(),
+        lost.all_logs().display()
     ));
     Err(io::Error::from_raw_os_error(libc::EIO))
 }
@@ -627,6 +629,9 @@ impl InputReplay {
             return Ok(Some(answer.clone()));
         }
         let answer = judge(&lost, now, &mut None)?;
+        if matches!(answer, Answer::Stop(_)) && !lost.was_delivered() && !lost.has_displaced_delivery() {
+            check_replay(&lost, name, "been changed")?;
+        }
         if matches!(answer, Answer::Instead(_)) {
             self.warn(name, || format!(
                 "{} has been changed since the lost work read it; the repeated work gets the version that was read",
