@@ -21,7 +21,7 @@ That costs about ten system calls for each pin that comes or goes, a `readlink` 
 
 **Left open.** An incremental backup can still take too much:
 
-- after a restore on another disk (see [B1169](bug-1169-oldest-restart-looks-the-newest.md));
+- after a restore, for a file that was open at the cut or is on another disk (see [B1169](bug-1169-oldest-restart-looks-the-newest.md));
 - on a file server, where the notes would add requests to the pause;
 - if the file has been renamed while it was pinned, or two pins come and go in the same instant.
 

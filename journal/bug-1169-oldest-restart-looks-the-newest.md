@@ -14,6 +14,7 @@ The pins of the epochs that it has undone are now removed one by one, as a commi
 **Cost.** One more link in the journal for each file and directory that a rollback touches. After a restore, `stat` makes up to two `readlink` calls for a file whose two times differ.
 
 **Left open.** The kernel's time is still shown:
+- for a file that was open at the cut, once the job has closed it (B1394, `limits/b012_restore_moves_the_time_of_change.py`);
 - on a file server, where pins leave no notes either;
 - for a file that is made from a snapshot, on a spare's own disk;
 - for a file with several names, or in a directory that the job renames, once a pin has come or gone under another path.
