@@ -14,11 +14,12 @@ The first snapshot that finds such a file gone warns of the stop.
 
 **What failed on the way.**
 - Taking every listed output for present would stop a job that is alone. The list is made while the job runs on, so it has files that are younger than the cut, which the rollback removes.
-  So the new files are looked up as they were at the cut.
+  Looking up only the new files as they were at the cut was not enough either: the job may make an older name again while the list is being made, and two losses then stopped it
+  (B1392, found by independent testing of this fix). So every output is looked up as it was at the cut.
 - A stop of its own, ahead of the rollback's, hid the lost work's files from the message.
 
 **Cost.** A script that removes committed output without asking now stops a restore that follows before the next commit, also if it is safe to repeat. So does a person who clears up between a crash and the resume.
-Until a script has asked, each snapshot makes one `stat` for each output that is still there.
+Until a script has asked, each snapshot looks up each output that is still there, in its directory and in the journal.
 
 The test `a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warning` had just this script. It now asks first, and is called `a_file_that_is_taken_once_it_is_settled_…`.
 
@@ -27,4 +28,4 @@ The test `a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warnin
 - Files on a machine's own disk.
 - One question vouches for all scripts of the job.
 
-**Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the three after it.
+**Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the four after it.

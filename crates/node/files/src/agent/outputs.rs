@@ -323,7 +323,7 @@ pub(super) fn present_at(journal: &Journal, epoch: Epoch) -> io::Result<BTreeSet
     Ok(all.difference(&missing).map(|it| it.to_path_buf()).collect())
 }
 
-/// For [`Entry::missing`], in an entry that has `written`. The job has gone on since the `cut`, and may have made some of those only then.
+/// For [`Entry::missing`], in an entry that has `written`. The job has gone on since the `cut`, and may have made any name again since.
 pub(super) fn find_missing(
     journal: &Journal,
     (incarnation, block, cut): (Incarnation, Block, Epoch),
@@ -333,9 +333,9 @@ pub(super) fn find_missing(
         return Ok(BTreeSet::new());
     }
     let mut missing = present(read(journal, |it| it.block == block)?.into_values().flatten());
-    missing.retain(|path| !written.contains_key(path) && version_at(path).is_none());
+    missing.extend(written.keys().cloned());
     let mut view = cutline_undo::View::at(journal.clone(), incarnation, cut);
-    missing.extend(written.keys().filter(|it| !matches!(view.identify(it), Ok(Some(_)))).cloned());
+    missing.retain(|it| !matches!(view.identify(it), Ok(Some(_))));
     Ok(missing)
 }
 

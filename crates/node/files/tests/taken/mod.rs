@@ -249,6 +249,21 @@ fn but_not_if_they_went_before_the_cut_or_no_work_is_lost_or_a_script_has_asked(
     }
 }
 
+/// B1392. The name is not among the block's changes, and has a file again when the snapshot is saved.
+#[test]
+fn nor_does_an_older_file_that_was_gone_at_the_cut_and_is_made_again_after_it() {
+    let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1", "");
+    scene.script("rm day");
+    scene.commit = Epoch(2);
+    stage::cut(&mut scene.ranks, scene.commit);
+    scene.obey("patch day 0 2");
+    scene.piece = scene.node.save(scene.commit);
+    for _ in 0..2 {
+        scene.obey("truncate done");
+        scene.restore();
+    }
+}
+
 /// The job runs on while a snapshot is saved, so that lists files which are younger than its cut.
 #[test]
 fn nor_do_files_that_the_job_itself_has_removed_or_has_made_after_the_cut() {
