@@ -234,6 +234,31 @@ fn files_on_a_lost_disk_come_back_as_of_the_cut_though_they_were_saved_while_cha
     }
 }
 
+/// B1430. The rank is held up between its `rmdir` and its note of that.
+#[test]
+fn a_snapshot_waits_for_a_rank_that_has_just_removed_a_directory() {
+    for count in 1.. {
+        let stage = Stage::with_inputs(0);
+        let node = stage.lone_node();
+        let mut ranks = node.start(1, Epoch(0));
+        ["mkdir old", "patch old/a 0 1"].iter().for_each(|it| drop(ranks[0].ask(it)));
+        stage::cut(&mut ranks, Epoch(1));
+        ranks[0].ask("remove old/a");
+        assert!(ranks[0].stop_after_name_changes("remove old", count));
+        if stage.path("old").exists() {
+            continue;
+        }
+        let file_manager = &node.file_manager;
+        return std::thread::scope(|scope| {
+            let saving = scope.spawn(|| file_manager.save(Block(0), Epoch(1), &mut stage::Shelf::default()));
+            // Nothing shows that it is waiting. If it has not come so far by then, the test only proves less.
+            std::thread::sleep(Duration::from_millis(300));
+            ranks[0].release();
+            saving.join().unwrap().unwrap();
+        });
+    }
+}
+
 #[test]
 fn a_node_that_ends_with_another_block_drops_what_its_first_block_made() {
     for has_hosted_again in [false, true] {

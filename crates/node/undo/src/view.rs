@@ -22,6 +22,11 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+/// How long an agent searches for directories that are neither found nor noted as deleted, before it gives the snapshot up.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct View {
     journal: Journal,
@@ -31,6 +36,9 @@ pub struct View {
     newest: Option<Records>,
     /// The directories of the last path that was looked up.
     directories: BTreeMap<PathBuf, Option<Node>>,
+    /// Whether it is reading files for a snapshot, and when it first missed a directory then.
+    is_saving: bool,
+    first_miss: OnceLock<Instant>,
 }
 
 /// What was at a path.
@@ -49,7 +57,15 @@ struct Node {
 
 impl View {
     pub fn at(journal: Journal, incarnation: Incarnation, epoch: Epoch) -> Self {
-        Self { journal, incarnation, epoch, newest: None, directories: BTreeMap::new() }
+        Self {
+            journal,
+            incarnation,
+            epoch,
+            newest: None,
+            directories: BTreeMap::new(),
+            is_saving: false,
+            first_miss: OnceLock::new(),
+        }
     }
 
     /// For the cut that `records` follow, while its snapshot is still open.
@@ -83,6 +99,7 @@ impl View {
 
     /// None if nothing was there, or only by way of a symbolic link.
     pub fn look_up(&mut self, path: &Path) -> io::Result<Option<Contents>> {
+        self.is_saving = true;
         self.directories.retain(|directory, _| path.starts_with(directory));
         self.find(path, true)?.map(|node| self.describe(node)).transpose()
     }
@@ -95,6 +112,7 @@ impl View {
 
     /// Every name that the directory had, and some that it did not.
     pub fn list(&mut self, path: &Path) -> io::Result<BTreeSet<OsString>> {
+        self.is_saving = true;
         let Some(directory) = self.find(path, true)? else { return Ok(BTreeSet::new()) };
         let listed = directory.now.map(|it| entries(&it.magic_link())).transpose()?.unwrap_or_default();
         let mut names =
@@ -152,6 +170,20 @@ impl View {
 
     /// Finds what has been moved since the cut. None if it has been deleted.
     fn follow(&self, id: FileId) -> io::Result<Option<Inode>> {
+        loop {
+            let found = self.search(id)?;
+            if found.is_some() || !self.may_have_missed(id)? {
+                return Ok(found);
+            }
+            // A rank notes a deletion only after its call. On a file server that note may stay in its cache, so a mere look does not wait.
+            if !self.is_saving || self.first_miss.get_or_init(Instant::now).elapsed() > SEARCH_TIMEOUT {
+                return Err(io::Error::other("a directory was moved while it was being saved"));
+            }
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn search(&self, id: FileId) -> io::Result<Option<Inode>> {
         /// The job may move it on while we search. What so many searches miss is taken to be gone.
         const SEARCHES: usize = 3;
         let open = |path: &Path| Ok::<_, io::Error>(Inode::open(path)?.filter(|it| it.id == id));
@@ -165,11 +197,11 @@ impl View {
                 return Ok(Some(found));
             }
         }
-        self.check_was_deleted(id).map(|()| None)
+        Ok(None)
     }
 
     /// A directory that was only missed would pass for an empty one. A file is checked when it is opened.
-    fn check_was_deleted(&self, id: FileId) -> io::Result<()> {
+    fn may_have_missed(&self, id: FileId) -> io::Result<bool> {
         let is_directory = self
             .earliest(|it| it.original(id))?
             .flatten()
@@ -177,14 +209,10 @@ impl View {
         for records in self.epochs()?.iter().filter(|_| is_directory) {
             let is_deletion = |note: &Note| matches!(note, Note::Deleted(it) if *it == id);
             if records.notes(None)?.iter().any(|(_, notes)| notes.iter().any(is_deletion)) {
-                return Ok(());
+                return Ok(false);
             }
         }
-        if is_directory {
-            Err(io::Error::other("a directory was moved while it was being saved"))
-        } else {
-            Ok(())
-        }
+        Ok(is_directory)
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {
