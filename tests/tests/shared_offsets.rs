@@ -26,3 +26,17 @@ fn each_record_is_written_once() {
     }
     assert_eq!(job.finish().exits_with(0).stdout, "begun\n");
 }
+
+#[test]
+fn threads_with_descriptors_of_their_own_cost_no_snapshot() {
+    let reading = Workload::new(3, program("files/own_descriptors")).input("state", vec![b'x'; 6 << 20]);
+    let mut job = reading.protected().interval("off").start();
+    job.prints("begun");
+    (0..15).for_each(|_| _ = job.snapshot_now());
+    let aborted = job.all("snapshot_aborted");
+    assert!(
+        aborted.iter().all(|it| !it["reason"].as_str().unwrap().contains("before its cut")),
+        "{aborted:?}"
+    );
+    job.finish().exits_with(0);
+}

@@ -6,6 +6,7 @@ use super::operation;
 use super::process::{is_rank, owns_memory, page, settings};
 use super::readers::{self, Reason};
 use super::{contents, locks, recorders};
+use cutline_guest::stack::with_room;
 use cutline_guest::{CriticalSection, private};
 use cutline_undo::identity::Inode;
 use rustix::fd::{AsRawFd, RawFd};
@@ -33,7 +34,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
     let (flags, may_unlock) = {
         let _shield = CriticalSection::raise();
         let flags = rustix::fs::fcntl_getfl(borrow(fd)).unwrap_or(OFlags::PATH);
-        (flags, locks::may_hold_any() && !matches!(locks::subject(fd), Ok(None)))
+        (flags, locks::may_hold_any() && with_room(|| !matches!(locks::subject(fd), Ok(None))))
     };
     let is_writable = flags.intersects(OFlags::RWMODE);
     if flags.contains(OFlags::PATH) || !(may_unlock || (is_writable && known::may_be_file(fd))) {

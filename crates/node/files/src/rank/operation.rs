@@ -24,8 +24,8 @@ const CUT_POLL_NS: u64 = 100_000;
 pub(super) const JOB_HAS_ENDED: isize = -512;
 
 static IN_PROGRESS: AtomicU32 = AtomicU32::new(0);
-/// How many have begun so far.
-static BEGUN: AtomicU64 = AtomicU64::new(0);
+/// How many of those are in [`with_others_at_rest`].
+static AT_REST: AtomicU32 = AtomicU32::new(0);
 /// How many [`Standstill`]s there are.
 static STANDSTILLS: AtomicU32 = AtomicU32::new(0);
 /// The snapshot that this process has given up waiting for.
@@ -344,7 +344,6 @@ struct Progress;
 impl Progress {
     fn begin() -> Option<Self> {
         IN_PROGRESS.fetch_add(1, SeqCst);
-        BEGUN.fetch_add(1, SeqCst);
         // A child in its parent's memory must get on: the parent cannot be parked until it has.
         Some(Self).filter(|_| STANDSTILLS.load(SeqCst) == 0 || !is_rank())
     }
@@ -389,20 +388,20 @@ impl Drop for Standstill {
     }
 }
 
-/// A moment at which no other thread was in an operation.
-#[derive(Clone, Copy)]
-pub(super) struct Alone(u64);
-
-impl Alone {
-    /// From within an operation.
-    pub(super) fn now() -> Option<Self> {
-        Some(Self(BEGUN.load(SeqCst))).filter(|_| is_the_only_one())
+/// From within an operation, with no lock held: runs `work` once every other thread has left its own operation or has come
+/// here too. None if one takes too long.
+pub(super) fn with_others_at_rest<T>(work: impl FnOnce() -> T) -> Option<T> {
+    let (_standstill, deadline_ns) = (Standstill::begin(), now_ns(ClockId::Monotonic) + CUT_PATIENCE_NS);
+    AT_REST.fetch_add(1, SeqCst);
+    let are_at_rest = || IN_PROGRESS.load(SeqCst) <= AT_REST.load(SeqCst);
+    let mut has_rest = are_at_rest();
+    while !has_rest && now_ns(ClockId::Monotonic) < deadline_ns {
+        nap_ns(50_000);
+        has_rest = are_at_rest();
     }
-
-    /// From within the same operation. None if another thread has begun one since.
-    pub(super) fn keep(self) -> Option<Standstill> {
-        Standstill::for_others().filter(|_| BEGUN.load(SeqCst) == self.0)
-    }
+    let result = has_rest.then(work);
+    AT_REST.fetch_sub(1, SeqCst);
+    result
 }
 
 /// From within an operation: whether no other thread is in one.
@@ -414,4 +413,5 @@ pub(super) fn is_the_only_one() -> bool {
 pub(super) fn forget_other_threads() {
     STANDSTILLS.store(0, SeqCst);
     IN_PROGRESS.store(0, SeqCst);
+    AT_REST.store(0, SeqCst);
 }

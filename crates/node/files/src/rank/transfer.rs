@@ -7,7 +7,6 @@ use super::conflicts::Target;
 use super::input_replay::{Reading, read_within};
 use super::kernel::{Arguments, blocking, borrow, raw};
 use super::known::{self, may_be_file};
-use super::operation::Alone;
 use super::recorders::RECORDERS;
 use super::writing::Write;
 use super::{operation, unseen};
@@ -24,15 +23,21 @@ const RWF_NOAPPEND: c_int = 0x20;
 
 /// Makes a call that reads from a file. `moves_offset` says whether it reads where the descriptor stands.
 fn read_file(fd: RawFd, moves_offset: bool, call: impl Fn() -> isize) -> isize {
-    let alone = Cell::new(None);
+    let start = Cell::new(None);
     let take_back = |count: isize| {
-        let seek_back = |_standstill| rustix::fs::seek(borrow(fd), SeekFrom::Current(-count as i64)).is_ok();
-        // Another thread may have read on, and a seek would then go back over its bytes.
-        count <= 0 || !moves_offset || alone.get().and_then(Alone::keep).is_some_and(seek_back)
+        // If another thread has read on, a seek would go back over its bytes.
+        let seek_back = || {
+            let (_recorders, fd) = (RECORDERS.lock(), borrow(fd));
+            start.get().is_some_and(|start: u64| {
+                rustix::fs::tell(fd) == Ok(start + count as u64)
+                    && rustix::fs::seek(fd, SeekFrom::Start(start)).is_ok()
+            })
+        };
+        count <= 0 || !moves_offset || operation::with_others_at_rest(seek_back) == Some(true)
     };
     // The descriptor is classified so that an excluded file is known for one at the next call.
     operation::look(&[Target::Fd(fd)], take_back, || {
-        alone.set(Alone::now());
+        start.set(moves_offset.then(|| rustix::fs::tell(borrow(fd)).ok()).flatten());
         let (subject, count) = (known::subject(fd)?, call());
         subject.map_or(Ok(()), |it| super::input_replay::check_read(fd, it))?;
         Ok(count)
