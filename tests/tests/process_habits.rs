@@ -288,6 +288,18 @@ fn file_calls_take_little_stack(calls: Workload) {
 }
 
 #[test]
+fn a_free_descriptor_number_stays_free_while_snapshots_are_taken() {
+    let mut job = Workload::new(1, program("process/free_numbers")).protected().start();
+    for _ in 0..2 {
+        (0..3).for_each(|_| _ = job.fresh_commit());
+        job.kill_rank(0);
+        job.next("restore_finished");
+    }
+    assert_eq!(job.finish().exits_with(0).stdout, "0 surprises\n");
+    assert_eq!(job.all("restore_finished").len(), 2);
+}
+
+#[test]
 fn no_cut_makes_a_read_of_zeros_or_of_random_bytes_short() {
     let reading = Workload::new(1, program("process/endless_reads"));
     let mut job = reading.protected().interval("off").start();

@@ -4,6 +4,7 @@
 //! - [`detour`] makes system calls that are not intercepted, and [`c_library`] finds the functions that we hide.
 //! - [`pointers`] finds out whether an address that the program gives can be used.
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
+//! - [`fd_owner`] tells the program's descriptors from those that we have open for a moment.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
 //! - [`identity`] is the process id that the program keeps through restores.
 //! - work in the [`background`] takes short turns with the program.
@@ -18,6 +19,7 @@ pub mod background;
 pub mod c_library;
 pub mod delays;
 pub mod detour;
+pub mod fd_owner;
 pub mod fence;
 mod heap;
 pub mod identity;

@@ -41,6 +41,7 @@ pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
 /// The first thing to do in a restored process.
 pub fn begin_new_life() {
     crate::fence::forget_all();
+    crate::fd_owner::begin_new_life();
     with_registry(|registry| {
         registry.life += 1;
         registry.fds.clear();

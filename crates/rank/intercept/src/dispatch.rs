@@ -4,7 +4,7 @@ use crate::hooks::hooks;
 use crate::processes::{self, Start};
 use crate::refusal::refuse;
 use crate::table::{self, Action, Group, Row, Rule, Scope};
-use crate::{generated_code, interrupted, redirection};
+use crate::{free_numbers, generated_code, interrupted, redirection};
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::{Arguments, syscall};
 use libc::c_long;
@@ -40,6 +40,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             if !row.pointers.iter().all(|pointer| pointer.is_valid(&arguments)) {
                 return Outcome::Done(-libc::EFAULT as isize);
             }
+            if free_numbers::is_on_closed(number, &arguments) {
+                return Outcome::Done(-libc::EBADF as isize);
+            }
             if let Some(signal) = interruption {
                 interrupted::refuse_file_change(signal, number, &arguments, group, row);
             }
@@ -50,7 +53,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             }
         }
         let arguments = generated_code::restrict(number, arguments, is_ours);
-        Outcome::Done(match row.action {
+        let result = match row.action {
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
             Action::Files if is_ours => (hooks().file_call)(number, arguments),
             Action::Files => redirection::file_call(number, arguments),
@@ -63,7 +66,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
                     Start::SharesMemory => Outcome::InPlace,
                 };
             }
-        })
+        };
+        (!is_ours).then(|| free_numbers::note_result(number, &arguments, result));
+        Outcome::Done(result)
     }
 }
 

@@ -15,6 +15,7 @@ mod code_check;
 mod dispatch;
 mod exec;
 mod find_sites;
+mod free_numbers;
 mod functions;
 mod generated_code;
 mod hooks;

@@ -4,20 +4,16 @@
 //! program would then get a higher one, and its output would go nowhere. So a thread that has closed a standard stream
 //! and is next given a higher number waits for ours to go, and has its descriptor moved down.
 
+use crate::free_numbers::onto_unclaimed;
 use crate::hooks::hooks;
 use cutline_guest::detour::{Arguments, syscall};
 use cutline_image::continuity::notice::{self, Life};
 use libc::{F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, FD_CLOEXEC, O_CLOEXEC, SYS_fcntl, c_long};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
-use std::time::Duration;
 
 /// For each standard stream, the thread that has closed it, or 0 if it has been opened since. A child of `vfork`
 /// shares this memory but not the descriptors, and is told apart in this way.
 static CLOSED_BY: [AtomicI32; 3] = [const { AtomicI32::new(0) }; 3];
-
-const LOOK_EVERY: Duration = Duration::from_micros(500);
-/// Five seconds. After that the descriptor is taken for a socket or pipe of the program's, which are not seen here.
-const LOOKS_MAX: u32 = 10_000;
 
 /// Makes one of the program's file calls.
 ///
@@ -35,12 +31,9 @@ pub(crate) unsafe fn file_call(number: c_long, arguments: Arguments) -> isize {
         }
         libc::SYS_open | libc::SYS_openat | libc::SYS_creat | libc::SYS_dup => lower(make_call(), 0),
         libc::SYS_fcntl if matches!(second as i32, F_DUPFD | F_DUPFD_CLOEXEC) => lower(make_call(), third),
-        // These would replace our descriptor, and we would then use and close the program's.
-        libc::SYS_dup2 | libc::SYS_dup3 if second < CLOSED_BY.len() && first != second => {
-            let flags = if number == libc::SYS_dup3 { third as i32 } else { 0 };
-            let is_closed = CLOSED_BY[second].swap(0, Relaxed) == this_thread();
-            let is_done = is_closed && flags & !O_CLOEXEC == 0 && copy_when_free(first, second, flags != 0);
-            if is_done { second as isize } else { make_call() }
+        libc::SYS_dup2 | libc::SYS_dup3 if first != second => {
+            CLOSED_BY.get(second).inspect(|it| it.store(0, Relaxed));
+            onto_unclaimed(second as i32, make_call).unwrap_or_else(make_call)
         }
         libc::SYS_read => loop {
             let (life, result) = (Life::now(), make_call());
@@ -105,26 +98,10 @@ fn lower(result: isize, least: usize) -> isize {
 /// False if the number of `stream` is the program's already, or `fd` cannot be copied.
 #[cold]
 fn copy_when_free(fd: usize, stream: usize, closes_on_exec: bool) -> bool {
-    // A rank's children have none of our threads.
-    if !(hooks().is_rank)() {
-        return false;
-    }
-    let command = if closes_on_exec { F_DUPFD_CLOEXEC } else { F_DUPFD };
-    for _ in 0..LOOKS_MAX {
-        match flags_of(stream) {
-            // All of ours are closed on `exec`.
-            0 => return false,
-            1.. => _ = rustix::thread::nanosleep(&LOOK_EVERY.try_into().expect("it is short")),
-            // SAFETY: the call takes no pointer, and replaces no descriptor.
-            _free => match unsafe { (hooks().file_call)(SYS_fcntl, [fd, command as usize, stream, 0, 0, 0]) }
-            {
-                ..0 => return false,
-                copy if copy as usize == stream => return true,
-                copy => close(copy as usize),
-            },
-        }
-    }
-    false
+    let arguments = [fd, stream, if closes_on_exec { O_CLOEXEC as usize } else { 0 }, 0, 0, 0];
+    // SAFETY: the call takes no pointer.
+    let copy = || unsafe { (hooks().file_call)(libc::SYS_dup3, arguments) };
+    onto_unclaimed(stream as i32, copy) == Some(stream as isize)
 }
 
 fn close(unreported: usize) {

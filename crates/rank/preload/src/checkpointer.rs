@@ -7,6 +7,7 @@ use crate::streams::Streams;
 use crate::wait_observer::WaitObserver;
 use crate::{agent, ending, endpoint};
 use cutline_files as files;
+use cutline_guest::fd_owner;
 use cutline_guest::private::Fd;
 use cutline_guest::{delays, fence};
 use cutline_image::{Packing, Pressure, Writer, lease_stop};
@@ -58,6 +59,7 @@ pub(crate) fn start(epoch: Epoch, streams: Streams) -> io::Result<()> {
     static HANDOVER: Mutex<Option<(Epoch, Streams)>> = Mutex::new(None);
     *HANDOVER.lock().unwrap() = Some((epoch, streams));
     cutline_image::spawn_checkpointer(|| {
+        fd_owner::work();
         let (epoch, streams) = HANDOVER.lock().unwrap().take().expect("it was just put there");
         let mut checkpointer = Checkpointer {
             program: Program::new(streams),
@@ -165,7 +167,9 @@ impl Checkpointer {
                 REST
             };
             lease_stop::keep();
+            fd_owner::rest();
             endpoint().checkpointer_wait(agent::socket(), rest);
+            fd_owner::work();
             while let Some((order, descriptors)) = agent::poll() {
                 self.handle_order(order, descriptors);
             }

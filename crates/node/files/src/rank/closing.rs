@@ -7,7 +7,7 @@ use super::process::{is_rank, owns_memory, page, settings};
 use super::readers::{self, Reason};
 use super::{contents, locks, recorders};
 use cutline_guest::stack::with_room;
-use cutline_guest::{CriticalSection, private};
+use cutline_guest::{CriticalSection, fd_owner, private};
 use cutline_undo::identity::Inode;
 use rustix::fd::{AsRawFd, RawFd};
 use rustix::fs::OFlags;
@@ -118,9 +118,12 @@ pub(super) fn close_range(first: u32, last: u32, flags: usize) -> isize {
     };
     let Ok(open) = open else { return -libc::ENOMEM as isize };
     let inside = open.iter().map(AsRawFd::as_raw_fd).filter(|fd| (first..=last).contains(&(*fd as u32)));
-    for fd in inside.filter(|fd| !private::is_ours(*fd)) {
+    for fd in inside.filter(|fd| !private::is_ours(*fd) && !fd_owner::is_unclaimed(*fd)) {
         match flags as u32 & libc::CLOSE_RANGE_CLOEXEC {
-            0 => close(fd),
+            0 => {
+                fd_owner::note_closing(fd);
+                close(fd)
+            }
             _ => raw(
                 libc::SYS_fcntl,
                 [fd as usize, libc::F_SETFD as usize, libc::FD_CLOEXEC as usize, 0, 0, 0],

@@ -1,0 +1,80 @@
+//! Tells the program's descriptors from those that our threads have open for a moment, under the lowest free number.
+//!
+//! Programs name numbers that they know to be free: bash closes each pipe twice, and probes a number before `dup2`.
+//! A descriptor is the program's if the program was given it, if it outlasts `exec`, or if it is open while our threads rest.
+
+use crate::syscall::bare;
+use rustix::fd::RawFd;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+/// Most of our descriptors are gone by then.
+const LOOK_EVERY: Duration = Duration::from_micros(200);
+/// Long enough for several looks.
+const REST_MIN: Duration = Duration::from_millis(1);
+
+/// Odd while the checkpointer works.
+static TURN: AtomicU64 = AtomicU64::new(0);
+/// The process that has that thread, or 0. A child has descriptors of its own.
+static PROCESS: AtomicI32 = AtomicI32::new(0);
+static IS_REST_WANTED: AtomicBool = AtomicBool::new(false);
+/// The numbers that are known to be the program's.
+static GIVEN: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
+
+/// For the checkpointer, before it opens anything.
+pub fn work() {
+    PROCESS.store(own_pid(), SeqCst);
+    TURN.fetch_or(1, SeqCst);
+}
+
+/// All that the checkpointer still has open is [private](crate::private), until it works again.
+pub fn rest() {
+    TURN.update(SeqCst, SeqCst, |turn| turn.next_multiple_of(2));
+    IS_REST_WANTED.swap(false, SeqCst).then(|| sleep(REST_MIN));
+}
+
+fn sleep(time: Duration) {
+    // A signal may end it early, and the caller looks again.
+    let _ = rustix::thread::nanosleep(&time.try_into().expect("it is short"));
+}
+
+pub(crate) fn begin_new_life() {
+    PROCESS.update(SeqCst, SeqCst, |pid| if pid == 0 { 0 } else { own_pid() });
+}
+
+fn own_pid() -> i32 {
+    rustix::process::getpid().as_raw_pid()
+}
+
+fn has_our_threads() -> bool {
+    PROCESS.load(SeqCst) == own_pid()
+}
+
+/// Spares the program a wait when it next names `fd`.
+pub fn note_given(fd: RawFd) {
+    GIVEN.get(fd as usize).filter(|_| has_our_threads()).inspect(|it| it.store(true, SeqCst));
+}
+
+/// Comes before the program closes `fd`.
+pub fn note_closing(fd: RawFd) {
+    GIVEN.get(fd as usize).inspect(|it| it.store(false, SeqCst));
+}
+
+/// Whether `fd` is closed as far as the program knows, in a process whose other threads may take it at any moment.
+pub fn is_unclaimed(fd: RawFd) -> bool {
+    let is_given = GIVEN.get(fd as usize).is_some_and(|it| it.load(SeqCst));
+    if is_given || fd < 0 || !has_our_threads() || crate::CriticalSection::is_raised() {
+        return false;
+    }
+    while !crate::private::is_ours(fd) {
+        let before = TURN.load(SeqCst);
+        // SAFETY: the call takes no pointer, and changes nothing.
+        let flags = unsafe { bare(libc::SYS_fcntl, [fd as usize, libc::F_GETFD as usize]) };
+        if flags <= 0 || (before.is_multiple_of(2) && before == TURN.load(SeqCst)) {
+            return flags < 0;
+        }
+        IS_REST_WANTED.store(true, SeqCst);
+        sleep(LOOK_EVERY);
+    }
+    false
+}
