@@ -994,3 +994,34 @@ os.rmdir('old'); at('lost'); print(is_same)";
     job.cue("lost");
     assert!(job.wait().exits_with(0).stdout.ends_with("True\n"));
 }
+
+#[test]
+fn on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end() {
+    let workload = habit("temporary").env("ELSEWHERE", "/var/tmp");
+    let sandbox = workload.sandbox();
+    let allocation = |sandbox: &Sandbox, name: &str| {
+        let temporary = sandbox.make_folder(name);
+        sandbox.write(temporary.join("staged"), "");
+        workload.protected().options("--archive ../archive").env("TMPDIR", temporary.to_str().unwrap())
+    };
+    let mut job = allocation(&sandbox, "first").start_in(sandbox);
+    // Emptied, as a private `/tmp` is, and then under another name.
+    for next in ["first", "second"] {
+        go_past_a_commit(&mut job);
+        job.cutline("suspend").exits_with(0);
+        job.wait().exits_with(75);
+        fs::remove_dir_all(job.sandbox.path("first")).unwrap();
+        job.next_allocation(&allocation(&job.sandbox, next));
+        job.next("restore_finished");
+    }
+    // With work that has to be done again.
+    go_past_a_commit(&mut job);
+    job.kill_everything();
+    fs::remove_dir_all(job.sandbox.path("second")).unwrap();
+    job.run_instead(&allocation(&job.sandbox, "third"));
+    job.ends_as_a_plain_run_bar_repeats();
+    let names =
+        Vec::from_iter(fs::read_dir(job.sandbox.path("third")).unwrap().map(|it| it.unwrap().file_name()));
+    assert!(names.contains(&"staged".into()) && names.contains(&"log.3".into()), "{names:?}");
+    assert!(!names.iter().any(|it| it.to_string_lossy().starts_with(".cutline")), "{names:?}");
+}

@@ -128,6 +128,12 @@ pub struct Identity {
     pub listener: std::net::TcpListener,
 }
 
+fn is_in_batch_job() -> bool {
+    ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "PE_HOSTFILE", "SGE_TASK_ID"]
+        .iter()
+        .any(|it| std::env::var_os(it).is_some())
+}
+
 impl Config {
     pub fn is_local(&self) -> bool {
         self.local_printer.is_some()
@@ -195,6 +201,7 @@ impl Config {
             stops_if_taken: self.stops_if_taken,
             working_folder: self.working_folder.clone(),
             temporary: Some(std::env::temp_dir()),
+            may_change_machine: shares_all && (self.archive.is_some() || is_in_batch_job()),
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),

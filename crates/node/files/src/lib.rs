@@ -14,6 +14,7 @@ mod places;
 mod rank;
 mod read_counts;
 mod read_syncs;
+mod real_temporary;
 mod reserved;
 
 pub use agent::{

@@ -4,6 +4,7 @@
 //! directory whose files travel with their ranks has a journal inside it. Nodes that turn out to see the same
 //! directory then share its journal too, without anybody having to know.
 
+use crate::real_temporary::RealTemporary;
 use crate::reserved::Reserved;
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Secret};
 use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
@@ -38,6 +39,8 @@ pub struct Places {
     pub working_folder: PathBuf,
     /// This machine's `$TMPDIR`, in which each block gets a directory of its own.
     pub temporary: Option<PathBuf>,
+    /// All nodes are on one machine, and the job may go on at another, which has its shared files but not its `$TMPDIR`.
+    pub may_change_machine: bool,
     /// Directories that every machine sees, whatever the type of their file system.
     pub shared: Vec<PathBuf>,
     /// Directories of which each machine has its own, whatever the type of their file system.
@@ -123,7 +126,7 @@ impl Places {
     /// The journals that another machine may see too. A directory can be shared without anybody having said so.
     pub fn journals_among_files(&self) -> Vec<PathBuf> {
         let layout = Layout::find(self);
-        let travelling = layout.directories.iter().filter(|it| it.role != Role::Temporary);
+        let travelling = layout.directories.iter().filter(|it| !it.role.is_temporary());
         layout
             .shared_journal
             .iter()
@@ -181,6 +184,15 @@ pub(crate) enum Role {
     Temporary,
     /// Named by `--local`, in this spelling.
     Declared(RawPath),
+    /// See [`crate::real_temporary`].
+    RealTemporary,
+}
+
+impl Role {
+    /// Such a directory is not compared with the next machine's, and keeps no notes for the next run.
+    pub(crate) fn is_temporary(&self) -> bool {
+        matches!(self, Self::Temporary | Self::RealTemporary)
+    }
 }
 
 /// A directory on this machine's own disk whose files travel with their ranks.
@@ -214,6 +226,7 @@ pub(crate) struct Layout {
     local_journal: RawPath,
     rules: Vec<(RawPath, Rule)>,
     reserved: Reserved,
+    pub real_temporary: Option<RealTemporary>,
 }
 
 impl Layout {
@@ -236,6 +249,7 @@ impl Layout {
             local_journal: inside(&places.local_journal.join("own")),
             rules: rules.collect(),
             reserved: Reserved::default(),
+            real_temporary: None,
         };
         if layout.shared_journal.is_none() {
             let home = std::env::var_os("HOME").map(PathBuf::from);
@@ -253,6 +267,7 @@ impl Layout {
         for path in &places.local {
             layout.add_directory(Role::Declared(path.into()), &absolute(path), places.job);
         }
+        layout.add_real_temporary(places, &working);
         // A `$TMPDIR` that is shared, excluded or inside a directory that travels is fine as it is.
         let temporary = places.temporary.as_deref().map(absolute).filter(|it| !layout.excludes(it));
         if let Some(temporary) = temporary.filter(|it| it.is_dir() && layout.directory_of(it).is_none()) {
@@ -268,6 +283,42 @@ impl Layout {
         layout.reserved =
             Reserved::new(layout.journal_paths().map(|(_, path)| path).chain([&*beside]), state);
         layout
+    }
+
+    fn add_real_temporary(&mut self, places: &Places, working: &Path) {
+        let is_one_machine = self.is_shared("/".as_ref(), Medium::Attached);
+        let Some(shared) = self.journal(Domain::Shared).filter(|_| is_one_machine) else { return };
+        // What the user has said about it holds. And a job that loses its journal with it does not go on.
+        let may_travel = |path: &Path| {
+            !self.rules.iter().any(|(top, _)| top.parent().is_some() && path.starts_with(&**top))
+                && !working.starts_with(path)
+                && !shared.directory.starts_with(path)
+        };
+        let given = places.temporary.as_deref().map(|it| (canonical(&working.join(it)), working.join(it)));
+        let given = given.filter(|(path, _)| {
+            may_travel(path)
+                && path.is_dir()
+                && is_writable(path)
+                && medium_at(path).is_ok_and(|it| it != Medium::Network)
+        });
+        let chosen = RealTemporary::choose((&shared, places.job), given, places.may_change_machine);
+        let path = chosen.as_ref().and_then(|it| it.path.clone());
+        if let Some(path) = path.filter(|it| may_travel(it) && is_writable(nearest_existing(it))) {
+            self.rules.push((path.clone(), Rule::Local));
+            self.add_directory(Role::RealTemporary, &path, places.job);
+        }
+        self.real_temporary = chosen;
+    }
+
+    /// That of [`RealTemporary::left`].
+    pub(crate) fn left_journal(&self, job: JobId) -> Option<Journal> {
+        let left = self.real_temporary.as_ref()?.left.as_ref()?;
+        Some(Journal::at(&hidden_journal_in(left, job), self.undo_key))
+    }
+
+    /// The directory that the ranks' `$TMPDIR` is, or lies in, if that travels for this reason.
+    pub(crate) fn any_temporary(&self) -> Option<&Directory> {
+        self.directories.iter().find(|directory| directory.role.is_temporary())
     }
 
     /// A journal stays where it is if its directory is made read-only. Nor may a file server's passing error send this

@@ -124,7 +124,11 @@ fn gather(
         launch.piece.map(|(piece, digest)| job_context.storage.store.read(piece, digest, name)).transpose()
     };
     match launch.piece.zip(part(FILES_PART)?) {
-        Some(((piece, _), files)) => job_context.file_manager.load(launch.block, piece.snapshot, files)?,
+        Some(((piece, _), files)) => {
+            job_context.file_manager.load(launch.block, piece.snapshot, files)?;
+            let is_stopping = || job_context.is_stopping.load(std::sync::atomic::Ordering::SeqCst);
+            job_context.file_manager.await_temporary_files(launch.block, piece.snapshot, is_stopping)?;
+        }
         None => job_context.file_manager.begin(launch.block)?,
     }
     if launch.is_new_command {

@@ -4,7 +4,7 @@
 //! an extended attribute of the directory itself, and a hidden file only where the file system takes none. In a directory
 //! for everybody, such as `/tmp`, that is how each user keeps notes of their own.
 
-use crate::places::{Layout, Places, Role};
+use crate::places::{Layout, Places};
 use cutline_protocol::EarlierRun;
 use cutline_undo::disk::{sync, unless_absent};
 use rustix::fs::{Mode, XattrFlags};
@@ -24,7 +24,7 @@ const ATTRIBUTE_BYTES_MAX: usize = 1 << 16;
 /// What this machine's own directories say. A block counts as here only if all that know of its run agree.
 pub fn read_earlier_runs(places: &Places) -> io::Result<Vec<EarlierRun>> {
     let mut by_run = BTreeMap::<u64, EarlierRun>::new();
-    for directory in Layout::find(places).directories.iter().filter(|it| it.role != Role::Temporary) {
+    for directory in Layout::find(places).directories.iter().filter(|it| !it.role.is_temporary()) {
         for earlier in read(&directory.path)? {
             let known = by_run.entry(earlier.left.run).or_insert_with(|| earlier.clone());
             known.here = &known.here & &earlier.here;

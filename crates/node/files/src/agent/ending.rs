@@ -84,7 +84,7 @@ impl FileManager {
         hosted: &[Block],
     ) -> (io::Result<()>, io::Result<()>) {
         let own =
-            self.layout.directories.iter().filter(|it| it.role != Role::Temporary && !left.blocks.is_empty());
+            self.layout.directories.iter().filter(|it| !it.role.is_temporary() && !left.blocks.is_empty());
         // Only the journal knows which blocks are here. If a node that shares the directory is removing it just now,
         // that one has read it whole.
         let read = |directory: &Directory| {
@@ -111,7 +111,7 @@ impl FileManager {
         let _alone = self.lock_disks();
         self.extend_lease(AFTER_THE_END, Duration::MAX);
         let mut own =
-            self.layout.directories.iter().filter(|it| it.role != Role::Temporary && hosted.is_empty());
+            self.layout.directories.iter().filter(|it| !it.role.is_temporary() && hosted.is_empty());
         // Until the journals are gone, or a second spare with the same disk would clean it under the first.
         let disks = own.clone().map(|it| Disk::of(&it.journal()));
         let abandoned = disks.filter(|disk| self.is_abandoned(disk).is_ok_and(|it| it));
@@ -192,6 +192,12 @@ fn remove_all(places: &Places, layout: &Layout) -> io::Result<()> {
     results.push(unless_absent(fs::remove_file(FileManager::hosting_note(places))).map(drop));
     results.extend(own.iter().map(|directory| FirstUse::of(places, &directory.path).remove()));
     results.extend(layout.journals().map(|(_, it)| remove_at_once(&it.directory, places, remove_journal)));
+    results.extend(
+        layout.left_journal(places.job).map(|it| remove_at_once(&it.directory, places, remove_journal)),
+    );
+    if let Some(directory) = layout.directory(&Role::RealTemporary) {
+        results.push(temporary::remove_former_names_beside(&directory.journal().directory));
+    }
     // This fails, as it should, if the job has put anything there.
     made.iter().for_each(|directory| drop(fs::remove_dir(&*directory.path)));
     results.into_iter().collect()

@@ -91,19 +91,19 @@ impl FileManager {
 
     /// The directories on this machine's own disks in which the job may have inputs.
     pub fn own_directories(&self) -> Vec<PathBuf> {
-        let own = self.layout.directories.iter().filter(|directory| directory.role != Role::Temporary);
+        let own = self.layout.directories.iter().filter(|directory| !directory.role.is_temporary());
         own.map(|directory| directory.path.to_path_buf()).collect()
     }
 
     /// Tells the journals in [those](Self::own_directories) from any others, also from later ones at the same paths.
     pub fn own_journals(&self) -> io::Result<Vec<Option<FileId>>> {
-        let own = self.layout.directories.iter().filter(|directory| directory.role != Role::Temporary);
+        let own = self.layout.directories.iter().filter(|directory| !directory.role.is_temporary());
         own.map(|it| Ok(Inode::open(&it.journal().directory)?.map(|it| it.id))).collect()
     }
 
     /// Whether each of them would show that the job has used it, if its journal and the node's directory were deleted.
     pub fn are_own_directories_marked(&self) -> bool {
-        let mut own = self.layout.directories.iter().filter(|directory| directory.role != Role::Temporary);
+        let mut own = self.layout.directories.iter().filter(|directory| !directory.role.is_temporary());
         own.all(|it| self.first_use(it).is_marked())
     }
 
@@ -113,7 +113,11 @@ impl FileManager {
             return false;
         };
         let medium = path.ancestors().find_map(|it| medium_at(it).ok()).unwrap_or(Medium::Unknown);
-        self.layout.domain(&path, medium) != Domain::Shared
+        let domain = self.layout.domain(&path, medium);
+        // The inputs in the real `$TMPDIR` are checked as shared ones are.
+        let is_temporary =
+            self.layout.travelling().any(|(it, found)| it == domain && found.role == Role::RealTemporary);
+        domain != Domain::Shared && !is_temporary
     }
 
     /// Whether `path` is excluded, is one of cutline's hidden files, or lies in a block's `$TMPDIR`.
@@ -145,8 +149,7 @@ impl FileManager {
     pub fn changed_paths(&self) -> io::Result<ChangedPaths> {
         let (incarnation, mut paths) = (self.roster().incarnation, BTreeSet::new());
         let mut directories = BTreeSet::new();
-        for directory in self.layout.directories.iter().filter(|directory| directory.role != Role::Temporary)
-        {
+        for directory in self.layout.directories.iter().filter(|directory| !directory.role.is_temporary()) {
             let (journal, disk) = (directory.journal(), Disk::of(&directory.journal()));
             for block in disk.running(incarnation)? {
                 let changes = undo_log::changes(&journal, incarnation, block, Epoch(0)..Epoch(u64::MAX))?;

@@ -67,6 +67,10 @@ impl FileManager {
                 }
             }
         }
+        if let Some(left) = self.left_journal(epoch) {
+            let left = left.stopping_if_taken(self.places.stops_if_taken);
+            self.roll_back(&left, epoch, incarnation, Missing::IsInSnapshot)?;
+        }
         // No snapshot has a named file outside the directories, so at worst a temporary file stays behind.
         let local = self.layout.nearest(Domain::Local).1;
         let floor = local.floor().map_err(RollbackError::at(&local.directory));
@@ -74,6 +78,12 @@ impl FileManager {
             Err(error) if stops_the_attempt(&error) => Err(error),
             Ok(()) | Err(_) => self.await_lease(incarnation),
         }
+    }
+
+    /// The journal in the `$TMPDIR` of an earlier command, if the job begins again with another.
+    fn left_journal(&self, epoch: Epoch) -> Option<Journal> {
+        let journal = self.layout.left_journal(self.places.job).filter(|_| epoch == Epoch(0));
+        journal.filter(|it| cutline_private::is_own_directory(&it.directory))
     }
 
     /// After the rewinds, for a block that starts from the beginning. An error may hold a [`DiskError`].
@@ -104,6 +114,34 @@ impl FileManager {
         self.under_lease(incarnation, self.rewound_journals(), || {
             self.load_in(incarnation, block, epoch, source)
         })?
+    }
+
+    /// After [`load`](Self::load). All blocks have one real `$TMPDIR`, and this one may have a file open that comes with another.
+    pub fn await_temporary_files(
+        &self,
+        block: Block,
+        epoch: Epoch,
+        is_stopping: impl Fn() -> bool,
+    ) -> io::Result<()> {
+        let role = Role::RealTemporary;
+        let peers =
+            self.roster().blocks.get(&block).and_then(|it| Some(it.directories.get(&role)?.peers.clone()));
+        let Some((directory, peers)) = self.layout.directory(&role).zip(peers) else { return Ok(()) };
+        let disk = Disk::of(&directory.journal());
+        loop {
+            let held = disk.held(epoch)?;
+            if held.is_superset(&peers) {
+                return Ok(());
+            } else if !held.contains(&block) {
+                return Err(io::Error::other(format!(
+                    "{} was emptied during the restore",
+                    directory.path.display()
+                )));
+            } else if is_stopping() {
+                return Err(io::Error::other(RollbackError::Superseded));
+            }
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
     }
 
     /// Those of this machine's own directories that have been rolled back.
@@ -175,13 +213,16 @@ impl FileManager {
             self.note_placed_inputs(&files.placed, epoch);
             let disk = Disk::of(&directory.journal());
             // Another restore of this snapshot finds the files in place, and must doubt the inputs all the same.
-            if !ready.holds && listing.role != Role::Temporary {
+            if !ready.holds && !listing.role.is_temporary() {
                 disk.note_arrived(epoch, block)?;
             }
             disk.note_held(epoch, block)?;
             if listing.role == Role::Temporary {
                 files.former_temporaries.insert(listing.root.clone());
                 files.former_temporaries.remove(&directory.path);
+            } else if let (Role::RealTemporary, Some(real)) = (&listing.role, &self.layout.real_temporary) {
+                files.former_temporaries.extend(real.paths_of(&listing.root));
+                files.former_temporaries.retain(|it| !real.is_at(it));
             } else {
                 files.has_moved |= !ready.holds && wanted.values().any(|item| *item != Item::Absent);
                 files.has_arrived =
@@ -225,7 +266,10 @@ impl FileManager {
             cutline_private::directory(&directory.path, cutline_private::Missing::Create).map_err(&failed)?;
         } else if !directory.path.exists() {
             fs::create_dir_all(&*directory.path).and_then(|()| disk.note_made()).map_err(&failed)?;
-        } else if !disk.is_used().map_err(&failed)? && self.first_use(directory).may_hold_old_files() {
+        } else if directory.role != Role::RealTemporary
+            && !disk.is_used().map_err(&failed)?
+            && self.first_use(directory).may_hold_old_files()
+        {
             return Err(RollbackError::Lost(journal.directory.clone()));
         }
         let floor = journal.floor().map_err(&failed)?;
@@ -268,7 +312,9 @@ impl FileManager {
             // The snapshot has all that matters of it.
             Some(_) if directory.role == Role::Temporary => disk.forget_held(|_, held| held == block)?,
             // Another machine would find the same directory.
-            Some(cause) if peers.len() > 1 => return Err(DiskError::SharedAndUnclean(cause).into()),
+            Some(cause) if peers.len() > 1 || directory.role == Role::RealTemporary => {
+                return Err(DiskError::SharedAndUnclean(cause).into());
+            }
             Some(cause) => return Err(unclean(without_advice(&cause).into())),
         }
         journal.begin(incarnation)?;
@@ -293,8 +339,10 @@ impl FileManager {
         }
         let is_new = !disk.is_used()?;
         permit().and_then(|()| disk.note_running(incarnation, block, &self.places.signature()))?;
-        if directory.role != Role::Temporary {
+        if !directory.role.is_temporary() {
             self.first_use(directory).write(is_new);
+        }
+        if directory.role != Role::Temporary {
             // A full disk does without.
             let _ = NewNames::of(&journal).begin();
         }
@@ -405,6 +453,9 @@ impl FileManager {
         if let Some(journal) = self.layout.journal(Domain::Shared) {
             cutline_undo::forget_cached(&journal, incarnation)?;
             Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;
+            if let Some(real) = &self.layout.real_temporary {
+                self.permit(incarnation).and_then(|()| real.note(&journal, self.places.job))?;
+            }
         }
         self.list_restore(incarnation, block, epoch, &files, brought)?;
         self.make_room(incarnation, block);
@@ -513,7 +564,7 @@ fn may_pass(error: &io::Error) -> bool {
 fn describe(role: &Role) -> String {
     match role {
         Role::Working => "the working directory".into(),
-        Role::Temporary => "$TMPDIR".into(),
+        Role::Temporary | Role::RealTemporary => "$TMPDIR".into(),
         Role::Declared(path) => path.display().to_string(),
     }
 }

@@ -117,8 +117,8 @@ impl FileManager {
             let carried = files.directories.entry(directory.role.clone()).or_default();
             let changed = changed_by(block, directory, carried, &changes[&domain]);
             self.check_sharing(incarnation, directory, carried, &changed, LAST_CUT)?;
-            has_results |=
-                changed.paths.iter().any(|path| directory.path.join(path).symlink_metadata().is_ok());
+            has_results |= !directory.role.is_temporary()
+                && changed.paths.iter().any(|path| directory.path.join(path).symlink_metadata().is_ok());
             Disk::of(&directory.journal()).note_ended(incarnation, block)?;
         }
         Ok(match (has_results, files.has_moved) {

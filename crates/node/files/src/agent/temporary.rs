@@ -120,11 +120,7 @@ pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
     let all = cutline_undo::disk::entries(&opened.magic_link())?;
     let (seal, hidden) = (seal_name(top), hidden_prefix(top));
     let is_sealed = all.iter().any(|it| name(it) == seal);
-    // See `rank::former_temporary`.
-    let notes = all.iter().filter(|it| name(it).starts_with(&hidden) && name(it).ends_with(".former"));
-    for link in notes.filter_map(|it| fs::read_link(&it.path).ok()).filter(|it| is_ours(it)) {
-        unless_absent(fs::remove_file(link))?;
-    }
+    remove_former_names(&all, &hidden)?;
     let blocks = all.iter().filter(|it| is_sealed && is_block(it));
     blocks
         .chain(all.iter().filter(|it| name(it).starts_with(&hidden)))
@@ -134,6 +130,25 @@ pub(super) fn remove_blocks(top: &Path) -> io::Result<bool> {
         Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(false),
         removed => removed.map(|_| true),
     }
+}
+
+/// Removes the links that `rank::former_temporary` has made, and its notes among `entries`, which begin with `hidden`.
+fn remove_former_names(entries: &[Entry], hidden: &str) -> io::Result<()> {
+    for note in entries.iter().filter(|it| name(it).starts_with(hidden) && name(it).ends_with(".former")) {
+        if let Some(link) = fs::read_link(&note.path).ok().filter(|it| is_ours(&note.path) && is_ours(it)) {
+            unless_absent(fs::remove_file(link))?;
+            unless_absent(fs::remove_file(&note.path))?;
+        }
+    }
+    Ok(())
+}
+
+/// Likewise in the real `$TMPDIR`, where the notes are named after its `journal`.
+pub(super) fn remove_former_names_beside(journal: &Path) -> io::Result<()> {
+    let hidden = journal.file_name().unwrap_or_default().to_string_lossy();
+    // One that cannot be listed only keeps some links.
+    let entries = cutline_undo::disk::entries(cutline_undo::disk::parent(journal)).unwrap_or_default();
+    remove_former_names(&entries, &hidden)
 }
 
 /// Removes `top` with all that it holds, also what the job has made read-only.

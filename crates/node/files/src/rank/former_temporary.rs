@@ -1,4 +1,4 @@
-//! A program may have resolved the link in `$TMPDIR`, and remember the result.
+//! A program may have resolved the link in `$TMPDIR`, and remember the result. On one machine it is told the real path.
 //!
 //! After a restore its temporary files may lie elsewhere, and any user can make a directory under the old name. So a path
 //! that begins with that name is made to lead where the files are now. For a program that runs without our library, that
@@ -8,7 +8,7 @@
 
 use super::kernel::as_path;
 use super::process::{hooks, page, settings};
-use crate::places::{Directory, Role};
+use crate::places::Directory;
 use cutline_private::{Missing, check_owner};
 use cutline_undo::identity::{hash_path, moved};
 use libc::*;
@@ -40,8 +40,12 @@ pub(super) fn paths_of(number: c_long) -> &'static [usize] {
 /// Where `path` is now, if it lies where the temporary files once were.
 pub(super) fn follow(path: &CStr) -> Option<CString> {
     let _shield = cutline_guest::CriticalSection::raise();
-    let now = &settings().layout.directory(&Role::Temporary)?.path;
-    let found = settings().former_temporaries.iter().find_map(|former| moved(as_path(path), former, now))?;
+    let now = &settings().layout.any_temporary()?.path;
+    // Of directories that lie in each other, the innermost counts.
+    let around =
+        settings().former_temporaries.iter().chain([now]).filter(|it| as_path(path).starts_with(&***it));
+    let former = around.max_by_key(|it| it.iter().count()).filter(|it| *it != now)?;
+    let found = moved(as_path(path), former, now)?;
     let mut bytes = found.into_os_string().into_vec();
     bytes.extend((path.to_bytes().ends_with(b"/") && !bytes.ends_with(b"/")).then_some(b'/'));
     CString::new(bytes).ok()
@@ -66,7 +70,7 @@ pub(super) fn handle_restore() {
 }
 
 fn reserve_all(why: &str) {
-    let Some(now) = settings().layout.directory(&Role::Temporary) else { return };
+    let Some(now) = settings().layout.any_temporary() else { return };
     for former in &settings().former_temporaries {
         if let Err(error) = reserve(former, now) {
             (hooks().doubt)(&format!(

@@ -1,0 +1,96 @@
+//! The `$TMPDIR` of a job whose nodes are all on one machine.
+//!
+//! Its ranks use the real one, which a script may fill before and empty afterwards. But a batch system removes it with the
+//! allocation, so what the job has changed there travels. Others write there too, so it is never listed.
+//!
+//! A restored rank remembers the first path. So the job stays in that directory for as long as there is one, and only
+//! then moves to the present command's. A note in the journal of shared files tells every process which it is.
+
+use cutline_private::{check_owner, with_retries};
+use cutline_protocol::{Epoch, JobId};
+use cutline_undo::Journal;
+use cutline_undo::disk::{parent, sync, unless_absent};
+use cutline_undo::identity::RawPath;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RealTemporary {
+    /// None if the job's first `$TMPDIR` was not one that travels. All its nodes must go on agreeing about that.
+    pub path: Option<RawPath>,
+    /// Each directory that the job has used, with the value of the variable that led there.
+    used: BTreeSet<(RawPath, RawPath)>,
+    /// The one in which a job without a commit had begun before. Its new ranks are told the present one.
+    pub left: Option<RawPath>,
+}
+
+impl RealTemporary {
+    /// `given` is this command's, if that can travel: the directory, and the value of the variable.
+    /// None for a job that leaves its `$TMPDIR` to the `shared` journal.
+    pub(crate) fn choose(
+        (shared, job): (&Journal, JobId),
+        given: Option<(PathBuf, PathBuf)>,
+        is_wanted: bool,
+    ) -> Option<Self> {
+        let noted = Self::read(shared, job);
+        let is_first = noted.is_none();
+        let mut chosen = noted.or_else(|| is_wanted.then(Self::default))?;
+        let Some((path, value)) = given.filter(|_| is_first || chosen.path.is_some()) else {
+            return Some(chosen);
+        };
+        if let Some(noted) = chosen.path.clone().filter(|it| **it != *path && is_still_ours(it)) {
+            if shared.floor().is_ok_and(|floor| floor == Epoch(0)) {
+                chosen.left = Some(noted);
+            } else if chosen.used.iter().all(|(used, _)| **used != *path) {
+                return Some(chosen);
+            }
+        }
+        chosen.left.take_if(|it| **it == *path);
+        chosen.used.insert(((&path).into(), (&value).into()));
+        Some(Self { path: Some((&path).into()), ..chosen })
+    }
+
+    /// The paths by which ranks may know the directory `former`, and that do not lead to the present one.
+    pub(crate) fn paths_of<'a>(&'a self, former: &'a RawPath) -> impl Iterator<Item = RawPath> {
+        let values = self.used.iter().filter(move |(path, _)| path == former).map(|(_, value)| value);
+        values.chain([former]).filter(|it| !self.is_at(it)).cloned()
+    }
+
+    pub(crate) fn is_at(&self, path: &Path) -> bool {
+        self.path.as_deref().is_some_and(|now| path.canonicalize().is_ok_and(|it| it == now))
+    }
+
+    fn read(shared: &Journal, job: JobId) -> Option<Self> {
+        let bytes = with_retries(|| unless_absent(cutline_private::read_file(&note_in(shared, job))));
+        postcard::from_bytes(&bytes.ok()??).ok()
+    }
+
+    /// Durably, before any rank runs. The directory that has been left has been rolled back by then.
+    pub(crate) fn note(&self, shared: &Journal, job: JobId) -> io::Result<()> {
+        let (note, path) = (Self { left: None, ..self.clone() }, note_in(shared, job));
+        if Self::read(shared, job).as_ref() == Some(&note) {
+            return Ok(());
+        }
+        let random = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ());
+        let draft = path.with_file_name(format!("temporary-draft.{random:016x}"));
+        let mut file = cutline_private::create_file(&draft)?;
+        file.write_all(&postcard::to_stdvec(&note).map_err(io::Error::other)?)?;
+        file.sync_data().and_then(|()| std::fs::rename(&draft, &path))?;
+        sync(parent(&path))
+    }
+}
+
+fn note_in(shared: &Journal, job: JobId) -> PathBuf {
+    shared.directory.join(format!("disk/temporary.{job}"))
+}
+
+/// Once it has been removed, any user may have made another under its name.
+fn is_still_ours(directory: &Path) -> bool {
+    let is_trusted = |path: &Path| {
+        path.symlink_metadata().is_ok_and(|it| it.is_dir() && check_owner(it.uid(), path).is_ok())
+    };
+    is_trusted(directory) && rustix::fs::access(directory, rustix::fs::Access::WRITE_OK).is_ok()
+}
