@@ -36,7 +36,7 @@ pub unsafe fn dispatch(number: c_long, arguments: [usize; 6]) -> isize {
     // SAFETY: each thread has an `errno`. Our own failed calls must not show in it.
     let (errno, before) = unsafe { (__errno_location(), *__errno_location()) };
     let (number, arguments) = modernise(number, arguments);
-    let result = if has_job_ended() { JOB_HAS_ENDED } else { sort(number, arguments) };
+    let result = if has_job_ended() { JOB_HAS_ENDED } else { follow_and_sort(number, arguments) };
     let result = if result == JOB_HAS_ENDED { blocking(number, arguments) } else { result };
     // SAFETY: as above.
     unsafe { *errno = before };
@@ -87,12 +87,27 @@ fn moves_time_of_change(number: c_long) -> bool {
     )
 }
 
-fn sort(number: c_long, mut arguments: Arguments) -> isize {
-    let mut followed = [None, None];
-    for (kept, &position) in followed.iter_mut().zip(former_temporary::paths_of(number)) {
-        *kept = path(arguments[position]).and_then(former_temporary::follow);
-        arguments[position] = kept.as_ref().map_or(arguments[position], |it| it.as_ptr() as usize);
+/// Makes the call where its paths lead now, if `$TMPDIR` has moved.
+fn follow_and_sort(number: c_long, given: Arguments) -> isize {
+    let follow = || {
+        let mut followed = [None, None];
+        for (kept, &position) in followed.iter_mut().zip(former_temporary::paths_of(number)) {
+            *kept = path(given[position]).and_then(former_temporary::follow).map(|it| (position, it));
+        }
+        followed
+    };
+    loop {
+        let (followed, mut arguments) = (follow(), given);
+        followed.iter().flatten().for_each(|(position, path)| arguments[*position] = path.as_ptr() as usize);
+        let result = sort(number, arguments);
+        // A cut may have fallen inside the call, and the restore may have moved the files again.
+        if ![ENOENT, ENOTDIR, EACCES].map(|it| -it as isize).contains(&result) || follow() == followed {
+            return result;
+        }
     }
+}
+
+fn sort(number: c_long, mut arguments: Arguments) -> isize {
     let follows = follows_path(number, arguments);
     let looks_at_path = follows || [SYS_newfstatat, SYS_statx, SYS_readlinkat].contains(&number);
     let given = arguments;
