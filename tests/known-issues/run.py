@@ -2,8 +2,8 @@
 """Runs the tests that are expected to fail: one for each open bug in `cases.txt`. Usage: run.py [--strict] [B13...]
 
 Each drives the command that CUTLINE names, and ends with BROKEN (the bug is there), HELD (it did not show) or VOID (the
-scenario did not come about). Several depend on a race, so HELD and VOID fail the run only with --strict. It always fails
-if a case is missing, or its bug is neither a known issue nor a limit. A bug that is fixed leaves, for a regression test.
+scenario did not come about). HELD fails the run for a case that is marked `!`, since that depends on no race. Otherwise
+HELD and VOID fail it only with --strict. It always fails if a case is missing, or its bug is neither a known issue nor a limit. A bug that is fixed leaves, for a regression test.
 Those in `quiet/` judge by the clock, and are run by hand on a machine that does nothing else.
 """
 import os, re, subprocess, sys, tempfile
@@ -29,11 +29,13 @@ def run(bug, script, *arguments):
     verdicts = re.findall(r"^(HELD|BROKEN|VOID): (.*)", said, re.M) or [("VOID", f"exit code {case.returncode}")]
     verdict, why = verdicts[-1]
     print(f"{bug:6}{MEANINGS[verdict]:18}{' '.join([script, *arguments])}: {why[:120]}", flush=True)
-    return verdict == "BROKEN"
+    return verdict
 
 
 def main():
-    cases = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line.startswith("B")]
+    lines = [line for line in (HERE / "cases.txt").read_text().splitlines() if line.startswith("B")]
+    cases = [line.removesuffix("!").split() for line in lines]
+    sure = [case for case, line in zip(cases, lines) if line.endswith("!")]
     known_issues = (HERE / "../../README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
     known_issues += "".join((HERE / "../../docs" / page).read_text() for page in ("known-issues.md", "limits.md"))
     for bug, script, *_ in cases:
@@ -43,8 +45,10 @@ def main():
     cases = [case for case in cases if not wanted or case[0] in wanted]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // 3)) as together, ThreadPoolExecutor(1) as in_turn:
         runs = [(in_turn if case[1].startswith(ALONE) else together).submit(run, *case) for case in cases]
-    shown = sum(it.result() for it in runs)
+    shown = sum(it.result() == "BROKEN" for it in runs)
     print(f"{shown} of {len(cases)} cases failed as expected")
+    if fixed := [" ".join(case) for case, ran in zip(cases, runs) if case in sure and ran.result() == "HELD"]:
+        sys.exit(f"make a regression test of each case that no longer shows its bug: {', '.join(fixed)}")
     # --strict also fails for a case that did not show its bug; there is no gain to measure. Off because
     # several depend on a race. Give it to find cases that have gone stale. No journal entry.
     sys.exit("--strict" in sys.argv and shown < len(cases))
