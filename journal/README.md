@@ -139,6 +139,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [baseline](baseline.md) | The version that later ones are measured against |
 | [measuring-overhead](measuring-overhead.md) | Measuring half a percent on a machine that wanders by five |
 | [set-aside-data-path](set-aside-data-path.md) | A rewrite that did not land, and why |
+| [work-that-did-not-land](work-that-did-not-land.md) | Where process trees and the speed work are kept, and what became of their bugs |
 | [promises](promises.md) | The list of promises, as of 493d1ef |
 | [promise-checks](promise-checks.md) | Each run of the check against that list |
 

@@ -194,7 +194,12 @@ impl Cluster {
                 let Some(status) = self.commands.get_mut(&machine).unwrap().try_wait().unwrap() else {
                     return true;
                 };
-                assert_eq!(status.code(), Some(code), "on machine {machine}");
+                let last_words = crate::outcome::tail(&self.stderr(machine), 5);
+                assert_eq!(
+                    status.code(),
+                    Some(code),
+                    "on machine {machine}, whose last words were:\n{last_words}"
+                );
                 self.commands.remove(&machine);
                 self.start(machine);
                 false

@@ -1,0 +1,12 @@
+# B1324: A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 (open)
+
+**Found by** independent testing of the clients. No fix has been tried.
+
+- **Promise.** P14 (recovery needs nobody), P22 (whatever holds things up is named), P16 (an old machine counts for nothing).
+- **How it shows.** A rank holds `flock` on a lock file that was there before the job, and that nobody writes. Its node freezes (SIGSTOP to the group), and is given up.
+  - The lock was taken after the commit: "running again from snapshot 1", and then nothing for the 170 s that the script waits. No warning, no `job_stalled`. The restored rank polls for the lock.
+  - `held`, taken before the commit: two minutes of "still restoring", which does not name the lock, then 65: `another process has held its lock for two minutes`.
+- **How often.** BROKEN 2 of 2 in each form, on local nodes. **Control** (SIGKILL for SIGSTOP): HELD 1 of 1 in each form. It also held (4 of 4) when the job had made the lock file since its start, and once when it wrote to the locked file.
+- **Not run** on a file server. By reading, a client that is frozen or cut off from the job but not from the server keeps its locks there too, as does a dead NFS 3 client.
+- **Cause.** The rollback gives a locked file a new inode (crates/node/undo/src/rollback/contents.rs:128), but only looks at files that it has records of. A lock "has nothing to undo" (recorder/mod.rs:517) and leaves none. The frozen rank is in no call, so the gate does not kill it.
+  files/src/rank/locks.rs:46-63 then waits with no limit and no warning, and `Held::take_again` for two minutes.
