@@ -15,4 +15,6 @@ The bug came with the second mend of [B121](bug-121-own-file-taken-for-a-deliver
 **Left open.** The stop remains if a rank has consumed an earlier input of that name, and another has made and removed a file there itself before the delivery that it replaces. The
 journal then only says that the name was empty. The case in `tests/known-issues` shows it. A note for every name that is made a second time would cost a sync for each scratch file.
 
+**Since.** The records of a name, which came with [B832](bug-832-waiting-delivery-taken-for-an-output.md), ended that stop. Its case is now a regression test, in `tests/known-issues/fixed`.
+
 **Found by:** not recorded.

@@ -18,4 +18,4 @@ to be harmless. A program that waits for one flag after another keeps missing ne
 
 **Found by** the tests on NFS.
 
-The case that shows what is left is `b600_spare_is_left_out_for_a_flag.py`.
+The case that shows what is left is `b600_spare_is_left_out_for_a_flag.py`. Its form with another path on the spare holds on 882756b8, and is now a regression test. Which change mended that was not traced.

@@ -19,6 +19,6 @@ Two other ways were thought through and not built. Cutting the first part off ag
 **Limits.** A rollback keeps other programs' lines. If one of those follows a half-made append that a commit holds, every restore fails in the same way, and the run stops with 65 and names the file. So it does if a snapshot commits in the 200 ms
 before the rank notices another rank's line. An excluded file is not checked, and neither is an append of more than 2 GiB, which the kernel always cuts short.
 
-The case that shows what is left is `b668_line_inside_an_append_that_a_commit_holds.py`.
+The case that shows what is left is `b668_line_inside_an_append_that_a_commit_holds.py`. It had come to hold, because the rank waited for room in the journal before it wrote anything. Its journal is now on another disk.
 
 **Found by** the check of the promises.

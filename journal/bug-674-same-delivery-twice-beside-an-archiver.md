@@ -9,6 +9,6 @@ made and taken, the rank waits, and the same bytes come again.
 **What was tried.** [B670](bug-670-repeated-command-is-taken-for-an-answer.md) spares a name for which the rank does not wait. It needs three looks in vain, with new files of that same rank in between.
 A name that has had the same bytes before could be spared too, but a script's answers may repeat as well, and B138 then gives a wrong result. So the stop stays.
 
-**The case** is `b674_same_delivery_twice_beside_an_archiver.py`.
+**The case** is `b674_same_delivery_twice_beside_an_archiver.py`. It gives `--if-taken redo`, since the run otherwise stops earlier, at the taken output.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# B902: On tmpfs, a restore can take a file that only the job has changed for an edited input (open)
+# B902: On tmpfs, a restore can take a file that only the job has changed for an edited input (fixed)
 
 **How it showed.** With `$TMPDIR` on a tmpfs, `files_at_random::with_the_journal_on_another_file_system` stopped in about one run of three: the job had a file "open at the snapshot,
 and that file has been edited since". No other program had touched it. The program has that file mapped, stores to it in steps 0, 2 and 5, and may leave the mapping read-only in between.
@@ -17,6 +17,8 @@ The same steps did not stop there, not even when the program gave the file an ol
 **Cost.** Those files are read at each snapshot, while the job runs on.
 
 **Left open.** A larger file keeps its old hash, and so does a small one whose turn comes after the 5 s that a snapshot allows for hashes. The restore then stops with 65.
-Hashing large inputs at every snapshot is judged too dear. The case is `tests/known-issues/limits/b902_large_mapped_file_on_tmpfs.py`. Keep such a file on a disk.
+Hashing large inputs at every snapshot is judged too dear.
+
+**Since.** A snapshot now forgets the hash of a large file that the journal shows the job to have changed. `tests/known-issues/fixed/b902_large_mapped_file_on_tmpfs.py` is the regression test.
 
 **Found by** a developer, who ran the tests in memory.

@@ -18,8 +18,10 @@ command = model(r"""
     stage(1);
     write(log, line, sizeof line);
 """)
-cwd = mount("-t tmpfs -o size=1m none")
-log, hog = cwd / "log", cwd / "hog"
+# The journal, in the working directory, keeps its room. Otherwise the rank would wait before it had written anything.
+cwd, disk = fresh(), mount("-t tmpfs -o size=1m none")
+log, hog = disk / "log", disk / "hog"
+(cwd / "log").symlink_to(log)
 log.write_text("start\n")
 job = Job(f"--interval off --exclude {CUES}", command, cwd)
 reach(job, 1)
@@ -27,6 +29,7 @@ with suppress(OSError):
     hog.write_bytes(bytes(1 << 20))
 go(1)
 job.until(lambda: "waits for room" in job.said()) or void(f"the rank does not wait: {job.said()[-300:]}")
+log.stat().st_size > len("start\n") or void("the rank waits before its line, and not inside it")
 snapshot(job)
 os.kill(rank := job.rank(0)["pid"], signal.SIGSTOP)
 job.until(lambda: "State:\tT" in Path(f"/proc/{rank}/status").read_text())

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B674: a stager delivers the same forcing each year, and an archiver takes the output. A loss must not stop the run.
+"""B674: a stager delivers the same forcing each year, and an archiver takes the output, and is declared safe to repeat. A loss must not stop the run.
 
 `control`: no loss.
 """
@@ -9,7 +9,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from stages imp
 
 command = model("""for (int year = 1; year <= 2; year++) {
     stage(year); close(open("forcing", O_RDONLY)); unlink("forcing"); append("output", year); }""")
-job = Job(f"--interval off --exclude {CUES}", command)
+job = Job(f"--interval off --if-taken redo --exclude {CUES}", command)
 
 
 def deliver(year):

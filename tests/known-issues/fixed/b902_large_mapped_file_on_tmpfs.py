@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B902: the job's own change to a file does not stop a restore.
 
-The model has a file of 20 MiB on a tmpfs mapped, and makes the mapping writable only to store to it. That moves none of the file's times, so the
-second snapshot keeps the hash from the first. The model stores once more, and is killed. Needs root, for a tmpfs.
+The model has a file of 20 MiB on a tmpfs mapped, and makes the mapping writable only to store to it. That moves none of the file's times, and the
+second snapshot must still not keep the hash from the first. The model stores once more, and is killed. Needs root, for a tmpfs.
 
 `control`: the file is small.
 """

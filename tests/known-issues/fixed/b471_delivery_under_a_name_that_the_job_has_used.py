@@ -3,7 +3,7 @@
 
 Rank 0 consumes an input. Two snapshots later, rank 1 makes a file of that name and removes it. A script delivers the next input there, rank 0
 reads it, and rank 1 removes it and writes its own.
-The power is cut. Nothing durable says that the last file is the job's, so it is taken for a second delivery, and the resume stops with 65.
+The power is cut. The resume must not take the last file for a second delivery.
 
 `control`: rank 1 has not used the name before.
 """
