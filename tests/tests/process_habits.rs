@@ -300,6 +300,12 @@ fn a_free_descriptor_number_stays_free_while_snapshots_are_taken() {
 }
 
 #[test]
+fn one_threads_dup2_leaves_another_threads_free_number_alone() {
+    let threads = Workload::new(1, program("process/free_numbers_of_threads"));
+    assert_eq!(threads.protected().interval("off").start().wait().exits_with(0).stdout, "0 surprises\n");
+}
+
+#[test]
 fn no_cut_makes_a_read_of_zeros_or_of_random_bytes_short() {
     let reading = Workload::new(1, program("process/endless_reads"));
     let mut job = reading.protected().interval("off").start();

@@ -15,6 +15,9 @@ const REST_MIN: Duration = Duration::from_millis(1);
 
 /// Odd while the checkpointer works.
 static TURN: AtomicU64 = AtomicU64::new(0);
+/// These count the calls of [`borrowing_numbers`].
+static LOANS_BEGUN: AtomicU64 = AtomicU64::new(0);
+static LOANS_ENDED: AtomicU64 = AtomicU64::new(0);
 /// The process that has that thread, or 0. A child has descriptors of its own.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 static IS_REST_WANTED: AtomicBool = AtomicBool::new(false);
@@ -57,7 +60,17 @@ pub fn note_given(fd: RawFd) {
 
 /// Comes before the program closes `fd`.
 pub fn note_closing(fd: RawFd) {
-    GIVEN.get(fd as usize).inspect(|it| it.store(false, SeqCst));
+    // A child of `vfork` shares the list, and not the descriptors.
+    GIVEN.get(fd as usize).filter(|_| has_our_threads()).inspect(|it| it.store(false, SeqCst));
+}
+
+/// For a thread of the program's, whose `work` takes free numbers for a moment.
+pub fn borrowing_numbers<T>(work: impl FnOnce() -> T) -> T {
+    let _shield = crate::CriticalSection::raise();
+    LOANS_BEGUN.fetch_add(1, SeqCst);
+    let result = work();
+    LOANS_ENDED.fetch_add(1, SeqCst);
+    result
 }
 
 /// Whether `fd` is closed as far as the program knows, in a process whose other threads may take it at any moment.
@@ -67,14 +80,36 @@ pub fn is_unclaimed(fd: RawFd) -> bool {
         return false;
     }
     while !crate::private::is_ours(fd) {
-        let before = TURN.load(SeqCst);
+        let (turn, loans) = (TURN.load(SeqCst), LOANS_ENDED.load(SeqCst));
         // SAFETY: the call takes no pointer, and changes nothing.
         let flags = unsafe { bare(libc::SYS_fcntl, [fd as usize, libc::F_GETFD as usize]) };
-        if flags <= 0 || (before.is_multiple_of(2) && before == TURN.load(SeqCst)) {
+        let is_at_rest =
+            turn.is_multiple_of(2) && (turn, loans) == (TURN.load(SeqCst), LOANS_BEGUN.load(SeqCst));
+        if flags <= 0 || is_at_rest {
+            (flags > 0).then(|| note_given(fd));
             return flags < 0;
         }
         IS_REST_WANTED.store(true, SeqCst);
         sleep(LOOK_EVERY);
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::fd::AsRawFd;
+
+    #[test]
+    fn a_descriptor_is_proved_once_and_a_childs_close_does_not_undo_that() {
+        let file = std::fs::File::open("/dev/null").unwrap();
+        let is_known = || GIVEN[file.as_raw_fd() as usize].load(SeqCst);
+        work();
+        rest();
+        assert!(!is_unclaimed(file.as_raw_fd()) && is_known());
+        // As a child of `vfork` sees it.
+        PROCESS.store(own_pid() + 1, SeqCst);
+        note_closing(file.as_raw_fd());
+        assert!(is_known());
+    }
 }

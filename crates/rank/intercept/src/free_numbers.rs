@@ -24,11 +24,12 @@ pub(crate) fn is_on_closed(number: c_long, arguments: &Arguments) -> bool {
 pub(crate) unsafe fn note_result(number: c_long, arguments: &Arguments, result: isize) {
     match number {
         _ if result < 0 => {}
-        SYS_fcntl if arguments[1] as c_int != F_DUPFD_CLOEXEC => {}
-        SYS_open | SYS_openat | SYS_dup3 | SYS_fcntl | SYS_socket | SYS_accept4 | SYS_eventfd2
-        | SYS_epoll_create1 | SYS_memfd_create | SYS_timerfd_create => fd_owner::note_given(result as c_int),
-        SYS_pipe2 | SYS_socketpair => {
-            let ends = arguments[if number == SYS_pipe2 { 0 } else { 3 }] as *const [c_int; 2];
+        SYS_fcntl if !matches!(arguments[1] as c_int, F_DUPFD | F_DUPFD_CLOEXEC) => {}
+        SYS_open | SYS_openat | SYS_creat | SYS_dup | SYS_dup2 | SYS_dup3 | SYS_accept | SYS_fcntl
+        | SYS_socket | SYS_accept4 | SYS_eventfd2 | SYS_epoll_create1 | SYS_memfd_create
+        | SYS_timerfd_create => fd_owner::note_given(result as c_int),
+        SYS_pipe | SYS_pipe2 | SYS_socketpair => {
+            let ends = arguments[if number == SYS_socketpair { 3 } else { 0 }] as *const [c_int; 2];
             // SAFETY: the kernel has just written them.
             unsafe { ends.read_unaligned() }.into_iter().for_each(fd_owner::note_given);
         }
@@ -39,24 +40,28 @@ pub(crate) unsafe fn note_result(number: c_long, arguments: &Arguments, result: 
 /// Runs `replace`, a `dup2` or `dup3` onto `target`, which would otherwise replace a descriptor that we go on to use and
 /// close. `None`, with nothing done, if `target` is the program's, or cannot be had.
 pub(crate) fn onto_unclaimed(target: c_int, replace: impl FnOnce() -> isize) -> Option<isize> {
-    // SAFETY: the calls take no pointers, and close only what they have opened. A snapshot can hold an `eventfd`.
-    unsafe {
-        while fd_owner::is_unclaimed(target) {
-            let mut holder = syscall(SYS_eventfd2, [0, EFD_CLOEXEC as usize]);
-            if let Ok(first) = usize::try_from(holder)
-                && holder != target as isize
-            {
-                holder = syscall(SYS_fcntl, [first, F_DUPFD_CLOEXEC as usize, target as usize]);
-                syscall(SYS_close, [first]);
-            }
-            let holder = usize::try_from(holder).ok()?;
-            if holder == target as usize {
-                let result = replace();
-                (result < 0).then(|| syscall(SYS_close, [holder]));
-                return Some(result);
-            }
-            syscall(SYS_close, [holder]);
+    while fd_owner::is_unclaimed(target) {
+        if fd_owner::borrowing_numbers(|| take(target as usize))? {
+            let result = replace();
+            // SAFETY: that is still the `eventfd`.
+            (result < 0).then(|| unsafe { syscall(SYS_close, [target as usize]) });
+            return Some(result);
         }
     }
     None
+}
+
+/// Puts an `eventfd`, which a snapshot can hold, under the number `target` if that is free.
+fn take(target: usize) -> Option<bool> {
+    // SAFETY: the calls take no pointers, and close only what they have opened.
+    unsafe {
+        let mut holder = usize::try_from(syscall(SYS_eventfd2, [0, EFD_CLOEXEC as usize])).ok()?;
+        if holder != target {
+            let copy = syscall(SYS_fcntl, [holder, F_DUPFD_CLOEXEC as usize, target]);
+            syscall(SYS_close, [holder]);
+            holder = usize::try_from(copy).ok()?;
+        }
+        (holder != target).then(|| syscall(SYS_close, [holder]));
+        Some(holder == target)
+    }
 }
