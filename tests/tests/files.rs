@@ -1025,3 +1025,9 @@ fn on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end(
     assert!(names.contains(&"staged".into()) && names.contains(&"log.3".into()), "{names:?}");
     assert!(!names.iter().any(|it| it.to_string_lossy().starts_with(".cutline")), "{names:?}");
 }
+
+#[test]
+fn of_the_ranks_that_race_to_rename_a_file_one_wins() {
+    let mut job = Workload::new(4, program("files/claims")).protected().interval("off").start();
+    assert_eq!(job.wait().exits_with(0).stdout, "1000 tasks done\n");
+}

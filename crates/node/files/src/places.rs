@@ -316,6 +316,10 @@ impl Layout {
         Some(Journal::at(&hidden_journal_in(left, job), self.undo_key))
     }
 
+    pub(crate) fn is_real_temporary(&self, domain: Domain) -> bool {
+        self.travelling().any(|(it, found)| it == domain && found.role == Role::RealTemporary)
+    }
+
     /// The directory that the ranks' `$TMPDIR` is, or lies in, if that travels for this reason.
     pub(crate) fn any_temporary(&self) -> Option<&Directory> {
         self.directories.iter().find(|directory| directory.role.is_temporary())

@@ -287,6 +287,14 @@ impl Files {
         })
     }
 
+    /// For a directory whose paths now lead the ranks to another.
+    pub(super) fn move_directory(&mut self, former: &Path, now: &Path) {
+        let moved = Vec::from_iter(self.inputs.extract_if(.., |key, _| as_path(key).starts_with(former)));
+        self.inputs.extend(moved.into_iter().filter_map(|(key, input)| {
+            Some((now.join(as_path(&key).strip_prefix(former).ok()?).as_os_str().as_bytes().to_vec(), input))
+        }));
+    }
+
     /// With `accepts`, what has changed is reported this once. Only a new command is worth reading large files for.
     pub(super) fn compare(&mut self, is_new_command: bool, accepts: bool) -> Vec<InputChange> {
         self.start_ns = now_ns();

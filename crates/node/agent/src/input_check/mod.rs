@@ -259,6 +259,9 @@ impl InputRecord {
         self.store_doubts(file_manager, &copies)?;
         let is_acceptable = !changed.as_ref().is_some_and(|it| it.is_another_file);
         let mut changed_open_input = changed.map(|it| it.reason);
+        if let Some((former, now)) = file_manager.moved_temporary(self.launch.block) {
+            files.move_directory(&former, now);
+        }
         own_changes::discount(&mut files, file_manager, cut, has_arrived)?;
         let (now, accepts) = (Environment::now(&self.config), self.config.accepts_changed_inputs);
         let mut changes = environment.compare(&now);

@@ -115,9 +115,7 @@ impl FileManager {
         let medium = path.ancestors().find_map(|it| medium_at(it).ok()).unwrap_or(Medium::Unknown);
         let domain = self.layout.domain(&path, medium);
         // The inputs in the real `$TMPDIR` are checked as shared ones are.
-        let is_temporary =
-            self.layout.travelling().any(|(it, found)| it == domain && found.role == Role::RealTemporary);
-        domain != Domain::Shared && !is_temporary
+        domain != Domain::Shared && !self.layout.is_real_temporary(domain)
     }
 
     /// Whether `path` is excluded, is one of cutline's hidden files, or lies in a block's `$TMPDIR`.
@@ -217,6 +215,13 @@ impl FileManager {
         let lists = outputs::journals(&self.layout).map(|(_, it)| outputs::handled(&it));
         let all = BTreeSet::from_iter(lists.collect::<io::Result<Vec<_>>>()?.into_iter().flatten());
         Ok(all.into_iter().collect())
+    }
+
+    /// Where the real `$TMPDIR` was when `block` was saved, and where it is now, if those differ.
+    pub fn moved_temporary(&self, block: Block) -> Option<(PathBuf, &Path)> {
+        let now = &*self.layout.directory(&Role::RealTemporary)?.path;
+        let former = self.roster().blocks.get(&block)?.former_roots.get(&Role::RealTemporary)?.clone();
+        (former != now).then_some((former, now))
     }
 
     /// Where a file is on this machine that was at `path` when `block` was saved.

@@ -107,6 +107,22 @@ impl FileManager {
         super::Unfinished::require_none(&self.places)
     }
 
+    /// Between the rewinds and [`load`](Self::load), in a command's first restore.
+    pub fn note_new_command(&self) {
+        self.roster().is_new_command = true;
+    }
+
+    /// Whether a finished file that is missing has been taken by a script, and not wiped.
+    fn is_emptied_by_scripts(&self, listing: &Listing) -> io::Result<bool> {
+        let was_asked = || self.layout.journal(Domain::Shared).map_or(Ok(false), |it| it.was_asked());
+        let is_new_command = self.roster().is_new_command;
+        Ok(match listing.role {
+            Role::Working => listing.peers.len() > 1,
+            Role::RealTemporary => !is_new_command || was_asked()?,
+            Role::Temporary | Role::Declared(_) => false,
+        })
+    }
+
     /// After the rewinds: puts on this machine whatever of the block's files it does not have already.
     /// An error may hold a [`DiskError`] or a [`RollbackError`].
     pub fn load(&self, block: Block, epoch: Epoch, source: impl Read + Send) -> io::Result<()> {
@@ -392,7 +408,7 @@ impl FileManager {
             let is_damage = |path: &RawPath| {
                 open.contains(&*listing.root.join(&**path)) || !parent(&directory.path.join(&**path)).is_dir()
             };
-            let is_shared = listing.role == Role::Working && listing.peers.len() > 1;
+            let is_shared = self.is_emptied_by_scripts(listing)?;
             if is_shared && wanted.keys().any(is_damage) {
                 directory.journal().note_damage()?;
             } else if is_shared && !directory.journal().has_had_damage()? {

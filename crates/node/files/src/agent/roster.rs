@@ -32,6 +32,8 @@ pub(super) struct Roster {
     pub blocks: BTreeMap<Block, BlockFiles>,
     /// The directories that could not be rolled back. What follows from that depends on the block that comes.
     pub failed_rollbacks: BTreeMap<Role, Arc<RollbackError>>,
+    /// No command was running before this restore, so a job script may have cleaned up.
+    pub is_new_command: bool,
     /// Some block has found other names here than on its first machine.
     pub lists_uses: bool,
     /// Why this incarnation must not go on.

@@ -218,6 +218,11 @@ pub(super) fn link(
             return Ok(if place.occupant(false)?.is_some() { -libc::EEXIST as isize } else { call() });
         }
         if let Some(subject) = subject {
+            if let Some(domain) =
+                place.domain.filter(|_| file.glance.device() == place.directory.glance.device())
+            {
+                own_disk::allow_linking([subject.domain, domain], &place.path);
+            }
             // The program has deleted it, and the kernel would give it no other name if it were not for our pin.
             let (status, name_count) = recorders::journal(subject.domain)?.count_names(&file)?;
             if status.links() > 0 && name_count == 0 {
@@ -351,7 +356,9 @@ pub(super) fn rename(
     if flags & !libc::RENAME_NOREPLACE != 0 {
         return -libc::EINVAL as isize;
     }
-    let met = [const { Cell::<Option<FileId>>::new(None) }; 2];
+    // Where case is ignored, one entry has several spellings, and seems to have moved at every look.
+    const LOOKS_MAX: u32 = 1000;
+    let (met, looks) = ([const { Cell::<Option<FileId>>::new(None) }; 2], Cell::new(0));
     let targets =
         [Target::Path(old.0, old.1), Target::Path(new.0, new.1), Target::Met(&met[0]), Target::Met(&met[1])];
     operation::change(&targets, || {
@@ -382,6 +389,9 @@ pub(super) fn rename(
                 && (moved.glance.is_directory()
                     || [&from, &to].iter().all(|it| it.spelling.as_os_str() == it.name.as_os_str()))
             {
+                if has_moved_between(&from, &to, &moved)? && looks.replace(looks.get() + 1) < LOOKS_MAX {
+                    return Err(Stall::Again);
+                }
                 return Ok(if flags.is_empty() { 0 } else { -libc::EEXIST as isize });
             }
             if source != target && !moved.glance.is_regular() {
@@ -445,6 +455,18 @@ pub(super) fn rename(
             Ok(result)
         })
     })
+}
+
+/// Whether `file`, which was seen at `from` and then at `to`, has been renamed in between, and so never had both names.
+fn has_moved_between(from: &Place, to: &Place, file: &Inode) -> Result<bool, Stall> {
+    if (from.directory.id, &from.name) == (to.directory.id, &to.name) {
+        return Ok(false);
+    }
+    let name_count = match from.domain.or(to.domain).filter(|_| !file.glance.is_directory()) {
+        Some(domain) => recorders::journal(domain)?.count_names(file)?.1,
+        None => 1,
+    };
+    Ok(name_count < 2 || from.occupant(true)?.is_none_or(|it| it.id != file.id))
 }
 
 /// A file that `leaves_journal` is copied, since this journal will not hear of what happens to it afterwards.

@@ -1,0 +1,79 @@
+//! The edge of a `$TMPDIR` that travels with a job on one machine: links across it, scripts in it, and staged inputs.
+
+use cutline_tests::*;
+use std::fs;
+
+const FRAME: &str = "import os, time
+scratch = os.environ['TMPDIR']
+def at(name):
+    print('at', name, flush=True)
+    while not os.access(os.environ['TEST_CUES'] + '/' + name, os.F_OK): time.sleep(0.02)
+";
+
+fn model(script: &str) -> Workload {
+    Workload::new(1, "python3").arg("-c").arg(&format!("{FRAME}{script}"))
+}
+
+fn allocation(workload: &Workload, sandbox: &Sandbox, temporary: &str) -> Plan {
+    let plan = workload.protected().interval("off").options("--archive ../archive");
+    plan.env("TMPDIR", sandbox.make_folder(temporary).to_str().unwrap())
+}
+
+#[test]
+fn a_hard_link_across_the_edge_is_refused_with_a_cure_that_works() {
+    for names in ["scratch + '/a', 'b'", "'a', scratch + '/b'"] {
+        let workload = model(&format!("old, new = {names}; open(old, 'w').close(); os.link(old, new)"));
+        let sandbox = workload.sandbox();
+        let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+        job.wait().exits_with(2).says("add --shared");
+        job.run_instead(&allocation(&workload, &job.sandbox, "first").options("--shared ../first"));
+        job.wait().exits_with(0);
+    }
+}
+
+#[test]
+fn a_missing_file_comes_back_only_between_two_commands_and_if_no_script_has_asked() {
+    let workload = model("open(scratch + '/done', 'w').close(); at('saved')");
+    for (suspends, asks) in [(false, false), (true, true), (true, false)] {
+        let sandbox = workload.sandbox();
+        let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+        job.prints("at saved");
+        job.snapshot_now();
+        asks.then(|| job.cutline("files --settled").exits_with(0));
+        if suspends {
+            job.cutline("suspend").exits_with(0);
+            job.wait().exits_with(75);
+        }
+        fs::remove_file(job.sandbox.path("first/done")).unwrap();
+        if suspends {
+            job.run_again()
+        } else {
+            job.kill_rank(0)
+        }
+        job.next("restore_finished");
+        job.cue("saved");
+        job.wait().exits_with(0);
+        assert_eq!(job.sandbox.path("first/done").exists(), suspends && !asks, "{suspends} {asks}");
+    }
+}
+
+#[test]
+fn an_input_that_is_staged_under_another_name_is_compared() {
+    let workload = model("open(scratch + '/namelist').read(); at('saved')");
+    let sandbox = workload.sandbox();
+    let first = allocation(&workload, &sandbox, "first");
+    sandbox.write("first/namelist", "old");
+    let mut job = first.start_in(sandbox);
+    job.prints("at saved");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    fs::remove_dir_all(job.sandbox.path("first")).unwrap();
+    job.cue("saved");
+    let second = allocation(&workload, &job.sandbox, "second");
+    job.sandbox.write("second/namelist", "corrected");
+    job.run_instead(&second);
+    job.wait().exits_with(2).says("second/namelist has been changed");
+    job.sandbox.write("second/namelist", "old");
+    job.run_instead(&second);
+    job.wait().exits_with(0);
+}
