@@ -18,7 +18,7 @@ And only the archive could say that it was behind.
 **On the way.** That number also refused an old copy of the archive that the user had put back, which two tests rightly allow. So it is removed once the archive has the note of a suspension.
 
 **Options.** Taking the earlier step's name, key and ledger over, as a step without an archive does, needs the very same list of nodes and a quorum of their directories. Where a site
-clears some of them, a job that could go on from the archive would stop. Falling back on the archive inside the protocol would undo files past a commit that the note still names.
+clears some of them, a job that could go on from the archive would stop. See also [B1384](bug-1384-old-nodes-lack-a-piece.md) and [B1385](bug-1385-old-nodes-resume-a-stale-commit.md).
 
 **Left as it is.** If the node that founds the ledger has missed the last commit, the step is refused, with the commit intact. With `--from archive`, a step that was killed resumes from the archive, as that option says.
 

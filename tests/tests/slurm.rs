@@ -738,6 +738,114 @@ fn the_same_nodes_go_on_from_their_own_copies_if_the_archive_is_behind_or_damage
     assert_eq!(directories_in(&sandbox, "../tmp"), "");
 }
 
+/// Steps of one job on the same four nodes, whose directories can be put away as if a step ran on others.
+struct Steps<'a> {
+    slurm: &'a Slurm<'a>,
+    sandbox: &'a Sandbox,
+}
+
+impl Steps<'_> {
+    fn submit(&self, options: &str) {
+        self.sandbox.write("events", "");
+        let line = format!(
+            "--interval off --shared . --archive ../archive --exclude ../cues {options} -n 4 bash ../model.sh"
+        );
+        submit_in_place(self.slurm, self.sandbox, "--nodes=4", &line);
+    }
+
+    fn shell(&self, script: &str) {
+        self.sandbox.run(self.sandbox.command("sh").args(["-ec", &format!("cd ..; {script}")])).exits_with(0);
+    }
+
+    /// Leaves snapshot 1 in the archive, and 2 on the nodes alone.
+    fn suspend_ahead_of_archive(&self) {
+        self.sandbox.write("model.sh", "until [ -e ../cues/end ]; do sleep 0.05; done");
+        self.submit("");
+        await_nth(self.sandbox, 4, "rank_started");
+        self.suspend();
+        self.shell("mkdir backup away; cp -a archive work backup");
+        self.resumes_from("", 1);
+        self.shell("chmod u-w archive");
+        self.suspend();
+        self.shell("chmod u+w archive");
+    }
+
+    fn suspend(&self) {
+        signal_command(self.sandbox, Signal::TERM);
+        assert_eq!(await_code(self.sandbox), 75);
+    }
+
+    fn resumes_from(&self, options: &str, snapshot: u64) {
+        self.submit(options);
+        assert_eq!(await_nth(self.sandbox, 1, "restore_finished").number("snapshot"), snapshot);
+    }
+
+    fn is_refused(&self, options: &str, cure: &str) {
+        self.shell("touch cues/end; true >stderr");
+        self.submit(options);
+        assert_eq!(await_code(self.sandbox), 65);
+        assert!(self.sandbox.read("stderr").contains(cure), "{}", self.sandbox.read("stderr"));
+        self.shell("rm cues/end");
+    }
+
+    fn finishes_from(&self, options: &str, snapshot: u64) {
+        self.resumes_from(options, snapshot);
+        self.shell("touch cues/end");
+        assert_eq!(await_code(self.sandbox), 0);
+    }
+}
+
+fn with_nodes_ahead_of_archive(test: impl FnOnce(Steps)) {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let steps = Steps { slurm: &slurm, sandbox: &sandbox };
+    steps.suspend_ahead_of_archive();
+    test(steps);
+}
+
+#[test]
+fn old_nodes_do_not_resume_their_commit_after_the_job_has_gone_on_and_its_archive_is_away() {
+    with_nodes_ahead_of_archive(|steps| {
+        steps.shell("mv tmp/cutline-*-*-*-* away");
+        steps.resumes_from("--from archive", 1);
+        steps.suspend();
+        let newest = await_nth(steps.sandbox, 1, "snapshot_committed").number("snapshot");
+        steps.shell("rm -rf tmp/cutline-*-*-*-*; mv away/* tmp; mv archive away");
+        for options in ["", "--from 2"] {
+            steps.is_refused(options, "mount its archive");
+        }
+        steps.shell("rm -r archive; mv away/archive .");
+        steps.finishes_from("", newest);
+    });
+}
+
+#[test]
+fn old_nodes_go_on_without_their_archive_only_when_told_to() {
+    with_nodes_ahead_of_archive(|steps| {
+        steps.shell("rm -r archive; mv tmp/cutline-*-*-*-* away");
+        steps.is_refused("", "unfinished run");
+        steps.shell("mv away/* tmp");
+        steps.is_refused("--from archive", "--from 2");
+        steps.finishes_from("--from 2", 2);
+    });
+}
+
+#[test]
+fn old_nodes_do_not_resume_their_commit_on_files_from_an_older_backup() {
+    with_nodes_ahead_of_archive(|steps| {
+        steps.shell("find archive work -mindepth 1 -delete; cp -a backup/* .");
+        steps.finishes_from("", 1);
+    });
+}
+
+#[test]
+fn old_nodes_that_have_lost_a_piece_go_on_from_the_archive_if_that_is_allowed() {
+    with_nodes_ahead_of_archive(|steps| {
+        steps.shell("rm $(find tmp -name 2-1.piece)");
+        steps.finishes_from("--from archive", 1);
+    });
+}
+
 #[test]
 fn in_the_place_of_mpirun_a_signal_reaches_each_rank_once_and_a_spare_that_hangs_is_not_waited_for() {
     let sandbox = Sandbox::default();

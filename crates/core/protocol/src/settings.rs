@@ -49,6 +49,9 @@ pub struct Settings {
     /// The job goes on from the newest commit of its heritage, which is on the machines' disks and not in the archive.
     #[serde(default)]
     pub resumes_from_disks: bool,
+    /// If those disks turn out to lack a piece of it, the job goes back to the archive's commit.
+    #[serde(default)]
+    pub falls_back_on_archive: bool,
     /// The archive's newest claim when this command started.
     pub last_claim: crate::Claim,
     /// The secret of the job that this node would found.

@@ -3,7 +3,7 @@
 //! They do harm only through files that both can write. The job's journal lies among those files, so both see a link
 //! that is made there, and only one can make it. The links go with the journal.
 
-use cutline_files::Places;
+use cutline_files::{Places, Unfinished};
 use cutline_private::{Missing, OFlags, with_retries};
 use cutline_protocol::{Claim, Epoch, JobId, Record, Term};
 use rustix::fd::OwnedFd;
@@ -31,6 +31,12 @@ impl Fence {
 
     pub(crate) fn is_ousted(&self, job: JobId, claim: Claim) -> bool {
         self.journals(job).any(|(_, journal)| target(&journal, &ousted(claim)).is_ok())
+    }
+
+    /// Whether it is the journal of `job` that keeps this command from starting anew.
+    pub fn is_claimed_by(&self, job: JobId) -> bool {
+        let Some(Unfinished::SameCommand(found)) = Unfinished::look(&self.0) else { return false };
+        self.journals(job).any(|(path, _)| path.file_name() == found.file_name())
     }
 
     /// Shows that the job is running, to a command that would take it for dead by its archive.

@@ -7,6 +7,7 @@ mod cleanup;
 mod cluster;
 mod configure;
 pub(crate) mod default_dir;
+mod earlier_step;
 mod events_file;
 mod folder;
 mod limits;

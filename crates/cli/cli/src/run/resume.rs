@@ -1,5 +1,6 @@
 //! Decides what a run starts from: the beginning, the state in `--dir`, or the archive.
 
+use super::earlier_step::{self, Verdict};
 use super::folder::{self, Claim};
 use super::{cleanup, programs, rerun};
 use crate::arguments::{Origin, Output, Run};
@@ -25,36 +26,27 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     }
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
     let is_being_claimed = look_at_claims(config, run, note.as_ref())?;
-    let on_disks = find_commit_on_disks(config, note.as_ref())?;
-    config.settings.resumes_from_disks = on_disks.is_some();
-    let start = choose_start(config, run, on_disks.or(note))?;
-    if let Some(archive) = config.archive.as_ref().filter(|_| is_being_claimed) {
-        config.settings.heritage = Some(Err(rerun::running_elsewhere(archive)));
+    let (note, objection) = match earlier_step::judge(config, note.as_ref(), run.from)? {
+        Verdict::Ignore => (note, None),
+        Verdict::Resume(record) => {
+            config.settings.resumes_from_disks = true;
+            config.settings.falls_back_on_archive = run.from == Some(Origin::Archive);
+            (Some(*record), None)
+        }
+        Verdict::Refuse(reason) if config.is_local() => return Err(NotIntact(reason).into()),
+        // This may be the only machine that lacks the mount. It can still join the others.
+        Verdict::Refuse(reason) => (note, Some(reason)),
+    };
+    let start = choose_start(config, run, note)?;
+    let rival = config.archive.as_ref().filter(|_| is_being_claimed).map(rerun::running_elsewhere);
+    if let Some(reason) = rival.or(objection) {
+        config.settings.heritage = Some(Err(reason));
     }
     Ok(start)
 }
 
-/// The record to go on from in place of the archive's `note`, if an earlier Slurm step has left a newer commit here.
-fn find_commit_on_disks(config: &Config, note: Option<&Record>) -> anyhow::Result<Option<Record>> {
-    let Some(earlier) = config.earlier_record.as_ref() else { return Ok(None) };
-    // Whoever has removed the archive and the job's files wants a new job.
-    let is_wanted = note.map_or_else(
-        || config.find_shared_journal(earlier.job).is_some_and(|it| it.exists()),
-        |note| note.job == earlier.job,
-    );
-    let last = note.filter(|note| note.position() > earlier.position()).unwrap_or(earlier);
-    let archived = note.and_then(|note| note.archive.as_ref()).map_or(Epoch(0), |it| it.snapshot());
-    let is_usable = is_wanted
-        && !last.is_over()
-        && last.shape == config.settings.shape
-        && last.restore_point() == earlier.restore_point()
-        && last.restore_point() > archived
-        && find_unnoted_commit(config, last)? <= Some(last.restore_point());
-    Ok(is_usable.then(|| last.clone()))
-}
-
 /// A commit that the archive has taken no note of since `note`.
-fn find_unnoted_commit(config: &Config, note: &Record) -> std::io::Result<Option<Epoch>> {
+pub(super) fn find_unnoted_commit(config: &Config, note: &Record) -> std::io::Result<Option<Epoch>> {
     let named = config.archive.as_ref().map(Archive::unnoted_commit).transpose()?.flatten();
     Ok(named.max(config.fence().commit_after(note)))
 }

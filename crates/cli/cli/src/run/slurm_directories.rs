@@ -45,8 +45,12 @@ impl Directories {
             !record.may_be_running()
                 && (config.is_local() || record.commit.iter().all(|commit| self.has_holders_of(commit)))
         };
+        let prefers_archive = |record: &&Record| {
+            let noted = || config.archive.as_ref()?.label().map(|it| it.job.id());
+            run.from == Some(Origin::Archive) && !is_sure(record) && noted() == Some(record.job)
+        };
         let last = earlier.first().map(|(_, record)| record);
-        config.earlier_record = last.filter(|it| run.from != Some(Origin::Archive) || is_sure(it)).cloned();
+        config.earlier_record = last.filter(|it| !prefers_archive(it)).cloned();
         config.earlier_dirs = earlier.into_iter().map(|(layout, _)| layout).collect();
     }
 

@@ -90,6 +90,44 @@ impl Coordinator {
         }
     }
 
+    /// The archive's commit, if `--from archive` allows it and no machine that could have the missing piece is awaited.
+    pub(super) fn find_fallback(&self, now: Time, since: Time, shortage: &Shortage) -> Option<Epoch> {
+        let settings = &self.settings;
+        let are_all_here = self.members.facts().count() >= (settings.shape.blocks + settings.spares) as usize;
+        let is_due = settings.falls_back_on_archive
+            && matches!(shortage, Shortage::Absent { .. } | Shortage::Destroyed { .. })
+            && self.members.facts().all(|facts| facts.has_listed_holdings && !facts.has_seen_job_run)
+            && (are_all_here || settings.wait.is_some_and(|wait| now - since >= wait));
+        Some(self.record.archive.as_ref().filter(|_| is_due)?.commit.as_ref()?.snapshot)
+    }
+
+    pub(super) fn fall_back(
+        &mut self,
+        now: Time,
+        since: Time,
+        (snapshot, shortage): (Epoch, Shortage),
+        dead: &BTreeSet<AgentInstance>,
+    ) {
+        let mut trial = self.record.clone();
+        go_back(&mut trial, snapshot);
+        match self.rehearse(now, since, &trial, dead) {
+            Verdict::Pending => {}
+            Verdict::Passed => {
+                let reason = format!(
+                    "these nodes no longer have all of snapshot {}, so the job goes back to the archive's, {snapshot}",
+                    self.record.restore_point()
+                );
+                self.warn(reason.clone());
+                self.retreat(now, snapshot, reason);
+            }
+            Verdict::Failed(reason) => {
+                let reason = format!("cannot go back to snapshot {snapshot}: {reason}; and {shortage}");
+                self.stop(now, Ending::InDoubt(reason));
+            }
+            Verdict::Lacks(shortage) => self.refuse(now, since, shortage),
+        }
+    }
+
     /// For a crash that every restore has led to. Stops the ranks, unless there is no older commit to try.
     ///
     /// Commits that the redone work has made on its way to the same crash are passed over, so the steps come to an end.

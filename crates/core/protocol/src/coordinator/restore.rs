@@ -121,7 +121,10 @@ impl Coordinator {
                 self.members.settle();
                 self.phase = Phase::Starting(Stage::Fetch);
             }
-            Err(shortage) => self.refuse(now, since, shortage),
+            Err(shortage) => match self.find_fallback(now, since, &shortage) {
+                Some(snapshot) => self.fall_back(now, since, (snapshot, shortage), dead),
+                None => self.refuse(now, since, shortage),
+            },
         }
     }
 
