@@ -54,3 +54,14 @@ fn locks_on_excluded_files_take_no_descriptors_of_ours() {
     let plan = many.protected().interval("off").options("--exclude locks");
     saved_with_its_lock(plan.start()).finish().exits_with(0);
 }
+
+#[test]
+fn forty_locks_are_saved_and_come_back_under_a_limit_of_1024_descriptors() {
+    let many = with_table(Workload::new(1, program("files/lock_holder"))).arg("many").input("locks/0", "");
+    let mut job = saved_with_its_lock(many.protected().interval("off").start());
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.snapshot_now();
+    assert!(is_locked(&job));
+    job.finish().exits_with(0);
+}

@@ -74,9 +74,16 @@ impl Fd {
                 Err(io::Errno::INVAL | io::Errno::MFILE) => {
                     let limit =
                         getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(FIRST_FD as u64) as RawFd;
-                    let first = limit - (limit / 4).min(32);
-                    LOWEST_FD.fetch_min(first, Relaxed);
-                    io::fcntl_dupfd_cloexec(&fd, first)
+                    let (step, mut first) = ((limit / 4).clamp(1, 32), limit);
+                    // Each file that the program locks or maps takes one of ours, so we may need half of all.
+                    loop {
+                        first -= step;
+                        LOWEST_FD.fetch_min(first, Relaxed);
+                        match io::fcntl_dupfd_cloexec(&fd, first) {
+                            Err(io::Errno::MFILE) if first > limit / 2 => {}
+                            result => break result,
+                        }
+                    }
                 }
                 result => result,
             };
