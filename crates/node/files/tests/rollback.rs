@@ -650,6 +650,21 @@ fn nor_of_an_open_file_that_it_has_touched_well_after_its_last_write() {
 }
 
 #[test]
+fn a_hole_comes_back_as_a_hole_and_written_zeros_as_data() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    fs::write(stage.path("field"), vec![0; 1 << 20]).unwrap();
+    fs::File::options().write(true).open(stage.path("field")).unwrap().set_len(8 << 20).unwrap();
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["patch field 5000 x", "patch field 5000000 x"].iter().for_each(|it| drop(rank.ask(it)));
+    drop(rank);
+    node.rewind(Epoch(0)).unwrap();
+    let find = |from| rustix::fs::seek(fs::File::open(stage.path("field")).unwrap(), from).ok();
+    let edges = [rustix::fs::SeekFrom::Hole(0), rustix::fs::SeekFrom::Data(1 << 20)].map(find);
+    assert_eq!(edges, [Some(1 << 20), None]);
+}
+
+#[test]
 fn somebody_elses_edit_is_set_aside_and_a_file_that_the_job_only_opened_is_left_alone() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();

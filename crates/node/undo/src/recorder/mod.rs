@@ -478,6 +478,7 @@ impl Recorder {
                 _ => Due::BeforeChange,
             };
             if !copy.is_empty() {
+                let _ = crate::holes::record(&self.output.records, (file, reader.as_fd()), (&copy, &bytes));
                 self.old_bytes.save(&mut self.output, file, (copy.clone(), bytes), due)?;
                 self.files.entry(file).and_modify(|it| it.saved.add(copy));
             }

@@ -105,7 +105,8 @@ pub(super) fn restore(
             target.write_all_at(part, at)?;
         }
         Ok(())
-    })
+    })?;
+    crate::holes::punch(past, file, &target, permit)
 }
 
 /// The caller sets the mode afterwards.
