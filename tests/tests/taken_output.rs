@@ -229,3 +229,60 @@ fn with_no_place_for_that_copy_the_run_stops_until_it_has_one() {
     job.run_instead(&plan(HISTORY));
     assert_eq!(kept_history(&mut job), "1\n2\n");
 }
+
+/// As by default on a cluster.
+const IN_THE_ARCHIVE: &str = "--archive ../far/archive --kept-files ../far/archive/kept-files";
+
+/// Has made `hist` again by half, after `fault` has come to the disk `../far`.
+fn half_made_beside<T>(options: &str, fault: impl FnOnce(&Job, &Disk) -> T) -> Option<(Disk, Job, T)> {
+    let sandbox = Sandbox::default();
+    let disk = Disk::forgetful(sandbox.make_folder("far"))?;
+    let mut job = plan(HISTORY).options(options).options("--rank-timeout 10s").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    ["saved", "half"].iter().for_each(|cue| job.cue(cue));
+    job.prints("at lost");
+    shell(&job, "rm ../cues/half ../cues/at.half");
+    let fault = fault(&job, &disk);
+    job.kill_rank(0);
+    job.wait_until("the first half", |job| job.sandbox.path("cues/at.half").exists());
+    Some((disk, job, fault))
+}
+
+fn fill_far_disk(job: &Job) {
+    let take = "while fallocate -l $size ../far/hog.$((n += 1)); do :; done";
+    shell(job, &format!("for size in 256M 8M 256K 4K; do {take}; sync -f ../far; done"));
+}
+
+fn ends_with_copies_beside_the_journal(job: &mut Job) {
+    ["half", "lost"].iter().for_each(|cue| job.cue(cue));
+    job.wait().exits_with(0).says(".cutline-kept-files");
+    shell(job, "grep -qx 2 .cutline-kept-files/*/made-again/*/hist");
+}
+
+#[test]
+fn copies_that_a_hung_archive_cannot_take_go_beside_the_journal() {
+    let Some((_disk, mut job, _frozen)) = half_made_beside(IN_THE_ARCHIVE, |_, disk| disk.freeze()) else {
+        return;
+    };
+    ends_with_copies_beside_the_journal(&mut job);
+}
+
+#[test]
+fn copies_that_a_full_archive_cannot_take_go_beside_the_journal() {
+    let Some((_disk, mut job, ())) = half_made_beside(IN_THE_ARCHIVE, |job, _| fill_far_disk(job)) else {
+        return;
+    };
+    ends_with_copies_beside_the_journal(&mut job);
+}
+
+#[test]
+fn copies_that_the_named_place_has_no_room_for_are_waited_for() {
+    let Some((_disk, mut job, ())) = half_made_beside("--kept-files ../far/kept", |_, _| ()) else { return };
+    fill_far_disk(&job);
+    ["half", "lost"].iter().for_each(|cue| job.cue(cue));
+    job.wait_until("a warning", |job| job.stderr().contains("until you make room"));
+    shell(&job, "rm ../far/hog.*");
+    job.wait().exits_with(0);
+    shell(&job, "grep -qx 2 ../far/kept/*/made-again/*/hist");
+}

@@ -25,6 +25,7 @@ pub(crate) enum IoRequest {
     /// Answered with the directories that hold the pieces of a job which the archive no longer offers.
     FindObsolete(Archive, JobId),
     Remove(PathBuf, JobId),
+    HasEntries(PathBuf),
 }
 
 /// Whatever the request has to tell, encoded.
@@ -133,6 +134,7 @@ fn run(io_request: IoRequest) -> Answer {
             crate::output::transcript_files::close_all();
             archive.find_obsolete(job).map(|parents| encode(&parents))
         }
+        IoRequest::HasEntries(directory) => Ok(encode(&crate::kept_files::has_entries(&directory))),
         IoRequest::Remove(parent, job) => {
             crate::archive::remove_subdirectory(&parent, job).map(|()| Vec::new())
         }

@@ -3,6 +3,7 @@
 //!
 //! The place must outlive the node and the job, and lie outside the working directory, where scripts would take the copies.
 
+use crate::archive_io::IoRequest;
 use crate::{Config, say};
 use cutline_protocol::JobId;
 use std::io;
@@ -34,14 +35,25 @@ fn first_outside(places: impl Iterator<Item = PathBuf>, working: &Path) -> Optio
 
 /// The last message of a job that has kept anything.
 pub fn announce(config: &Config, job: JobId) {
-    let directory = directory(config, job);
-    if std::fs::read_dir(&directory).is_ok_and(|mut it| it.next().is_some()) {
+    let places = config.places(job, "");
+    let second = places.second_kept_files();
+    let has_first_any = match second {
+        Some(_) => crate::archive_io::ask(IoRequest::HasEntries(places.kept_files.clone())).unwrap_or(false),
+        None => has_entries(&places.kept_files),
+    };
+    for directory in
+        has_first_any.then_some(places.kept_files).into_iter().chain(second.filter(|it| has_entries(it)))
+    {
         say!(
             "cutline: {} has copies of files that a restore has touched; if a script took or changed output \
              meanwhile, compare its results with them, and then remove that directory",
             directory.display()
         );
     }
+}
+
+pub(crate) fn has_entries(directory: &Path) -> bool {
+    std::fs::read_dir(directory).is_ok_and(|mut it| it.next().is_some())
 }
 
 #[cfg(test)]

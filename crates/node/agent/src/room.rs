@@ -2,11 +2,11 @@
 
 use crate::inputs::Input;
 use crate::worker::JobContext;
-use cutline_files::{KEPT_FILES_ROOM_TIMEOUT, RollbackError};
+use cutline_files::RollbackError;
 use std::error::Error;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const RETRY: Duration = Duration::from_millis(500);
 const TRIES_PER_WARNING: usize = 120;
@@ -17,9 +17,9 @@ pub(crate) fn wait_for<T, E>(
     cause: impl Fn(&E) -> &(dyn Error + 'static),
     mut work: impl FnMut() -> Result<T, E>,
 ) -> Result<T, E> {
-    let (mut tries, began) = (0, Instant::now());
+    let mut tries = 0;
     let may_pass = |error: &(dyn Error + 'static)| match error.downcast_ref() {
-        Some(RollbackError::NoRoom(_)) => began.elapsed() < KEPT_FILES_ROOM_TIMEOUT,
+        Some(RollbackError::NoRoom(_)) => true,
         _ => is_full(error),
     };
     loop {

@@ -18,8 +18,8 @@ mod real_temporary;
 mod reserved;
 
 pub use agent::{
-    ChangedPaths, ChildPolls, ChunkHash, DELIVERED, DiskError, FileManager, InputPin,
-    KEPT_FILES_ROOM_TIMEOUT, Sink, Unfinished, find_stale_shared_journal, read_earlier_runs, settled_files,
+    ChangedPaths, ChildPolls, ChunkHash, DELIVERED, DiskError, FileManager, InputPin, Sink, UNWATCHED_THREAD,
+    Unfinished, find_stale_shared_journal, read_earlier_runs, settled_files,
 };
 pub use cutline_undo::RollbackError;
 pub use cutline_undo::changes::Handling;

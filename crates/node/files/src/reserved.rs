@@ -79,9 +79,11 @@ impl StateDirectory {
     }
 }
 
+/// Or the kept files that lie beside one.
 fn is_journal(name: &OsStr) -> bool {
     let job = name.to_str().and_then(|it| it.strip_prefix(HIDDEN_PREFIX)?.split('.').next());
     job.is_some_and(|job| job.len() == 16 && job.bytes().all(|byte| byte.is_ascii_hexdigit()))
+        || name == crate::agent::SECOND_PLACE
 }
 
 #[cfg(test)]

@@ -37,7 +37,7 @@ pub enum RollbackError {
     Replaced(PathBuf, u32),
     #[error(
         "{0} has no room for a copy of bytes that the rollback would remove, and that are not known to be the job's; \
-         make room there, or name another place with --kept-files, and run again"
+         make room there, or stop the job and name another place with --kept-files"
     )]
     NoRoom(PathBuf),
     #[error(

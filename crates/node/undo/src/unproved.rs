@@ -167,8 +167,8 @@ pub(crate) fn take_new(journal: &Journal) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Removes the copies whose bytes the job has made again, which shows that they were its own.
-pub fn remove_redone(journal: &Journal) -> io::Result<()> {
-    for (path, entry) in read_entries(journal)? {
+pub fn remove_redone(journal: &Journal, is_in_reach: impl Fn(&Path) -> bool) -> io::Result<()> {
+    for (path, entry) in read_entries(journal)?.into_iter().filter(|(_, it)| is_in_reach(&it.copy)) {
         let copy = unless_absent(cutline_private::file(&entry.copy, rustix::fs::OFlags::RDONLY))?;
         if copy.is_none_or(|copy| entry.is_redone(journal, &copy).is_ok_and(|it| it)) {
             remove(&[&entry.copy, &path])?;

@@ -25,8 +25,7 @@ const STOP_NOTICE: Duration = Duration::from_secs(3);
 /// A disk that is completing other writes is slow and not hung, and gets so many timeouts.
 const SLOW_DISK_TIMEOUTS: u32 = 10;
 
-/// The name for a thread that nothing waits for, so that its hanging is no failure of the node.
-pub const UNWATCHED_THREAD: &str = "aside";
+pub use cutline_files::UNWATCHED_THREAD;
 
 static RANKS: Mutex<BTreeMap<u32, Rank>> = Mutex::new(BTreeMap::new());
 

@@ -278,9 +278,12 @@ impl FileManager {
         tails.sort_by_key(
             |it| matches!(it, Notice::TailKept(path) if path.to_string_lossy().contains(".at-")),
         );
-        let more_tails = tails.len().checked_sub(SHOWN_MAX).filter(|count| *count > 0).map(|count| {
-            let directory = &self.places.kept_files;
-            format!("{} has {count} more such copies, each named after its file", directory.display())
+        let more_tails = tails.get(SHOWN_MAX).and_then(|next| {
+            let (Notice::TailKept(copy), count) = (next, tails.len() - SHOWN_MAX) else { return None };
+            Some(format!(
+                "{} has {count} more such copies, each named after its file",
+                copy.parent()?.display()
+            ))
         });
         let (general, notices): (Vec<_>, Vec<_>) =
             notices.into_iter().partition(|it| matches!(it, Notice::Unfinished(..)));
@@ -310,10 +313,27 @@ impl FileManager {
         missing: Missing,
     ) -> Result<(), RollbackError> {
         super::input_pins::note_changes_since(journal, epoch);
+        let attempt = |keeping| self.roll_back_keeping((journal, keeping), epoch, incarnation, missing);
+        if outputs::journals(&self.layout).all(|(_, it)| it.directory != journal.directory) {
+            return attempt(Keeping::Nowhere);
+        }
+        match (attempt(Keeping::In(self.places.choose_kept_files())), self.places.second_kept_files()) {
+            (Err(RollbackError::NoRoom(full)), Some(second)) if full != second => {
+                attempt(Keeping::In(second))
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    fn roll_back_keeping(
+        &self,
+        (journal, keeping): (&Journal, Keeping),
+        epoch: Epoch,
+        incarnation: Incarnation,
+        missing: Missing,
+    ) -> Result<(), RollbackError> {
         let list = || outputs::written_by(journal, epoch);
-        let has_outputs = outputs::journals(&self.layout).any(|(_, it)| it.directory == journal.directory);
-        let keeping =
-            if has_outputs { Keeping::In(self.places.kept_files.clone()) } else { Keeping::Nowhere };
+        let has_outputs = matches!(keeping, Keeping::In(_));
         let journal = &journal.keeping(keeping);
         self.fence(journal, incarnation)?;
         let rolled_back = self.under_lease(incarnation, [journal.clone()], || {

@@ -6,18 +6,18 @@
 
 use super::file_manager::FileManager;
 use super::undo_log::{Journal, parent, sync_path, unless_absent};
+use crate::places::Places;
 use cutline_private::Anchor;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::identity::{FileId, Inode, hash_path};
-use cutline_undo::{Output, Redone, RedoneList, RollbackError, Survey, Watch, Watched, disk};
+use cutline_undo::{Notice, Output, Redone, RedoneList, RollbackError, Survey, Watch, Watched, disk};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
-/// How long a copy waits for room among the kept files before the run stops, so that a disk which is full for a moment
-/// only delays the job.
-pub const KEPT_FILES_ROOM_TIMEOUT: Duration = Duration::from_secs(50);
+const ROOM_RETRY: Duration = Duration::from_millis(500);
+const TRIES_PER_WARNING: usize = 120;
 /// In the place of a snapshot, when all blocks have ended.
 pub(super) const THE_END: Epoch = Epoch(u64::MAX);
 /// Stands for the list among the journal's locks. Several nodes may share a disk.
@@ -44,7 +44,7 @@ impl FileManager {
         for (file, epoch) in survey.0.values().filter_map(|it| it.occupant.zip(it.epochs.last().copied())) {
             last_changes.entry(file).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
         }
-        let place = || Inode::open(parent(&self.places.kept_files)).ok().flatten().map(|it| it.id);
+        let place = |kept_files: PathBuf| Inode::open(parent(&kept_files)).ok().flatten().map(|it| it.id);
         let removed = follow_renames(&mut list, &outputs);
         for (path, redone) in list.iter_mut().filter(|(path, _)| !removed.contains(&***path)) {
             let (output, watched) = (outputs.get(&**path).copied(), watch.state_of(path)?);
@@ -52,18 +52,47 @@ impl FileManager {
             let last_change = (output.and_then(|it| it.epochs.last()))
                 .max(redone.file.and_then(|it| last_changes.get(&it)))
                 .copied();
-            redone.has_changed |= cut == THE_END && redone.place.is_some_and(|it| Some(it) != place());
+            redone.has_changed |= cut == THE_END
+                && redone.place.is_some_and(|it| Some(it) != place(self.places.choose_kept_files()));
             if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
                 && copied.insert(path)
             {
-                keep_copy(&self.places.kept_files, path, &source, &|| self.permit(incarnation))?;
-                redone.place = place();
+                redone.place = place(self.keep_once_there_is_room(incarnation, path, &source)?);
             }
         }
         self.permit(incarnation)?;
-        removed.iter().try_for_each(|path| remove_copy(&self.places.kept_files, path))?;
+        for path in &removed {
+            let places = [self.places.choose_kept_files()].into_iter().chain(self.places.second_kept_files());
+            places.into_iter().try_for_each(|place| remove_copy(&place, path))?;
+        }
         // At the end, a loss may yet have the job go on from the last commit.
         if list == before || cut == THE_END { Ok(()) } else { journal.write_redone(&list) }
+    }
+
+    /// A full disk must not end the run.
+    fn keep_once_there_is_room(
+        &self,
+        incarnation: Incarnation,
+        path: &Path,
+        source: &Inode,
+    ) -> io::Result<PathBuf> {
+        let mut tries = 0;
+        loop {
+            let kept = keep_copy(&self.places, path, source, &|| self.permit(incarnation));
+            match kept.as_ref().err().and_then(|it| it.get_ref()?.downcast_ref()) {
+                Some(RollbackError::CannotKeep { directory, cause, .. })
+                    if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+                {
+                    if tries % TRIES_PER_WARNING == 0 {
+                        self.add_notices(vec![Notice::NoRoom(directory.clone())]);
+                    }
+                }
+                _ => return kept,
+            }
+            self.permit(incarnation)?;
+            tries += 1;
+            std::thread::sleep(ROOM_RETRY);
+        }
     }
 }
 
@@ -139,8 +168,28 @@ fn copy_path(kept_files: &Path, path: &Path) -> PathBuf {
     kept_files.join("made-again").join(directory).join(path.file_name().unwrap_or_default())
 }
 
-/// Durably, and in the place of any earlier copy of `path`.
+/// Durably, and in the place of any earlier copy of `path`. Returns the job's directory that has taken it.
 pub(super) fn keep_copy(
+    places: &Places,
+    path: &Path,
+    source: &Inode,
+    permit: &dyn Fn() -> io::Result<()>,
+) -> io::Result<PathBuf> {
+    let first = places.choose_kept_files();
+    let copied = copy_to(&first, path, source, permit);
+    let Some(second) = places.second_kept_files().filter(|it| *it != first) else {
+        return copied.map(|()| first);
+    };
+    let (taker, other) = match copied {
+        Ok(()) => (first, second),
+        Err(_) => permit().and_then(|()| copy_to(&second, path, source, permit)).map(|()| (second, first))?,
+    };
+    // If this fails, a needless copy stays.
+    let _ = remove_copy(&other, path);
+    Ok(taker)
+}
+
+fn copy_to(
     kept_files: &Path,
     path: &Path,
     source: &Inode,
@@ -164,25 +213,22 @@ pub(super) fn keep_copy(
         fs::rename(&*Anchor::private(&draft)?, &*Anchor::private(&target)?)?;
         sync_path(parent(&target))
     };
-    let began = Instant::now();
-    loop {
+    copy().map_err(|cause| {
         use io::ErrorKind::{
             NotADirectory, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull,
         };
-        let Err(error) = copy() else { return Ok(()) };
         let _ = fs::remove_file(&draft);
-        match error.kind() {
-            StorageFull | QuotaExceeded if began.elapsed() < KEPT_FILES_ROOM_TIMEOUT => {
-                permit()?;
-                std::thread::sleep(Duration::from_millis(500));
-            }
+        match cause.kind() {
             StorageFull | QuotaExceeded | PermissionDenied | ReadOnlyFilesystem | NotADirectory => {
-                let (path, directory) = (path.into(), kept_files.into());
-                return Err(io::Error::other(RollbackError::CannotKeep { path, directory, cause: error }));
+                io::Error::other(RollbackError::CannotKeep {
+                    path: path.into(),
+                    directory: kept_files.into(),
+                    cause,
+                })
             }
-            _ => return Err(error),
+            _ => cause,
         }
-    }
+    })
 }
 
 fn remove_copy(kept_files: &Path, path: &Path) -> io::Result<()> {

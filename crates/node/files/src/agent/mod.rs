@@ -33,6 +33,7 @@ mod file_manager;
 mod first_use;
 mod gate_pass;
 mod input_pins;
+mod kept_place;
 mod lease_timer;
 mod made_again;
 mod manifest;
@@ -62,7 +63,8 @@ pub use earlier_runs::read_earlier_runs;
 pub use error::DiskError;
 pub use file_manager::{ChildPolls, FileManager};
 pub use input_pins::InputPin;
-pub use made_again::KEPT_FILES_ROOM_TIMEOUT;
+pub(crate) use kept_place::SECOND_PLACE;
+pub use kept_place::UNWATCHED_THREAD;
 pub(crate) use outputs::written_by;
 pub use outputs::{DELIVERED, settled_files};
 pub(crate) use outputs::{

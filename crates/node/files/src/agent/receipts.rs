@@ -30,11 +30,15 @@ impl FileManager {
                 Some(cut) => receipts::check_at_cut(&journal, incarnation, cut, &lease)?,
             }
             // If this fails, needless copies stay.
-            let _ = unproved::remove_redone(&journal);
+            let _ = unproved::remove_redone(&journal, |copy| !self.places.is_in_hung_archive(copy));
         }
         for link in disk::entries(&self.links_to_copies()).unwrap_or_default() {
+            let is_copy = |it: &PathBuf| {
+                it.starts_with(&self.places.kept_files)
+                    || self.places.second_kept_files().is_some_and(|second| it.starts_with(second))
+            };
             if fs::read_link(&link.path)
-                .is_ok_and(|it| it.starts_with(&self.places.kept_files) && !it.exists())
+                .is_ok_and(|it| is_copy(&it) && !self.places.is_in_hung_archive(&it) && !it.exists())
             {
                 let _ = fs::remove_file(link.path);
             }

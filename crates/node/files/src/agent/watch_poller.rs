@@ -115,7 +115,7 @@ fn keep_brought_back(places: &Places, news: &[Notice]) -> io::Result<()> {
         if let Notice::Beside(path) = notice
             && let Some(file) = Inode::open(path)?.filter(|it| it.glance.is_regular())
         {
-            keep_copy(&places.kept_files, path, &file, &|| Ok(()))?;
+            keep_copy(places, path, &file, &|| Ok(()))?;
         }
     }
     Ok(())

@@ -64,6 +64,21 @@ fn without_room_for_a_copy_the_rollback_stops_before_it_changes_anything() {
 }
 
 #[test]
+fn a_copy_that_the_archive_has_no_room_for_goes_beside_the_journal() {
+    let Some(small) = Mounted::by("mount -t tmpfs -o size=64k,mode=700 none $0") else { return };
+    let stage = Stage::with_inputs(0);
+    let (mut node, theirs) = (stage.node_keeping_in(small.0.path()), "theirs".repeat(20_000));
+    let mut rank = node.start(1, Epoch(0)).remove(0);
+    ["edit hist", "put 0 ours"].iter().for_each(|it| drop(rank.ask(it)));
+    edit(&stage, "hist", 4, &theirs);
+    drop(rank);
+    node.rewind(Epoch(0)).unwrap();
+    let said = node.file_manager.take_notices().join(" ");
+    let copy = said.split(' ').find(|it| it.contains("/.cutline-kept-files/")).expect(&said);
+    assert!(fs::read_to_string(copy).unwrap().ends_with(&theirs));
+}
+
+#[test]
 fn a_copy_goes_once_the_job_has_written_the_same_bytes_again() {
     for (order, theirs) in
         [("patch hist 0 ours", ""), ("append hist ours", ""), ("append hist ours", "theirs")]

@@ -117,6 +117,13 @@ impl Stage {
         self.node(Places { shared: vec!["/".into()], shared_journal, ..Places::default() })
     }
 
+    /// Likewise, and its kept files lie in `archive`.
+    pub(crate) fn node_keeping_in(&self, archive: &Path) -> Node {
+        let (shared_journal, kept_files) = (Some(self.journal.path().into()), archive.join("kept-files"));
+        let state = vec![(archive.join("state"), &[][..]), (archive.into(), &[][..])];
+        self.node(Places { shared: vec!["/".into()], shared_journal, kept_files, state, ..Places::default() })
+    }
+
     /// Likewise, and it leaves the directory `name` alone.
     pub(crate) fn node_excluding(&self, name: &str) -> Node {
         let (shared_journal, excluded) = (Some(self.journal.path().into()), vec![self.path(name)]);
@@ -149,7 +156,7 @@ impl Stage {
         // An absolute path replaces what it is joined to.
         let working_folder = work.join(&places.working_folder).components().collect();
         let (own_folder, local_journal) = (store.path().into(), store.path().join("journal"));
-        let kept_files = store.path().join("kept-files");
+        let kept_files = store.path().join("kept-files").join(&places.kept_files).components().collect();
         let places = Places {
             job: JobId(7),
             stops_if_taken: self.stops_if_taken,

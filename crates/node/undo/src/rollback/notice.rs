@@ -50,6 +50,8 @@ pub enum Notice {
     LateCreation(PathBuf, String),
     /// The records that have been undone could not be removed from this journal, for this reason.
     NotTrimmed(PathBuf, String),
+    /// This directory for kept files.
+    NoRoom(PathBuf),
 }
 
 impl fmt::Display for Notice {
@@ -71,6 +73,7 @@ impl fmt::Display for Notice {
         | Self::LinesKept(path)
         | Self::TailKept(path)
         | Self::DirectoryKept(path)
+        | Self::NoRoom(path)
         | Self::LateCreation(path, _)
         | Self::NotTrimmed(path, _)) = self;
         write!(f, "{} ", path.display())?;
@@ -139,6 +142,9 @@ impl fmt::Display for Notice {
                  from putting these over its archive"
             ),
             Self::NotTrimmed(_, error) => write!(f, "still holds records that have been undone: {error}"),
+            Self::NoRoom(_) => f.write_str(
+                "has no room for a copy of a file that was made again; the job neither commits nor ends until you make room there",
+            ),
             Self::LinesKept(_) => f.write_str("has been rolled back, except for what others have appended to it"),
             Self::TailKept(_) => f.write_str(
                 "has bytes that the rollback has taken out of the file of that name, and that are not known to be the \

@@ -1,0 +1,52 @@
+//! Chooses where a kept file goes. By default that may be the archive, which must not hold the job up if it is full or
+//! hangs. The copy then goes beside the undo journal, without which the job could not go on in any case.
+
+use crate::places::Places;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, TryRecvError};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+/// The name for a thread that nothing waits for, so that its hanging is no failure of the node.
+pub const UNWATCHED_THREAD: &str = "aside";
+pub(crate) const SECOND_PLACE: &str = ".cutline-kept-files";
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Places {
+    /// The job's directory for the copies that the archive cannot take. `None` if they do not go to the archive.
+    pub fn second_kept_files(&self) -> Option<PathBuf> {
+        self.state.get(1).filter(|(archive, _)| self.kept_files.starts_with(archive))?;
+        let beside_journal = self.find_shared_journal().map(|it| it.with_file_name(SECOND_PLACE));
+        let place = beside_journal.unwrap_or_else(|| self.working_folder.join(SECOND_PLACE));
+        Some(place.join(self.job.to_string()))
+    }
+
+    /// Whether `path` is among kept files in an archive that does not answer.
+    pub fn is_in_hung_archive(&self, path: &Path) -> bool {
+        path.starts_with(&self.kept_files) && self.second_kept_files().is_some() && !answers(&self.kept_files)
+    }
+
+    /// Where the next copy is tried first.
+    pub(super) fn choose_kept_files(&self) -> PathBuf {
+        let second = self.second_kept_files().filter(|_| !answers(&self.kept_files));
+        second.unwrap_or_else(|| self.kept_files.clone())
+    }
+}
+
+/// Asks for a change that cannot succeed. While an earlier one is stuck, the answer is no at once.
+fn answers(directory: &Path) -> bool {
+    static STUCK: Mutex<Option<Receiver<()>>> = Mutex::new(None);
+    let mut stuck = STUCK.lock().unwrap_or_else(PoisonError::into_inner);
+    stuck.take_if(|it| it.try_recv() != Err(TryRecvError::Empty));
+    if stuck.is_none() {
+        let ((done, answer), directory) = (mpsc::channel(), directory.to_owned());
+        let _ = std::thread::Builder::new().name(UNWATCHED_THREAD.into()).spawn(move || {
+            let absent = format!(".{:016x}", super::temporary::random());
+            let _ =
+                directory.ancestors().find(|it| it.exists()).map(|it| std::fs::remove_dir(it.join(absent)));
+            done.send(())
+        });
+        *stuck = (answer.recv_timeout(ANSWER_TIMEOUT) == Err(RecvTimeoutError::Timeout)).then_some(answer);
+    }
+    stuck.is_none()
+}

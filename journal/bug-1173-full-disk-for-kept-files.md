@@ -1,0 +1,15 @@
+# B1173: A full disk for kept files ends the run (fixed)
+
+**Found by** a review of the limits that the documents admit.
+
+**How it showed.** After a loss the job made a file again, and the place for its copy stayed full for over 50 s. The run stopped with 65.
+
+**Cause.** Those copies, and a rollback's, had a time limit that no other wait for room has.
+
+**Fix.** Both wait for as long as it takes, with a warning each minute. A full archive is not waited for; see B1341.
+
+**Left as it is.** A file that has come back beside its name, and finds no room just as its block ends, still stops the run.
+
+**Cost.** A job whose place stays full keeps its machines, without commits, until somebody makes room or stops it.
+
+**Test.** `copies_that_the_named_place_has_no_room_for_are_waited_for`.
