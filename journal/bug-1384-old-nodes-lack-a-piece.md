@@ -4,7 +4,7 @@
 The report was lost but for the words "a needless stop". A reading of that fix found two, and it may have been neither.
 One came after the archive and the files were put back from a backup; the rule of [B1385](bug-1385-old-nodes-resume-a-stale-commit.md) mends it. This page has the other.
 
-**How it showed.** A suspension missed the archive, and a piece then went from the nodes, as when a site clears `$TMPDIR`. The next step there had `--from archive`, and went on waiting for that piece.
+**How it showed.** A suspension missed the archive, and a piece then went from the nodes, as when a site clears `$TMPDIR`. The next step there had `--from archive`, and waited for that piece until it stopped with 65.
 
 **Cause.** The founding node judged by the holders' names that the commit was whole. It cannot see their disks.
 
