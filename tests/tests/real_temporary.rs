@@ -77,3 +77,42 @@ fn an_input_that_is_staged_under_another_name_is_compared() {
     job.run_instead(&second);
     job.wait().exits_with(0);
 }
+
+fn suspend_at(job: &mut Job, point: &str) {
+    job.prints(&format!("at {point}"));
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.cue(point);
+}
+
+#[test]
+fn a_saved_job_stays_in_its_directory_though_nothing_has_settled() {
+    let workload = model("open(scratch + '/a', 'w').close(); at('saved'); open(scratch + '/b', 'w').close()");
+    let sandbox = workload.sandbox();
+    let [first, second] =
+        ["first", "second"].map(|it| allocation(&workload, &sandbox, it).options("--settle-after 1h"));
+    let mut job = first.start_in(sandbox);
+    suspend_at(&mut job, "saved");
+    job.run_instead(&second);
+    job.wait().exits_with(0);
+    assert!(job.sandbox.path("first/b").exists() && !job.sandbox.path("second/a").exists());
+}
+
+#[test]
+fn a_scratch_file_that_the_job_reads_back_is_no_changed_input() {
+    let workload = model(
+        "file = open(scratch + '/a', 'wb', 0); file.write(b'0'); at('one')
+open(file.name).read(); file.write(b'1'); at('two')
+assert open(file.name).read() == '01'",
+    );
+    for names in [["first"; 3], ["first", "second", "third"]] {
+        let sandbox = workload.sandbox();
+        let mut job = allocation(&workload, &sandbox, names[0]).start_in(sandbox);
+        for (pair, point) in names.windows(2).zip(["one", "two"]) {
+            suspend_at(&mut job, point);
+            fs::remove_dir_all(job.sandbox.path(pair[0])).unwrap();
+            job.run_instead(&allocation(&workload, &job.sandbox, pair[1]));
+        }
+        job.wait().exits_with(0);
+    }
+}

@@ -63,8 +63,8 @@ pub(crate) struct JobContext {
     pub(crate) slots: crate::binding::Slots,
     /// Set while the worker waits for all work on ranks to end.
     pub(crate) is_stopping: AtomicBool,
-    /// The newest commit's floor, until a thread takes it up.
-    next_trim: Mutex<Option<Epoch>>,
+    /// The newest commit and its floor, until a thread takes them up.
+    next_trim: Mutex<Option<(Epoch, Epoch)>>,
     /// Held while the journal is trimmed, so that slow trims do not pile up, each with a thread.
     has_trim_failed: Mutex<bool>,
     /// How many of the loaded blocks have not synced their files for the end.
@@ -249,8 +249,9 @@ impl JobContext {
     /// Every commit tries again, so only the first of a series of failures is worth a warning.
     fn trim_journal(&self) {
         let mut has_failed = self.has_trim_failed.lock().unwrap();
-        let Some(undo_from) = self.next_trim.lock().unwrap().take() else { return };
-        let outcome = self.file_manager.committed(undo_from);
+        let Some((committed, undo_from)) = self.next_trim.lock().unwrap().take() else { return };
+        let noted = if committed > Epoch(0) { self.file_manager.note_commit() } else { Ok(()) };
+        let outcome = self.file_manager.committed(undo_from).and(noted);
         let has_failed_before = std::mem::replace(&mut *has_failed, outcome.is_err());
         // The journal goes away under this when the job ends.
         if let Some(error) =
@@ -338,12 +339,12 @@ impl ActiveWork {
             Task::CallOff(piece) => job_context.storage.store.call_off(piece),
             Task::Witness(places) => self.watchdog.witness(places),
             Task::Collect(keep) => {
-                let undo_from = keep.undo_from;
+                let (committed, undo_from) = (keep.committed, keep.undo_from);
                 job_context.file_manager.post_outcomes(keep.committed, keep.undecided_from);
                 job_context.forwarder.handle_commit(keep.committed, undo_from);
                 self.supervisors.iter().for_each(|supervisor| supervisor.handle_commit(keep.committed));
                 job_context.storage.collect(keep);
-                if job_context.next_trim.lock().unwrap().replace(undo_from).is_none() {
+                if job_context.next_trim.lock().unwrap().replace((committed, undo_from)).is_none() {
                     spawn_blocking(move || job_context.trim_journal());
                 }
             }

@@ -42,7 +42,7 @@ impl RealTemporary {
             return Some(chosen);
         };
         if let Some(noted) = chosen.path.clone().filter(|it| **it != *path && is_still_ours(it)) {
-            if shared.floor().is_ok_and(|floor| floor == Epoch(0)) {
+            if has_commit(shared).is_ok_and(|it| !it) {
                 chosen.left = Some(noted);
             } else if chosen.used.iter().all(|(used, _)| **used != *path) {
                 return Some(chosen);
@@ -81,6 +81,21 @@ impl RealTemporary {
         file.sync_data().and_then(|()| std::fs::rename(&draft, &path))?;
         sync(parent(&path))
     }
+}
+
+const COMMITTED: &str = "disk/committed.0.0";
+
+/// The journal's floor does not show a commit for as long as `--settle-after` holds it back.
+pub(crate) fn note_commit(shared: &Journal) -> io::Result<()> {
+    let note = shared.entrance().join(COMMITTED);
+    if note.try_exists()? {
+        return Ok(());
+    }
+    cutline_undo::disk::open_or_create(&note).and_then(|_| sync(parent(&note)))
+}
+
+fn has_commit(shared: &Journal) -> io::Result<bool> {
+    Ok(shared.floor()? > Epoch(0) || shared.entrance().join(COMMITTED).try_exists()?)
 }
 
 fn note_in(shared: &Journal, job: JobId) -> PathBuf {

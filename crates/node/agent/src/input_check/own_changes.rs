@@ -26,6 +26,7 @@ pub(super) fn discount(
     let (handled, listed) = (file_manager.handled_files()?, file_manager.outputs_so_far()?);
     let handling = |path: &Path| handled.get(&id_at(path)?).copied();
     let look = |it: Fingerprint| (it.version.bytes, it.version.modified_ns as u64);
+    let has_arrived_in_temporary = file_manager.has_arrived_in_temporary(epoch)?;
     for (path, then, was_changed_in_run) in changed {
         // The list of what the block wrote on its last machine has stayed there.
         let is_unknown = was_changed_in_run && has_arrived && file_manager.is_on_own_disk(&path);
@@ -41,14 +42,17 @@ pub(super) fn discount(
         let is_another = now.version.id != then.version.id;
         let is_own = match handling(&real) {
             Some(Handling::Written) => true,
+            // The list of what the job wrote in `$TMPDIR` has gone with the last allocation.
+            _ if was_changed_in_run && has_arrived_in_temporary(&real) => true,
             _ if !is_another => false,
             // A rollback may have made the input again.
             _ if look(now) == look(then) && hashes::is_same(&then, &path, now).is_ok_and(|it| it) => false,
             Some(Handling::Named) => true,
             None => has_come_along() || listed.get(&real).is_some_and(|it| it.contains(&DELIVERED)),
         };
-        let is_from_piece =
-            has_arrived && is_another && listed.contains_key(&real) && file_manager.is_on_own_disk(&real);
+        let is_from_piece = is_another
+            && listed.contains_key(&real)
+            && ((has_arrived && file_manager.is_on_own_disk(&real)) || has_arrived_in_temporary(&real));
         if then.is_rolled_back(&now, file_manager, &path, epoch) || (is_from_piece && then.hash.is_none()) {
             files.follow(&path, now);
         } else if is_own {

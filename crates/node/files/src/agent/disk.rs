@@ -150,6 +150,10 @@ impl Disk {
         Ok(self.blocks("arrived", epoch.0)?.contains(&block))
     }
 
+    pub(super) fn has_any_arrived(&self, epoch: Epoch) -> io::Result<bool> {
+        Ok(!self.blocks("arrived", epoch.0)?.is_empty())
+    }
+
     pub(super) fn note_ended(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
         self.add(&format!("ended.{incarnation}.{block}"))
     }

@@ -205,6 +205,22 @@ impl FileManager {
         self.roster().blocks.get(&block)?.has_arrived
     }
 
+    /// Whether the job has changed `path` in the real `$TMPDIR`, and its files there have come from the pieces of `epoch`.
+    pub fn has_arrived_in_temporary(&self, epoch: Epoch) -> io::Result<impl Fn(&Path) -> bool> {
+        let mut arrived = None;
+        if let Some(directory) = self.layout.directory(&Role::RealTemporary) {
+            let disk = Disk::of(&directory.journal());
+            if disk.has_any_arrived(epoch)? {
+                arrived = Some((&*directory.path, Originals::read(&disk)?));
+            }
+        }
+        Ok(move |path: &Path| {
+            arrived
+                .as_ref()
+                .is_some_and(|(root, changed)| path.strip_prefix(root).is_ok_and(|it| changed.has(it)))
+        })
+    }
+
     /// Whether a file that `block` had open has just been made from its piece.
     pub fn was_placed(&self, block: Block, path: &Path) -> bool {
         self.roster().blocks.get(&block).is_some_and(|it| it.placed.contains(path))

@@ -229,7 +229,12 @@ impl FileManager {
             self.note_placed_inputs(&files.placed, epoch);
             let disk = Disk::of(&directory.journal());
             // Another restore of this snapshot finds the files in place, and must doubt the inputs all the same.
-            if !ready.holds && !listing.role.is_temporary() {
+            let has_arrived = match listing.role {
+                Role::Temporary => false,
+                Role::RealTemporary => !wanted.is_empty(),
+                Role::Working | Role::Declared(_) => !ready.holds,
+            };
+            if has_arrived {
                 disk.note_arrived(epoch, block)?;
             }
             disk.note_held(epoch, block)?;

@@ -50,6 +50,12 @@ impl FileManager {
         saved.and_then(|changes| self.note_saved(incarnation, block, files, &changes))
     }
 
+    /// The job has a commit, though a restore may still go further back.
+    pub fn note_commit(&self) -> io::Result<()> {
+        let shared = self.layout.directory(&Role::RealTemporary).and(self.layout.journal(Domain::Shared));
+        shared.map_or(Ok(()), |it| crate::real_temporary::note_commit(&it))
+    }
+
     /// No restore will go further back than `epoch`.
     pub fn committed(&self, epoch: Epoch) -> io::Result<()> {
         let roster = self.roster();
