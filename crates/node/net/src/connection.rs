@@ -1,5 +1,7 @@
 //! An encrypted stream to a proven peer: asynchronous for control, blocking for bulk.
 
+use crate::Purpose;
+use rustix::net::sockopt;
 use std::io::{self, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::pin::Pin;
@@ -12,6 +14,10 @@ use tokio_rustls::TlsStream;
 /// image and its frame, which then go out in one call.
 const BULK_BUFFER_BYTES: usize = 288 << 10;
 
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(5);
+const KEEPALIVE_RETRY: Duration = Duration::from_secs(1);
+const PATH_SILENCE_MAX: Duration = Duration::from_secs(10);
+
 /// What is written may stay buffered until it is flushed.
 #[derive(Debug)]
 pub struct Connection(Box<TlsStream<tokio::net::TcpStream>>);
@@ -19,6 +25,19 @@ pub struct Connection(Box<TlsStream<tokio::net::TcpStream>>);
 impl Connection {
     pub(crate) fn new(stream: TlsStream<tokio::net::TcpStream>) -> Connection {
         Connection(Box::new(stream))
+    }
+
+    /// Output may be idle for days, and may wait as long for its reader, so no caller can put a time limit on it. The
+    /// kernel keeps firewalls from forgetting such a connection, and fails it once the other kernel stops answering.
+    pub(crate) fn prepare_for(&self, purpose: Purpose) -> io::Result<()> {
+        if purpose == Purpose::Output {
+            let (socket, _) = self.0.get_ref();
+            sockopt::set_tcp_keepidle(socket, KEEPALIVE_AFTER)?;
+            sockopt::set_tcp_keepintvl(socket, KEEPALIVE_RETRY)?;
+            sockopt::set_tcp_user_timeout(socket, PATH_SILENCE_MAX.as_millis() as u32)?;
+            sockopt::set_socket_keepalive(socket, true)?;
+        }
+        Ok(())
     }
 
     /// For a thread of its own. A read or write that gets nowhere for `stall` fails with `TimedOut`.
@@ -106,6 +125,31 @@ fn patiently(mut call: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
                 return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer has stalled"));
             }
             done => return done,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Key, Network};
+    use socket2::{SockFilter, SockRef};
+    use tokio::io::AsyncReadExt;
+
+    #[tokio::test]
+    async fn both_ends_of_an_output_connection_notice_that_its_packets_vanish() {
+        const RETURN: u16 = 6;
+        let network = Network::new(&Key::generate());
+        let mut listener = network.listen(std::net::TcpListener::bind("127.0.0.1:0").unwrap()).unwrap();
+        let mut sender = network.dial(&listener.address().to_string(), Purpose::Output).await.unwrap();
+        let (_, idle) = listener.accept().await;
+        for end in [&sender, &idle] {
+            SockRef::from(end.0.get_ref().0).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+        }
+        crate::send(&mut sender, &"a line").await.unwrap();
+        for mut end in [sender, idle] {
+            let outcome = tokio::time::timeout(PATH_SILENCE_MAX * 4, end.read_u8()).await;
+            assert_eq!(outcome.expect("it waits on").unwrap_err().kind(), io::ErrorKind::TimedOut);
         }
     }
 }

@@ -87,6 +87,7 @@ async fn vet(
         let (mut connection, caller) = network.secure_incoming(caller).await?;
         match hello::answer(&mut connection).await? {
             purpose if caller == Caller::Node || purpose == Some(Purpose::Operator) => {
+                purpose.map_or(Ok(()), |purpose| connection.prepare_for(purpose))?;
                 Ok((purpose, connection))
             }
             _ => Err(io::Error::other("an operator's key does not make a node")),

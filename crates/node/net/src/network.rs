@@ -86,6 +86,7 @@ impl Network {
         let attempt = async {
             let mut connection = self.secure_outgoing(TcpStream::connect(address).await?).await?;
             hello::say(&mut connection, purpose).await?;
+            connection.prepare_for(purpose)?;
             Ok(connection)
         };
         tokio::time::timeout(DIAL_PATIENCE, attempt).await?

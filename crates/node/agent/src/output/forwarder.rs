@@ -9,6 +9,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::io::AsyncReadExt;
 use tokio::sync::{Notify, watch};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -155,7 +156,12 @@ impl Forwarder {
             // Looked at after the lines were read, so they were written while it held.
             let (incarnation, lease_end) = *self.0.lease.lock().unwrap();
             if texts.is_empty() || lease_end <= clock::now() {
-                self.0.news.notified().await;
+                // Lines that went into a connection that had failed before would count as perhaps printed.
+                let failure = async { Some(open.as_mut()?.read_u8().await) };
+                tokio::select! {
+                    () = self.0.news.notified() => {}
+                    Some(_) = failure => open = None,
+                }
                 continue;
             }
             let connection = match &mut open {
