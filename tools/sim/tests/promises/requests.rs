@@ -73,3 +73,20 @@ fn a_drain_is_void_while_no_idle_node_could_run_the_ranks() {
     group.pass(secs(20));
     assert_eq!(group.rollbacks(), 0);
 }
+
+#[test]
+fn any_host_of_a_packed_job_can_be_drained_beside_an_idle_node() {
+    for (lost, drained) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let (lost, drained) = (Machine(lost), Machine(drained));
+        let mut group = Setup { pack: true, ..Setup::of(3, 0) }.running();
+        group.destroy(lost);
+        group.next_restore();
+        group.start(lost);
+        group.until(|group| group.desired_state_on(drained).unwrap().has_spare());
+        group.user_request(drained, Then::Drain(drained.to_string()));
+        group.next_restore();
+        assert!(group.hosts().contains(&lost) && !group.hosts().contains(&drained));
+        group.finish();
+        assert_eq!(group.rollbacks(), 2);
+    }
+}

@@ -3,7 +3,7 @@
 use super::holders::Holders;
 use super::members::Members;
 use crate::{AgentInstance, Block, Epoch, Host, Member, NodeName, Piece, Record, Settings, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A snapshot can double a rank's memory for a moment, so a packed node must keep room for that.
 const MEMORY_PER_STATE_BYTE: u64 = 2;
@@ -127,7 +127,11 @@ fn plan_avoiding(
         || !(record.hosts.is_empty() || members.is_new() || members.facts().any(|it| it.has_own_directories));
     let may_pack = settings.pack && (record.commit.is_some() || may_pack_unsaved());
     let missing_piece = check_pieces(record, members, &holders);
-    for block in record.shape.all_blocks() {
+    // A block that was packed can be packed again, so it takes no machine that another needs, nor one that is avoided.
+    let mut taken = BTreeSet::new();
+    let was_packed =
+        |block| (record.hosts.get(block as usize).is_some_and(|it| !taken.insert(it.life)), Block(block));
+    for (was_packed, block) in BTreeSet::from_iter((0..record.shape.blocks).map(was_packed)) {
         if hosts[block.0 as usize].is_some() {
             continue;
         }
@@ -145,7 +149,8 @@ fn plan_avoiding(
                     .min_by_key(|it| (members.hangs(it.life), is_avoided(it), members.is_impaired(it.life)))
             });
         let packed = || may_pack.then(|| pack(piece, &hosts, block))?;
-        let Some(host) = spare.or_else(packed) else {
+        let is_worth_it = |it: &&Member| !(was_packed && (is_avoided(it) || members.hangs(it.life)));
+        let Some(host) = spare.filter(is_worth_it).or_else(packed).or(spare) else {
             missing_piece?;
             return Err(match piece(block).filter(|_| !free.is_empty()) {
                 Some(piece) => Shortage::Features {
