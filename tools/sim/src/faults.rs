@@ -168,6 +168,11 @@ impl Group {
         }
     }
 
+    /// For the commands that start on it from now on.
+    pub fn set_time_of_day_ahead(&mut self, machine: Machine, ahead: Duration) {
+        self.hardware[machine.0].clock_error = ahead;
+    }
+
     pub fn keep_a_rank_busy(&mut self, machine: Machine) {
         note!(self, "FAULT   a rank on {machine} misses the open snapshot");
         self.hardware[machine.0].running.and_then(|pid| self.miss_snapshot(pid));

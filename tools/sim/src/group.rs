@@ -72,6 +72,8 @@ pub(crate) struct Hardware {
     /// It never starts again.
     pub(crate) is_scrapped: bool,
     has_older_processor: bool,
+    /// By how much its time of day is ahead.
+    pub(crate) clock_error: Duration,
     /// How often it has been dialled.
     pub(crate) calls: u64,
     /// When it will have answered all those.
@@ -191,7 +193,8 @@ impl Group {
         let me = if self.setup.has_long_names { crate::scale::lengthen(me) } else { me };
         let (clock, hardware) = (Clock::draw(&mut self.dice), &mut self.hardware[machine.0]);
         let now = clock.read(self.now);
-        let settings = self.setup.settings(secs(1_000_000) + self.now - now.0, self.archive.note.as_deref());
+        let unix_origin = secs(1_000_000) + hardware.clock_error + self.now - now.0;
+        let settings = self.setup.settings(unix_origin, self.archive.note.as_deref());
         let node = Node::new(now, settings, me, hardware.disk.remembered);
         (hardware.running, hardware.is_dark, hardware.ending) = (Some(pid), false, None);
         let process = Process {

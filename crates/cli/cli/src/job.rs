@@ -7,6 +7,7 @@ use cutline_agent::control_socket::{Request, View};
 use cutline_agent::{Archive, ArchiveError, Layout, records};
 use cutline_protocol::{Archived, DesiredState, Epoch, Record, SnapshotProgress};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(crate) struct Job {
     pub(crate) layout: Layout,
@@ -14,6 +15,8 @@ pub(crate) struct Job {
     pub(crate) nodes: Nodes,
     /// `None` unless a node has answered that is following a coordinator.
     pub(crate) live: Option<DesiredState>,
+    /// The time on the job's clock, if that node has told it.
+    pub(crate) unix_ms: Option<u64>,
     /// Why none has, if they were dialled.
     pub(crate) no_answer: Option<NoAnswer>,
     /// Only after [`Self::find_with_progress`].
@@ -46,6 +49,7 @@ impl Job {
                 record: visit.desired_state.record.clone(),
                 nodes,
                 live: Some(visit.desired_state),
+                unix_ms: visit.unix_ms,
                 no_answer: None,
                 progress: None,
                 is_from_archive: true,
@@ -73,7 +77,7 @@ impl Job {
     pub(crate) fn find_here(about: &About) -> anyhow::Result<Self> {
         let layout = trusted_layout(about)?;
         let nodes = Nodes::Here(layout.clone());
-        let live = nodes.visit().ok().map(|visit| visit.desired_state);
+        let (live, unix_ms) = nodes.visit().map_or((None, None), |it| (Some(it.desired_state), it.unix_ms));
         let here = match &live {
             Some(desired_state) => Some(desired_state.record.clone()),
             None => records::newest_on_disk(&layout)?.map(Arc::new),
@@ -82,7 +86,26 @@ impl Job {
         let record = here.map_or_else(|| noted(&layout, about).map(Arc::new), Ok)?;
         let doubt =
             cutline_private::read_file(&layout.doubt()).ok().and_then(|it| String::from_utf8(it).ok());
-        Ok(Self { layout, record, nodes, live, no_answer: None, progress: None, is_from_archive, doubt })
+        Ok(Self {
+            layout,
+            record,
+            nodes,
+            live,
+            unix_ms,
+            no_answer: None,
+            progress: None,
+            is_from_archive,
+            doubt,
+        })
+    }
+
+    /// By the clock that the record's times are from. Without a live node, this machine's has to do.
+    pub(crate) fn now_unix_ms(&self) -> u64 {
+        self.unix_ms.unwrap_or_else(|| crate::units::since_unix_epoch().as_millis() as u64)
+    }
+
+    pub(crate) fn age(&self, unix_ms: u64) -> Duration {
+        Duration::from_millis(self.now_unix_ms().saturating_sub(unix_ms))
     }
 
     /// Whether a `cutline run` is known to be at work on it.

@@ -29,6 +29,8 @@ pub(crate) struct Contact {
 pub(crate) struct Visit {
     pub(crate) client: ControlClient,
     pub(crate) desired_state: DesiredState,
+    /// The time on the job's clock when the visit began.
+    pub(crate) unix_ms: Option<u64>,
 }
 
 /// No node that is up to date has answered.
@@ -124,7 +126,8 @@ impl Contact {
 
 fn look(mut client: ControlClient) -> io::Result<Option<Visit>> {
     let view: View = client.ask(&Request::Look)?;
-    Ok(view.desired_state.filter(|_| view.is_current).map(|desired_state| Visit { client, desired_state }))
+    let visit = |desired_state| Visit { client, desired_state, unix_ms: view.unix_ms };
+    Ok(view.desired_state.filter(|_| view.is_current).map(visit))
 }
 
 impl Visit {

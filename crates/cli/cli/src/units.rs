@@ -33,10 +33,6 @@ pub(crate) fn since_unix_epoch() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-pub(crate) fn age(unix_ms: u64) -> Duration {
-    since_unix_epoch().saturating_sub(Duration::from_millis(unix_ms))
-}
-
 /// In this machine's time zone.
 pub(crate) fn date(unix_ms: u64) -> String {
     format_time(unix_ms, "%Y-%m-%d %H:%M:%S %Z")

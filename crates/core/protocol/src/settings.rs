@@ -58,7 +58,7 @@ pub struct Settings {
     pub new_secret: Secret,
     /// See [`Record::operator_key`].
     pub operator_key: Secret,
-    /// The Unix time at which this node's clock read zero. Only ever shown to people.
+    /// The Unix time at which this node's clock read zero. A coordinator's heartbeats overrule it.
     pub unix_origin: Duration,
     pub timeouts: crate::Timeouts,
 }

@@ -39,6 +39,8 @@ pub struct View {
     pub desired_state: Option<DesiredState>,
     /// False if the node has not heard from a coordinator lately, so that the desired state may be old.
     pub is_current: bool,
+    /// See [`cutline_protocol::Node::unix_ms`].
+    pub unix_ms: Option<u64>,
     /// Any snapshot with a higher number begins after the request. A desired state cannot tell that: a node that has just
     /// thawed works through old ones.
     pub last_snapshot: Option<cutline_protocol::Epoch>,

@@ -269,7 +269,8 @@ impl Driver<'_> {
                 }
                 let (desired_state, ledger_client) =
                     (self.node.desired_state().cloned(), self.ledger_client.clone());
-                let mut view = View { desired_state, is_current: self.node.is_led(now), ..View::default() };
+                let (is_current, unix_ms) = (self.node.is_led(now), Some(self.node.unix_ms(now)));
+                let mut view = View { desired_state, is_current, unix_ms, ..View::default() };
                 tokio::spawn(async move {
                     if asks_ledger
                         && let Ok(LedgerAnswer::Read(record)) = ledger_client.ask(LedgerRequest::Read).await

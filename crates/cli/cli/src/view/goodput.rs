@@ -22,7 +22,7 @@ pub(super) struct TimeSpent {
 /// Now, or when a job that is not running was last seen.
 pub(super) fn end_unix_ms(job: &Job) -> u64 {
     let is_live = job.live.is_some() && job.record.exit_code.is_none();
-    if is_live { units::since_unix_epoch().as_millis() as u64 } else { job.record.history.seen_unix_ms }
+    if is_live { job.now_unix_ms() } else { job.record.history.seen_unix_ms }
 }
 
 impl TimeSpent {

@@ -127,6 +127,7 @@ fn job() -> Job {
         layout,
         live: Some(DesiredState { stamp: Stamp::default(), record: record.clone(), roster, orders }),
         record,
+        unix_ms: None,
         no_answer: None,
         progress: Some(SnapshotProgress {
             snapshot: Epoch(snapshot.0 + 1),

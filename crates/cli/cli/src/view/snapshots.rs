@@ -16,7 +16,7 @@ pub(crate) fn list(about: &About) -> anyhow::Result<()> {
         return Ok(());
     }
     answer!("{}", heading(true));
-    attempts.iter().for_each(|attempt| answer!("{}", row(&job.record, attempt, true)));
+    attempts.iter().for_each(|attempt| answer!("{}", row(&job, attempt, true)));
     Ok(())
 }
 
@@ -43,14 +43,15 @@ pub(super) fn heading(is_wide: bool) -> String {
     )
 }
 
-pub(super) fn row(record: &Record, attempt: &Attempt, is_wide: bool) -> String {
+pub(super) fn row(job: &Job, attempt: &Attempt, is_wide: bool) -> String {
+    let record = &job.record;
     let Attempt { snapshot, started_unix_ms, duration_ms, outcome, .. } = attempt;
     let figure = |show: fn(&SnapshotStats) -> String| outcome.as_ref().map_or("-".into(), show);
     let copies =
         record.kept(*snapshot).and_then(|commit| commit.pieces.iter().map(|piece| piece.holders.len()).min());
     let cells = [
         snapshot.to_string(),
-        units::span(units::age(*started_unix_ms)),
+        units::span(job.age(*started_unix_ms)),
         if *duration_ms == 0 { "-".into() } else { units::span(Duration::from_millis(*duration_ms)) },
         figure(|figures| format!("{:.1} ms", figures.pause_ms())),
         figure(|figures| figures.slowest_rank.to_string()),

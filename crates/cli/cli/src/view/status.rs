@@ -83,6 +83,8 @@ pub(super) struct Slow<'a> {
     pub(super) cause: SlowCause,
     pub(super) reason: &'a str,
     pub(super) since: f64,
+    #[serde(skip)]
+    age: Duration,
     /// Its ranks have been moved away.
     pub(super) replaced: bool,
 }
@@ -176,6 +178,7 @@ impl<'a> Status<'a> {
             cause: it.cause,
             reason: &it.reason,
             since: it.since_unix_ms as f64 / 1e3,
+            age: job.age(it.since_unix_ms),
             replaced: matches!(it.state, SlowState::Replaced(_)),
         }));
         slow_nodes.sort_by_key(|it| (it.replaced, it.cause));
@@ -211,7 +214,7 @@ impl<'a> Status<'a> {
                 .map_or(0.0, |(oldest, newest)| newest.work_ms.saturating_sub(oldest.work_ms) as f64 / 1e3),
             older: older.iter().map(|commit| commit.snapshot).collect(),
             unsaved_seconds: if record.may_be_running() {
-                units::age(history.unsaved_since_unix_ms).as_secs_f64()
+                job.age(history.unsaved_since_unix_ms).as_secs_f64()
             } else {
                 0.0
             },
@@ -229,7 +232,7 @@ impl<'a> Status<'a> {
             stalled: live.is_some_and(|it| it.orders.is_stalled),
             stalls: record.stalls.count,
             last_stall: record.stalls.last.as_ref().map(|it| LastStall {
-                seconds_ago: units::age(it.unix_ms).as_secs_f64(),
+                seconds_ago: job.age(it.unix_ms).as_secs_f64(),
                 proved: it.is_proved,
                 waits: &it.waits,
             }),
@@ -300,9 +303,9 @@ impl fmt::Display for Status<'_> {
                 pending.len()
             )?;
         }
-        for Slow { host, reason, since, replaced, .. } in self.slow_nodes.iter().take(NAMED_MAX) {
+        for Slow { host, reason, age, replaced, .. } in self.slow_nodes.iter().take(NAMED_MAX) {
             let (age, verdict) = (
-                units::span(units::age((since * 1e3) as u64)),
+                units::span(*age),
                 if *replaced { "was a slow machine, and is replaced" } else { "holds the others up" },
             );
             writeln!(f, "slow      {host} {verdict}: {reason} (named {age} ago)")?;

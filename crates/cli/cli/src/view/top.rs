@@ -108,7 +108,7 @@ pub(super) fn draw(frame: &mut Frame, job: &Job, trouble: Option<&str>) {
     lines.push(heading("latest snapshots (q quits)".into()));
     lines.push(Line::from(snapshots::heading(width >= WIDE)).bold());
     lines.extend(snapshots::attempts(&job.record).iter().rev().take(height).map(|attempt| {
-        let row = Line::from(snapshots::row(&job.record, attempt, width >= WIDE));
+        let row = Line::from(snapshots::row(job, attempt, width >= WIDE));
         if attempt.outcome.is_ok() { row } else { row.yellow() }
     }));
     frame.render_widget(Text::from(lines), frame.area());

@@ -22,10 +22,13 @@ pub(super) struct StepBack {
 
 impl Coordinator {
     /// See [`Commit::work_ms`]. For a moment at which the ranks were running.
+    ///
+    /// Output is settled by this, so it counts only time that this coordinator's own clock has seen passing.
     pub(super) fn work_ms_at(&self, time: Time) -> u64 {
         let unsaved_ms =
             self.settings.unix_ms(time).saturating_sub(self.record.history.unsaved_since_unix_ms);
-        self.record.commit.as_ref().map_or(0, |commit| commit.work_ms).saturating_add(unsaved_ms)
+        let seen_ms = unsaved_ms.min((time - self.stood_at).as_millis() as u64);
+        self.record.commit.as_ref().map_or(0, |commit| commit.work_ms).saturating_add(seen_ms)
     }
 
     pub(super) fn make_newest(&mut self, commit: Commit) {

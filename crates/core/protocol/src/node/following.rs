@@ -4,8 +4,11 @@ use super::Node;
 use super::election::{Finding, Outlook};
 use crate::coordinator::{LeaseBound, ledger_is_behind};
 use crate::crowd::Crowd;
+use crate::time::STALL;
 use crate::tree::Grant;
 use crate::{Ending, LedgerAnswer, LedgerRequest, LinkId, Record, Stage, Stamp, Time};
+use std::sync::Arc;
+use std::time::Duration;
 
 impl Node {
     pub(super) fn follow(&mut self, now: Time) {
@@ -27,6 +30,7 @@ impl Node {
         link: LinkId,
         heartbeat: Stamp,
         grant: Option<Grant>,
+        unix_ms: u64,
     ) {
         if !self
             .branch
@@ -39,6 +43,11 @@ impl Node {
         if heartbeat > self.branch.uplink.heartbeat() {
             if self.desired_state.as_ref().is_some_and(|it| it.orders.stage > Stage::Wait) {
                 self.election.handle_company();
+            }
+            // What comes just after a stall may have waited through it.
+            if now - self.awake_since > STALL || self.branch.uplink.heard_at().is_none() {
+                Arc::make_mut(&mut self.settings).unix_origin =
+                    Duration::from_millis(unix_ms).saturating_sub(now.0);
             }
             self.lease_bound = self
                 .desired_state

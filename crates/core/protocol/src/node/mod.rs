@@ -108,6 +108,12 @@ impl Node {
         self.coordinator.as_ref()?.snapshot_progress(now)
     }
 
+    /// The time on the job's clock, by which the record's times are given. A run's first coordinator sets it from its
+    /// time of day, and heartbeats pass it on, so that no age is the difference between two machines' clocks.
+    pub fn unix_ms(&self, now: Time) -> u64 {
+        self.settings.unix_ms(now)
+    }
+
     /// True while a coordinator's heartbeat is coming through.
     pub fn is_led(&self, now: Time) -> bool {
         self.branch.uplink.heard_at().is_some_and(|heard_at| now - heard_at < SILENCE / 2)
@@ -169,7 +175,9 @@ impl Node {
 
     pub fn handle_down(&mut self, now: Time, link: LinkId, down: Down) {
         self.handle(now, |node| match down {
-            Down::Heartbeat(heartbeat, grant) => node.handle_heartbeat(now, link, heartbeat, grant),
+            Down::Heartbeat(heartbeat, grant, unix_ms) => {
+                node.handle_heartbeat(now, link, heartbeat, grant, unix_ms)
+            }
             Down::Redirect(address) => node.branch.uplink.handle_redirect(link, address, &mut node.actions),
             news => node.branch.uplink.complete(link, news).into_iter().for_each(|news| node.adopt(news)),
         });
@@ -212,7 +220,7 @@ impl Node {
             self.follow(now);
         }
         if let Some(desired_state) = &self.desired_state {
-            self.branch.serve(now, desired_state, self.lease, &mut self.actions);
+            self.branch.serve(now, desired_state, self.lease, self.settings.unix_ms(now), &mut self.actions);
         }
         self.leave_when_done(now);
     }

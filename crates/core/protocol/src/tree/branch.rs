@@ -174,8 +174,9 @@ impl Branch {
         now: Time,
         desired_state: &DesiredState,
         lease: Option<(Incarnation, Time)>,
+        unix_ms: u64,
         actions: &mut VecDeque<Action>,
     ) {
-        self.children.serve(now, desired_state, self.uplink.heartbeat(), lease, actions);
+        self.children.serve(now, desired_state, self.uplink.heartbeat(), lease, unix_ms, actions);
     }
 }

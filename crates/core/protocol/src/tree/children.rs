@@ -82,6 +82,7 @@ impl Children {
         desired_state: &DesiredState,
         heartbeat: Stamp,
         lease: Option<(Incarnation, Time)>,
+        unix_ms: u64,
         actions: &mut VecDeque<Action>,
     ) {
         for children in [&mut self.waiting, &mut self.served] {
@@ -98,8 +99,10 @@ impl Children {
         }
         for (&link, child) in &mut self.served {
             let repeats = !self.crowd.is_empty() && child.is_home && now - child.received_at >= REPEAT_AFTER;
-            let news =
-                [child.poll_desired_state(desired_state), child.poll_heartbeat(heartbeat, repeats, lease)];
+            let news = [
+                child.poll_desired_state(desired_state),
+                child.poll_heartbeat(heartbeat, repeats, lease, unix_ms),
+            ];
             actions.extend(news.into_iter().flatten().map(|down| Action::SendDown(link, down)));
         }
     }
@@ -137,6 +140,7 @@ impl Child {
         heartbeat: Stamp,
         repeats: bool,
         lease: Option<(Incarnation, Time)>,
+        unix_ms: u64,
     ) -> Option<Down> {
         if self.owes_answer || (self.heartbeat >= heartbeat && !repeats) {
             return None;
@@ -144,7 +148,7 @@ impl Child {
         (self.heartbeat, self.owes_answer) = (heartbeat, true);
         let share =
             |(incarnation, until)| Grant { incarnation, from: self.sent_at, lasts: until - self.received_at };
-        Some(Down::Heartbeat(heartbeat, lease.map(share)))
+        Some(Down::Heartbeat(heartbeat, lease.map(share), unix_ms))
     }
 }
 

@@ -36,7 +36,8 @@ pub enum Down {
         roster: Option<Arc<Vec<Member>>>,
         orders: Option<Arc<Orders>>,
     },
-    Heartbeat(Stamp, Option<Grant>),
+    /// With the time on the job's clock; see [`crate::Node::unix_ms`].
+    Heartbeat(Stamp, Option<Grant>, u64),
     /// Close this link, and try that address.
     Redirect(String),
 }
