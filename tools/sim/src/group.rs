@@ -287,16 +287,22 @@ impl Group {
                 if !(self.process(pid).is_shut_down && matches!(ending, Ending::TooFewMachines(_))) {
                     let verdict = self.oracle.see_exit(&ending, &self.file);
                     self.judge(verdict);
-                } else if !self.record().is_some_and(|record| record.is_archived()) {
-                    let has_left =
-                        |it: &Machine| matches!(self.ending_on(*it), Some(Ending::TooFewMachines(_)));
-                    let verdict =
-                        self.oracle.see_departure(machine, &Vec::from_iter(self.machines().filter(has_left)));
-                    self.judge(verdict);
+                } else {
+                    self.check_departure(machine);
                 }
                 self.hardware[machine.0].ending = Some(ending);
                 self.end_process(pid);
             }
+        }
+    }
+
+    /// The machine has been let go, after a shutdown or a drain.
+    pub(crate) fn check_departure(&mut self, machine: Machine) {
+        if !self.record().is_some_and(|record| record.is_archived()) {
+            let has_left = |it: &Machine| matches!(self.ending_on(*it), Some(Ending::TooFewMachines(_)));
+            let verdict =
+                self.oracle.see_departure(machine, &Vec::from_iter(self.machines().filter(has_left)));
+            self.judge(verdict);
         }
     }
 

@@ -90,6 +90,7 @@ impl Group {
             record.restore_point(),
             record.last_snapshot
         );
+        self.judge(self.oracle.check_retreat(&record, |name| self.is_intact_anywhere(name)));
         let verdict = self.oracle.see_write(&record);
         self.judge(verdict);
         self.ledger.record = Some(record);

@@ -10,6 +10,10 @@ impl Group {
         self.archive.pieces.remove(&name);
     }
 
+    pub(crate) fn is_intact_anywhere(&self, name: PieceName) -> bool {
+        self.archive.pieces.contains_key(&name) || self.machines().any(|machine| self.stores(machine, name))
+    }
+
     pub(super) fn rehearse(&mut self, pid: Pid, rehearsal: &Rehearsal) {
         let outcome = rehearsal.pieces.iter().try_for_each(|&((name, digest), place)| {
             let content = match place {

@@ -4,6 +4,8 @@
 //! the calm every machine is back, and the job must reach the right answer by itself.
 
 mod calm;
+mod going_back;
+mod siege;
 mod storm;
 
 use crate::{Setup, Violation, millis};
@@ -19,6 +21,13 @@ pub const WITH_HANGS: u64 = 1_000_000_000;
 /// From this one on, they also have slow processors, disks and links, and jobs that last long enough to be moved.
 pub const WITH_LIMPS: u64 = 2_000_000_000;
 
+/// From this one on, the storm has no slow parts, and is followed by going back, and by faults that last.
+pub const WITH_SIEGE: u64 = 3_000_000_000;
+
+fn has_limps(seed: u64) -> bool {
+    (WITH_LIMPS..WITH_SIEGE).contains(&seed)
+}
+
 /// What a run went through, to show that the seeds reach what they are meant to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tale {
@@ -31,6 +40,8 @@ pub struct Tale {
     pub given_up: u64,
     /// Nodes that were replaced for being slow.
     pub left_behind: u64,
+    /// How often the job has gone back to an older commit.
+    pub retreats: u64,
     pub recorded_words: u64,
     pub virtual_us: u64,
 }
@@ -43,6 +54,7 @@ impl std::ops::AddAssign for Tale {
         self.restores += other.restores;
         self.given_up += other.given_up;
         self.left_behind += other.left_behind;
+        self.retreats += other.retreats;
         self.elections += other.elections;
         self.recorded_words += other.recorded_words;
         self.virtual_us += other.virtual_us;
@@ -52,9 +64,17 @@ impl std::ops::AddAssign for Tale {
 pub fn run(seed: u64, is_traced: bool) -> Result<Tale, Violation> {
     let mut group = draw_setup(seed, is_traced).start();
     note!(group, "{:?}", group.setup);
-    let faults = group.storm()?;
+    let faults = if seed >= WITH_SIEGE {
+        group.step_limit = group.setup.steps / 2;
+        let faults = group.storm()?;
+        group.recover()?;
+        faults + group.go_back_over_damage()? + group.siege()?
+    } else {
+        group.storm()?
+    };
     group.calm()?;
     let mut tale = Tale { faults, virtual_us: group.now.as_micros() as u64, ..Tale::default() };
+    tale.retreats = group.record().map_or(0, |record| record.retreats.count.into());
     for (_, event) in &group.events {
         match event {
             Event::SnapshotCommitted { channel_bytes, .. } => {
@@ -88,10 +108,10 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         interval: Interval::Every(millis(dice.u64(200..2500))),
         pack: dice.u8(..4) == 0,
         keep: dice.u32(1..=2),
-        has_archive: dice.u8(..4) == 0,
+        has_archive: dice.u8(..4) <= u8::from(seed >= WITH_SIEGE),
         machines_per_rack: dice.usize(1..=2),
         sees_deaths: dice.u8(..3) == 0,
-        steps: dice.u32(8..70) * if seed >= WITH_LIMPS { 4 } else { 1 },
+        steps: dice.u32(8..70) * if has_limps(seed) { 4 } else { 1 },
         skew: millis([1, 50, 400, 1500][dice.usize(..4)]),
         tears_writes: dice.u8(..4) == 0,
         // So that a hang is as often shorter as longer.

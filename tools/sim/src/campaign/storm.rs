@@ -39,7 +39,7 @@ enum Fault {
     Limp,
 }
 
-const PARTS: [Part; 3] = [Part::Processor, Part::Disk, Part::Link];
+pub(super) const PARTS: [Part; 3] = [Part::Processor, Part::Disk, Part::Link];
 
 #[rustfmt::skip]
 const FAULTS: &[Fault] = &[
@@ -57,7 +57,7 @@ impl Group {
         if self.setup.seed >= super::WITH_HANGS {
             kinds.extend([HungDisk, HungDisk, HungRank, HungRank, HungFileServer, ShutDown]);
         }
-        if self.setup.seed >= super::WITH_LIMPS {
+        if super::has_limps(self.setup.seed) {
             kinds.extend([Limp; 6]);
         }
         let mut old_disks = Vec::new();
@@ -74,7 +74,7 @@ impl Group {
             let fault = kinds[self.dice.usize(..kinds.len())];
             self.inflict(fault, victim, &old_disks);
         }
-        let aftermath = self.some_ms(0..if self.setup.seed >= super::WITH_LIMPS { 50_000 } else { 8000 });
+        let aftermath = self.some_ms(0..if super::has_limps(self.setup.seed) { 50_000 } else { 8000 });
         self.try_until(aftermath, |_| false)?;
         Ok(faults)
     }

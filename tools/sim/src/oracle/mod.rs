@@ -107,6 +107,19 @@ impl Oracle {
         })
     }
 
+    /// Call it before [`Self::see_write`]. A piece `is_intact` if some disk or the archive really has it.
+    pub(crate) fn check_retreat(
+        &self,
+        record: &Record,
+        is_intact: impl Fn(PieceName) -> bool,
+    ) -> Result<(), Violation> {
+        let snapshot = record.restore_point();
+        let names = (0..self.nodes).map(|block| PieceName { snapshot, block: Block(block) });
+        let mut needed =
+            names.take_while(|_| self.wanted_retreat == Some(snapshot) && record.commit.is_some());
+        needed.try_for_each(|name| ensure(is_intact(name), || Violation::WentBackToNothing { name }))
+    }
+
     /// The user has given up all work after this commit.
     pub(crate) fn see_retreat(&mut self, snapshot: Epoch) {
         self.committed.retain(|commit| *commit <= snapshot);
@@ -207,7 +220,8 @@ impl Oracle {
             Ending::InDoubt(_) if self.are_all_copies_lost || self.is_ledger_behind => Ok(()),
             Ending::InDoubt(reason) if self.may_deadlock && reason.contains("deadlock") => Ok(()),
             Ending::InDoubt(reason)
-                if self.wanted_retreat.is_some() && reason.starts_with("cannot go back") =>
+                if self.wanted_retreat.is_some()
+                    && (reason.starts_with("cannot go back") || reason.contains("leave --from out")) =>
             {
                 Ok(())
             }

@@ -26,6 +26,8 @@ pub enum Violation {
     CommitCollected { machine: Machine, name: PieceName },
     #[error("P5: {machine} has left of its own accord with the last copy of {name}")]
     LeftWithLastCopy { machine: Machine, name: PieceName },
+    #[error("P5: the newest commit was given up for an older one, although no intact copy of {name} is left")]
+    WentBackToNothing { name: PieceName },
     #[error("P6: the job was placed on only {machines} machines")]
     TooFewMachines { machines: usize },
     #[error("P12: rank {rank} found {lines} of its lines in the file at step {step}")]
@@ -36,6 +38,8 @@ pub enum Violation {
     GaveUp(Ending),
     #[error("P14: the faults have stopped, but {0}")]
     Stuck(&'static str),
+    #[error("P14: the job has the ledger and enough healthy machines, but {0}")]
+    NotLive(&'static str),
     #[error("P16: incarnation {incarnation} changed the shared file after incarnation {owner} had")]
     Zombie { incarnation: Incarnation, owner: Incarnation },
     #[error("P18: the job ended with code {code}, which is not its own or not in the ledger")]
