@@ -83,13 +83,22 @@ impl Network {
 
     /// Connects to `host:port`, or gives up after five seconds. See [`Refusal::behind`] for the errors.
     pub async fn dial(&self, address: &str, purpose: Purpose) -> io::Result<Connection> {
+        self.dial_within(address, purpose, DIAL_PATIENCE).await
+    }
+
+    pub async fn dial_within(
+        &self,
+        address: &str,
+        purpose: Purpose,
+        patience: Duration,
+    ) -> io::Result<Connection> {
         let attempt = async {
             let mut connection = self.secure_outgoing(TcpStream::connect(address).await?).await?;
             hello::say(&mut connection, purpose).await?;
             connection.prepare_for(purpose)?;
             Ok(connection)
         };
-        tokio::time::timeout(DIAL_PATIENCE, attempt).await?
+        tokio::time::timeout(patience, attempt).await?
     }
 
     /// Works between any two builds.

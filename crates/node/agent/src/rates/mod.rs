@@ -120,6 +120,10 @@ impl Readings {
         Some(if slow.len() > 1 { slow[slow.len() / 2] } else { Rate { is_saturated: false, ..*best } })
     }
 
+    fn has_slow_probe(&self) -> bool {
+        self.0.iter().any(|it| it.is_saturated)
+    }
+
     fn rest(&self) -> Duration {
         until_next(if self.0.front().is_some_and(|it| it.is_saturated) { ROUND } else { PROBE_EVERY })
     }
