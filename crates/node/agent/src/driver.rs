@@ -316,13 +316,13 @@ impl Driver<'_> {
     /// The coordinator says whether this node is to give up its vote, and lets it go once it has.
     fn tend_vote(&mut self, now: Time) {
         let Some(etcd_supervisor) = &self.etcd_supervisor else { return };
-        etcd_supervisor.set_tenure(
-            match self.node.desired_state().and_then(|it| it.orders.leaving(self.me.life)) {
-                None => Tenure::Staying,
-                Some(leaving) if leaving.is_shut_down => Tenure::ShuttingDown,
-                Some(_) => Tenure::Drained,
-            },
-        );
+        etcd_supervisor.set_tenure(match self.node.desired_state() {
+            Some(it) if it.orders.leaving(self.me.life).is_some_and(|it| it.is_shut_down) => {
+                Tenure::ShuttingDown
+            }
+            Some(it) if it.is_unfit_to_vote(self.me.life) => Tenure::Drained,
+            _ => Tenure::Staying,
+        });
         self.node.handle_report(now, Report::Vote(etcd_supervisor.has_vote()));
     }
 
