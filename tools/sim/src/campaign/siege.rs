@@ -39,11 +39,13 @@ impl Group {
         loop {
             let before = self.record().expect("the job has committed").last_snapshot;
             let restores = |group: &Self| group.rollbacks() - rollbacks;
-            self.require(COMMIT_WITHIN, "nothing commits", |group| {
+            let is_in_time = self.try_until(COMMIT_WITHIN, |group| {
                 group.committed() > before || restores(group) > RESTORES_MAX
             })?;
             if restores(self) > RESTORES_MAX {
                 return Err(Violation::NotLive("it is restored again and again"));
+            } else if !is_in_time && self.is_commit_held_without(&faulty) {
+                return Err(Violation::NotLive("nothing commits"));
             } else if self.now - began > LASTS_AT_LEAST {
                 return Ok(faulty.len() as u64 + 1);
             }
@@ -57,6 +59,10 @@ impl Group {
         holds: impl Fn(&Self) -> bool,
     ) -> Result<(), Violation> {
         self.try_until(within, holds)?.then_some(()).ok_or(Violation::NotLive(complaint))
+    }
+
+    fn is_commit_held_without(&self, faulty: &[Machine]) -> bool {
+        self.shape.all_blocks().all(|block| self.holders(block).iter().any(|it| !faulty.contains(it)))
     }
 
     fn cripple(&mut self, machine: Machine) {

@@ -246,3 +246,21 @@ fn two_spares_that_reach_only_each_other_and_the_ledger_soon_leave_the_job_alone
         group.next_commit();
     }
 }
+
+#[test]
+fn two_sides_of_a_cut_that_could_both_run_the_job_leave_it_to_one() {
+    let mut group =
+        Setup { interval: Interval::Every(secs(200)), steps: 20_000, ..Setup::of(1, 3) }.running();
+    let holders = group.holders(cutline_protocol::Block(0));
+    let others = Vec::from_iter(group.machines().filter(|it| !holders.contains(it)));
+    for near in [holders[0], others[0]] {
+        for far in [holders[1], others[1]] {
+            group.block(near, far);
+            group.block(far, near);
+        }
+    }
+    group.pass(secs(300));
+    group.next_commit();
+    group.next_commit();
+    assert!(group.rollbacks() <= 6, "{}", group.rollbacks());
+}

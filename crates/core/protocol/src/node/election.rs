@@ -6,7 +6,7 @@
 use crate::cas_writer::Contact;
 use crate::crowd::Crowd;
 use crate::time::{LOOK_AFTER, SILENCE};
-use crate::{JobId, Knowledge, LedgerAnswer, Member, Record, Term, Time, Timeouts};
+use crate::{DesiredState, Epoch, JobId, Knowledge, LedgerAnswer, Member, Record, Term, Time, Timeouts};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,10 +37,21 @@ pub(crate) struct Election {
     write_found_at: Time,
     lonely_terms: u32,
     last_lonely_term: Option<Term>,
+    rival: Option<Rival>,
     contact: Option<Contact>,
     /// When the open read was sent, and how far the ledger was known to have got by then.
     asked: Option<(Time, Option<Knowledge>)>,
     ask_at: Time,
+}
+
+/// A coordinator out of this node's reach has ended its `term`, and has placed the ranks. Both sides of a cut may be
+/// able to run the job, and would take it from each other for ever. So this counts like so many lonely terms.
+#[derive(Clone, Copy, Debug)]
+struct Rival {
+    term: Term,
+    committed: Epoch,
+    /// How often that has happened since that commit.
+    times: u32,
 }
 
 /// How this node stands towards the coordinator.
@@ -139,6 +150,9 @@ impl Election {
         // Seizing a job that has ended disturbs nobody, and is the way to leave it.
         let has_heard = outlook.heard.is_some_and(|(term, _)| term >= found.term);
         let lonely_terms = if found.exit_code.is_some() || has_heard { 0 } else { self.lonely_terms };
+        let is_current = |it: &Rival| !has_heard && outlook.heard.is_some_and(|(term, _)| term <= it.term);
+        let rival = self.rival.filter(|it| is_current(it) && is_getting_on(found));
+        let lonely_terms = lonely_terms.max(rival.map_or(0, |it| it.times));
         let silent_since = match outlook.heard {
             _ if lonely_terms > 0 => self.write_found_at,
             Some((term, heard_at)) if term >= found.term => heard_at,
@@ -162,6 +176,17 @@ impl Election {
         }
     }
 
+    /// Call it after each read, with the `last` state that this node has followed.
+    pub(crate) fn look_for_rival(&mut self, last: &DesiredState) {
+        let (term, committed) = (last.stamp.term, last.record.restore_point());
+        let has_placed =
+            |it: &Arc<Record>| it.term > term && it.incarnation > last.record.incarnation && !it.halted;
+        if self.found.as_ref().is_some_and(has_placed) && self.rival.is_none_or(|it| it.term != term) {
+            let before = self.rival.filter(|it| it.committed == committed).map_or(0, |it| it.times);
+            self.rival = Some(Rival { term, committed, times: LONELY_TERMS_MAX.min(before + 1) });
+        }
+    }
+
     /// Whether the ledger has had a later term than this for so long that its coordinator would have been heard.
     pub(crate) fn is_superseded(&self, now: Time, term: Term) -> bool {
         self.found.as_ref().is_some_and(|found| found.term > term) && now - self.term_found_at >= SILENCE
@@ -175,4 +200,15 @@ impl Election {
     pub(crate) fn handle_stall(&mut self) {
         self.contact = None;
     }
+}
+
+/// The ranks are placed, and the last snapshot that they have tried, if any, has committed.
+fn is_getting_on(record: &Record) -> bool {
+    let history = &record.history;
+    let has_aborted = (history.attempts.back())
+        .is_some_and(|it| it.outcome.is_err() && it.started_unix_ms > history.unsaved_since_unix_ms);
+    !record.halted
+        && !record.is_suspended
+        && record.exit_code.is_none()
+        && (record.is_restoring || !has_aborted)
 }

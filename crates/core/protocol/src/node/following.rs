@@ -83,6 +83,7 @@ impl Node {
                 {
                     self.election.handle_lonely_term(last.stamp.term);
                 }
+                self.desired_state.iter().for_each(|last| self.election.look_for_rival(last));
                 if let Some(ending) = self.objection(&found) {
                     self.exit(ending);
                 } else if self.election.should_stand(now, self.me(), self.outlook()) {
