@@ -10,6 +10,21 @@ fn ten_thousand_storms_break_no_promise() {
     assert!(tale.restores > 5000 && tale.aborts > 5000 && tale.recorded_words > 50_000, "too tame: {tale:?}");
 }
 
+#[test]
+fn a_thousand_sieges_do_not_stop_the_commits() {
+    let threads = std::thread::available_parallelism().map_or(2, usize::from);
+    let (tale, failures) = campaign::run_many(campaign::WITH_SIEGE..campaign::WITH_SIEGE + 1000, threads);
+    assert_eq!(failures, []);
+    assert!(tale.retreats > 100 && tale.given_up > 100 && tale.left_behind > 50, "too tame: {tale:?}");
+}
+
+#[test]
+fn sieges_that_found_bugs_stay_clean() {
+    for seed in [22, 543, 865, 1198, 1507, 1791, 2275, 2405].map(|it| campaign::WITH_SIEGE + it) {
+        assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
 /// Each of these once broke a promise. A change to the simulator or the protocol may give them other stories.
 #[test]
 fn seeds_that_found_bugs_stay_clean() {

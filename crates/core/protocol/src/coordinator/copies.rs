@@ -27,6 +27,8 @@ pub(super) struct Copies {
     /// Those of them that have taken no copy since.
     refusing: BTreeSet<AgentInstance>,
     route_failed_at: BTreeMap<(AgentInstance, AgentInstance), Time>,
+    /// Those of them that have carried no copy since, and when they began to fail.
+    route_failing_since: BTreeMap<(AgentInstance, AgentInstance), Time>,
     /// Hosts whose disk refused the piece that they are to restore.
     unfit_hosts: BTreeSet<AgentInstance>,
     /// The fetches of this restore that have failed for another reason, by host.
@@ -76,6 +78,7 @@ impl Copies {
             disk_failed_at: BTreeMap::new(),
             refusing: BTreeSet::new(),
             route_failed_at: BTreeMap::new(),
+            route_failing_since: BTreeMap::new(),
             unfit_hosts: BTreeSet::new(),
             failed_fetches: BTreeMap::new(),
         }
@@ -113,6 +116,7 @@ impl Copies {
         self.disk_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
         self.refusing.retain(|life| self.disk_failed_at.contains_key(life));
         self.route_failed_at.retain(|_, failed_at| now - *failed_at < DISTRUST);
+        self.route_failing_since.retain(|route, _| self.route_failed_at.contains_key(route));
         let transfers = Vec::from_iter(self.under_way.values().flatten().copied());
         let failed = BTreeSet::from_iter(
             transfers
@@ -135,13 +139,18 @@ impl Copies {
         match target.failed_copies.iter().find(|(failed, _)| *failed == id) {
             None => {
                 let is_since = self.disk_failed_at.get(&to).is_some_and(|&at| at < transfer.ordered_at);
-                if is_since && target.holdings.iter().any(|(held, _)| *held == piece) {
+                let has_arrived = || target.holdings.iter().any(|(held, _)| *held == piece);
+                if is_since && has_arrived() {
                     self.refusing.remove(&to);
+                }
+                if self.route_failing_since.contains_key(&(from, to)) && has_arrived() {
+                    self.route_failing_since.remove(&(from, to));
                 }
                 return transfer.purpose.late().is_some_and(|late| members.is_fresh(now, late));
             }
             Some((_, CopyFault::Source(reason))) => {
                 self.route_failed_at.insert((from, to), now);
+                self.route_failing_since.entry((from, to)).or_insert(now);
                 if !matches!(transfer.purpose, Purpose::Restore(_)) {
                     return true;
                 }
@@ -188,6 +197,15 @@ impl Copies {
 
     pub(super) fn has_disk_failed(&self, life: AgentInstance) -> bool {
         self.refusing.contains(&life)
+    }
+
+    /// The ways, from and to, on which every copy has failed for so long.
+    pub(super) fn broken_routes(&self, patience: Duration) -> BTreeSet<(AgentInstance, AgentInstance)> {
+        let failing = self.route_failing_since.iter();
+        failing
+            .filter(|&(route, &since)| self.route_failed_at[route] - since >= patience)
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// When this way last failed, if it did so lately.

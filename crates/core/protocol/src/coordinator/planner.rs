@@ -5,7 +5,10 @@ use super::holders::Holders;
 use super::members::Members;
 use super::placement::natural_order;
 use super::targets::{Need, Spread, Targets};
-use crate::{AgentInstance, Block, Digest, Host, Member, NodeName, PieceName, Record, Settings, Time};
+use crate::{
+    AgentInstance, Block, CopyOrder, Digest, Host, Member, NodeName, PieceName, Record, Settings, Time,
+};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A piece of the open snapshot.
@@ -58,12 +61,27 @@ impl<'a> Planner<'a> {
     /// Orders for the open snapshot stand until it closes, so that the desired state does not change with each.
     pub(super) fn drop_finished(&mut self, drafts: &[Draft]) {
         let open = drafts.first().map(|draft| draft.name.snapshot);
+        let needlessly_slow = self.copies.orders().filter(|it| self.has_better_source(it));
+        let needlessly_slow = BTreeSet::from_iter(needlessly_slow.map(|it| it.id));
         self.copies.retain(|order| match self.record.committed_piece(order.piece.block) {
             Some(piece) if piece.0 == order.piece => {
-                order.digest.is_some() && !self.holders.include(piece, order.to)
+                order.digest.is_some()
+                    && !self.holders.include(piece, order.to)
+                    && !needlessly_slow.contains(&order.id)
             }
             _ => Some(order.piece.snapshot) == open,
         });
+    }
+
+    /// A healthy holder may have come back since a copy was ordered from a slow one.
+    fn has_better_source(&self, order: &CopyOrder) -> bool {
+        let is_better = |holder: &&Member| {
+            !self.members.is_impaired(holder.life)
+                && self.members.is_fresh(self.now, holder.life)
+                && self.copies.failed_at(holder.life, order.to).is_none()
+        };
+        self.members.is_impaired(order.from)
+            && order.digest.is_some_and(|digest| self.holders.of((order.piece, digest)).iter().any(is_better))
     }
 
     pub(super) fn bring_pieces_to_hosts(&mut self) {

@@ -24,11 +24,20 @@ impl Spread {
     }
 
     /// What a snapshot needs to commit. A domain in which every disk has lately refused a copy holds none up, and gets
-    /// its copies from the repair.
+    /// its copies from the repair. Nor does one that some node cannot get a copy to.
     pub(super) fn for_commit(settings: &Settings, members: &Members, copies: &Copies) -> Self {
         let able = members.facts().map(|it| &it.member).filter(|it| !copies.has_disk_failed(it.life));
         let (all, able) = (Self::new(settings, members), Vec::from_iter(able));
-        Self { domains: all.domains.min(Self::among(all.nodes, &able).domains), ..all }
+        let broken = copies.broken_routes(settings.timeouts.unreachable());
+        let sources = BTreeSet::from_iter(broken.iter().map(|it| it.0).filter(|&it| members.contains(it)));
+        let in_reach = sources.into_iter().map(|from| {
+            let reached = able.iter().copied().filter(|to| !broken.contains(&(from, to.life)));
+            Self::among(all.nodes, &Vec::from_iter(reached)).domains
+        });
+        Self {
+            domains: in_reach.fold(all.domains.min(Self::among(all.nodes, &able).domains), usize::min),
+            ..all
+        }
     }
 
     /// What the nodes that stay must hold by themselves, as far as there are enough of them. `None` if all stay.
