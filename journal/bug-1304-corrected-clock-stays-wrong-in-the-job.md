@@ -1,6 +1,6 @@
-# B1304: A clock that was wrong when an agent started stays wrong in the job: no stale-commit alert, and `--settle-after` settles at once (open)
+# B1304: A clock that was wrong when an agent started stays wrong in the job: no stale-commit alert, and `--settle-after` settles at once (fixed)
 
-**Found by** independent testing of the core. No fix has been tried.
+**Found by** independent testing of the core.
 
 - **Promise.** Q4, Q54; with `settle` Q79 and Q76. protocol.md: "The time of day does not matter".
 - **How it shows.** The machines start the job with clocks two hours off, and all are corrected seconds later, as NTP does after a boot.
@@ -12,5 +12,12 @@
 - **Trigger.** 1: one machine's clock is off when its agent starts, or stays off. 2: that, and a change of coordinator with no restore.
 - **Cause.** `crates/node/agent/src/driver.rs:155` reads `unix_origin` once, so `Settings::unix_ms` never follows a correction. `crates/cli/cli/src/view/status.rs:214` subtracts that from the asking machine's
   time of day, saturating at 0. `crates/core/protocol/src/coordinator/keeping.rs:14` (`work_ms_at`) subtracts the last coordinator's `unsaved_since_unix_ms` from this one's time.
-- **Fix.** Have the live node report ages, from its monotonic clock. On inheriting running ranks, rebase `unsaved_since_unix_ms` on the new coordinator's clock, from a duration in the last desired state.
-  **Also,** by reading: `slowness.rs:279` (`time_to_save` grows by the error), `interval.rs:60`, and `step_back`'s `cured_at_ms`.
+
+**Fix.** The job has one clock. A run's first coordinator sets it, every heartbeat carries it, and a successor goes on with it. Commands take the present time from the node that answers them.
+A coordinator that has heard no heartbeat, as after a quick reboot, has only its own time of day. So a commit also counts no more work than its coordinator has itself seen passing.
+
+**Cost.** Six bytes in a heartbeat. A change of coordinator leaves up to one interval of work uncounted, so output is settled that much later.
+
+**Left.** Dates in the history keep the first coordinator's error until the run ends. A time between two runs, or across a coordinator that had heard no heartbeat, is still the difference of two clocks. Nothing is settled by those.
+
+**Tests.** `clocks.rs` in the simulator. The reproducer held in both forms.

@@ -11,6 +11,8 @@ const COMMIT_WITHIN: Duration = secs(600);
 const LASTS_AT_LEAST: Duration = secs(40);
 const RESTORES_MAX: u64 = 8;
 
+const WALLED_IN: &str = "ranks stay on a host that reaches too few disks for their copies";
+
 impl Group {
     /// Returns the number of faults.
     pub(super) fn siege(&mut self) -> Result<u64, Violation> {
@@ -45,7 +47,11 @@ impl Group {
             if restores(self) > RESTORES_MAX {
                 return Err(Violation::NotLive("it is restored again and again"));
             } else if !is_in_time && self.is_commit_held_without(&faulty) {
-                return Err(Violation::NotLive("nothing commits"));
+                return Err(Violation::NotLive(if self.is_a_host_walled_in() {
+                    WALLED_IN
+                } else {
+                    "nothing commits"
+                }));
             } else if self.now - began > LASTS_AT_LEAST {
                 return Ok(faulty.len() as u64 + 1);
             }
@@ -63,6 +69,17 @@ impl Group {
 
     fn is_commit_held_without(&self, faulty: &[Machine]) -> bool {
         self.shape.all_blocks().all(|block| self.holders(block).iter().any(|it| !faulty.contains(it)))
+    }
+
+    fn is_a_host_walled_in(&self) -> bool {
+        let can_store = |machine: &Machine| {
+            let hardware = &self.hardware[machine.0];
+            hardware.running.is_some() && !hardware.is_disk_full && hardware.disk_hung_since.is_none()
+        };
+        self.hosts().into_iter().any(|host| {
+            let disks = self.machines().filter(can_store).filter(|&it| self.network.connects(host, it));
+            disks.count() < self.setup.replicas as usize
+        })
     }
 
     fn cripple(&mut self, machine: Machine) {

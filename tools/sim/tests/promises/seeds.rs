@@ -20,9 +20,16 @@ fn a_thousand_sieges_do_not_stop_the_commits() {
 
 #[test]
 fn sieges_that_found_bugs_stay_clean() {
-    for seed in [22, 543, 865, 1198, 1507, 1791, 2275, 2405].map(|it| campaign::WITH_SIEGE + it) {
+    for seed in [22, 543, 865, 1198, 1507, 1791, 2275, 2405, 3465].map(|it| campaign::WITH_SIEGE + it) {
         assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
     }
+}
+
+/// B1543 is open.
+#[test]
+#[should_panic(expected = "reaches too few disks")]
+fn ranks_leave_a_host_that_reaches_too_few_disks() {
+    campaign::run(campaign::WITH_SIEGE + 1492, false).unwrap();
 }
 
 /// Each of these once broke a promise. A change to the simulator or the protocol may give them other stories.

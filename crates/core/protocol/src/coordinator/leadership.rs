@@ -73,6 +73,7 @@ impl Coordinator {
             rehearsals: Default::default(),
             step_back: None,
             is_degraded: false,
+            has_broken_route: false,
             latecomer: None,
             surplus: Vec::new(),
             unfit_spares: Default::default(),

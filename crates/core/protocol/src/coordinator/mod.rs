@@ -84,6 +84,8 @@ pub(crate) struct Coordinator {
     step_back: Option<keeping::StepBack>,
     /// The newest commit has fewer copies than it should.
     is_degraded: bool,
+    /// Copies keep failing between two nodes, and that has been said.
+    has_broken_route: bool,
     /// A holder of the commit that has been silent for a while, and whose loss is being prepared for.
     latecomer: Option<AgentInstance>,
     /// And these it has too many.

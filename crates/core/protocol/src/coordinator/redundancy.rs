@@ -12,6 +12,7 @@ impl Coordinator {
             return self.copies.retain(|_| false);
         }
         self.watch_latecomer(now);
+        self.name_broken_route();
         let drafts = self.drafts();
         let mut planner = Planner::new(now, &self.record, &self.members, &self.settings, &mut self.copies);
         planner.drop_finished(&drafts);
@@ -42,6 +43,21 @@ impl Coordinator {
         if let Some(&Draft { name, .. }) = homeless {
             self.abort_snapshot(now, format!("no other node can take a copy of block {}", name.block));
             self.copies.retain(|order| order.piece.snapshot != name.snapshot);
+        }
+    }
+
+    /// Only the first, since one faulty switch breaks hundreds.
+    fn name_broken_route(&mut self) {
+        let name = |life| Some(&self.members.facts_of(life)?.member.name);
+        let broken = self.copies.broken_routes(self.settings.timeouts.unreachable());
+        let first = broken.into_iter().find_map(|(from, to)| name(from).zip(name(to)));
+        if !std::mem::replace(&mut self.has_broken_route, first.is_some())
+            && let Some((from, to)) = first
+        {
+            self.warn(format!(
+                "{to} gets no copies from {from}, so they go elsewhere if they can, even within one failure domain; \
+                 check the network between them"
+            ));
         }
     }
 

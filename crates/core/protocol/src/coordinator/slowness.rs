@@ -7,7 +7,7 @@ use super::outliers::{self, Outliers};
 use super::phase::Phase;
 use super::targets::Spread;
 use super::{Coordinator, placement};
-use crate::{AgentInstance, Block, BlockState, Epoch, Event, Interval, Saving, Stage, Time};
+use crate::{AgentInstance, Block, BlockState, Epoch, Event, Interval, PieceName, Saving, Stage, Time};
 use crate::{SlowCause, SlowNode, SlowState};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -242,6 +242,9 @@ impl Coordinator {
         self.record.slow_nodes[place].state = SlowState::Lasting;
         self.members.set_slow(&self.record.slow_nodes);
         let slow = self.record.slow_nodes[place].clone();
+        if self.does_relay_wait_for(slow.life) {
+            self.abort_snapshot(now, format!("{} is too slow to take a piece for a peer", slow.node));
+        }
         if self.blocks_of(slow.life).next().is_none() {
             return;
         }
@@ -270,6 +273,17 @@ impl Coordinator {
                 format!("the disk of {} is too slow, and the next one does without it", slow.node),
             );
         }
+    }
+
+    /// A relayed piece leaves its host only once, so no second copy can be started beside a slow one.
+    fn does_relay_wait_for(&self, life: AgentInstance) -> bool {
+        let is_relayed = |piece: PieceName| {
+            let host = self.record.hosts.get(piece.block.0 as usize).and_then(|host| self.host_facts(host));
+            host.is_some_and(|it| it.block(piece.block).is_some_and(|it| it.relayed == Some(piece.snapshot)))
+        };
+        let holdings = self.members.facts_of(life).map_or(&[][..], |facts| &facts.holdings);
+        let mut drafts = self.copies.orders().filter(|order| order.to == life && order.digest.is_none());
+        drafts.any(|order| is_relayed(order.piece) && holdings.iter().all(|(held, _)| *held != order.piece))
     }
 
     /// Twice as long as the last commit took; and longer, if a rollback would lose more than is usual.
