@@ -49,3 +49,12 @@ fn a_seed_replays_exactly() {
         assert_eq!(campaign::run(seed, false), campaign::run(seed, false));
     }
 }
+
+/// B1545 to B1547 are open. A seed that passes belongs in [`sieges_that_found_bugs_stay_clean`].
+#[test]
+fn sieges_of_open_bugs_still_stop_the_commits() {
+    for seed in [7112, 7737, 11_630, 12_484].map(|it| campaign::WITH_SIEGE + it) {
+        let stop = cutline_sim::Violation::NotLive("nothing commits");
+        assert_eq!(campaign::run(seed, false).map(drop), Err(stop), "seed {seed}");
+    }
+}
