@@ -5,6 +5,7 @@
 //! is refused here, with the cure. What only shows later, such as an MPI that Python loads, is refused by the runtime when
 //! `MPI_Init` is called.
 
+mod fortran;
 mod libraries;
 mod mpi;
 mod swap;

@@ -3,7 +3,8 @@
 //! A preloaded library takes the place of any other with its soname, whatever the program's own search path is. The loader
 //! itself then shows whether every import is met. `scripts/bundle.sh` makes the bundles.
 
-use crate::libraries::{Library, Loading, exported_functions, imports, with_elf};
+use crate::fortran::{self, Compiler};
+use crate::libraries::{Library, Loading, exported_functions, with_elf};
 use crate::mpi::{self, Family, Found};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -33,6 +34,10 @@ pub enum Unsound {
         .0.display()
     )]
     OtherFortran(PathBuf),
+    #[error(
+        "nothing shows that it was built for gfortran's default types, so the bundled MPI may misread a LOGICAL, INTEGER or REAL"
+    )]
+    OtherFortranTypes,
     #[error("the loader cannot preload {}, whose path has a space or a colon", .0.display())]
     OddPath(PathBuf),
 }
@@ -72,10 +77,13 @@ pub(crate) fn plan(
         Some(bundle.join("lib").join(&library.name)).filter(|it| is_part_of_mpi(library) && it.exists())
     };
     replacement(mpi.library).ok_or_else(|| Unsound::OtherInterface(mpi.library.name.clone()))?;
-    let mut callers =
-        libraries.iter().filter(|it| !is_part_of_mpi(it)).map(|it| &it.path).chain([&loading.file]);
-    if let Some(file) = callers.find(|it| calls_from_other_fortran(it)) {
-        return Err(Unsound::OtherFortran(file.clone()));
+    let files = libraries.iter().filter(|it| !is_part_of_mpi(it)).map(|it| &it.path).chain([&loading.file]);
+    let callers = Vec::from_iter(files.filter_map(|file| Some((file, fortran::compiler_of_calls(file)?))));
+    if let Some((file, _)) = callers.iter().find(|(_, compiler)| *compiler == Compiler::Other) {
+        return Err(Unsound::OtherFortran(file.into()));
+    }
+    if !callers.is_empty() && !fortran::is_gfortrans_default(mpi, libraries) {
+        return Err(Unsound::OtherFortranTypes);
     }
     let ahead = libraries.iter().take_while(|it| it.name != mpi.library.name);
     let swap = Swap {
@@ -121,22 +129,4 @@ fn is_part_of_mpi(library: &Library) -> bool {
 fn wraps_mpi(library: &Path) -> bool {
     let is_mpis = |name: &str| name.starts_with("MPI_") || name.starts_with("mpi_");
     with_elf(library, |elf, _| exported_functions(elf).any(is_mpis)) == Some(true)
-}
-
-/// How the names in the runtimes of Intel's and NVIDIA's Fortran begin.
-const OTHER_FORTRAN_RUNTIMES: [&str; 6] =
-    ["for_rtl_init", "for_set_reentrancy", "for_write_", "for_read_", "pgf90", "pghpf_"];
-
-/// The bundles were built for gfortran's `.true.`, which is 1. Intel's and NVIDIA's is -1, and their `.false.` is any even number.
-fn calls_from_other_fortran(file: &Path) -> bool {
-    with_elf(file, |elf, _| {
-        let is_fortrans = |name: &str| name.starts_with("mpi_") && name.ends_with('_');
-        // Linking against libgfortran, as for a library of numerics, does not make the code gfortran's.
-        let is_gfortrans = imports(elf).any(|name| name.starts_with("_gfortran_"))
-            || crate::libraries::defines(elf, "_gfortran_set_args");
-        let is_another_runtimes = |name: &str| OTHER_FORTRAN_RUNTIMES.iter().any(|it| name.starts_with(it));
-        let defined = elf.syms.iter().filter_map(|it| elf.strtab.get_at(it.st_name));
-        let is_mixed = imports(elf).chain(defined).any(is_another_runtimes);
-        imports(elf).any(is_fortrans) && (!is_gfortrans || is_mixed)
-    }) == Some(true)
 }

@@ -173,11 +173,43 @@ fn a_swap_that_cannot_be_shown_sound_is_refused_with_the_reason() {
             "mpi_send_()",
             "Fortran that gfortran has not compiled",
         ),
+        (
+            r#"__asm__(".ident \"Intel(R) Fortran\""); void _gfortran_set_args(void) {} int mpi_send_(void)"#,
+            "mpi_send_()",
+            "Fortran that gfortran has not compiled",
+        ),
     ] {
         let found = unsound(shop.model(declaration, body, &[])).to_string();
         assert!(found.contains(reason), "{found}");
     }
     assert!(matches!(unsound(shop.program_on_an_mpi_without_libfabric()), Unsound::OtherInterface(_)));
+}
+
+/// B986.
+#[test]
+fn fortran_that_shows_only_gfortran_is_swapped_only_from_an_mpi_for_gfortrans_default_types() {
+    let comm = "__mpi_constants_MOD___def_init_mpi_constants_Mpi_comm";
+    for (in_mpi, in_bindings, is_swapped) in [
+        ("long ompi_mpi_real[4] = {1, 1, 1, 4};", format!("int {comm};"), true),
+        ("long ompi_mpi_real[4] = {1, 1, 1, 8};", format!("int {comm};"), false),
+        ("", format!("long {comm};"), false),
+        ("", "void mpi_constants_mp_commeq_(void) {}".into(), false),
+        ("", String::new(), false),
+    ] {
+        let shop = JobContext::with_two_mpis();
+        let flags = ["-shared", "-fPIC", "-Wl,-soname,libmpi.so.12"];
+        shop.build("cc", "libmpi.so.12", &format!("{SITES_MPI} {in_mpi}"), &flags);
+        if !in_bindings.is_empty() {
+            shop.build("cc", "libmpifort.so.12", &in_bindings, &["-shared", "-fPIC"]);
+        }
+        let model = shop.model("void _gfortran_set_args(void) {} int mpi_send_(void)", "mpi_send_()", &[]);
+        match is_swapped {
+            true => assert!(inspect(&model).unwrap().unwrap().swap.is_some()),
+            false => assert!(unsound(model).to_string().contains("default types"), "{in_mpi} {in_bindings}"),
+        }
+        let in_c = shop.model("int MPI_Send(void)", "MPI_Send()", &[]);
+        assert!(inspect(&in_c).unwrap().unwrap().swap.is_some());
+    }
 }
 
 #[test]
