@@ -5,7 +5,7 @@
 **The cause.** The child was named, and nothing followed.
 
 **The fix.** If the job has no commit, and one child has held up a snapshot for twice `--rank-timeout` while its rank was not
-waiting for it, the run stops with 2. The message names the child and the cures. A job that has a commit is never ended for this.
+waiting for it, the run stops with 2. The message names the child and the cures.
 
 **The test.** `a_job_that_a_lasting_child_keeps_from_ever_being_saved_is_refused` in `tests/tests/hangs.rs`.
 
@@ -29,8 +29,13 @@ under `vm.overcommit_memory=2`, the reason names the cure, and a rank that has n
 any thread counts that sleeps in `poll`, `select` or `epoll_wait` on a pipe from the child, or that keeps asking after children. A rank that mostly sleeps, looks for a missing file, and does not write to its child counts as waiting
 too. The test is `a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_does_not_end_the_job`.
 
+**A job with a commit was never ended.** An independent review of the known bugs began a pipe to `gzip` after the first commit. No other came, and each loss would have taken all the work since.
+Such a job now stops too, with 2 and its commit intact. It gets ten times `--rank-timeout`, by default the ten minutes within which a commit is promised: twice would stop a model that packs
+a file in the background for three minutes. A child that works unwatched for longer than ten now needs a longer timeout. Nor is any job refused once that rank has been cut, or all have exited.
+The test is `a_job_that_a_child_keeps_from_being_saved_again_stops_and_can_be_resumed`.
+
 **Left open.** Whether a child will ever end cannot be known. A first child that stays for two minutes while its rank works, and is neither waited nor listened for, is refused although it might have ended
 (`limits/b092_child_that_ends_after_all_is_refused.py`). Until it ends, such a job does just what one with a lasting monitor does, so no rule can refuse the one early and spare the other.
-A busy child beside a rank that mostly sleeps brings warnings only.
+A busy child beside a rank that mostly sleeps brings warnings only. So does a child that the rank waits for, and after a first cut a lasting connection or a lack of memory for the clone.
 
 **Found by** the review of hangs and the review of the ranks, at 493d1ef.

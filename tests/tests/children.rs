@@ -56,6 +56,19 @@ fn a_snapshot_that_waits_for_a_background_monitor_names_it_and_commits_once_it_h
     job.wait_until("a status without it", |job| !job.cutline("status").stdout.contains("is waiting"));
 }
 
+/// B92.
+#[test]
+fn a_job_that_a_child_keeps_from_being_saved_again_stops_and_can_be_resumed() {
+    let plan = parent("popen", "exec gzip -n >steps.gz").arg("pack").protected();
+    let mut job = plan.clone().options("--rank-timeout 2s").start();
+    job.fresh_commit();
+    job.cue("pack");
+    job.wait().exits_with(2).says("can no longer be saved").says("`gzip -n`").says("--interval off");
+    job.run_instead(&plan.interval("off"));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}
+
 /// The rank is prepared between two of them, and has begun the next before it is told to cut.
 #[test]
 fn a_rank_that_runs_one_slow_command_after_another_is_saved() {

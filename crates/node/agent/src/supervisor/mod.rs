@@ -48,6 +48,8 @@ enum News {
     Committed(Epoch),
     /// This snapshot was announced a while ago.
     Overdue(Epoch),
+    /// It has been there for too long since it was found in the way of this snapshot.
+    ChildStays(Epoch, children::Child),
     /// The gauge may want a reading.
     Tick,
     /// The ranks have exited, and no snapshot will need their processes any more.
@@ -151,6 +153,7 @@ impl SupervisorTask {
                     self.report_once_printed(snapshot)
                 }
                 News::Overdue(epoch) => self.report_children_in_the_way(epoch),
+                News::ChildStays(epoch, child) => self.refuse_for_child(epoch, &child),
                 News::Tick => self.read_gauge(),
                 News::EndRanks => self.processes.iter_mut().for_each(Process::kill),
                 News::Said(index, message) => self.handle_message(index, message),
@@ -467,25 +470,38 @@ impl SupervisorTask {
             return;
         }
         let (job_context, launch, inbox) = (self.job_context.clone(), self.launch, self.inbox.clone());
-        let may_refuse = !self.has_commit && job_context.site.config.settings.interval != Interval::Off;
+        let may_refuse = job_context.site.config.settings.interval != Interval::Off;
+        // A job that has been saved before more likely has a long command in the background.
+        let timeouts = if self.has_commit { 10 } else { 2 };
         self.tasks.spawn(async move {
             let found = children::find(late.clone()).await;
-            let Some(child) = found.first() else {
+            let Some(child) = found.into_iter().next() else {
                 tokio::time::sleep(children::PATIENCE).await;
                 return inbox.send(News::Overdue(epoch));
             };
             let waiting = Waiting { snapshot: epoch, rank: child.rank, reason: child.why_no_snapshot() };
             job_context.report(Report::Block(launch.incarnation, launch.block, BlockNews::Waiting(waiting)));
-            let patience = job_context.site.config.settings.rank_timeout.saturating_mul(2);
+            let patience = job_context.site.config.settings.rank_timeout.saturating_mul(timeouts);
             let polls = || job_context.file_manager.child_polls(child.rank);
-            if may_refuse && children::stays(child, late, polls, patience).await {
-                inbox.send(News::RunFailure(RunFailure::Unsupported(format!(
-                    "the job has never been saved, because of rank {}: {}; or run unprotected, with --interval off",
-                    child.rank,
-                    child.why_no_snapshot()
-                ))));
+            if may_refuse && children::stays(&child, late, polls, patience).await {
+                inbox.send(News::ChildStays(epoch, child));
             }
         });
+    }
+
+    /// Not if the rank could be cut beside that child after all, nor if the job has no work left to lose.
+    fn refuse_for_child(&self, since: Epoch, child: &children::Child) {
+        let has_been_cut = self.processes.iter().any(|it| it.rank == child.rank && it.last_cut >= since);
+        if has_been_cut || *self.have_all_exited.borrow() {
+            return;
+        }
+        self.report_run_failure(RunFailure::Unsupported(format!(
+            "the job {}, because of rank {}: {}; or raise --rank-timeout, if the child will end; or run unprotected, \
+             with --interval off",
+            if self.has_commit { "can no longer be saved" } else { "has never been saved" },
+            child.rank,
+            child.why_no_snapshot()
+        )));
     }
 
     fn rank_processes(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<RankProcess> {
