@@ -149,6 +149,30 @@ fn threads_that_are_pinned_stay_so_in_a_rank_that_has_moved_to_other_cores() {
     assert!(are_pinned_to(&job, [second, third]));
 }
 
+/// B1149.
+#[test]
+fn a_thread_that_is_first_pinned_after_a_move_runs_on_the_ranks_new_cores() {
+    let everywhere = sched_getaffinity(None).unwrap();
+    let [first, second, third, fourth, ..] = cpus(everywhere)[..] else { return };
+    let allow = |cpus: [usize; 2]| {
+        let mut set = CpuSet::new();
+        cpus.into_iter().for_each(|cpu| set.set(cpu));
+        rustix::thread::sched_setaffinity(None, &set).unwrap();
+    };
+    let workload = Workload::new(1, program("launch/late_threads")).env("OMP_PROC_BIND", "true");
+    allow([first, second]);
+    let mut job = workload.protected().interval("off").options("--bind-to none").start();
+    job.prints("ready");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    allow([third, fourth]);
+    job.run_again();
+    rustix::thread::sched_setaffinity(None, &everywhere).unwrap();
+    job.cue("team");
+    let printed = job.wait().exits_with(0).stdout;
+    assert!(printed.ends_with(&format!("on {third}\non {fourth}\n")), "{printed}");
+}
+
 /// The job has a commit, and has had a signal. `fault` keeps the snapshot that follows from committing.
 fn signal_after_a_commit(options: &str, fault: &str) -> Job {
     let plan = Workload::new(3, program("launch/signalled")).protected().interval("off");

@@ -217,6 +217,30 @@ fn dropping_written_pages_whose_file_is_gone_stops_the_run() {
     assert_ne!(job.wait().says("cannot drop pages of a private mapping").code, 0);
 }
 
+/// B1145.
+#[test]
+fn dropped_pages_of_the_programs_own_tables_come_back_from_its_file_and_from_no_other() {
+    for is_replaced in [false, true] {
+        let mut job = Workload::new(1, program("process/dropped_tables")).protected().interval("off").start();
+        job.prints("written");
+        for _ in 0..2 {
+            job.snapshot_now();
+            job.kill_rank(0);
+            job.next("restore_finished");
+        }
+        if is_replaced {
+            let (installed, aside) = (job.sandbox.path("bin/dropped_tables"), job.sandbox.path("bin/aside"));
+            std::fs::rename(&installed, &aside).unwrap();
+            std::fs::copy("/usr/bin/python3", &installed).unwrap();
+            job.cue("drop");
+            assert_ne!(job.wait().says("cannot drop pages of the variables of").code, 0);
+        } else {
+            job.cue("drop");
+            job.ends_as_a_plain_run();
+        }
+    }
+}
+
 #[test]
 fn shared_memory_that_cannot_be_read_is_not_saved_as_zeros() {
     let mut job = Workload::new(1, program("process/unreadable_memory")).protected().start();
@@ -309,7 +333,7 @@ fn one_threads_dup2_leaves_another_threads_free_number_alone() {
 fn no_cut_makes_a_read_of_zeros_or_of_random_bytes_short() {
     let reading = Workload::new(1, program("process/endless_reads"));
     let mut job = reading.protected().interval("off").start();
-    for way in ["getrandom", "read", "pread", "readv"] {
+    for way in ["getrandom", "strong_random", "read", "pread", "readv"] {
         job.prints(&format!("by {way}\n"));
         (0..3).for_each(|_| _ = job.snapshot_now());
         job.cue(way);

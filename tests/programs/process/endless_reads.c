@@ -16,11 +16,14 @@ static char field[BYTES];
     while (!cued(#name)) \
         if (name(__VA_ARGS__) != BYTES) puts("short")
 
+static ssize_t strong_random(void) { return getrandom(field, BYTES, GRND_RANDOM); }
+
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     int noise = open("/dev/urandom", O_RDONLY), zeros = open("/dev/zero", O_RDONLY);
     struct iovec halves[] = {{field, BYTES / 2}, {field + BYTES / 2, BYTES / 2}};
     REPEAT(getrandom, field, BYTES, 0);
+    REPEAT(strong_random);
     REPEAT(read, noise, field, BYTES);
     REPEAT(pread, zeros, field, BYTES, 0);
     REPEAT(readv, noise, halves, 2);

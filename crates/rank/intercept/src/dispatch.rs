@@ -68,6 +68,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             }
         };
         (!is_ours).then(|| free_numbers::note_result(number, &arguments, result));
+        cutline_image::note_mapping(number, &arguments, result);
         Outcome::Done(result)
     }
 }

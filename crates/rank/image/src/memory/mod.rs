@@ -13,6 +13,7 @@ mod maps;
 mod oversized;
 mod packing;
 mod pagemap;
+mod programs;
 mod race;
 mod reserve;
 pub mod scratch;
@@ -30,6 +31,7 @@ use cutline_restorer::{HOME, Header, PAGE_BYTES, SHARED_COPY_NAME, UNREADABLE_NA
 use headroom::Headroom;
 use locked::Locked;
 use maps::Region;
+use programs::Programs;
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use rustix::process::Pid;
@@ -46,6 +48,7 @@ pub use headroom::Pressure;
 pub use headroom::memory_limit_bytes;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
+pub use programs::note_mapping;
 pub use reserve::Reserve;
 pub use unforked::madvise;
 pub use writer::{WriteError, Writer};
@@ -60,6 +63,7 @@ pub(crate) struct Memory {
     reserved: Vec<Range<usize>>,
     copied: Vec<Copied>,
     backings: Vec<Backing>,
+    programs: Programs,
     locked: Locked,
     sources: Sources,
     headroom: Headroom,
@@ -80,6 +84,7 @@ impl Memory {
         let (sources, mut copied, mut count) = (Sources::among(&maps)?, Vec::new(), 0);
         let mut budget_bytes = fence::UNFENCED_BYTES_MAX;
         let (mut backings, mut unfilled, mut restore_bytes) = (Vec::new(), Vec::new(), 0);
+        let mut programs = Programs::default();
         refuse_mirrors(&maps)?;
         huge::refuse_any(&maps, &left_out)?;
         for region in maps::regions(&maps) {
@@ -97,8 +102,9 @@ impl Memory {
                     part.end = backing.unfilled().start;
                     unfilled.extend(Some(backing.unfilled()).filter(|it| !it.is_empty()));
                     backings.push(backing);
-                } else if needs_shared_copy(&region) {
-                    restore_bytes += part.len() as u64;
+                } else {
+                    programs.note(&region, part.clone());
+                    restore_bytes += if needs_shared_copy(&region) { part.len() as u64 } else { 0 };
                 }
                 if !part.is_empty() && (region.is_shared_anonymous() || sources.must_copy(&region)) {
                     copied.extend(Copied::take(&region, part, &sources, &mut budget_bytes)?);
@@ -120,6 +126,7 @@ impl Memory {
             sources,
             headroom,
             backings,
+            programs,
             locked,
             smaps_bytes_max,
         })
@@ -144,6 +151,7 @@ impl Memory {
     }
 
     pub(crate) fn into_backings(self) -> Backings {
+        self.programs.remember_as_copies();
         Backings(self.backings, self.locked)
     }
 }

@@ -5,6 +5,7 @@
 
 use super::maps;
 use crate::kernel;
+use cutline_guest::CriticalSection;
 use cutline_guest::detour::{Arguments, syscall};
 use libc::{
     MADV_DOFORK, MADV_DONTFORK, MADV_DONTNEED, MADV_DONTNEED_LOCKED, MADV_KEEPONFORK, MADV_WIPEONFORK,
@@ -24,7 +25,13 @@ pub unsafe fn madvise(number: libc::c_long, arguments: Arguments) -> isize {
     match advice as i32 {
         MADV_DONTFORK | MADV_WIPEONFORK => SUSPECTED.store(true, SeqCst),
         MADV_DONTNEED | MADV_DONTNEED_LOCKED => {
-            super::backing::vet_dropping(start..start.saturating_add(length))
+            // No restore may come between the look at the pages and the call.
+            let _shield = CriticalSection::raise();
+            let bytes = start..start.saturating_add(length);
+            super::backing::vet_dropping(bytes.clone());
+            // SAFETY: the caller's promise, for a part of its range.
+            let advise = |part: Range<usize>| unsafe { syscall(number, [part.start, part.len(), advice]) };
+            return super::programs::drop_pages(bytes, advise);
         }
         _ => {}
     }

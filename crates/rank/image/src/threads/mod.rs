@@ -1,5 +1,6 @@
 //! Stops the program's threads, and makes them again in a restored process.
 
+mod affinity;
 mod attributes;
 pub(crate) mod bookmark;
 mod checkpointer;
@@ -10,6 +11,7 @@ pub(crate) mod park;
 pub(crate) mod thread;
 pub(crate) mod vectors;
 
+pub use affinity::sched_setaffinity;
 pub use checkpointer::spawn_checkpointer;
 pub use freeze::{FreezeError, Frozen, freeze};
 pub(crate) use freeze::{await_all, note_pending_signals};

@@ -1,5 +1,6 @@
 //! What the kernel knows about one thread, and how to tell it again.
 
+use super::affinity;
 use super::attributes::Attributes;
 use super::bookmark::{ResumePoint, clone_onto, go_on_from};
 use crate::continuity::usage::Spent;
@@ -178,22 +179,13 @@ impl Thread {
         self.pending.take().iter().for_each(pending::queue_for_this_thread);
     }
 
-    /// Binds the thread again if the program had bound it. A rank that has moved to as many other processors keeps its
-    /// threads' order on them. Otherwise the thread gets its old ones, if the rank still has those.
-    pub(crate) fn bind_again(&self, checkpointer: &Self) {
-        let (before, now) = (checkpointer.processors, sched_getaffinity(None).unwrap_or_default());
-        let members = |set: CpuSet| (0..CpuSet::MAX_CPU).filter(move |&cpu| set.is_set(cpu));
-        let lies_in = |set: CpuSet| members(self.processors).all(|cpu| set.is_set(cpu));
-        let mut processors = self.processors;
-        if before.count() == now.count() && lies_in(before) {
-            processors.clear();
-            let pairs = members(before).zip(members(now));
-            pairs.filter(|&(old, _)| self.processors.is_set(old)).for_each(|(_, new)| processors.set(new));
-        } else if !lies_in(now) {
-            return;
-        }
-        if self.processors != before {
-            let _ = sched_setaffinity(Pid::from_raw(ids::look_up(self.known_id).real), &processors);
+    /// For the checkpointer, which has all of the rank's processors. Binds again the threads that the program had bound.
+    pub(crate) fn bind_again<'a>(&self, threads: impl Iterator<Item = &'a Self>) {
+        let (before, now) = (self.processors, sched_getaffinity(None).unwrap_or_default());
+        affinity::note_move(before, now);
+        for thread in threads.filter(|it| it.processors != before) {
+            let processors = affinity::after_move(thread.processors, before, now);
+            let _ = sched_setaffinity(Pid::from_raw(ids::look_up(thread.known_id).real), &processors);
         }
     }
 }

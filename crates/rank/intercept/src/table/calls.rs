@@ -105,7 +105,7 @@ pub const CALLS: &[Group] = groups! {
     ];
     Restored, Kernel, "What the kernel knows of a thread. Only the C library's own area can be registered with `rseq`, and a thread is bound again if the new machine gives the rank those processors.": [
         SYS_set_tid_address, SYS_set_robust_list, SYS_rseq => Run(cutline_image::rseq),
-        SYS_sched_setaffinity => Run(about_thread),
+        SYS_sched_setaffinity => Run(cutline_image::sched_setaffinity),
     ];
     Restored, Kernel, "What the kernel knows of the process.": [
         SYS_setsid => Run(about_leader), SYS_setpgid => Run(about_group), SYS_membarrier, SYS_umask,
