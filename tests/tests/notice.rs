@@ -221,3 +221,48 @@ fn a_static_child_is_not_forgotten_for_the_commands_that_run_beside_it() {
     job.run_again();
     assert_eq!(job.finish().exits_with(0).stdout, "whole\n");
 }
+
+/// B1025.
+#[test]
+fn a_notice_interrupts_no_call_though_the_ranks_own_sigterm_does() {
+    let check = |call| {
+        let workload = Workload::new(1, program("interrupted_calls")).arg(call);
+        let mut job = workload.protected().interval("off").start();
+        job.prints("ready");
+        job.sandbox
+            .processes()
+            .into_iter()
+            .for_each(|it| _ = rustix::process::kill_process(it, Signal::TERM));
+        job.wait().exits_with(75);
+        job.run_again();
+        job.next("restore_finished");
+        job.ends_as_a_plain_run();
+
+        let mut job = workload.protected().interval("off").start();
+        job.prints("ready");
+        // A signal may come before the call, so each that has been handled is followed by another.
+        let handled = |job: &Job| job.stdout().matches("handled").count();
+        while !job.stdout().contains("interrupted") {
+            let before = handled(&job);
+            assert!(before < 60, "no signal interrupts {call}");
+            job.signal_rank(0, Signal::TERM);
+            job.wait_until("the handler", |job| handled(job) > before);
+        }
+    };
+    std::thread::scope(|scope| {
+        ["read", "sem_wait"].into_iter().for_each(|it| _ = scope.spawn(move || check(it)))
+    });
+}
+
+#[test]
+fn a_childs_own_sigterm_interrupts_its_call_too() {
+    let child = "import os, signal, sys, threading, time
+def pester():
+    while True: time.sleep(0.05); signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
+def leave(*_): os._exit(7)
+signal.signal(signal.SIGTERM, leave)
+threading.Thread(target=pester).start()
+os.read(os.pipe()[0], 1)";
+    let workload = Workload::new(1, "sh").arg("-c").arg("python3 -c \"$0\"; echo $?").arg(child);
+    assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "7\n");
+}

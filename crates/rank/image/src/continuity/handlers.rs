@@ -4,7 +4,7 @@
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
 //! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::{cancel, faults, notice};
+use super::{cancel, faults, notice, restart};
 use crate::kernel;
 use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
@@ -19,7 +19,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering:
 const WANTS_INFO: usize = 1 << 63;
 /// Marks one for faults that has `SA_RESETHAND`. The kernel must not see that, or a fence would use it up.
 const RUNS_ONCE: usize = 1 << 62;
-const MARKS: usize = WANTS_INFO | RUNS_ONCE;
+/// Marks one for a notice's signal that lacks `SA_RESTART`. The kernel must not see that, or a notice would fail a call.
+const INTERRUPTS: usize = 1 << 61;
+const MARKS: usize = WANTS_INFO | RUNS_ONCE | INTERRUPTS;
+const SA_RESTART: u64 = libc::SA_RESTART as u64;
 const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
 /// What parking may need of a stack: a signal frame, a second register area, and our own frames.
 const PARKING_STACK_BYTES: usize = 12 << 10;
@@ -151,6 +154,9 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
     let handler = HANDLERS[signal as usize].load(SeqCst);
+    if handler & INTERRUPTS != 0 {
+        restart::undo(context);
+    }
     if handler & RUNS_ONCE != 0 {
         let _ = exchange(signal, Some(Action::default()));
     }
@@ -177,7 +183,11 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
     let held = CriticalSection::take_held();
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
-    let action = Action::raw(HANDLERS[signal as usize].load(SeqCst) & !MARKS, 0, 0);
+    let handler = HANDLERS[signal as usize].load(SeqCst);
+    if handler & INTERRUPTS != 0 {
+        restart::undo(context);
+    }
+    let action = Action::raw(handler & !MARKS, 0, 0);
     stack::note_signal_stack(&context.uc_stack);
     CriticalSection::run_handler(signal, || action.run(signal, info, context));
     CriticalSection::hold(held);
@@ -246,16 +256,18 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         old.handler = if was_used_up { libc::SIG_DFL } else { handler & !MARKS };
         old.flags |= if handler & RUNS_ONCE != 0 { SA_RESETHAND } else { 0 };
         old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
+        old.flags &= if handler & INTERRUPTS != 0 { !SA_RESTART } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);
     }
     let is_for_fences = bit(signal) & faults::kept_open() != 0;
     match new {
         Some(new) if new.has_handler() => {
             let hidden = if is_for_fences { new.flags & SA_RESETHAND } else { 0 };
+            let added = if is_notice { SA_RESTART & !new.flags } else { 0 };
             let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
             let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);
-            slot.store(new.handler | marks, SeqCst);
-            Action::new(ours, new.flags & !hidden, new.mask | bit(PARK_SIGNAL)).set(signal)?;
+            slot.store(new.handler | marks | mark(added, INTERRUPTS), SeqCst);
+            Action::new(ours, new.flags & !hidden | added, new.mask | bit(PARK_SIGNAL)).set(signal)?;
         }
         // The slot is left alone: the caller may be a child of `vfork`, in its parent's memory.
         Some(new) if (new.handler == libc::SIG_DFL && is_notice) || is_for_fences => {

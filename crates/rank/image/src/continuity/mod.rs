@@ -15,6 +15,7 @@ pub mod ids;
 pub mod notice;
 pub mod pthread;
 pub mod random;
+mod restart;
 pub mod usage;
 pub mod waits;
 
