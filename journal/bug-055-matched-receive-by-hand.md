@@ -12,7 +12,10 @@ for sends, communicators and windows.
 
 **Cost.** None.
 
-**Left open.** Such a caller still bypasses the poll of [B57](bug-057-own-window.md), and hangs where that did: the case is `b055_flush_taken_by_hand_does_not_poll.py`. It also
+**The rank's own window.** Such a caller also bypassed the poll of [B57](bug-057-own-window.md), and hung where that did. On Open MPI the flushes, the unlocks and `MPI_Win_sync` now poll
+through each window's table too, which costs other callers a second poll. The test is `on_open_mpi_calls_that_are_taken_from_the_library_by_hand_serve_the_window_too`.
+
+**Left open.** By reading, such a caller still hangs there on MPICH, which has no such table, and in a loop of `MPI_Rget`. It also
 bypasses the refusals of `calls/guarded.rs`. With `MPI_Win_allocate_shared` Open MPI then ends the job with an error of its own. Mending these takes replacing `dlsym`, whose answer depends on its caller.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

@@ -410,6 +410,16 @@ fn on_mpich_too_a_rank_may_wait_for_a_flag_in_its_own_window_in_every_way() {
     }
 }
 
+/// B55.
+#[test]
+fn on_open_mpi_calls_that_are_taken_from_the_library_by_hand_serve_the_window_too() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        at_both_thread_levels(corner(mpi, "own_window").env("BY_HAND", "1"))
+            .into_iter()
+            .for_each(runs_as_plain);
+    }
+}
+
 #[test]
 fn an_mpich_with_no_call_that_only_polls_serves_its_window_too() {
     let waiting = corner(Mpi::Mpich, "own_window").on(Mpi::Mpich4).env("EVERY_WAY", "1");

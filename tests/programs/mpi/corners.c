@@ -90,6 +90,9 @@ static void own_window(void) {
     MPI_Request request;
     MPI_Win_allocate(sizeof(long), sizeof(long), MPI_INFO_NULL, WORLD, &flag, &window);
     *flag = 0;
+    void *library = getenv("BY_HAND") ? dlopen("libmpi.so.40", RTLD_NOW) : RTLD_DEFAULT;
+    int (*flush)(int, MPI_Win) = dlsym(library, "MPI_Win_flush"), (*unlock)(int, MPI_Win) = dlsym(library, "MPI_Win_unlock");
+    int (*synchronize)(MPI_Win) = dlsym(library, "MPI_Win_sync");
     for (int way = 0; way < 5; way++) {
         /* Across a network, MPICH hangs in these ways in a plain run too. */
         if (IS_MPICH && (way == 2 || way == 3) && !getenv("EVERY_WAY")) continue;
@@ -102,10 +105,10 @@ static void own_window(void) {
             if (way == 4) MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
             if (way == 0 || way == 4) MPI_Get(&seen, 1, MPI_LONG, 0, 0, 1, MPI_LONG, window);
             if (way == 1) MPI_Fetch_and_op(&one, &seen, MPI_LONG, 0, 0, MPI_NO_OP, window);
-            if (way <= 1) MPI_Win_flush(0, window);
+            if (way <= 1) flush(0, window);
             if (way == 2) MPI_Rget(&seen, 1, MPI_LONG, 0, 0, 1, MPI_LONG, window, &request), MPI_Wait(&request, IGNORE);
-            if (way == 3) MPI_Win_sync(window), seen = *(volatile long *)flag;
-            if (way == 4) MPI_Win_unlock(0, window);
+            if (way == 3) synchronize(window), seen = *(volatile long *)flag;
+            if (way == 4) unlock(0, window);
         }
         if (way < 4 || rank == 1) MPI_Win_unlock_all(window);
         if (rank == 0) printf("seen in way %d\n", way), fflush(stdout);

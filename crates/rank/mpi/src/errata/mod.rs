@@ -8,6 +8,7 @@ mod copies;
 mod long_structures;
 mod matched;
 mod own_unit;
+mod own_window;
 mod receives;
 mod sends;
 #[expect(non_snake_case, reason = "Open MPI's own names")]

@@ -3,7 +3,7 @@
 //! Where the ranks' units differ, a call on the rank's own window then goes by whatever that memory held. The note is
 //! recognised by what it holds, as in [`super::window_buffers`].
 
-use super::tables::{MakeWindow, Original, Window, WindowPlugin};
+use super::tables::{MakeWindow, Original, Window, WindowCalls, WindowPlugin};
 use super::window_buffers::{STRUCTURE_WORDS, has_name, module_of, object, words};
 use crate::calls::Word;
 use std::ffi::c_int;
@@ -29,6 +29,9 @@ unsafe extern "C" fn make(
         let result = MAKE.get()(window, base, size, unit, communicator, info, flavor, model);
         if let Some(place) = (result == 0).then(|| place_of_unit(window as Word, base)).flatten() {
             place.write(unit);
+        }
+        if let Some(module) = (result == 0).then(|| module_of(window as Word)).flatten() {
+            super::own_window::patch(&mut *(module as *mut WindowCalls));
         }
         result
     }

@@ -29,6 +29,8 @@ pub(super) type Free = unsafe extern "C" fn(Made) -> c_int;
 pub(super) type ChangeCommunicator = unsafe extern "C" fn(Word, Word) -> c_int;
 pub(super) type MakeWindow =
     unsafe extern "C" fn(*mut Window, Word, usize, c_int, Word, Word, c_int, Word) -> c_int;
+/// Takes a window, or a rank and a window.
+pub(super) type Synchronize = unsafe extern "C" fn(Word, Word) -> c_int;
 type Cancel = unsafe extern "C" fn(Word, Word, c_int) -> c_int;
 
 declare! {
@@ -71,7 +73,10 @@ declare! {
         Window = ompi_win_t { _earlier: [[Word; 17]; 2], w_osc_module: *mut WindowCalls }
         WindowCalls = ompi_osc_base_module_3_0_0_t {
             _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _swap: Word, osc_fetch_and_op: Word, osc_get_accumulate: Word,
-            _rput: Word, osc_rget: Word, osc_raccumulate: Word, osc_rget_accumulate: Word
+            _rput: Word, osc_rget: Word, osc_raccumulate: Word, osc_rget_accumulate: Word, _fence_to_lock: [Word; 7],
+            osc_unlock: Option<Synchronize>, _lock_all: Word, osc_unlock_all: Option<Synchronize>, osc_sync: Option<Synchronize>,
+            osc_flush: Option<Synchronize>, osc_flush_all: Option<Synchronize>, osc_flush_local: Option<Synchronize>,
+            osc_flush_local_all: Option<Synchronize>
         }
     }
 }

@@ -71,6 +71,7 @@ unsafe extern "C" fn make(
             calls.osc_fetch_and_op = fetch_one as FetchOne as Word;
             calls.osc_get_accumulate = fetch::<false> as Fetch as Word;
             calls.osc_rget_accumulate = fetch::<true> as Fetch as Word;
+            super::own_window::patch(calls);
         }
         result
     }
