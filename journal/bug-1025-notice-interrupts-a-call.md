@@ -7,11 +7,10 @@
 **Cause.** Our handler was installed with the program's flags. The kernel goes by those before any handler runs.
 
 **Fix.** For `SIGTERM` and `SIGUSR1` the kernel always sees `SA_RESTART`, in ranks and in their children. If the signal turns out to be the program's, and its handler lacks that flag, the restart is turned back into `EINTR`.
+The calls that no flag restarts, such as `poll` and `nanosleep`, were made again only in a rank. Now they are in a child too.
 
 **Not chosen.** Repeating the call in our own wrappers, since `sem_wait` and other calls go straight to the kernel.
 
 **Cost.** None that shows.
 
-**Left, by reading.** In a child, a notice still ends the calls that no flag restarts, such as `poll` and `nanosleep`.
-
-**Tests.** `a_notice_interrupts_no_call_though_the_ranks_own_sigterm_does` and `a_childs_own_sigterm_interrupts_its_call_too`.
+**Tests.** `a_notice_interrupts_no_call_though_the_ranks_own_sigterm_does`, `a_notice_does_not_cut_a_childs_sleep_short` and `a_childs_own_sigterm_interrupts_its_call_too`.

@@ -266,3 +266,14 @@ os.read(os.pipe()[0], 1)";
     let workload = Workload::new(1, "sh").arg("-c").arg("python3 -c \"$0\"; echo $?").arg(child);
     assert_eq!(workload.protected().interval("off").run().exits_with(0).stdout, "7\n");
 }
+
+#[test]
+fn a_notice_does_not_cut_a_childs_sleep_short() {
+    let child = "import ctypes; c = ctypes.CDLL(None); print('ready', flush=True); print(c.sleep(3))";
+    let script = "python3 -c \"$0\"; until [ -e $TEST_CUES/hurry ]; do :; done";
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).arg(child).protected().interval("off").start();
+    job.prints("ready");
+    job.sandbox.processes().into_iter().for_each(|it| _ = rustix::process::kill_process(it, Signal::TERM));
+    job.wait().exits_with(75);
+    assert_eq!(job.stdout(), "ready\n0\n");
+}

@@ -27,6 +27,7 @@ macro_rules! promises {
 }
 
 promises! {
+    a_restored_rank_is_the_sender_of_its_own_signals: "own_sender",
     openmp_teams_compute_the_same_bits: "openmp",
     threads_cannot_hide_from_a_cut: "blocked_threads",
     locks_still_know_their_owners: "locks",

@@ -30,6 +30,8 @@ const PARKING_STACK_BYTES: usize = 12 << 10;
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
 /// False in a program that a rank has started. A forked child inherits it.
 static IS_RANK: AtomicBool = AtomicBool::new(false);
+/// False in a process that is no part of the job, whose handlers are not counted.
+static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
 
 struct Signals {
     handled: AtomicU32,
@@ -54,6 +56,7 @@ pub(crate) fn is_in_rank() -> bool {
 
 /// `SIGSYS` belongs to whoever traps system calls.
 fn wrap_existing() {
+    IS_INSTALLED.store(true, SeqCst);
     for signal in catchable_signals().filter(|&signal| signal != libc::SIGSYS) {
         if let Some(action) =
             Action::of(signal).ok().filter(|it| it.has_handler() || notice::SIGNALS.contains(&signal))
@@ -111,10 +114,10 @@ pub(super) fn count() -> u32 {
     this_thread().handled.load(SeqCst)
 }
 
-/// For a wait that has failed with `EINTR`, and began when [`count`] was `before`: whether only a cut can be the cause.
+/// For a wait that has failed with `EINTR`, and began when [`count`] was `before`: whether only a cut or a notice can be the cause.
 /// Our own code must hear even of that, so that it can lower its shield.
 pub(super) fn should_wait_again(before: u32) -> bool {
-    is_in_rank() && count() == before && !CriticalSection::is_raised()
+    IS_INSTALLED.load(SeqCst) && count() == before && !CriticalSection::is_raised()
 }
 
 /// Runs the program's handler for a signal that did not come through [`on_signal`].
@@ -180,6 +183,8 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
         CriticalSection::hold(bit(signal));
         return defer(signal, info, context, on_signal_in_descendant);
     }
+    this_thread().handled.fetch_add(1, SeqCst);
+    notice::unmark(info);
     // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
     let held = CriticalSection::take_held();
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());

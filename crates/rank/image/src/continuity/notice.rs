@@ -9,7 +9,7 @@ use super::cancel;
 use super::handlers::bit;
 use crate::kernel;
 use crate::threads::vectors;
-use cutline_guest::{CriticalSection, PARK_SIGNAL};
+use cutline_guest::{CriticalSection, PARK_SIGNAL, identity};
 use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET, SENDERS};
 use libc::siginfo_t;
 use rustix::io;
@@ -154,11 +154,21 @@ impl Drop for Blocked {
 pub(crate) fn leave_out_of(saved: &mut Vec<siginfo_t>) {
     saved.retain(|info| !may_be_one(info));
     saved.iter_mut().for_each(|info| set_mark(info, THE_JOBS_OWN));
+    saved.iter_mut().for_each(translate_sender);
 }
 
 /// For a signal that is about to be shown to the program.
 pub(super) fn unmark(info: &mut siginfo_t) {
     set_mark(info, 0);
+    translate_sender(info);
+}
+
+/// Names a restored rank, and its parent, by the ids that the program knows.
+fn translate_sender(info: &mut siginfo_t) {
+    if matches!(info.si_code, libc::SI_USER | libc::SI_TKILL) {
+        // SAFETY: with these codes its fifth `int` is the sender.
+        unsafe { (&raw mut *info).cast::<i32>().add(4).write(identity::known_pid_of(info.si_pid())) };
+    }
 }
 
 fn set_mark(info: &mut siginfo_t, mark: u64) {
