@@ -7,9 +7,10 @@
 **Cause.** The kernel fills in the new process's id, and nothing translated it.
 
 **Fix.** The ids of the rank and its parent are translated for a handler, for `sigwaitinfo`, and in the pending signals that are saved.
+So are the rank's last four ids, since a cut may fall between the kernel's answer and the translation.
 
 **Cost.** One more system call for such a signal.
 
-**Left open, by reading.** A `signalfd` still shows the kernel's id. So does `sigwaitinfo` if a restored cut falls between its return and the translation.
+**Left open, by reading.** A `signalfd` still shows the kernel's id.
 
 **Test.** `a_restored_rank_is_the_sender_of_its_own_signals`.

@@ -184,9 +184,9 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
         return defer(signal, info, context, on_signal_in_descendant);
     }
     this_thread().handled.fetch_add(1, SeqCst);
-    notice::unmark(info);
     // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
     let held = CriticalSection::take_held();
+    notice::unmark(info);
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
     let handler = HANDLERS[signal as usize].load(SeqCst);
     if handler & INTERRUPTS != 0 {

@@ -163,11 +163,14 @@ pub(super) fn unmark(info: &mut siginfo_t) {
     translate_sender(info);
 }
 
-/// Names a restored rank, and its parent, by the ids that the program knows.
+/// Names a restored rank, and its parent, by the ids that the program knows. It may have been restored once more since
+/// the signal was taken.
 fn translate_sender(info: &mut siginfo_t) {
     if matches!(info.si_code, libc::SI_USER | libc::SI_TKILL) {
+        let _shield = CriticalSection::raise();
+        let known = |id| identity::known_pid_of(identity::real_pid_in_proc(id));
         // SAFETY: with these codes its fifth `int` is the sender.
-        unsafe { (&raw mut *info).cast::<i32>().add(4).write(identity::known_pid_of(info.si_pid())) };
+        unsafe { (&raw mut *info).cast::<i32>().add(4).write(known(info.si_pid())) };
     }
 }
 
