@@ -251,3 +251,15 @@ fn a_cap_on_writes_that_ten_minutes_would_break_is_warned_of_once() {
     // Memory does not wear.
     assert_eq!(warnings, usize::from(file_system.trim() != "tmpfs"));
 }
+
+#[test]
+fn a_drain_fails_if_the_job_stops_before_the_ranks_have_moved() {
+    let mut job = started(ring());
+    let mut drain = job.sandbox.cutline();
+    drain.args(["drain", &job.node_of(0), "--dir"]).arg(job.sandbox.path("state"));
+    let mut drain = job.sandbox.spawn(&mut drain);
+    job.next("snapshot_started");
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    assert!(!drain.wait().unwrap().success() || !job.all("restore_started").is_empty());
+}

@@ -1031,3 +1031,9 @@ fn of_the_ranks_that_race_to_rename_a_file_one_wins() {
     let mut job = Workload::new(4, program("files/claims")).protected().interval("off").start();
     assert_eq!(job.wait().exits_with(0).stdout, "1000 tasks done\n");
 }
+
+#[test]
+fn no_rank_links_a_file_that_another_has_just_deleted() {
+    let mut job = Workload::new(4, program("files/claims")).arg("link").protected().interval("off").start();
+    assert_eq!(job.wait().exits_with(0).stdout, "1000 tasks done\n");
+}

@@ -1,6 +1,7 @@
-/* The ranks claim tasks by renaming their files. Each rename has one winner. */
+/* The ranks claim tasks by renaming their files, or with an argument by linking them. Each task has one winner. */
 #include <mpi.h>
 #include <stdio.h>
+#include <unistd.h>
 
 enum { TASKS = 1000 };
 
@@ -17,7 +18,7 @@ int main(int argc, char **argv) {
     for (int task = 0; task < TASKS; task++) {
         sprintf(from, "task.%d", task);
         sprintf(to, "taken.%d", task);
-        mine += rename(from, to) == 0;
+        mine += argc > 1 ? link(from, to) == 0 && (unlink(from), unlink(to) == 0) : rename(from, to) == 0;
     }
     MPI_Reduce(&mine, &all, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
     if (rank == 0) printf("%d tasks done\n", all);

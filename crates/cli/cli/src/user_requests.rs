@@ -118,6 +118,10 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         }
         match addressee.find_end(about, &mut job, &last)? {
             None => sleep(LOOK_EVERY),
+            // A commit alone does not grant these.
+            Some(_) if matches!(then, Then::Drain(_) | Then::Prune) => {
+                bail!("the job stopped before that was done; ask again when it runs")
+            }
             Some(record) if user_request.as_ref().is_some_and(|it| record.restore_point() > it.after) => {
                 break record;
             }

@@ -189,14 +189,14 @@ pub(super) fn link(
     }
     operation::change(&[Target::Path(from, path), source], || {
         // The kernel looks for the source first.
-        let opened = match source {
+        let open_source = || match source {
             Target::Path(from, path) => rustix::fs::openat(borrow(from), path, PATH | how, Mode::empty()),
             Target::Fd(fd) if flags & libc::AT_EMPTY_PATH != 0 => {
                 rustix::fs::open(magic_link(borrow(fd)), PATH, Mode::empty())
             }
             _ => Err(Errno::NOENT),
         };
-        let file = match opened {
+        let file = match open_source() {
             Err(errno) if is_programs_error(errno) => return Ok(outcome(Err(errno))),
             opened => Inode::new(opened?)?,
         };
@@ -239,7 +239,17 @@ pub(super) fn link(
             let old = kernel_name(file.fd.as_fd())?;
             own_disk::allow_naming((subject.map(|it| it.domain), &old), (domain, &place.path))?;
         }
-        let result = create_at(&place, true, Some(&file), call)?;
+        // Another rank may have taken the name away since, and our pin would keep the kernel from noticing. Nobody
+        // else changes the new name during this call, so the link counts as made at this look.
+        let has_left = Cell::new(false);
+        let result = create_at(&place, true, Some(&file), || {
+            let now = open_source().map_err(io::Error::from).and_then(Inode::new);
+            has_left.set(now.map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| it.id != file.id));
+            if has_left.get() { -libc::ENOENT as isize } else { call() }
+        })?;
+        if has_left.get() {
+            return Err(Stall::Again);
+        }
         ALIASES.lock().extend((result == 0).then_some((file.id, place.path)));
         Ok(result)
     })
