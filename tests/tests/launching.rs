@@ -270,22 +270,3 @@ fn a_batch_server_that_has_not_answered_is_asked_for_the_time_limit_again() {
     command.env("PBS_NODEFILE", sandbox.path("nodes")).env("PBS_JOBID", "4711");
     sandbox.run(command.args(["run", "sleep", "1000"])).exits_with(75).says("time is up");
 }
-
-#[test]
-fn in_an_allocation_of_one_node_once_holds_while_a_later_command_is_suspended() {
-    let sandbox = Sandbox::default();
-    sandbox.write("nodes", "localhost\n");
-    let run = |line: &str| {
-        sandbox.run(
-            sandbox.cutline().env("PBS_NODEFILE", sandbox.path("nodes")).arg("run").args(line.split(' ')),
-        )
-    };
-    assert_eq!(run("--once echo prepared").exits_with(0).stdout, "prepared\n");
-    let mut model = sandbox.cutline();
-    model.env("PBS_NODEFILE", sandbox.path("nodes")).args(["run", "--events", "../events", "sleep", "1000"]);
-    let mut model = sandbox.spawn(&mut model);
-    cutline_tests::patiently("the model", || sandbox.read("events").contains("rank_started").then_some(()));
-    sandbox.run(sandbox.cutline().arg("suspend")).exits_with(0);
-    assert_eq!(model.wait().unwrap().code(), Some(75));
-    assert_eq!(run("--once echo prepared").exits_with(0).says("nothing was run").stdout, "");
-}

@@ -346,32 +346,3 @@ fn sigterm_to_the_command_and_its_ssh_clients_saves_the_run_and_their_death_is_n
     signal_clients(&job, Signal::KILL);
     job.wait().exits_with(69).says("before the run had been suspended");
 }
-
-#[test]
-fn under_pbs_a_scripts_commands_and_an_arrays_tasks_keep_apart_on_one_node_and_on_several() {
-    for count in [1, 3] {
-        let sandbox = ring().sandbox();
-        sandbox.write("nodes", Sshd::start(&sandbox, count).hosts.join("\n"));
-        let ssh = format!("ssh -o SendEnv=TMPDIR -F {}", sandbox.path("sshd/ssh_config").display());
-        let model = format!("-n 3 {} 20000", sandbox.install(&program("ring")).display());
-        let start = |task: &str, line: &str| {
-            let mut command = sandbox.cutline();
-            command.env("PBS_NODEFILE", sandbox.path("nodes")).env("PBS_ARRAY_INDEX", task);
-            command.env("CUTLINE_SSH", &ssh).env("TEST_CUES", sandbox.path("cues"));
-            command.args(["run", "--events", "../events"]).args(line.split(' '));
-            command
-        };
-        let mut first = sandbox.spawn(start("", &model).stdout(std::process::Stdio::null()));
-        patiently("the model", || {
-            (sandbox.read("events").matches("rank_started").count() == 3).then_some(())
-        });
-        sandbox.run(&mut start("2", "-n 1 true")).exits_with(0);
-        sandbox.run(sandbox.cutline().arg("suspend")).exits_with(0);
-        assert_eq!(first.wait().unwrap().code(), Some(75));
-
-        sandbox.run(&mut start("", "-n 1 true")).exits_with(0);
-        sandbox.write("cues/hurry", "");
-        sandbox.run(&mut start("", &model)).exits_with(0);
-        assert!(sandbox.read("events").contains("restore_finished"));
-    }
-}

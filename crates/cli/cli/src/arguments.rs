@@ -4,7 +4,7 @@ use crate::mpirun::Placing;
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use cutline_protocol::{Epoch, Interval, Timeouts};
 use std::ffi::OsString;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 pub(crate) const DEFAULT_DIR: &str = ".cutline";
@@ -409,9 +409,6 @@ pub(crate) struct Run {
     /// A variable that `-x` has given to the first of several programs. Only `cutline run` gives this
     #[arg(long, hide = true)]
     pub(crate) leading_x: Vec<OsString>,
-    /// Stands for --dir's default. Only `cutline run` gives this
-    #[arg(long, hide = true, default_value = DEFAULT_DIR)]
-    default_dir: PathBuf,
     /// A file that every node must see. Only `cutline run` gives this
     #[arg(long, hide = true)]
     pub(crate) shared_mark: Option<PathBuf>,
@@ -446,10 +443,6 @@ impl Run {
             segment.env.splice(..0, run.genv.iter().cloned());
         }
         Self { words, ..*run }
-    }
-
-    pub(crate) fn dir_or_default(&self) -> &Path {
-        self.dir.as_ref().unwrap_or(&self.default_dir)
     }
 
     pub(crate) fn with_options(&self, options: impl IntoIterator<Item: Into<OsString>>) -> Self {

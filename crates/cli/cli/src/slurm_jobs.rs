@@ -59,7 +59,7 @@ fn write(number: &str, run: &Run) -> anyhow::Result<()> {
         operator_key: Secret(key.for_operators()),
         addresses: run.cluster.join.clone(),
     });
-    let dir = std::path::absolute(run.dir_or_default())?;
+    let dir = std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))?;
     let identity = match &contact {
         Some(contact) => &contact.operator_key.0,
         None => archive.as_ref().unwrap_or(&dir).as_os_str().as_encoded_bytes(),
@@ -99,9 +99,9 @@ pub(crate) fn parse_number(text: &str) -> Result<String, &'static str> {
 pub(crate) fn resolve(about: &mut About) -> anyhow::Result<()> {
     // Inside an allocation, a command with nothing else to go by is about that.
     let own = || {
-        std::env::var("SLURM_JOB_ID").ok().filter(|number| {
-            about.dir == Path::new(DEFAULT_DIR) && (!about.dir.exists() || has_moved_aside(number))
-        })
+        std::env::var("SLURM_JOB_ID")
+            .ok()
+            .filter(|_| about.dir == Path::new(DEFAULT_DIR) && !about.dir.exists())
     };
     let Some(number) = about.job.clone().or_else(own) else {
         about.dir = newest_segment(&about.dir).unwrap_or(about.dir.clone());
@@ -120,14 +120,6 @@ pub(crate) fn resolve(about: &mut About) -> anyhow::Result<()> {
     let entry = choose(&number, entries)?;
     (about.dir, about.contact) = (entry.archive.unwrap_or(entry.dir), entry.contact);
     Ok(())
-}
-
-/// Whether that job's last run has a default directory of its own, so that the usual one is another run's.
-fn has_moved_aside(number: &str) -> bool {
-    let newest = read(number).ok().and_then(|entries| entries.into_iter().next());
-    let prefix = crate::run::default_dir::OWN_PREFIX.as_bytes();
-    newest
-        .is_some_and(|it| it.dir.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix)))
 }
 
 /// Likewise, for a command that asks again with each look.

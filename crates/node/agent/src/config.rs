@@ -20,9 +20,6 @@ const UNDO_KEY: &str = "undo records";
 pub struct Config {
     pub settings: Settings,
     pub programs: Vec<Program>,
-    /// Tells the next command, of any build, whether the job in a default `--dir` is its own. The name is frozen.
-    #[serde(default)]
-    pub hash_of_programs: Option<u32>,
     pub layout: Layout,
     pub archive: Option<Archive>,
     /// Fewer than the blocks, if the job was archived by a larger allocation.

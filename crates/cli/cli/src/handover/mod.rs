@@ -108,11 +108,6 @@ fn label_in(layout: &Layout, noted: Option<&Label>) -> Option<Label> {
     Some(label)
 }
 
-/// Whichever build has started it.
-pub(crate) fn holds_unfinished_job(layout: &Layout) -> bool {
-    label_in(layout, None).map_or_else(|| find_unrecorded(layout).is_some(), |it| it.job.exit_code.is_none())
-}
-
 /// A `--dir` has no record while its command waits for other nodes, nor while its job runs on hosts that ssh reaches.
 fn find_unrecorded(layout: &Layout) -> Option<Build> {
     let is_by_ssh = layout.hosts_name().exists() && layout.local_key().exists();
@@ -127,7 +122,7 @@ fn find_unrecorded(layout: &Layout) -> Option<Build> {
     Some(Build { digest: released::NAME.into(), version: released::NAME.into() })
 }
 
-pub(crate) fn read_config(layout: &Layout) -> Option<serde_json::Value> {
+fn read_config(layout: &Layout) -> Option<serde_json::Value> {
     serde_json::from_slice(&cutline_private::read_file(&layout.config()).ok()?).ok()
 }
 

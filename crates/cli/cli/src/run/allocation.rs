@@ -125,19 +125,15 @@ impl Allocation {
     /// One for each command, so that the programs of one script, and the tasks of an array, keep apart. On one node `--dir`
     /// outlasts the allocation.
     pub(super) fn default_archive(&self, run: &Run) -> Option<PathBuf> {
-        (self.nodes > 1).then(|| format!("{DEFAULT_ARCHIVE}-{:08x}", hash_of_programs(run)).into())
+        let programs = [&run.first]
+            .into_iter()
+            .chain(&run.others)
+            .map(|it| (it.wdir.as_ref().map(|it| it.as_os_str()), &it.words));
+        // The next build has to find the same name.
+        let command = serde_json::json!([Vec::from_iter(programs), array_task()]).to_string();
+        let hash = xxhash_rust::xxh3::xxh3_64(command.as_bytes()) as u32;
+        (self.nodes > 1).then(|| format!("{DEFAULT_ARCHIVE}-{hash:08x}").into())
     }
-}
-
-/// What tells the commands of a script, and the tasks of an array, apart.
-pub(super) fn hash_of_programs(run: &Run) -> u32 {
-    let programs = [&run.first]
-        .into_iter()
-        .chain(&run.others)
-        .map(|it| (it.wdir.as_ref().map(|it| it.as_os_str()), &it.words));
-    // The next build has to find the same name.
-    let command = serde_json::json!([Vec::from_iter(programs), array_task()]).to_string();
-    xxhash_rust::xxh3::xxh3_64(command.as_bytes()) as u32
 }
 
 /// A file with a new name in the default archive. A node that finds it shares that directory with the command.

@@ -1,7 +1,7 @@
 //! From the command line to the configuration that every node of the job is given.
 
 use super::programs;
-use crate::arguments::{IfTaken, LedgerKind, Output, Run};
+use crate::arguments::{DEFAULT_DIR, IfTaken, LedgerKind, Output, Run};
 use anyhow::{Context, ensure};
 use cutline_agent::binding::Topology;
 use cutline_agent::output::{OutputMode, RankFiles};
@@ -79,7 +79,10 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         !run.step_back || run.keep > 1 || run.archive.is_some(),
         "--step-back needs older snapshots to go back to; add --archive, or --keep with 2 or more"
     );
-    let layout = Layout(std::path::absolute(run.dir_or_default()).context("--dir names no folder")?);
+    let layout = Layout(
+        std::path::absolute(run.dir.as_deref().unwrap_or(DEFAULT_DIR.as_ref()))
+            .context("--dir names no folder")?,
+    );
     super::volatile::check(&layout.0, run.allow_memory_store)?;
     cutline_agent::runtime::own().context("cannot load cutline's own files")?;
     let kept_files = match &run.files.kept_files {
@@ -123,7 +126,6 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             timeouts: run.failure_timeout,
         },
         programs,
-        hash_of_programs: Some(super::allocation::hash_of_programs(run)),
         archive: run.archive.as_ref().map(std::path::absolute).transpose()?.map(Archive),
         working_nodes: blocks,
         key_file: run.cluster.key.as_ref().map_or(Ok(layout.local_key()), std::path::absolute)?,

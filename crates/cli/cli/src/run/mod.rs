@@ -6,7 +6,6 @@ mod background_writer;
 mod cleanup;
 mod cluster;
 mod configure;
-pub(crate) mod default_dir;
 mod earlier_step;
 mod events_file;
 mod folder;
@@ -45,6 +44,7 @@ use reporter::Reporter;
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let sizes = InitialSizes::measure();
+    let dir = run.dir.clone().unwrap_or(crate::arguments::DEFAULT_DIR.into());
     let mut step = slurm::Step::find(&run)?;
     let is_placed = step.is_some() || run.local_nodes.is_some() || !run.cluster.join.is_empty();
     let allocation = if is_placed { None } else { Allocation::find(allocation::variable)? };
@@ -53,16 +53,11 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         "--nodes needs --join and --key, unless the command stands in a batch script in the place of mpirun"
     );
     let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
-    // The tasks of a step have directories of their own, and leave the command's alone.
-    let starts_step = allocation.as_ref().is_some_and(|it| it.starts_step(&run));
-    let choice = (allocation.is_some() && !starts_step && run.dir.is_none())
-        .then(|| default_dir::choose(&run, archive.is_some()));
-    if let Some(default_dir::Choice::Own(dir)) = &choice {
-        run = run.with_options([format!("--default-dir={}", dir.display())]);
-    }
     let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
-    let dirs = dirs.unwrap_or(vec![run.dir_or_default().into()]);
+    let dirs = dirs.unwrap_or(vec![dir]);
     if run.fresh {
+        // The tasks of a step have directories of their own, and leave this one alone.
+        let starts_step = allocation.as_ref().is_some_and(|it| it.starts_step(&run));
         requeue::refuse_to_discard(if starts_step { &[] } else { &dirs }, archive.as_deref())?;
     } else {
         handover::before_running(&dirs, archive.as_deref())?;
@@ -108,7 +103,7 @@ fn name_full_disk(error: anyhow::Error, run: &Run) -> anyhow::Error {
     if !is_full || format!("{error:#}").contains('/') {
         return error;
     }
-    let dir = run.dir_or_default().display();
+    let dir = run.dir.as_deref().unwrap_or(crate::arguments::DEFAULT_DIR.as_ref()).display();
     error.context(format!("cannot write in {dir}; make room there, and run the same command again"))
 }
 
