@@ -29,7 +29,7 @@ fn no_other_command_starts_among_the_files_of_a_suspended_job_until_fresh_has_di
 #[test]
 fn once_knows_outside_the_allocation_that_the_job_has_run() {
     let sandbox = Sandbox::default();
-    let mut command = command(&sandbox, "", "--once -n 1 echo ran");
-    assert_eq!(sandbox.run(&mut command).exits_with(0).stdout, "ran\n");
-    assert_eq!(sandbox.run(command.env_remove("PBS_NODEFILE")).exits_with(0).stdout, "");
+    let once = || command(&sandbox, "", "--once -n 1 echo ran");
+    assert_eq!(sandbox.run(&mut once()).exits_with(0).stdout, "ran\n");
+    assert_eq!(sandbox.run(once().env_remove("PBS_NODEFILE")).exits_with(0).stdout, "");
 }
