@@ -309,6 +309,20 @@ fn a_job_of_the_release_resumes_through_a_loss_and_the_next_job_gets_the_new_bui
 }
 
 #[test]
+fn a_job_of_the_release_resumes_with_a_line_that_is_now_refused_and_with_the_variables_that_it_inherits() {
+    let plan = local().options("--exclude n1").env("SLURM_JOB_NODELIST", "n1");
+    let plan = plan.env("SLURM_JOB_ID", "7").env("SLURM_STEP_NODELIST", "of-another-job");
+    let Some(mut job) = suspended_by_the_release(plan) else { return };
+    job.run_again();
+    assert!(job.next("restore_finished").snapshot().is_some());
+    let variables = fs::read(format!("/proc/{}/environ", job.command_pid().as_raw_pid())).unwrap();
+    assert!(String::from_utf8_lossy(&variables).contains("SLURM_STEP_NODELIST=of-another-job"));
+    job.ends_as_a_plain_run();
+    job.run_again();
+    job.wait().exits_with(2).says("leaves a node out");
+}
+
+#[test]
 fn a_job_of_the_release_is_refused_until_its_library_is_back() {
     let Some(mut job) = suspended_by_the_release(archived()) else { return };
     let (library, lines) =

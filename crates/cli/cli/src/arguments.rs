@@ -1,6 +1,6 @@
 //! The command line.
 
-use crate::mpirun::Placing;
+use crate::mpirun::{Line, Placing};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use cutline_protocol::{Epoch, Interval, Timeouts};
 use std::ffi::OsString;
@@ -427,13 +427,17 @@ pub(crate) struct Run {
     /// What follows `run`, as [`crate::mpirun::rewrite`] gives it.
     #[arg(skip)]
     pub(crate) words: Vec<OsString>,
+    /// See [`Line::objection`].
+    #[arg(skip)]
+    pub(crate) objection: Option<String>,
 }
 
 impl Run {
     /// Exits if they are not a launch line.
     pub(crate) fn from_words(words: &[OsString]) -> Self {
         let is_in_slurm = std::env::var_os("SLURM_JOB_ID").is_some();
-        let words = crate::mpirun::rewrite(words, is_in_slurm).unwrap_or_else(|reason| refuse(reason));
+        let Line { words, objection } =
+            crate::mpirun::rewrite(words, is_in_slurm).unwrap_or_else(|reason| refuse(reason));
         let mut segments = words.split(|word| word == ":");
         let first =
             ["cutline".into(), "run".into()].into_iter().chain(segments.next().unwrap_or_default().to_vec());
@@ -442,7 +446,7 @@ impl Run {
         for segment in [&mut run.first].into_iter().chain(&mut run.others) {
             segment.env.splice(..0, run.genv.iter().cloned());
         }
-        Self { words, ..*run }
+        Self { words, objection, ..*run }
     }
 
     pub(crate) fn with_options(&self, options: impl IntoIterator<Item: Into<OsString>>) -> Self {

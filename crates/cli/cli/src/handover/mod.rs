@@ -10,6 +10,7 @@ use crate::exit::NotIntact;
 use anyhow::{Context, anyhow};
 use cutline_agent::runtime::{self, Label, Runtime, released, storage};
 use cutline_agent::{Archive, Config, Layout, LedgerChoice, records, say};
+use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -69,7 +70,7 @@ fn hand_over_if(dir: &Path, needs_its_build: impl Fn(&Label) -> bool) -> anyhow:
         Some(label) => needs_its_build(&label).then(|| label.into()),
         None => find_unrecorded(&layout),
     };
-    build.map_or(Ok(()), |build| hand_over(&build, &[&dir]))
+    build.map_or(Ok(()), |build| hand_over(&build, &[&dir], &[]))
 }
 
 /// For a `cutline run` that may resume. Returns only if this build is to run the job.
@@ -83,9 +84,13 @@ pub(crate) fn before_running(dirs: &[PathBuf], archive: Option<&Path>) -> anyhow
         build.map(|build| (build, &*layout.0))
     });
     let archive = archive.as_ref().map(|it| &*it.0);
+    // An earlier build may have stayed on this machine only because of those, and would not find its job without them.
+    let variables =
+        if here.is_some() { crate::run::slurm_queries::uncorrected_variables() } else { Vec::new() };
     let Some((build, place)) = here.or(noted.and_then(unfinished).zip(archive)) else { return Ok(()) };
     let places = [place].into_iter().chain(archive).chain(layouts.iter().map(|it| &*it.0));
-    hand_over(&build, &Vec::from_iter(places)).map_err(|error| anyhow!("{error:#}; --fresh discards the job"))
+    hand_over(&build, &Vec::from_iter(places), &variables)
+        .map_err(|error| anyhow!("{error:#}; --fresh discards the job"))
 }
 
 struct Build {
@@ -127,11 +132,11 @@ fn read_config(layout: &Layout) -> Option<serde_json::Value> {
 }
 
 /// The job is in the first of `places`, and its runtime in any.
-fn hand_over(build: &Build, places: &[&Path]) -> anyhow::Result<()> {
+fn hand_over(build: &Build, places: &[&Path], variables: &[(String, OsString)]) -> anyhow::Result<()> {
     if origin().is_chosen || runtime::own().is_ok_and(|own| own.manifest.digest() == build.digest) {
         return Ok(());
     }
-    let failure = find_command(build, places).map_or_else(|error| error, |command| exec(&command, None));
+    let failure = find_command(build, places).map_or_else(|error| error, |command| exec(&command, variables));
     let (place, version) = (places[0].display(), &build.version);
     Err(failure
         .context(format!("the job in {place} needs the version of cutline that started it, {version}")))
@@ -154,15 +159,15 @@ fn find_command(build: &Build, places: &[&Path]) -> anyhow::Result<PathBuf> {
     Err(anyhow!("{failure}; run the command from an install of that version"))
 }
 
-/// Becomes `command`, with the same arguments. `flag` is a variable to set.
-fn exec(command: &Path, flag: Option<&str>) -> anyhow::Error {
+/// Becomes `command`, with the same arguments.
+fn exec(command: &Path, variables: &[(String, OsString)]) -> anyhow::Error {
     let mut arguments = std::env::args_os().skip(1).peekable();
     // `run` tells from the size of a log whether the shell has emptied it, so nothing may be written there before.
     if arguments.peek().is_some_and(|it| it == "run") && std::io::stderr().is_terminal() {
         say!("cutline: the job goes on with the build that started it, {}", command.display());
     }
     let mut command = Command::new(command);
-    command.envs(flag.map(|name| (name, "1")));
+    command.envs(variables.iter().cloned());
     // The release would leave the variable in its ranks' environment.
     if !released::command().is_ok_and(|released| released == command.get_program()) {
         command.env(HANDED_OVER_BY, &origin().installed_command);

@@ -23,12 +23,13 @@ pub(super) fn translate(
     part: &mut Part,
 ) -> Result<bool, String> {
     let flag = values.flag;
-    let refuse = |why: &str| Err(format!("cutline cannot honour {flag}: {why}"));
+    let explain = |why: &str| format!("cutline cannot honour {flag}: {why}");
+    let refuse = |why: &str| Err(explain(why));
     match name {
         // ---- The environment ----
         "x" => match values.next()? {
             given if split_at_equals(&given).1.is_some() => export(given, part),
-            nodes if names_a_node(&nodes) => return refuse(ALL_NODES),
+            nodes if names_a_node(&nodes) => part.objection = Some(explain(ALL_NODES)),
             pattern => pass_on(&pattern.to_string_lossy(), part),
         },
         "env" | "genv" if !has_two_dashes => {
@@ -57,7 +58,8 @@ pub(super) fn translate(
                 return refuse(WHOLE_ENVIRONMENT);
             };
             if given.contains(['\'', '"']) {
-                return refuse("it has quotes in its list; export that variable before this command");
+                part.objection =
+                    Some(explain("it has quotes in its list; export that variable before this command"));
             }
             // After `ALL`, srun keeps the value that a variable has.
             let is_new =
@@ -84,7 +86,8 @@ pub(super) fn translate(
             _ => return refuse(EVEN_BLOCKS),
         },
         "exclude" if values.attached.iter().chain(values.rest.front()).take(1).any(|it| names_a_node(it)) => {
-            return refuse(ALL_NODES);
+            part.objection = Some(explain(ALL_NODES));
+            return Ok(false);
         }
         "f" => part.add("hostfile", values.next()?),
         "hosts" | "nodelist" | "w" => part.add("host", values.next()?),
@@ -165,7 +168,7 @@ pub(super) fn check_variable_list(variable: impl Fn(&str) -> Option<String>) -> 
 }
 
 /// Puts the file's lines, with colons between them, in the place of the option.
-fn read_app_file(values: &mut Values, part: &Part) -> Result<(), String> {
+fn read_app_file(values: &mut Values, part: &mut Part) -> Result<(), String> {
     let (flag, file) = (values.flag, std::path::PathBuf::from(values.next()?));
     let unusable = |why: &dyn std::fmt::Display| format!("cannot use {flag} {}: {why}", file.display());
     let text = std::fs::read_to_string(&file).map_err(|error| unusable(&error))?;
@@ -184,7 +187,7 @@ fn read_app_file(values: &mut Values, part: &Part) -> Result<(), String> {
     let is_for_open_mpi = flag.trim_start_matches('-') == "app";
     let differs = |word: &&String| ["-mca", "--mca"].contains(&&***word) || (*word == ":" && is_for_open_mpi);
     if let Some(word) = lines.iter().flatten().find(differs) {
-        return Err(unusable(&format!(
+        part.objection = Some(unusable(&format!(
             "launchers differ on `{word}` in it; give each program a line, and put --mca before {flag}"
         )));
     }

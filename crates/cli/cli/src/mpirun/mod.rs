@@ -28,6 +28,13 @@ struct Part {
     is_first: bool,
     /// Those of the options that `--mca` has given.
     own_parameters: Vec<OsString>,
+    objection: Option<String>,
+}
+
+pub(crate) struct Line {
+    pub(crate) words: Vec<OsString>,
+    /// Why this build does not run the line. An earlier one did, and is still handed the jobs that it has started.
+    pub(crate) objection: Option<String>,
 }
 
 impl Part {
@@ -45,8 +52,8 @@ impl Part {
 }
 
 /// `words` are those after `run`. `is_in_slurm` means that the line may have been `srun`'s.
-pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsString>, String> {
-    foreign::check_variable_list(|name| std::env::var(name).ok())?;
+pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Line, String> {
+    let mut objection = foreign::check_variable_list(|name| std::env::var(name).ok()).err();
     let as_mpirun = words.first().is_some_and(|word| word == AS_MPIRUN);
     let ours = Run::augment_args(clap::Command::new("run"));
     let mut rest = VecDeque::from(words[usize::from(as_mpirun)..].to_vec());
@@ -54,10 +61,11 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsStr
     loop {
         let mut part = read_part(&ours, &mut rest, parts.is_empty())?;
         settle_letters(&mut part, is_in_slurm && !as_mpirun)?;
+        objection = objection.or(part.objection.take());
         // Drivers repeat the job's options before each program.
         if let Some(first) = parts.first_mut() {
             if !part.own_parameters.iter().all(|it| first.options.contains(it)) {
-                return Err("launchers differ on an --mca after a colon; put it before the first program, or give that \
+                objection = Some("launchers differ on an --mca after a colon; put it before the first program, or give that \
                             program alone -x OMPI_MCA_NAME=VALUE"
                     .into());
             }
@@ -79,7 +87,7 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Vec<OsStr
         let options = part.options.iter().enumerate().filter(is_last).map(|(_, option)| option.clone());
         Vec::from_iter(options.chain(["--".into()]).chain(part.program.iter().cloned()))
     };
-    Ok(Vec::from_iter(parts.into_iter().map(words_of)).join(&OsString::from(":")))
+    Ok(Line { words: Vec::from_iter(parts.into_iter().map(words_of)).join(&OsString::from(":")), objection })
 }
 
 fn is_for_one_program(option: &OsStr) -> bool {
@@ -192,8 +200,10 @@ mod tests {
     use super::*;
 
     fn rewritten(line: &str, is_in_slurm: bool) -> Result<String, String> {
-        let words = rewrite(&Vec::from_iter(line.split(' ').map(OsString::from)), is_in_slurm)?;
-        assert_eq!(rewrite(&words, is_in_slurm).as_ref(), Ok(&words));
+        let Line { words, objection } =
+            rewrite(&Vec::from_iter(line.split(' ').map(OsString::from)), is_in_slurm)?;
+        objection.map_or(Ok(()), Err)?;
+        assert_eq!(rewrite(&words, is_in_slurm).map(|it| it.words).as_ref(), Ok(&words));
         Ok(words.join(" ".as_ref()).into_string().unwrap())
     }
 

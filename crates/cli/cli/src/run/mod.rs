@@ -36,7 +36,7 @@ use crate::arguments::Run;
 use crate::runtime::block_on;
 use crate::{exit, handover};
 use allocation::{Allocation, BatchSystem};
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use cutline_agent::Archive;
 use cutline_agent::output::{InitialSizes, LogPlaces};
 use cutline_protocol::signals::Recipients;
@@ -61,6 +61,9 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         requeue::refuse_to_discard(if starts_step { &[] } else { &dirs }, archive.as_deref())?;
     } else {
         handover::before_running(&dirs, archive.as_deref())?;
+    }
+    if let Some(objection) = run.objection.take() {
+        bail!(objection);
     }
     let _mark;
     if let Some(allocation) = &allocation {

@@ -5,7 +5,9 @@ use super::allocation::variable;
 use super::asking::{answer, ask};
 use crate::arguments::Run;
 use std::collections::HashSet;
+use std::ffi::OsString;
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::Duration;
 
 /// `scontrol` waits for ever for a `slurmstepd` that hangs.
@@ -13,17 +15,27 @@ const LOCAL_PATIENCE: Duration = Duration::from_secs(10);
 /// The starts of the names of the variables that only a task of a step has.
 const OF_A_STEP: [&str; 3] = ["SLURM_STEP_", "SLURM_STEPID", "SLURM_SRUN_COMM_"];
 
+/// What the corrected variables were before.
+static INHERITED: Mutex<Vec<(String, OsString)>> = Mutex::new(Vec::new());
+
+pub(crate) fn uncorrected_variables() -> Vec<(String, OsString)> {
+    INHERITED.lock().unwrap().clone()
+}
+
 /// Makes the variables that cutline goes by describe this job. One stays as it is unless Slurm contradicts it.
 ///
 /// # Safety
 /// The process must have only one thread.
 pub(crate) unsafe fn correct_variables(run: &Run) {
     let Some(job) = variable("SLURM_JOB_ID") else { return };
-    let correct = |name: &str, value: Option<&str>| match value {
-        // SAFETY: there is one thread.
-        Some(value) => unsafe { std::env::set_var(name, value) },
-        // SAFETY: likewise.
-        None => unsafe { std::env::remove_var(name) },
+    let correct = |name: &str, value: Option<&str>| {
+        INHERITED.lock().unwrap().extend(std::env::var_os(name).map(|old| (name.into(), old)));
+        match value {
+            // SAFETY: there is one thread.
+            Some(value) => unsafe { std::env::set_var(name, value) },
+            // SAFETY: likewise.
+            None => unsafe { std::env::remove_var(name) },
+        }
     };
     if variable("SLURM_STEP_NODELIST").is_some() && is_step_inherited(&job) {
         // This job has asked for no number of tasks.
