@@ -25,5 +25,6 @@ which all nodes see alike. The test is `so_is_one_that_was_killed_but_one_with_a
 without an archive can. On other nodes the next step stops with 65, as it is warned at the start, and so it does with `--key` and no shared directory.
 
 **Left open.** That stop. `limits/b044_step_without_an_archive_on_other_nodes.py` in `tests/known-issues` shows it.
+Its message names the cure, which is to ask for the same nodes. Refusing every step without an archive was weighed again, and not done: the commit stays usable, and scripts that follow the released documents would stop working.
 
 **Found by** the review of commits, at 493d1ef.

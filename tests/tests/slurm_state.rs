@@ -118,3 +118,25 @@ fn signals_reach_the_ranks_from_the_command_and_under_the_job_script() {
         assert!(shown.contains("JobState=COMPLETED") && shown.contains("Restarts=0"), "{shown}");
     }
 }
+
+#[test]
+fn a_suspended_job_is_not_begun_again_when_it_comes_from_one_node_to_several_or_back() {
+    for (first, second) in [(1, 2), (2, 1)] {
+        let sandbox = Sandbox::default();
+        let slurm = Slurm::start(&sandbox);
+        sandbox.write(
+            "model.sh",
+            "[ $PMI_RANK = 1 ] || echo began >>log; until [ -e ../cues/go ]; do sleep 0.05; done",
+        );
+        let line = "cutline run --exclude ../cues -n 2 bash ../model.sh; echo $? >>../codes";
+        let suspend = "until [ -s log ] && cutline status | grep -q 'state     running'; do sleep 0.1; done && cutline suspend";
+        sandbox.make_folder("cues");
+        run_script(&slurm, &sandbox, &format!("sbatch --nodes={first}"), &format!("{suspend} &\n{line}"));
+        sandbox.write("cues/go", "");
+        for nodes in [second, first] {
+            run_script(&slurm, &sandbox, &format!("sbatch --nodes={nodes}"), line);
+        }
+        assert_eq!(sandbox.read("codes"), "75\n65\n0\n");
+        assert_eq!(sandbox.read("work/log"), "began\n");
+    }
+}

@@ -224,12 +224,13 @@ impl Config {
     }
 
     /// Jobs on one machine often share a directory, and may differ only in `--env` or in the file on standard input.
+    /// That follows a NUL, since a cluster that runs the same programs must still recognise them.
     fn signed_command(&self) -> String {
         let shape = &self.settings.shape;
         let variables =
             Vec::from_iter(self.programs.iter().map(|it| BTreeMap::from_iter(it.environment.clone())));
         match shape.shares_all_files {
-            true => format!("{:?}", (&shape.command, variables, &self.input_file)),
+            true => format!("{}\0{:?}", shape.command, (&shape.command, variables, &self.input_file)),
             false => shape.command.clone(),
         }
     }

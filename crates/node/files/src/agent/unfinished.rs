@@ -47,7 +47,8 @@ impl Unfinished {
     pub fn look(places: &Places) -> Option<Self> {
         let (journals, command_marker) =
             (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
-        let same = journals.iter().find(|journal| command_marker.on(journal).exists());
+        let same =
+            journals.iter().find(|journal| command_marker.rivals_in(journal).is_ok_and(|it| !it.is_empty()));
         let beside = journals
             .iter()
             .find(|journal| journal.parent() == Some(&places.working_folder) && is_signed(journal));
@@ -59,8 +60,8 @@ impl Unfinished {
     pub(super) fn require_none(places: &Places) -> io::Result<()> {
         let command_marker = CommandMarker::of(places);
         for journal in cutline_private::with_retries(|| journals_of_others(places))? {
-            match cutline_private::exists(&command_marker.on(&journal)) {
-                Ok(true) => return Err(io::Error::other(Self::objection(&journal))),
+            match cutline_private::with_retries(|| command_marker.rivals_in(&journal)) {
+                Ok(rivals) if !rivals.is_empty() => return Err(io::Error::other(Self::objection(&journal))),
                 Err(error) if is_io_failure(&error) => return Err(error),
                 _ => {}
             }
@@ -78,7 +79,8 @@ impl Unfinished {
     pub fn objection(journal: &Path) -> String {
         format!(
             "{} belongs to an unfinished run of this command, and no machine here has its snapshots; to resume it, \
-             give its --dir or --archive; to start anew, remove its output and use --fresh, or delete that folder",
+             give its --dir or --archive, or run it on the machines that it had, which may be a single one; to start \
+             anew, remove its output and use --fresh, or delete that folder",
             journal.display()
         )
     }
@@ -89,7 +91,10 @@ impl Unfinished {
     pub fn disown_all(places: &Places) -> Vec<PathBuf> {
         let (mut journals, command_marker) =
             (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
-        journals.retain(|journal| fs::remove_file(command_marker.on(journal)).is_ok());
+        journals.retain(|journal| {
+            let rivals = command_marker.rivals_in(journal).unwrap_or_default();
+            rivals.iter().filter(|it| fs::remove_file(it).is_ok()).count() > 0
+        });
         journals
     }
 }
@@ -100,13 +105,28 @@ fn is_signed(journal: &Path) -> bool {
     fs::read_dir(journal).map_or(true, |entries| entries.flatten().any(is_signature))
 }
 
-/// The name of an empty file, which cannot be half written.
-pub(super) struct CommandMarker(String);
+/// The name of an empty file, which cannot be half written. It has a hash for each part of [`Places::command`]: one
+/// for the programs, and on one machine another for what tells the members of an ensemble apart.
+pub(super) struct CommandMarker(Vec<String>);
 
 impl CommandMarker {
     pub(super) fn of(places: &Places) -> Self {
-        let run = format!("{}\0{}", places.working_folder.display(), places.command);
-        Self(format!("{SIGNATURE_PREFIX}{:016x}", xxh3_64(run.as_bytes())))
+        let hash = |part| xxh3_64(format!("{}\0{part}", places.working_folder.display()).as_bytes());
+        Self(places.command.split('\0').map(|part| format!("{:016x}", hash(part))).collect())
+    }
+
+    /// The signatures in another job's `journal` that nothing tells apart from this one.
+    fn rivals_in(&self, journal: &Path) -> io::Result<Vec<PathBuf>> {
+        let is_rival = |hashes: &str| {
+            // The release 882756b8 has signed with the last hash alone.
+            hashes.split('.').zip(&self.0).all(|(theirs, ours)| theirs == ours)
+                || self.0.last().is_some_and(|it| it == hashes)
+        };
+        let mut entries = fs::read_dir(journal)?.collect::<io::Result<Vec<_>>>()?;
+        entries.retain(|it| {
+            it.file_name().to_string_lossy().strip_prefix(SIGNATURE_PREFIX).is_some_and(is_rival)
+        });
+        Ok(entries.iter().map(fs::DirEntry::path).collect())
     }
 
     pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
@@ -115,7 +135,7 @@ impl CommandMarker {
     }
 
     fn on(&self, journal: &Path) -> PathBuf {
-        journal.join(&self.0)
+        journal.join(format!("{SIGNATURE_PREFIX}{}", self.0.join(".")))
     }
 }
 
@@ -163,5 +183,33 @@ mod tests {
             matches!(Unfinished::find(&places), Some(Unfinished::SameCommand(_)))
         };
         assert_eq!([1, 2, 1].map(is_refused), [false, true, false]);
+    }
+
+    #[test]
+    fn a_cluster_and_one_machine_see_each_others_runs_and_members_of_an_ensemble_do_not() {
+        for (earlier, later, is_refused) in [
+            ("model", "model\0member 1", true),
+            ("model\0member 1", "model", true),
+            ("model\0member 1", "model\0member 1", true),
+            ("member 1", "model\0member 1", true),
+            ("model\0member 1", "model\0member 2", false),
+            ("model\0member 1", "other", false),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let [first, second] = [(1, earlier), (2, later)].map(|(job, command)| Places {
+                job: JobId(job),
+                command: command.into(),
+                working_folder: directory.path().into(),
+                shared: vec![".".into()],
+                ..Places::default()
+            });
+            let journal = first.find_shared_journal().unwrap();
+            cutline_private::directory(&journal, cutline_private::Missing::Create).unwrap();
+            assert!(Unfinished::find(&first).is_none());
+            assert_eq!(Unfinished::require_none(&second).is_err(), is_refused, "{earlier:?}, {later:?}");
+            Unfinished::disown_all(&second);
+            Unfinished::require_none(&second).unwrap();
+            assert_eq!(Unfinished::is_claimed(&first).unwrap(), !is_refused);
+        }
     }
 }
