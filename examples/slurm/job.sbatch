@@ -351,8 +351,11 @@ task='out=$1 err=$2 state=$3 name=$4 allocation=$5 patience=$6 tracking=$7 in_sl
         if [ "$word" = :: ]; then set -- "$@" :; else set -- "$@" "$word"; fi
     done
     is_here() { [ "$(stat -c %i:%n "${1#*:}" 2>/dev/null)" = "$1" ] && [ -w "${1#*:}" ]; }
-    ! is_here "$out" || exec >>"${out#*:}"
-    ! is_here "$err" || exec 2>>"${err#*:}"
+    # Another user may put a link there after that look.
+    reopen() { is_here "$1" && exec 8>>"${1#*:}" && [ "$(stat -L -c %i /proc/self/fd/8)" = "${1%%:*}" ]; }
+    ! reopen "$out" || exec >&8
+    ! reopen "$err" || exec 2>&8
+    exec 8>&-
     # Where Slurm knows a task by its process group, cutline has to lead that.
     case $tracking in */pgid) exec cutline run "$@" ;; esac
     trap : TERM USR1 USR2 ALRM
@@ -381,7 +384,11 @@ shared_file() {
 out=$(shared_file 1) err=$(shared_file 2)
 # On NFS, appends from two machines can overwrite each other. Only one prints the job's output, but all may warn.
 if [ -n "$out" ] && [ "$out" = "$err" ] && [ "$(stat -f -c %T "${out#*:}")" = nfs ]; then
-    true >>"${out#*:}.err" && err=$(stat -c %i:%n "${out#*:}.err")
+    file=${out#*:}.err
+    [ -e "$file" ] || (set -C && true >"$file") 2>/dev/null
+    # Another user can foresee that name.
+    err=$(find "$file" -maxdepth 0 -type f -user "$(id -u)" -printf %i:%p 2>/dev/null)
+    [ -n "$err" ] || err=$(stat -c %i:%n "$(mktemp "$file.XXXXXXXX")") || err=$out
     say "the nodes' standard error goes to ${err#*:}"
 fi
 

@@ -696,3 +696,33 @@ fn a_host_whose_folder_is_taken_uses_another() {
         assert_eq!(others.next(), None);
     }
 }
+
+#[test]
+fn events_and_a_report_follow_ones_own_link_and_no_other_users() {
+    if as_root() {
+        let sandbox = Sandbox::default();
+        sandbox.write("precious", PRECIOUS);
+        for (name, target) in [("theirs", "../precious"), ("dangling", "../new"), ("up", "..")] {
+            symlink(target, sandbox.path("work").join(name)).unwrap();
+            lchown(sandbox.path("work").join(name), OTHER_USER, OTHER_USER).unwrap();
+        }
+        symlink("theirs", sandbox.path("work/indirect")).unwrap();
+        symlink("../wanted", sandbox.path("work/own")).unwrap();
+        let run = |line: String| sandbox.run(sandbox.cutline().args(line.split(' ')));
+        for (line, text) in
+            [("run --events FILE -n 1 true", "job_finished"), ("report --output FILE", "<html")]
+        {
+            for name in ["theirs", "dangling", "up/precious", "indirect"] {
+                run(line.replace("FILE", name)).exits_with(2).says("belongs to another user");
+            }
+            run(line.replace("FILE", "own")).exits_with(0);
+            assert!(sandbox.read("wanted").contains(text));
+            let piped = format!("$0 {} | cat", line.replace("FILE", "/dev/stdout"));
+            let mut shell = sandbox.command("sh");
+            shell.args(["-c", &piped]).arg(sandbox.cutline().get_program());
+            assert!(sandbox.run(&mut shell).stdout.contains(text));
+        }
+        assert_eq!(sandbox.read("precious"), PRECIOUS);
+        assert!(!sandbox.path("new").exists());
+    }
+}

@@ -428,6 +428,26 @@ fn a_chain_runs_in_a_project_directory_whose_default_acl_overrides_the_umask() {
 }
 
 #[test]
+fn on_nfs_the_nodes_standard_error_does_not_follow_a_link() {
+    for is_planted in [false, true] {
+        let sandbox = chain_sandbox();
+        install_script(&sandbox, "stat", r#"[ "$1" = -f ] && echo nfs || exec /usr/bin/stat "$@""#);
+        install_script(&sandbox, "touch", "echo complaint >&2");
+        sandbox.write("precious", "results");
+        if is_planted {
+            symlink("precious", sandbox.path("out.err")).unwrap();
+        }
+        sandbox.write("redirect", "unset BASH_ENV; exec >>../out 2>&1");
+        sandbox.run(script_without_slurm(&sandbox).env("BASH_ENV", "../redirect")).exits_with(0);
+        assert_eq!(sandbox.read("precious"), "results");
+        let out = sandbox.read("out");
+        let (_, file) = out.lines().find_map(|it| it.split_once("standard error goes to ")).unwrap();
+        assert_eq!(file.ends_with(".err"), !is_planted);
+        assert!(sandbox.read(file).contains("complaint"));
+    }
+}
+
+#[test]
 fn notes_that_another_user_could_have_planted_are_not_used() {
     for is_link in [false, true] {
         let sandbox = chain_sandbox();

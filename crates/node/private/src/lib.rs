@@ -27,7 +27,7 @@ pub use error::Untrusted;
 pub use pin::Pin;
 pub use retry::with_retries;
 pub use rustix::fs::OFlags;
-pub use walk::Links;
+pub use walk::{Links, open_output};
 
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{Mode, StatVfsMountFlags, fchmod, fstat, openat};

@@ -3,12 +3,13 @@
 use crate::{Missing, Untrusted};
 use rustix::fd::{AsRawFd, OwnedFd};
 use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, Stat, chmod, fstat, fsync, mkdirat, openat, readlinkat, stat,
-    syncfs, unlinkat,
+    AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, chmod, fstat, fstatfs, fsync, mkdirat,
+    openat, readlinkat, stat, syncfs, unlinkat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
 use std::ffi::{OsStr, OsString};
+use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
@@ -42,6 +43,23 @@ pub(crate) fn resolve(path: &Path, missing: Missing) -> io::Result<Found> {
 /// Opens a file of any type with `O_PATH`.
 pub(crate) fn resolve_file(path: &Path, trusted: Links) -> io::Result<OwnedFd> {
     walk(path, Missing::Fail, trusted, true).map(|found| found.directory)
+}
+
+/// Opens a file that the user has named for output, as a shell's `>` or `>>` would, but through no other user's link.
+pub fn open_output(path: &Path, flags: OFlags) -> io::Result<File> {
+    let (mut path, flags) = (path.to_owned(), flags | OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC);
+    for _ in 0..LINKS_MAX {
+        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::ISDIR)?;
+        let directory = resolve(parent, Missing::Fail)?.directory;
+        // `/dev/stdout` leads to a link of the kernel's, whose text need not be a path.
+        let is_kernels = fstatfs(&directory)?.f_type == PROC_SUPER_MAGIC;
+        let flags = if is_kernels { flags } else { flags | OFlags::NOFOLLOW };
+        match openat(&directory, name, flags, Mode::from_raw_mode(0o666)) {
+            Err(Errno::LOOP) => path = parent.join(read_trusted_link(&directory, name, parent)?),
+            opened => return Ok(opened?.into()),
+        }
+    }
+    Err(Errno::LOOP.into())
 }
 
 fn walk(path: &Path, missing: Missing, trusted: Links, may_be_file: bool) -> io::Result<Found> {

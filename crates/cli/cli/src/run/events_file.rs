@@ -55,5 +55,5 @@ impl EventsFile {
 }
 
 fn open(path: &Path) -> io::Result<File> {
-    File::options().create(true).append(true).open(path)
+    cutline_private::open_output(path, cutline_private::OFlags::APPEND)
 }

@@ -11,6 +11,7 @@ use anyhow::Context;
 use cutline_protocol::{Attempt, History, Outage, Record, SnapshotStats};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::Path;
 
 /// A table's further rows are folded away.
@@ -18,7 +19,8 @@ const ROWS_SHOWN: usize = 8;
 
 pub(crate) fn write(about: &About, output: &Path) -> anyhow::Result<()> {
     let page = page(&Job::find_with_progress(about)?).into_string();
-    std::fs::write(output, page)
+    cutline_private::open_output(output, cutline_private::OFlags::TRUNC)
+        .and_then(|mut file| file.write_all(page.as_bytes()))
         .with_context(|| format!("cannot write {}; choose another --output", output.display()))?;
     answer!(
         "{}",
