@@ -13,9 +13,10 @@ the loss of a machine but no power cut, whichever node's store it is. Where cutl
 **Cost.** Diskless machines need the option.
 
 **Memory that looks like a disk.** zram and RAM disks are now recognised by sysfs, also under a partition or a volume, and so is an overlay whose upper layer is in
-memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). A loop device is taken for a disk wherever its file lies, and so is an overlay whose
-upper layer cannot be seen, as in a container. The archive is not checked, since a commit does not depend on it.
+memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). The archive is not checked, since a commit does not depend on it.
+
+**A loop device** is judged by where its file lies, which sysfs names. The test is `a_store_on_a_loop_device_is_refused_if_its_file_is_in_memory`.
+
+**What remains.** In a container, an overlay's upper layer and a loop device's file are paths of the host, and cannot be looked at. They are taken for disks, since nearly all are.
 
 **Found by** the review of commits, at 493d1ef.
-
-The case that shows what is left is `b029_dir_on_a_loop_device_in_memory.py`.

@@ -452,6 +452,32 @@ fn a_store_in_memory_is_refused_unless_asked_for_and_status_says_what_it_survive
     rustix::mount::unmount(&state, rustix::mount::UnmountFlags::DETACH).unwrap();
 }
 
+/// B29.
+#[test]
+fn a_store_on_a_loop_device_is_refused_if_its_file_is_in_memory() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    for (kind, code) in [("-t tmpfs none", 2), ("--bind images", 0)] {
+        let sandbox = Sandbox::default();
+        let shell = |script: &str| {
+            let mut shell = std::process::Command::new("sh");
+            assert!(shell.args(["-ec", script]).current_dir(sandbox.path("")).status().unwrap().success());
+        };
+        shell(&format!(
+            "mkdir images disk; mount {kind} images; mkfs.ext4 -q images/1 2G; mount -o loop images/1 disk"
+        ));
+        let mut command = sandbox.cutline();
+        command
+            .env("CUTLINE_ALLOW_MEMORY_STORE", "0")
+            .args(["run", "--dir"])
+            .arg(sandbox.make_folder("disk/state"));
+        let outcome = sandbox.run(command.args(["-n", "1", "true"]));
+        shell("umount -l disk images");
+        assert_eq!(outcome.exits_with(code).stderr.contains("--allow-memory-store"), code == 2);
+    }
+}
+
 #[test]
 fn a_sites_etcd_shows_nothing_of_the_job_and_what_others_write_there_is_not_believed() {
     let cluster = Cluster::new(&model(), 2, 0);

@@ -2,14 +2,21 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
 const OVERLAY: u32 = 0x794c_7630;
+/// A loop device may be mounted over its own file, whose path then leads back to it.
+const LAYERS_MAX: u32 = 8;
 
 /// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
 pub fn is_in_memory(directory: &Path) -> bool {
+    rests_on_memory(directory, LAYERS_MAX)
+}
+
+fn rests_on_memory(directory: &Path, layers: u32) -> bool {
+    let is_in_memory = |below: &Path| layers > 0 && rests_on_memory(below, layers - 1);
     let look =
         |path: &Path| Ok((path.canonicalize()?, rustix::fs::statfs(path)?.f_type, path.metadata()?.dev()));
     let nearest = directory.ancestors().find_map(|it| cutline_private::with_retries(|| look(it)).ok());
@@ -25,7 +32,7 @@ pub fn is_in_memory(directory: &Path) -> bool {
         }
         _ => {
             let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
-            is_ram_disk(Path::new(&format!("/sys/dev/block/{major}:{minor}")))
+            is_ram_disk(Path::new(&format!("/sys/dev/block/{major}:{minor}")), &is_in_memory)
         }
     }
 }
@@ -38,13 +45,22 @@ fn upper_layer<'a>(mounts: &'a str, path: &Path) -> Option<&'a Path> {
 }
 
 /// `device` is its directory in sysfs. A partition lies in its disk's, and a volume lists the devices that it is made of.
-fn is_ram_disk(device: &Path) -> bool {
+fn is_ram_disk(device: &Path, is_in_memory: &dyn Fn(&Path) -> bool) -> bool {
     let Ok(device) = device.canonicalize() else { return false };
     let is_ram =
         |name: &str| ["zram", "ram"].contains(&name.trim_end_matches(|it: char| it.is_ascii_digit()));
     let mut parts = fs::read_dir(device.join("slaves")).into_iter().flatten().flatten();
     device.iter().rev().take(2).any(|name| name.to_str().is_some_and(is_ram))
-        || parts.any(|part| is_ram_disk(&part.path()))
+        || parts.any(|part| is_ram_disk(&part.path(), is_in_memory))
+        || device.ancestors().take(2).filter_map(backing_file).any(|it| is_in_memory(&it))
+}
+
+/// That of a loop device, or its directory if it has been deleted. In a container the path is the host's, and is not found.
+fn backing_file(device: &Path) -> Option<PathBuf> {
+    let name = fs::read_to_string(device.join("loop/backing_file")).ok()?;
+    let file = Path::new(name.trim_end_matches('\n'));
+    let place = if name.ends_with(" (deleted)\n") { file.parent()? } else { file };
+    place.exists().then(|| place.into())
 }
 
 #[cfg(test)]
@@ -60,7 +76,8 @@ mod tests {
         }
         std::os::unix::fs::symlink(path("zram0"), path("dm-0/slaves/zram0")).unwrap();
         std::os::unix::fs::symlink(path("sda/sda1"), path("dm-1/slaves/sda1")).unwrap();
-        let verdicts = ["zram0", "ram1/ram1p1", "dm-0", "sda/sda1", "dm-1"].map(|it| is_ram_disk(&path(it)));
+        let verdicts =
+            ["zram0", "ram1/ram1p1", "dm-0", "sda/sda1", "dm-1"].map(|it| is_ram_disk(&path(it), &|_| false));
         assert_eq!(verdicts, [true, true, true, false, false]);
     }
 
