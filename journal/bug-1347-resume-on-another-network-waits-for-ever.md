@@ -1,6 +1,6 @@
-# B1347: A resume on another network never elects a leader, and one dead host makes cutline change the network (open)
+# B1347: A resume on another network never elects a leader, and one dead host makes cutline change the network (fixed while the old network works)
 
-**Found by** independent testing of the operator's tools. No fix has been tried.
+**Found by** independent testing of the operator's tools.
 
 - **Promise.** Q8 (the same command resumes after a kill or Ctrl-C), P14, P22.
 - **How it shows.** A PBS job has four hosts with two networks, and cutline chooses ib0. The command is interrupted, and a host that runs no ranks dies.
@@ -12,6 +12,9 @@
 - **Runs.** Automatic choice 2 of 2; `named` 3 of 3.
 - **Control.** `--interface ib0` in both commands resumes (2 of 2).
 - **Cause.** The choice is made anew by each command, and needs an answer from every host (`crates/cli/cli/src/run/network.rs:115`).
-  A node keeps its name and so its etcd data, while its address changes (`run/meeting.rs:64`). From reading only: etcd's stored members keep the old peer URLs
-  (`crates/node/ledger/src/etcd_supervisor/process.rs:130-137`).
-- **Fix.** Keep the choice with the job, choose among the hosts that answer, and refuse or adopt a changed address by name.
+  A node keeps its name and so its etcd data, while its address changes (`run/meeting.rs:64`). etcd's members keep their old URLs, and listen on every address.
+  But each showed a certificate for its new address alone, so every call to it failed.
+- **Fix.** The certificate also names the address of the member's seat. The ledger's old members stay on the old network, and all else moves. It costs nothing.
+  Keeping the choice with the job was not needed, and would not have helped an operator who changes `--interface`.
+- **What remains.** If the old network is down, the old members still cannot meet. The job then resumes from its archive, with an empty `--dir`.
+- **Test.** `a_job_that_was_killed_resumes_on_another_network`, in `tests/tests/network.rs`.

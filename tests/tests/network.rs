@@ -225,22 +225,42 @@ fn a_coordinator_that_is_frozen_around_its_commit_and_thaws_deposed_changes_noth
     cluster.ends_as_a_plain_run();
 }
 
-#[test]
-fn with_an_interface_nothing_needs_the_network_of_the_names_once_the_machines_have_met() {
-    if !(in_namespaces() && Lan::can_fail()) {
-        return;
-    }
+fn with_a_second_network() -> Cluster {
     let cluster = Cluster::new(&Workload::new(4, program("cluster/chatter")), 2, 1);
     for machine in 0..3 {
         let mut ip = std::process::Command::new("ip");
         ip.args(["addr", "add", &format!("198.51.100.{}/24", machine + 1), "dev", "eth0"]);
         assert!(cluster.lan.on(machine, || ip.status()).unwrap().success());
     }
-    let mut cluster = cluster.options("--interface ib9,198.51.100.0/24").running();
+    cluster
+}
+
+#[test]
+fn with_an_interface_nothing_needs_the_network_of_the_names_once_the_machines_have_met() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let mut cluster = with_a_second_network().options("--interface ib9,198.51.100.0/24").running();
     cluster
         .wait_until("all to have met", |cluster| (0..3).all(|it| !cluster.processes(it, "etcd").is_empty()));
     (0..3).for_each(|machine| cluster.lan.unplug(machine));
     cluster.fresh_commit();
     assert_never_rolled_back(&cluster);
+    cluster.ends_as_a_plain_run();
+}
+
+/// B1347.
+#[test]
+fn a_job_that_was_killed_resumes_on_another_network() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let mut cluster = with_a_second_network().running();
+    cluster.fresh_commit();
+    cluster.cut_power();
+    let mut cluster = cluster.options("--interface 198.51.100.0/24");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.is_restored();
+    cluster.fresh_commit();
     cluster.ends_as_a_plain_run();
 }

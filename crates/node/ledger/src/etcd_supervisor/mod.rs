@@ -121,11 +121,13 @@ impl EtcdSupervisor {
     pub fn start(settings: Settings) -> Result<Self, StartError> {
         let release = Release::of(&process::find_etcd().ok_or(StartError::NoEtcd)?)?;
         let in_folder = |cause| StartError::Folder { folder: settings.folder.clone(), cause };
-        let pems = settings.key.certificates([membership::host_of(&settings.address)]).map_err(in_folder)?;
+        let memory = memory::Memory::load(&settings.folder).map_err(in_folder)?;
+        // A member is called at the address of its seat, also when the job has moved to another network.
+        let addresses = memory.seat.iter().map(|seat| &*seat.address).chain([&*settings.address]);
+        let pems = settings.key.certificates(addresses.map(membership::host_of)).map_err(in_folder)?;
         let tls = TlsOptions::new()
             .ca_certificate(Certificate::from_pem(&pems.authority_pem))
             .identity(Identity::from_pem(&pems.certificate_pem, &pems.key_pem));
-        let memory = memory::Memory::load(&settings.folder).map_err(in_folder)?;
         let gave_up = giving_up::recall(&settings.folder).map_err(in_folder)?;
         let voters_min = settings.group().nodes.min(2);
         let shared = Arc::new(Shared {
