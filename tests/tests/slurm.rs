@@ -698,6 +698,23 @@ fn in_the_place_of_mpirun_a_coupled_line_gets_every_node_and_the_programs_own_ex
 }
 
 #[test]
+fn an_etcd_that_starts_slowly_is_no_cause_for_a_warning_and_one_that_never_does_is() {
+    for delay in [10, 1000] {
+        let sandbox = Sandbox::default();
+        let slurm = Slurm::start(&sandbox);
+        let etcd = sandbox.run(sandbox.command("sh").args(["-c", "command -v etcd"])).exits_with(0).stdout;
+        let script = format!(r#"case $* in *--data-dir*) sleep {delay} ;; esac; exec {} "$@""#, etcd.trim());
+        install_script(&sandbox, "etcd", &script);
+        submit_in_place(&slurm, &sandbox, "--nodes=3", "-np 3 true");
+        if delay == 10 {
+            assert_eq!((await_code(&sandbox), &*sandbox.read("stderr")), (0, ""));
+        } else {
+            patiently("the warning", || sandbox.read("stderr").contains(" is waiting: ").then_some(()));
+        }
+    }
+}
+
+#[test]
 fn in_the_place_of_mpirun_a_job_outlives_a_node_and_its_allocation_with_no_option() {
     let sandbox = ring().sandbox();
     let slurm = Slurm::start(&sandbox);

@@ -76,6 +76,13 @@ impl WaitReporter {
             (self.led_at, self.nagged_at) = (now, now);
             self.ledger_failing_since.take_if(|_| !node.is_coordinator());
         }
+        // Nothing is missing while etcd starts, however slowly. A start that is tried again and again is told.
+        if now - self.led_at < EtcdSupervisor::START_PATIENCE
+            && self.hang.is_none()
+            && self.etcd_supervisor.as_ref().is_some_and(EtcdSupervisor::is_starting)
+        {
+            self.nagged_at = self.nagged_at.max(now);
+        }
         let has_failed = self.ledger_failing_since.is_some_and(|since| now - since > SILENCE);
         // A ledger that has just been founded is short of members for a moment.
         let shortage =

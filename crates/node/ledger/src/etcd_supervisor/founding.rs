@@ -16,7 +16,7 @@ const STRAGGLERS: Duration = Duration::from_secs(3);
 /// Time for a living group, which calls its seeds twice a second, to get a word in.
 const OBJECTIONS: Duration = Duration::from_secs(1);
 const FOLLOWERS_MISSING: Duration = Duration::from_secs(3);
-const ETCD_NOT_SERVING: Duration = Duration::from_secs(30);
+pub(super) const ETCD_NOT_SERVING: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {

@@ -116,6 +116,9 @@ struct Shared {
 }
 
 impl EtcdSupervisor {
+    /// How long the founders give their etcd to start, before they try anew.
+    pub const START_PATIENCE: Duration = founding::ETCD_NOT_SERVING;
+
     /// Call this inside the runtime, on a thread that lives as long as the process, because etcd dies with
     /// that thread. Call it before taking other ports from the range: a returning member needs its old ones.
     pub fn start(settings: Settings) -> Result<Self, StartError> {
@@ -172,6 +175,12 @@ impl EtcdSupervisor {
             Some(trouble) => format!("{state} ({trouble})"),
             None => state,
         }
+    }
+
+    /// Enough machines have met to found the ledger, and nothing has gone wrong here with the start of its etcd.
+    pub fn is_starting(&self) -> bool {
+        let known = self.shared.knowledge.lock().unwrap();
+        known.trouble.is_none() && known.own.membership.as_ref().is_some_and(|it| !it.is_open())
     }
 
     /// Some of the addresses at which nodes of the group have been.
