@@ -413,7 +413,7 @@ run_segment() {
     true >>$notes/heartbeat
     # Shortly before the time limit, cutline takes a snapshot, archives it and exits. If an allocation ends
     # without that, `--from archive` accepts the loss of what had not been archived yet.
-    srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks="${SLURM_JOB_NUM_NODES:-1}" --ntasks-per-node=1 \
+    srun --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL --ntasks="${SLURM_JOB_NUM_NODES:-1}" --ntasks-per-node=1 \
         sh -c "$task" sh "$out" "$err" "$state" "$name" "$allocation" $patience "$tracking" "$in_slurm" \
         --archive "$archive" "$@"
     step_code=$?

@@ -140,3 +140,13 @@ fn a_suspended_job_is_not_begun_again_when_it_comes_from_one_node_to_several_or_
         assert_eq!(sandbox.read("work/log"), "began\n");
     }
 }
+
+#[test]
+fn the_ranks_get_the_segments_number_also_if_sbatch_exports_only_some_variables() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("job.sbatch", std::fs::read(repository().join("examples/slurm/job.sbatch")).unwrap());
+    let sbatch = "sbatch --nodes=1 --export=PATH,HOME,TMPDIR,SLURM_CONF";
+    run_script(&slurm, &sandbox, sbatch, "sh ../job.sbatch -n 1 sh -c 'echo year$SEGMENT'");
+    assert_eq!(sandbox.read("stdout"), "year1\n");
+}
