@@ -4,6 +4,8 @@ Independent testing of launching found it for jobs of one node, and that of the 
 
 **How it shows.** The second task of an array returns 2. So does the first line of a script that is submitted again while its model is suspended. Nothing is lost. A `--dir` for each command avoids it.
 
+It is the same under `srun cutline run` and with `--local-nodes` (B1485).
+
 **Cause.** Only the archive is named after the command.
 
 **What was tried, and taken back.** An array's task, a command with `--once`, and a command that found another's unfinished job in `.cutline` got `.cutline.state-HASH`.

@@ -12,6 +12,8 @@ Which of them had which number is not known. No release had them.
 | `--once` finishes in an allocation, and is repeated outside one | Runs nothing | Runs again and doubles the output, with 0 |
 | A job has finished, and another runs with `--once` | Stops with 2 | Runs. `cutline suspend` misses it, and `cutline confirm` answers for the finished job |
 
+Independent testing of launching found two more. A finished command was repeated despite `--once` (B1483), and a script that was submitted twice at once lost sight of its job (B1484).
+
 **Cause.** Every guard between one command and the next relies on both looking in the same directory. The fix chose the directory by the arguments, the array's index, `--once` and what `.cutline` held just then.
 
 **Fix.** It is reverted whole, with its later amendment for `--once`.

@@ -1,6 +1,6 @@
 # B1383: A new refusal of a launch line came before the hand-over (fixed)
 
-**Found by** an independent attack on the fixes to launching. Its report was lost but for one sentence, and the bug was reproduced from that. No release had it.
+**Found by** an independent attack on the fixes to launching. Its report was lost but for one sentence, and the bug was reproduced from that. No release had it. Independent testing of launching found it too, as B1481.
 
 **How it showed.** 882756b8 suspended a Slurm job that had `$OMPI_MCA_mca_base_env_list`, and an `--mca` after a colon. After an upgrade, the same script returned 2.
 

@@ -1,6 +1,6 @@
 # B1510: A job was handed to its build without the variables that had placed it (fixed)
 
-**Found by** the fixer of B1383, in looking for the same mistake elsewhere. No release had it.
+**Found by** the fixer of B1383, in looking for the same mistake elsewhere. No release had it. Independent testing of launching found it too, as B1481.
 
 **How it showed.** A script of three nodes was submitted from inside a step, so 882756b8 ran it on one node, and suspended it. After an upgrade it was submitted in the same way.
 It started from the beginning on three nodes, doubled its output, and returned 0.

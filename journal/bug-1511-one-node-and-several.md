@@ -1,6 +1,6 @@
 # B1511: A job that came from one node to several, or back, began again (fixed)
 
-**Found by** the fixer of B1510, under a real Slurm.
+**Found by** the fixer of B1510, under a real Slurm. Independent testing of launching found it at the same time, as B1480.
 
 **How it showed.** A script was suspended with `--nodes=3`, and submitted again with `--nodes=1`. It warned, started from the beginning, appended to its unfinished output, and returned 0. So it did the other way round.
 
