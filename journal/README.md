@@ -154,6 +154,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2](bug-002-history-lacks-its-start.md) | A history file lacked its start | fixed |
 | [B3](bug-003-model-writes-into-converted-file.md) | The model wrote into a file that a script had converted | partly fixed |
 | [B4](bug-004-directory-archived-twice.md) | A month's directory came back partial, and overwrote its archive | partly fixed |
+| [B4](bug-004-marker-comes-twice.md) | A marker comes twice, and a packer overwrites its archive of committed files | partly fixed |
 | [B5](bug-005-example-archiver.md) | The example archiver lost data, with no failure | fixed |
 | [B6](bug-006-old-file-taken-for-new.md) | After an aborted snapshot an old file passed for a new one | fixed |
 | [B7](bug-007-large-appends.md) | Large appends of several ranks were mixed | fixed |
@@ -312,7 +313,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B460](bug-460-threads-make-their-file-again.md) | After a power cut, threads that made their file again stopped the run | fixed |
 | [B461](bug-461-needless-copies.md) | An ordinary loss kept copies of the job's own bytes, and warned of them | fixed |
 | [B470](bug-470-panic-in-a-container.md) | The command crashed at once in a container | fixed |
-| [B471](bug-471-restart-file-replaced-by-another-rank.md) | After a power cut, a restart file that another rank had replaced passed for a delivery | partly fixed |
+| [B471](bug-471-restart-file-replaced-by-another-rank.md) | After a power cut, a restart file that another rank had replaced passed for a delivery | fixed |
 | [B472](bug-472-redone-work-sees-what-the-job-has-removed.md) | Redone work saw a file that another rank had removed | fixed |
 | [B473](bug-473-ensemble-member-touches-a-large-input.md) | One member of an ensemble keeps another from being resumed | fixed |
 | [B480](bug-480-own-writes-pass-for-an-edit.md) | On FUSE, the job's own writes passed for a script's edit | fixed |
@@ -433,7 +434,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B899](bug-899-verify-does-not-miss-the-journal.md) | `verify` says that all is well although the undo records are gone | fixed |
 | [B900](bug-900-renamed-input-is-edited-during-the-run.md) | A new command can still miss an edit of an input that the job has renamed, linked or given another mode | fixed |
 | [B901](bug-901-written-file-is-emptied.md) | A rollback can keep the lost work's bytes in a written file that another program has emptied | fixed |
-| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | On tmpfs, a restore can take a file that only the job has changed for an edited input | open |
+| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | On tmpfs, a restore can take a file that only the job has changed for an edited input | fixed |
 | [B905](bug-905-scattered-accumulate-is-overtaken.md) | An accumulate into many scattered cells was overtaken by the next one | fixed |
 | [B906](bug-906-long-fetch-of-pairs-on-mpich.md) | On MPICH, a long fetch of pairs lost its end | fixed |
 | [B910](bug-910-late-spare-runs-the-job-again.md) | A spare that came after the end of a resumed job ran it again | fixed |
@@ -476,8 +477,124 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
 | [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |
 | [B985](bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
-| [B986](bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | open |
+| [B985](bug-985-append-by-a-flag-gets-a-wrong-receipt.md) | An append by `RWF_APPEND` gets a wrong receipt | fixed |
+| [B986](bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |
+| [B987](bug-987-resume-undoes-a-signal.md) | A resume undoes a forwarded signal | fixed |
 | [B988](bug-988-delivery-lost-in-two-rollbacks.md) | A delivery is skipped after a rollback to a newer commit and one to an older | fixed |
-| [B989](bug-989-from-finds-later-files.md) | `--from` finds files that answer the given-up work | fixed, unless the program had failed |
-| [B990](bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | open |
-| [B987](bug-987-resume-undoes-a-signal.md) | A resume undoes a forwarded signal | open |
+| [B989](bug-989-from-finds-later-files.md) | `--from` finds files that answer the given-up work | fixed |
+| [B990](bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | fixed for looks, listings and opens |
+| [B991](bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | open |
+| [B992](bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | partly fixed |
+| [B1025](bug-1025-notice-interrupts-a-call.md) | A dropped notice failed a call with `EINTR` | fixed |
+| [B1027](bug-1027-line-during-a-rollback.md) | A colleague's line during one rollback stops the next | fixed |
+| [B1029](bug-1029-program-closes-our-descriptor.md) | A program closes or replaces a descriptor of the checkpointer's | fixed |
+| [B1031](bug-1031-delivery-into-a-removed-directory.md) | A delivery into a directory that the lost work made and removed is lost | open |
+| [B1045](bug-1045-spoiled-cut-passes-for-an-edit.md) | A snapshot that is given up makes the job's own log pass for edited | fixed |
+| [B1050](bug-1050-own-truncation-passes-for-a-read.md) | The job's own truncation passes for a script's read | fixed |
+| [B1051](bug-1051-model-finds-cutlines-copies.md) | The model finds cutline's copies among its files | fixed |
+| [B1101](bug-1101-shutdown-takes-both-copies.md) | Machines that are shut down take both copies of a piece along | fixed |
+| [B1102](bug-1102-shutdown-takes-the-ledger.md) | Machines that are shut down take the ledger's quorum along | fixed |
+| [B1103](bug-1103-going-back-to-a-damaged-snapshot.md) | Going back gives up the intact commit for a damaged one | fixed |
+| [B1104](bug-1104-going-back-to-a-deleted-input.md) | Going back to an input that is gone loses the newest commit too | fixed for files that are read |
+| [B1105](bug-1105-fresh-deletes-the-users-directories.md) | `--fresh` deletes the user's own directories in the archive | fixed |
+| [B1106, B1109, B1110](bug-1106-purged-archive-passes-for-whole.md) | What has been purged still counts as saved | fixed |
+| [B1107, B1108](bug-1107-slurm-step-ignores-its-nodes-copies.md) | A Slurm step deletes, or ignores, the only good copies on its nodes | fixed |
+| [B1111, B1116](bug-1111-output-settles-early.md) | `--settle-after` lets output settle early | fixed |
+| [B1112, B1113](bug-1112-courier-without-a-note.md) | A node that sees no note empties its part of the archive, or archives to its own disk | fixed |
+| [B1115](bug-1115-committed-output-of-given-up-work.md) | Committed output keeps the lines of work that is given up | fixed for `--from N` |
+| [B1117](bug-1117-metrics-stay-on-the-first-segment.md) | The metrics stay on a chain's first segment | fixed |
+| [B1120](bug-1120-job-submitted-from-a-step.md) | A job that is submitted from inside a step runs on one node | fixed |
+| [B1121](bug-1121-sigterm-kills-the-ssh-clients.md) | SIGTERM to a job that uses ssh says "suspended", and saves nothing | fixed |
+| [B1122](bug-1122-requeued-job-starts-afresh.md) | A requeued job of one node starts afresh again | fixed |
+| [B1123](bug-1123-chain-runs-extra-segments.md) | A chain runs segments that nobody asked for | fixed |
+| [B1124](bug-1124-multi-prog-arguments.md) | A `--multi-prog` file gives other arguments than under srun | fixed |
+| [B1125](bug-1125-ranks-get-other-variables.md) | Ranks get other variables than from their launcher | fixed |
+| [B1126](bug-1126-changed-variable-hidden.md) | A resume misses a changed variable that one program overrides | fixed |
+| [B1127](bug-1127-next-command-waits-for-a-dead-node.md) | After a survived loss, a script's next command waits for the dead node | fixed |
+| [B1128](bug-1128-alarm-and-urgent-vanish.md) | SIGALRM and SIGURG vanish under Slurm | fixed |
+| [B1129](bug-1129-signal-kills-the-job-scripts-step.md) | SIGUSR2 kills the step of job.sbatch | fixed |
+| [B1130 and B1343](bug-1130-commands-share-a-directory.md) | The commands of an allocation all use `.cutline` | open |
+| [B1140](bug-1140-put-lands-in-another-window.md) | On MPICH a put landed in another window | fixed |
+| [B1141](bug-1141-file-call-overruns-a-small-stack.md) | A file call overran a small stack | fixed |
+| [B1142](bug-1142-large-counts-are-not-seen.md) | MPI's forms with large counts were not intercepted | fixed |
+| [B1143](bug-1143-cut-makes-a-read-short.md) | A snapshot cut reads of random bytes and zeros short | fixed |
+| [B1144](bug-1144-probes-make-no-progress.md) | On Open MPI 5 a loop of probes made no progress | fixed |
+| [B1145](bug-1145-dropped-tables-turn-to-zeros.md) | After a restore, dropped pages of the program's own tables came back as zeros | fixed |
+| [B1149](bug-1149-thread-is-pinned-to-an-old-core.md) | A new OpenMP thread was pinned to a core that the rank no longer had | fixed |
+| [B1160](bug-1160-power-cut-shows-a-files-future.md) | After a power cut, a file that the job has read and then written shows its future | fixed |
+| [B1161](bug-1161-power-cut-shortens-a-read.md) | After a power cut a read ends early | fixed |
+| [B1162](bug-1162-own-link-shows-the-future.md) | After a loss, the job's own link shows the future | fixed |
+| [B1163](bug-1163-own-rewrite-passes-for-an-answer.md) | After a loss, rewriting a restart file passes for a script's answer | fixed |
+| [B1164 and B999](bug-1164-own-directory-passes-for-an-answer.md) | After a loss, the job's own rename of a directory passes for a script's answer | fixed |
+| [B1165](bug-1165-own-relinked-input-blocks-the-resume.md) | A job that has moved its own link to an input is not resumed | fixed |
+| [B1166](bug-1166-power-cut-changes-the-result.md) | A power cut changes the result of a job that is alone | fixed |
+| [B1167](bug-1167-mended-input-is-replayed-stale.md) | An input that was refused, and then mended, is replayed stale | fixed |
+| [B1168](bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | fixed with an archive or in a batch job |
+| [B1169](bug-1169-oldest-restart-looks-the-newest.md) | A rollback makes the oldest restart file look the newest | fixed on local disks |
+| [B1170](bug-1170-rollback-fills-holes.md) | A rollback turns holes into data | fixed |
+| [B1171](bug-1171-times-before-1970.md) | A rollback loses times before 1970 | fixed |
+| [B1172](bug-1172-forty-locked-files.md) | Forty locked files stop all commits | fixed |
+| [B1173](bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | fixed |
+| [B1174](bug-1174-rollback-writes-above-the-job.md) | A rollback writes far above the job's files, and the job's own changes are blamed on another program | fixed |
+| [B1180](bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings on shared disks |
+| [B1181](bug-1181-confirm-believes-a-cache.md) | `confirm` believed its own client's stale cache | fixed |
+| [B1183](bug-1183-failed-calls-are-not-noted.md) | Calls that failed are not noted, and a missing log of reads counts as empty | partly fixed |
+| [B1185](bug-1185-growing-input-stops-the-restore.md) | An input that is still growing stops the restore | fixed |
+| [B1200](bug-1200-drain-restores-for-ever.md) | A drain beside a slow spare restores for ever | fixed |
+| [B1201](bug-1201-spare-cannot-fetch.md) | A restore waits in silence for a spare that cannot fetch | fixed |
+| [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed for jobs on shared disks |
+| [B1203](bug-1203-cut-off-spares-seize-the-job.md) | Two cut-off spares seize the job again and again | fixed |
+| [B1204](bug-1204-healthy-side-of-a-cut-is-moved.md) | The healthy side of a cut is moved until no spare is left | fixed |
+| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | partly fixed |
+| [B1206](bug-1206-full-rack-stops-all-commits.md) | A full disk on a rack's only machine stops all commits | fixed |
+| [B1207](bug-1207-new-coordinator-forgets.md) | A new coordinator starts the interval again, and forgets a drain | fixed |
+| [B1208](bug-1208-lossy-link-is-never-left.md) | A machine that loses packets keeps its ranks | fixed |
+| [B1300](bug-1300-slow-ledger-hides-a-death.md) | A slow ledger hides a death | fixed |
+| [B1301](bug-1301-far-machine-is-never-named.md) | A machine whose round trip exceeds 1 s is never called slow, and keeps its ranks | fixed |
+| [B1302](bug-1302-wrong-clock-gives-up-the-newer-job.md) | After `--fresh` under a wrong clock, machines give up the newer job for the discarded one | fixed |
+| [B1303](bug-1303-forgotten-output-connection-holds-the-end.md) | An output connection that a firewall has forgotten holds the job's end up in silence, and drops an abort's message | fixed |
+| [B1304](bug-1304-corrected-clock-stays-wrong-in-the-job.md) | A clock that was wrong when an agent started stays wrong in the job: no stale-commit alert, and `--settle-after` settles at once | fixed |
+| [B1320](bug-1320-window-sync-serves-nobody.md) | On Intel MPI, waiting for a flag with `MPI_Win_sync` hung | fixed |
+| [B1321, B1322, B1323](bug-1321-locks-are-forgotten.md) | A lock of `flock` was forgotten while it was held | fixed |
+| [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 | open |
+| [B1325, B1326](bug-1325-threads-share-an-offset.md) | Threads that shared a descriptor lost their place at a cut | fixed |
+| [B1340, B1350](bug-1340-passing-read-errors.md) | A read error that passes is taken for lasting damage | fixed |
+| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | After a restore, a hung archive stops all commits, suspensions and the job's end | fixed, unless the hang begins during a copy |
+| [B1342](bug-1342-hung-archive-uses-up-the-threads.md) | A hung archive uses up the coordinator's threads | fixed |
+| [B1344](bug-1344-failed-qstat-drops-the-time-limit.md) | One failed `qstat` turns the suspension before the time limit off | fixed |
+| [B1345](bug-1345-new-bundle-refuses-a-resume.md) | An install with another bundled MPI refused a suspended job's resume | fixed |
+| [B1346](bug-1346-unreadable-index-loses-its-packs.md) | A passing read error costs archived snapshots their packs | fixed |
+| [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | A resume on another network never elects a leader, and one dead host makes cutline change the network | fixed while the old network works |
+| [B1348](bug-1348-app-files-and-later-mca.md) | App files, and an `--mca` after a colon, give ranks something else than under Open MPI | fixed |
+| [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | `doctor` passes a `--dir` that `run` refuses | open |
+| [B1361](bug-1361-own-link-turns-the-replay-off.md) | Once the job has moved a link on the way, redone work is shown a script's later delivery | fixed, never released |
+| [B1363](bug-1363-marked-input-is-read-in-a-later-version.md) | After a power cut, an input that the job has only marked is read in its later version | fixed, never released |
+| [B1364](bug-1364-own-moves-pass-for-a-taken-file.md) | A job's own new directory makes its old file pass for another program's | fixed |
+| [B1372, B1373](bug-1372-packed-blocks-pass-for-peers.md) | Blocks that are packed before the first commit pass for having begun together | fixed |
+| [B1375](bug-1375-packed-job-cannot-be-drained.md) | A packed job refuses a drain beside an idle, healthy machine, and gives a false reason | fixed |
+| [B1380, B1381 and B1382](bug-1381-a-second-default-directory.md) | A second default directory hid a job from the next command | fixed |
+| [B1383](bug-1383-refusal-before-the-hand-over.md) | A new refusal of a launch line came before the hand-over | fixed |
+| [B1384](bug-1384-old-nodes-lack-a-piece.md) | A step on its old nodes stops, though it may go on from the archive | fixed |
+| [B1385](bug-1385-old-nodes-resume-a-stale-commit.md) | Old nodes resume a stale commit while the archive is away | fixed |
+| [B1390 and B1391](bug-1391-own-change-is-hidden-after-a-commit.md) | After a loss and a commit, the job's own change is hidden from it | fixed, never released |
+| [B1393](bug-1393-retry-after-mkdir-has-no-safe-way-on.md) | After making a missing output directory, the advice of `--retry` leads to doubled records | fixed, never released |
+| [B1430](bug-1430-snapshot-misses-a-removed-directory.md) | A snapshot is given up because a rank has just removed a directory | fixed |
+| [B1470](bug-1470-two-ranks-win-one-rename.md) | Two ranks are told that they have won one rename | fixed |
+| [B1471](bug-1471-link-revives-a-deleted-file.md) | `link` succeeds on a file that another rank has deleted | fixed |
+| [B1493](bug-1493-drain-claims-success.md) | `drain` claims success if the job stops meanwhile | fixed |
+| [B1500, B1501, B1502](bug-1500-edge-of-a-travelling-tmpdir.md) | Links, scripts and staged inputs in a `$TMPDIR` that travels | fixed, never released |
+| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` | open |
+| [B1504, B1505](bug-1504-proofs-of-descriptors.md) | Proving whose a descriptor is holds a rank up, or closes another thread's | fixed, never released |
+| [B1506](bug-1506-own-scratch-file-passes-for-an-input.md) | The job's own scratch file in `$TMPDIR` passes for a changed input | fixed, never released |
+| [B1507](bug-1507-settle-after-moves-a-tmpdir.md) | With `--settle-after`, a saved job leaves a `$TMPDIR` that is still there | fixed, never released |
+| [B1510](bug-1510-hand-over-with-corrected-variables.md) | A job was handed to its build without the variables that had placed it | fixed |
+| [B1511](bug-1511-one-node-and-several.md) | A job that came from one node to several, or back, began again | fixed |
+| [B1512](bug-1512-output-through-a-colleagues-link.md) | Events, a report and the job script's error file followed another user's link | fixed |
+| [B1513](bug-1513-warning-while-etcd-starts.md) | A healthy start on busy machines warned that it was waiting for etcd | fixed |
+| [B1514](bug-1514-job-script-loses-variables.md) | After `sbatch --export=LIST`, the ranks of `job.sbatch` had no `$SEGMENT` | fixed |
+| [B1540](bug-1540-both-sides-of-a-cut-run-the-job.md) | Two sides of a cut that could both run the job take it from each other for ever | fixed |
+| [B1541](bug-1541-rack-out-of-reach-stops-all-commits.md) | A host that cannot reach the only other rack stops all commits | fixed |
+| [B1542](bug-1542-restore-keeps-a-slow-source.md) | A restore keeps fetching from a slow holder after a healthy one has come back | fixed |
+| [B1543](bug-1543-host-reaches-too-few-disks.md) | Ranks stay on a host that reaches too few disks for their copies | open |
+| [B1544](bug-1544-relay-to-a-slow-disk.md) | A snapshot waits for a slow disk to which a full one has handed its piece | fixed |
+| [B1545, B1546, B1547](bug-1545-sieges-that-stop-the-commits.md) | Faults that last, and still stop all commits beside healthy machines | open |

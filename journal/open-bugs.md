@@ -12,7 +12,9 @@ It goes strictly by what the bug's page shows:
 | [B3](bug-003-model-writes-into-converted-file.md) | not reached | Three narrow cases in logs; [receipts](receipts.md) check all else that is made again. |
 | [B4](bug-004-directory-archived-twice.md) | not reached | Only emptying is left. Receipts cannot be believed after a power cut, and no other proof was built. |
 | [B11](bug-011-job-walks-into-its-journal.md) | not reached | Argued only: the removal could be pretended, at a price. |
+| [B12](bug-012-tar-sees-its-file-change.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B20](bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
+| [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B29](bug-029-commit-in-memory.md) | not reached | Nothing was tried for loop devices and hidden overlays. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
@@ -40,7 +42,6 @@ It goes strictly by what the bug's page shows:
 | [B423](bug-423-open-input-edited.md) | not reached | No fix has been tried. Copying the inputs was thought through and rejected. |
 | [B424](bug-424-edit-before-the-large-copy.md) | not reached | No new fix has been tried. Making `close` wait would do, and was rejected for its cost. |
 | [B453](bug-453-slurm-node-without-its-directory.md) | not reached | Nothing was tried for `--key`. |
-| [B471](bug-471-restart-file-replaced-by-another-rank.md) | not reached | A note for every name would do, and cost a sync for each scratch file. It was not built. |
 | [B493](bug-493-needless-copies-and-warnings.md) | not reached | Only one way to it has been traced, and no fix was built. |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | not reached | Argued only: it takes a process that outlives the command. |
 | [B499](bug-499-full-disk-names-no-path.md) | not reached | No fix has been tried. |
@@ -58,7 +59,6 @@ It goes strictly by what the bug's page shows:
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
 | [B835](bug-835-closed-input-counts-as-open.md) | not reached | A sync at each close would do, and is judged too dear. It was not built. |
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
-| [B902](bug-902-own-write-on-tmpfs-passes-for-an-edit.md) | not reached | Fixed for a small file. Hashing a large one at every snapshot would do, and is judged too dear. It was not built. |
 | [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |
 | [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
 | [B961](bug-961-second-restore-doubts-a-delivery.md) | not reached | A cure is named, and has not been built. |
@@ -69,7 +69,28 @@ It goes strictly by what the bug's page shows:
 | [B982](bug-982-open-input-grows.md) | **tried and failed** | Two rules for a file that the job writes too stopped sound runs. A third is in the history, and awaits its tests. |
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
-| [B986](bug-986-mixed-fortran-passes-the-swap.md) | not reached | Narrowed. A further check is named, and has not been built. |
-| [B987](bug-987-resume-undoes-a-signal.md) | not reached | A cure is named, and has not been built. |
-| [B989](bug-989-from-finds-later-files.md) | not reached | The notes of reads are dropped when the program fails. Keeping them would make every mended namelist need `--exclude`. |
 | [B990](bug-990-exchanged-directory-is-listed.md) | not reached | A cure is named, and has not been built. |
+| [B991](bug-991-edit-under-a-duplicated-descriptor.md) | not reached | No fix has been built. |
+| [B992](bug-992-sender-of-a-signal.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1031](bug-1031-delivery-into-a-removed-directory.md) | not reached | No fix has been built. |
+| [B1104](bug-1104-going-back-to-a-deleted-input.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1115](bug-1115-committed-output-of-given-up-work.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1130](bug-1130-commands-share-a-directory.md) | not reached | No fix has been built. |
+| [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1173](bug-1173-full-disk-for-kept-files.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1202](bug-1202-packing-before-the-first-commit.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
+| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1343](bug-1130-commands-share-a-directory.md) | not reached | No fix has been built. |
+| [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | not reached | No fix has been built. |
+| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | not reached | No fix has been built. |
+| [B1511](bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1543](bug-1543-host-reaches-too-few-disks.md) | not reached | No fix has been built. |
+| [B1545](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
+| [B1546](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
+| [B1547](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
