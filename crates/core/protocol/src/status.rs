@@ -39,6 +39,8 @@ pub struct NodeReport {
     pub has_vote: bool,
     /// Its working directory, or one that `--local` names, is on its own disk.
     pub has_own_directories: bool,
+    /// Its store has given something up for an error that may pass, so a piece that it lacks may come back.
+    pub has_had_read_errors: bool,
     pub failed_copies: Vec<(CopyId, CopyFault)>,
     /// The channel addresses of nodes that its ranks have long been unable to reach.
     pub unreachable: Vec<String>,

@@ -126,6 +126,8 @@ pub enum Report {
     Vote(bool),
     /// See [`crate::NodeReport::has_own_directories`]. It comes before any other input, if at all.
     HasOwnDirectories,
+    /// See [`crate::NodeReport::has_had_read_errors`]. It comes before the holdings that lack the piece.
+    ReadError,
     Hang(Option<crate::Hang>),
     Rates(crate::Rates),
     UserRequest(UserRequest),

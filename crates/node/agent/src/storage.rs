@@ -14,6 +14,7 @@ use cutline_protocol::{
     PieceName, Record, Report, Secret, Stamp,
 };
 use cutline_store::{Store, StoreError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -33,6 +34,7 @@ pub(crate) struct Storage {
     keeps: mpsc::Sender<Keep>,
     /// Locked while looking, so that an older list is never reported after a newer.
     inputs: Mutex<Inputs>,
+    has_reported_read_error: AtomicBool,
 }
 
 impl Storage {
@@ -53,8 +55,13 @@ impl Storage {
                 }
             }
         }
-        let storage =
-            Arc::new(Self { store, overflow: Overflow::default(), keeps, inputs: Mutex::new(inputs) });
+        let storage = Arc::new(Self {
+            store,
+            overflow: Overflow::default(),
+            keeps,
+            inputs: Mutex::new(inputs),
+            has_reported_read_error: AtomicBool::new(false),
+        });
         storage.report_holdings();
         let (collector, scrubber) = (storage.clone(), storage.clone());
         thread::spawn(move || collector.collect_for_ever(&orders));
@@ -68,7 +75,12 @@ impl Storage {
     }
 
     pub(crate) fn report_holdings(&self) {
-        self.inputs.lock().unwrap().report(Report::Holdings(self.store.pieces()));
+        let inputs = self.inputs.lock().unwrap();
+        let pieces = self.store.pieces();
+        if self.store.has_had_read_errors() && !self.has_reported_read_error.swap(true, Relaxed) {
+            inputs.report(Report::ReadError);
+        }
+        inputs.report(Report::Holdings(pieces));
     }
 
     /// The user hears of a failing disk from here: the snapshot may be aborted for another's complaint first.

@@ -31,6 +31,7 @@ pub(crate) struct Catalog {
     pub(crate) drafts: Vec<Weak<OpenPiece>>,
     pub(crate) bad_chunks: HashSet<Chunk>,
     pub(crate) bad_indexes: BTreeSet<PieceName>,
+    pub(crate) has_had_read_errors: bool,
     /// Pieces whose last sync has failed.
     pub(crate) unsynced: BTreeSet<PieceName>,
     pins: HashMap<PackId, Weak<()>>,

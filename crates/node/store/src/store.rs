@@ -82,6 +82,11 @@ impl Store {
         names.into_iter().collect()
     }
 
+    /// Whether anything has ever counted as damaged for an error that may pass.
+    pub fn has_had_read_errors(&self) -> bool {
+        self.catalog().has_had_read_errors
+    }
+
     pub fn summary(&self, name: PieceName) -> Option<Summary> {
         self.piece(name, None).ok().map(|piece| piece.index.summary())
     }
@@ -178,7 +183,8 @@ impl Store {
         let mut catalog = self.catalog();
         match &outcome {
             Ok(_) => drop(catalog.bad_chunks.remove(&chunk)),
-            Err(damage @ StoreError::Damaged { .. }) => {
+            Err(damage @ StoreError::Damaged { may_pass, .. }) => {
+                catalog.has_had_read_errors |= may_pass;
                 let is_news = !catalog.bad_chunks.iter().any(|bad| bad.place.pack == chunk.place.pack);
                 catalog.bad_chunks.insert(chunk);
                 drop(catalog);
@@ -192,6 +198,7 @@ impl Store {
     }
 
     pub(crate) fn distrust_index(&self, name: PieceName, why: &StoreError) {
+        self.catalog().has_had_read_errors |= matches!(why, StoreError::Damaged { may_pass: true, .. });
         if self.catalog().bad_indexes.insert(name) {
             tracing::warn!("{why}");
         }

@@ -31,6 +31,18 @@ impl Group {
         self.report(pid, Report::Holdings(holdings));
     }
 
+    /// Its store gives up every piece, and finds them again that much later.
+    pub fn fail_reads(&mut self, machine: Machine, lasts: Duration) {
+        let Some(pid) = self.hardware[machine.0].running else { return };
+        let pieces = std::mem::take(&mut self.disk(pid).pieces);
+        self.report(pid, Report::ReadError);
+        self.report_holdings(pid);
+        self.later(pid, lasts, move |group| {
+            group.disk(pid).pieces.extend(pieces);
+            group.report_holdings(pid);
+        });
+    }
+
     pub(super) fn writing_time(&mut self, pid: Pid) -> Duration {
         self.some_ms(5..100) + self.hardware[self.machine_of(pid).0].disk_delay
     }

@@ -258,3 +258,20 @@ fn blocks_with_directories_of_their_own_are_packed_only_after_the_first_commit()
     group.destroy(group.worker());
     assert_eq!(group.next_restore(), Some(saved));
 }
+
+#[test]
+fn a_restore_outwaits_read_errors_on_every_disk_but_not_for_ever() {
+    let failing_for = |seconds| {
+        let mut group = Setup::of(2, 1).running();
+        group.pass(secs(10));
+        group.next_commit();
+        group.machines().for_each(|machine| group.fail_reads(machine, secs(seconds)));
+        group.signal_a_rank(group.worker(), 9);
+        group
+    };
+    let mut group = failing_for(45);
+    assert_eq!(Some(group.committed()), group.next_restore());
+    group.finish();
+    let outcome = failing_for(600).try_until(secs(60), |_| false);
+    assert!(matches!(outcome, Err(cutline_sim::Violation::GaveUp(Ending::InDoubt(_)))));
+}

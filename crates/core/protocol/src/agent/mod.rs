@@ -55,6 +55,7 @@ impl Agent {
             run_failure: None,
             holdings: Vec::new(),
             has_listed_holdings: false,
+            has_had_read_errors: false,
             has_vote: false,
             has_own_directories: false,
             failed_copies: Vec::new(),
@@ -129,6 +130,7 @@ impl Agent {
                 return ReportPriority::WithNextHeartbeat;
             }
             Report::HasOwnDirectories => facts.has_own_directories = true,
+            Report::ReadError => facts.has_had_read_errors = true,
             Report::Vote(has_vote) => {
                 facts.has_vote = has_vote;
                 return ReportPriority::WithNextHeartbeat;

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 /// How long a new coordinator waits for more nodes when it has enough, but not all.
 const GATHERING: Duration = Duration::from_secs(2);
+/// As long as other transient errors are tried again, and one round of the scrub that reads a piece anew.
+const READ_ERROR_PATIENCE: Duration = Duration::from_secs(50);
 
 impl Coordinator {
     pub(super) fn fence(&mut self, now: Time, reason: String) {
@@ -174,8 +176,11 @@ impl Coordinator {
             (Shortage::Destroyed { .. }, None) => format!("{shortage}, or start again with --fresh"),
             _ => shortage.to_string(),
         };
-        let is_hopeless =
-            matches!(shortage, Shortage::Destroyed { .. }) && self.members.calm_for(now) > SILENCE;
+        let may_pass =
+            || now - since < READ_ERROR_PATIENCE && self.members.facts().any(|it| it.has_had_read_errors);
+        let is_hopeless = matches!(shortage, Shortage::Destroyed { .. })
+            && self.members.calm_for(now) > SILENCE
+            && !may_pass();
         let gives_up = is_hopeless || self.settings.wait.is_some_and(|wait| now - since >= wait);
         if self.phase.refusal().as_ref() != Some(&reason) {
             self.phase = Phase::Halted { since, refusal: Some(reason.clone()) };
