@@ -323,7 +323,11 @@ impl Driver<'_> {
             Some(it) if it.is_unfit_to_vote(self.me.life) => Tenure::Drained,
             _ => Tenure::Staying,
         });
-        self.node.handle_report(now, Report::Vote(etcd_supervisor.has_vote()));
+        let has_vote = etcd_supervisor.has_vote(|| {
+            let Some(state) = self.node.desired_state() else { return 0 };
+            state.roster.iter().filter(|member| !state.is_unfit_to_vote(member.life)).count()
+        });
+        self.node.handle_report(now, Report::Vote(has_vote));
     }
 
     /// On one machine a death can be seen, which saves waiting for silence.

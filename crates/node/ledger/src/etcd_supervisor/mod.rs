@@ -233,14 +233,15 @@ impl EtcdSupervisor {
         }
     }
 
-    /// Whether this node has a member that the ledger is not yet ready to lose.
-    pub fn has_vote(&self) -> bool {
+    /// Whether this node has a member that the ledger is not yet ready to lose. `fit_nodes` are those of the job that
+    /// could vote. They are known before their offers are.
+    pub fn has_vote(&self, fit_nodes: impl Fn() -> usize) -> bool {
         let knowledge = self.shared.knowledge.lock().unwrap();
         let can_go = || {
             let cluster_view = knowledge.cluster_view(Instant::now());
             cluster_view
                 .open_membership()
-                .is_some_and(|it| reconfiguration::outlasts_leavers(&cluster_view, it))
+                .is_some_and(|it| reconfiguration::is_handover_done(&cluster_view, it, fit_nodes()))
         };
         knowledge.own.is_member() && !(knowledge.own.tenure == Tenure::Drained && can_go())
     }

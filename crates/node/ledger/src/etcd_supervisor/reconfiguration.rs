@@ -105,8 +105,19 @@ pub(super) fn retirement(cluster_view: &ClusterView, membership: &Membership) ->
     Some((change, if is_one_too_many { Duration::ZERO } else { NO_OFFER }))
 }
 
+/// Whether the drained nodes may go: the ledger outlasts them, and none of their votes is still to be replaced or removed.
+pub(super) fn is_handover_done(
+    cluster_view: &ClusterView,
+    membership: &Membership,
+    fit_nodes: usize,
+) -> bool {
+    outlasts_leavers(cluster_view, membership)
+        && membership.voters.len() <= cluster_view.group.voters_wanted
+        && cluster_view.staying_voters(membership).len() >= fit_nodes
+}
+
 /// Whether the ledger would keep every write, and could go on, if all the nodes that do not stay went at once.
-pub(super) fn outlasts_leavers(cluster_view: &ClusterView, membership: &Membership) -> bool {
+fn outlasts_leavers(cluster_view: &ClusterView, membership: &Membership) -> bool {
     let staying = cluster_view.staying_voters(membership);
     let present = staying.iter().filter(|seat| cluster_view.health(seat) >= Some(Health::Running)).count();
     present >= membership.majority() || (present == 1 && membership.seats().count() == VOTERS_MIN)
@@ -216,6 +227,19 @@ mod tests {
         assert_eq!(changes_with(&[Drained, Drained, Staying, Staying]), replaced[..3]);
         assert_eq!(changes_with(&[Staying, ShuttingDown, Staying, ShuttingDown]), [Remove(two)]);
         assert_eq!(changes_with(&[Staying, Drained, Staying]), []);
+    }
+
+    #[test]
+    fn a_drained_voter_may_go_with_its_vote_only_if_no_node_is_left_to_take_it() {
+        let is_done = |voters: &[u64], fit_nodes| {
+            let now = membership(voters);
+            let mut all = Vec::from_iter(voters.iter().map(|&n| member(n, &now)));
+            all[0].tenure = Tenure::Drained;
+            is_handover_done(&cluster_view(4, 0, &all), &now, fit_nodes)
+        };
+        assert!(is_done(&[1, 2, 3], 2));
+        assert!(!is_done(&[1, 2, 3], 3), "its heir has yet to offer a seat");
+        assert!(!is_done(&[1, 2, 3, 4], 3), "its seat has yet to be removed");
     }
 
     #[test]

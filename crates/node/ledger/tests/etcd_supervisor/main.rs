@@ -43,7 +43,9 @@ async fn all_three_members_hand_their_votes_over_before_they_are_shut_down() {
     let leaving = group.voters(3).await;
     leaving.iter().for_each(|&node| group.etcd_supervisor(node).set_tenure(Tenure::ShuttingDown));
     group
-        .until("they have no votes", |it| leaving.iter().all(|&node| !it.etcd_supervisor(node).has_vote()))
+        .until("they have no votes", |it| {
+            leaving.iter().all(|&node| !it.etcd_supervisor(node).has_vote(|| 3))
+        })
         .await;
     for node in leaving {
         group.destroy(node).await;
