@@ -69,13 +69,13 @@ It goes strictly by what the bug's page shows:
 | [B982](bug-982-open-input-grows.md) | **tried and failed** | Two rules for a file that the job writes too stopped sound runs. A third is in the history, and awaits its tests. |
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
-| [B990](bug-990-exchanged-directory-is-listed.md) | not reached | A cure is named, and has not been built. |
+| [B990](bug-990-exchanged-directory-is-listed.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B991](bug-991-edit-under-a-duplicated-descriptor.md) | not reached | No fix has been built. |
 | [B992](bug-992-sender-of-a-signal.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1031](bug-1031-delivery-into-a-removed-directory.md) | not reached | No fix has been built. |
 | [B1104](bug-1104-going-back-to-a-deleted-input.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1115](bug-1115-committed-output-of-given-up-work.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1130](bug-1130-commands-share-a-directory.md) | not reached | No fix has been built. |
+| [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1173](bug-1173-full-disk-for-kept-files.md) | not reached | Partly fixed. Nothing was built for the rest. |
@@ -85,7 +85,7 @@ It goes strictly by what the bug's page shows:
 | [B1205](bug-1205-slow-disk-keeps-its-vote.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1343](bug-1130-commands-share-a-directory.md) | not reached | No fix has been built. |
+| [B1343](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | not reached | No fix has been built. |
 | [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | not reached | No fix has been built. |
