@@ -19,6 +19,7 @@ mod claim;
 mod error;
 mod pin;
 mod retry;
+mod sealing;
 mod walk;
 
 pub use anchor::{Anchor, check_way, remove_all};
@@ -27,6 +28,7 @@ pub use error::Untrusted;
 pub use pin::Pin;
 pub use retry::with_retries;
 pub use rustix::fs::OFlags;
+pub use sealing::add_seals;
 pub use walk::{Links, open_output};
 
 use rustix::fd::{AsFd, OwnedFd};

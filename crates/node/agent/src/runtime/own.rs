@@ -3,7 +3,7 @@
 use super::elf::copy_stripped;
 use super::manifest::{Hashing, Manifest};
 use super::{COMMAND, ETCD, LIBRARY, RESTORER};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, memfd_create};
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
@@ -150,6 +150,9 @@ fn seal(name: &str, file: File) -> io::Result<File> {
         copy => copy?,
     });
     copy_stripped(&file, &mut copy)?;
-    fcntl_add_seals(&copy, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    cutline_private::add_seals(
+        &copy,
+        SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL,
+    )?;
     Ok(copy)
 }

@@ -535,7 +535,7 @@ fn copy_to_memfd(orphan: &Path, name: &Path, seals: SealFlags) -> io::Result<Fd>
     if seals.contains(SealFlags::EXEC) {
         rustix::fs::fchmod(&memfd, Mode::from_bits_truncate(0o666))?;
     }
-    rustix::fs::fcntl_add_seals(&memfd, seals)?;
+    cutline_private::add_seals(&memfd, seals)?;
     Ok(Fd::adopt(memfd.into())?)
 }
 
