@@ -116,3 +116,10 @@ The search of the ranks alone (`explore-cuts`; [the whole group](exhaustive-sear
 | 4 | 1 | | | stopped unfinished after 25 min |
 
 None that finished found anything.
+
+## Sieges
+
+100,000 seeds from 3,000,000,000 on were run with the fixes of B1540 to B1544 that exist, and before those of B1490 and B1492. 99 failed the check of liveness:
+58 as [B1543](bug-1543-host-reaches-too-few-disks.md), and 41 otherwise. Seventeen of those were looked at, and gave [B1545 to B1547](bug-1545-sieges-that-stop-the-commits.md).
+
+The ledger's votes are not simulated, only older commits are damaged in the archive, and no bug was planted to prove the checks of a drain and of going back.
