@@ -1,12 +1,23 @@
-# B1503: Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` (open)
+# B1503: Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` (fixed for the four forms found)
 
 **Found by** independent testing of the fix of [B1168](bug-1168-temporary-files-stay-behind.md), of which it is a rest.
 
-**How it shows.** On one machine, the next allocation's `$TMPDIR` has another name. A symbolic link into the old one dangles, so a model makes a cold start and ends with 0.
-`statvfs` and Python's `shutil.copy2` get `ENOENT`. `mkdir -p` makes the old directory again, step by step.
+**How it showed.** On one machine, the next allocation's `$TMPDIR` had another name. A symbolic link into the old one dangled, so a model made a cold start and ended with 0.
+`statvfs` and Python's `shutil.copy2` got `ENOENT`. `mkdir -p` made the old directory again, step by step.
 
-**Cause.** Only some calls' paths are led to the new directory, and nothing lies under the old name.
+**Cause.** Only some calls' paths were led to the new directory, and only absolute ones. The kernel follows a link without any call that names its target.
 
-**Thought through, and not built.** A link under the old name would mend all of these. But a batch system's directory often cannot be made by the user, and a link that is left behind would break a later `mkdir` of that name.
+**Fix.** `statfs`, `chown` and the reading of extended attributes are led on too, and so is a relative path that steps into the old directory.
+A rank notes each directory in which it makes a link into `$TMPDIR`. After a move, one node points such links at the new directory before any rank runs (`agent/moved_links.rs`).
+It looks in those directories, below the working directory, and among the job's files in `$TMPDIR`.
+If `mkdir -p` may not make a missing directory above the old one, the run stops with 65 and names it.
 
-**The case** is `b1503_some_paths_do_not_follow_a_moved_tmpdir.py`.
+**Not taken.** A link under the old name would mend all of these. But a batch system's directory often cannot be made by the user, and a link that is left behind would break a later `mkdir` of that name.
+
+**Cost.** `statfs`, `getxattr` and `listxattr` now pass through the library. A job that has made such a link and has moved lists its working directory at each restore. Neither was measured.
+`readlink` shows the new target, and a relative link becomes an absolute one. Going back with `--from`, after a move, to before the job replaced such a link stops with 65 and blames another program; `--if-taken redo` then ends right.
+
+**Left as it is.** These links still dangle, without a word: one that a script made in the first allocation only, if the job has made none; one that the job has renamed to another directory outside the working directory;
+and a relative one that leads out of `$TMPDIR`. `realpath` of the old path fails if a directory above it has gone too. All four are by reading, and were not tried.
+
+**Tests.** `symbolic_links_follow_a_move`, `relative_steps_and_questions_about_files_follow_a_move`, and `b1503_some_paths_do_not_follow_a_moved_tmpdir.py`.

@@ -116,3 +116,91 @@ assert open(file.name).read() == '01'",
         job.wait().exits_with(0);
     }
 }
+
+/// Runs `script` in three allocations, which end at `one` and `two`. Each has a `$TMPDIR` in a directory of its own.
+fn moves_twice(script: &str) {
+    let workload = model(script);
+    let sandbox = workload.sandbox();
+    let mut job = allocation(&workload, &sandbox, "first/tmp").start_in(sandbox);
+    for (point, old, new) in [("one", "first", "second/tmp"), ("two", "second", "third/tmp")] {
+        suspend_at(&mut job, point);
+        fs::remove_dir_all(job.sandbox.path(old)).unwrap();
+        job.run_instead(&allocation(&workload, &job.sandbox, new));
+    }
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn symbolic_links_follow_a_move() {
+    moves_twice(
+        "file = scratch + '/restart'; open(file, 'w').write('0')
+os.symlink(file, 'plain'); os.symlink(os.path.relpath(file), 'relative'); os.symlink(scratch, 'whole')
+os.mkdir('draft'); os.symlink(file, 'draft/link'); os.rename('draft', 'renamed')
+os.symlink(file, '../outside'); os.symlink(file, scratch + '/inside')
+for point in 'one', 'two':
+    at(point); open(file, 'w').write(point)
+    for link in 'plain', 'relative', 'whole/restart', 'renamed/link', '../outside', scratch + '/inside':
+        assert open(link).read() == point",
+    );
+}
+
+#[test]
+fn relative_steps_and_questions_about_files_follow_a_move() {
+    moves_twice(
+        "import shutil
+for point in 'one', 'two':
+    at(point)
+    assert os.system(f'mkdir -p $TMPDIR/{point}/a && echo >$TMPDIR/{point}/a/b') == 0
+    shutil.copy2(f'{scratch}/{point}/a/b', point); os.statvfs(scratch); os.chown(f'{scratch}/{point}', -1, -1)",
+    );
+}
+
+#[test]
+fn a_file_that_is_changed_across_the_edge_and_comes_back_is_the_jobs() {
+    let workload = model(
+        "trips = [('a', scratch + '/a'), (scratch + '/b', 'b')]
+for home, _ in trips: open(home, 'w').write('old')
+at('saved')
+for home, away in trips:
+    assert open(home).read() == 'old'
+    open(home, 'w').write('longer'); os.rename(home, away); open(away, 'w').write('end'); os.rename(away, home)
+at('lost')",
+    );
+    let sandbox = workload.sandbox();
+    let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    job.wait().exits_with(0);
+    assert_eq!(fs::read_to_string(job.sandbox.path("first/b")).unwrap(), "end");
+    assert_eq!(fs::read_dir(job.sandbox.path("first")).unwrap().count(), 1);
+}
+
+#[test]
+fn the_pins_of_an_abandoned_job_are_no_names_of_a_file() {
+    use std::os::unix::fs::MetadataExt;
+    let workload = model(
+        "file = open(scratch + '/a', 'wb', 0); file.write(b'0'); at('one'); file.write(b'1'); at('two')
+assert open(file.name).read() == '01'",
+    );
+    let [mut abandoned, mut job] = [(); 2].map(|()| {
+        let sandbox = workload.sandbox();
+        allocation(&workload, &sandbox, "first").start_in(sandbox)
+    });
+    abandoned.prints("at one");
+    abandoned.snapshot_now();
+    abandoned.cue("one");
+    abandoned.prints("at two");
+    abandoned.kill_everything();
+    suspend_at(&mut job, "one");
+    fs::remove_dir_all(job.sandbox.path("first")).unwrap();
+    fs::rename(abandoned.sandbox.path("first"), job.sandbox.path("first")).unwrap();
+    assert!(job.sandbox.path("first/a").metadata().unwrap().nlink() > 1);
+    job.cue("two");
+    job.run_again();
+    job.wait().exits_with(0);
+}

@@ -206,7 +206,8 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub(crate) fn journal(&self) -> Journal {
-        Journal::at(&self.journal, self.undo_key)
+        let journal = Journal::at(&self.journal, self.undo_key);
+        if self.role == Role::RealTemporary { journal.among_others(HIDDEN_PREFIX) } else { journal }
     }
 }
 
@@ -393,12 +394,17 @@ impl Layout {
         shared.into_iter().chain(travelling).chain([(Domain::Local, &*self.local_journal)])
     }
 
+    fn journal_at(&self, path: &Path) -> Journal {
+        let directory = self.directories.iter().find(|it| *it.journal == *path);
+        directory.map_or_else(|| Journal::at(path, self.undo_key), Directory::journal)
+    }
+
     pub(crate) fn journal(&self, domain: Domain) -> Option<Journal> {
-        self.journal_paths().find(|(it, _)| *it == domain).map(|(_, path)| Journal::at(path, self.undo_key))
+        self.journal_paths().find(|(it, _)| *it == domain).map(|(_, path)| self.journal_at(path))
     }
 
     pub(crate) fn journals(&self) -> impl Iterator<Item = (Domain, Journal)> {
-        self.journal_paths().map(|(domain, path)| (domain, Journal::at(path, self.undo_key)))
+        self.journal_paths().map(|(domain, path)| (domain, self.journal_at(path)))
     }
 
     /// Where files of `domain` that come from another machine are looked after on this one.

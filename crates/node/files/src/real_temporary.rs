@@ -10,12 +10,12 @@ use cutline_private::{check_owner, with_retries};
 use cutline_protocol::{Epoch, JobId};
 use cutline_undo::Journal;
 use cutline_undo::disk::{parent, sync, unless_absent};
-use cutline_undo::identity::RawPath;
+use cutline_undo::identity::{RawPath, hash_path, moved};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RealTemporary {
@@ -63,6 +63,31 @@ impl RealTemporary {
         self.path.as_deref().is_some_and(|now| path.canonicalize().is_ok_and(|it| it == now))
     }
 
+    pub(crate) fn has_moved(&self) -> bool {
+        self.used.iter().any(|(path, _)| Some(path) != self.path.as_ref())
+    }
+
+    /// If `path` lies in a directory that the job has used: the name of that, and where the file is now.
+    fn locate(&self, path: &Path) -> Option<(&Path, PathBuf)> {
+        let names = self.used.iter().flat_map(|(path, value)| [&**path, &**value]);
+        let around = names.filter(|it| path.starts_with(it)).max_by_key(|it| it.iter().count())?;
+        Some((around, moved(path, around, self.path.as_ref()?)?))
+    }
+
+    /// Whether a symbolic link in `directory` would have to change if the job moved.
+    pub(crate) fn is_named_by(&self, directory: &Path, target: &Path) -> bool {
+        let around = self.locate(&end_of(directory, target));
+        around.is_some_and(|(around, _)| target.is_absolute() || !directory.starts_with(around))
+    }
+
+    /// What a symbolic link in `directory` has to say instead of `target`, if that has moved.
+    pub(crate) fn moved_target(&self, directory: &Path, target: &Path) -> Option<PathBuf> {
+        let (former, now) =
+            self.locate(&end_of(directory, target)).filter(|(former, _)| !self.is_at(former))?;
+        // One that is still there may be `/tmp`, with files that were never the job's.
+        (!is_still_ours(former) || now.symlink_metadata().is_ok()).then_some(now)
+    }
+
     fn read(shared: &Journal, job: JobId) -> Option<Self> {
         let bytes = with_retries(|| unless_absent(cutline_private::read_file(&note_in(shared, job))));
         postcard::from_bytes(&bytes.ok()??).ok()
@@ -81,6 +106,35 @@ impl RealTemporary {
         file.sync_data().and_then(|()| std::fs::rename(&draft, &path))?;
         sync(parent(&path))
     }
+}
+
+/// `directory` has no links in its path, so the `..` with which `path` begins can be resolved by their spelling.
+pub(crate) fn end_of(directory: &Path, path: &Path) -> PathBuf {
+    let (mut end, mut rest) = (directory.to_path_buf(), path.components().peekable());
+    while let Some(step) = rest.next_if(|it| matches!(it, Component::CurDir | Component::ParentDir)) {
+        if step == Component::ParentDir {
+            end.pop();
+        }
+    }
+    end.extend(rest);
+    end
+}
+
+const LINKS_IN: &str = "links-in.0.0.";
+
+/// For a rank that is about to make a link into `$TMPDIR` in `directory`. The next snapshot makes the note durable.
+pub(crate) fn note_link_in(shared: &Journal, directory: &Path) -> rustix::io::Result<()> {
+    let note = shared.entrance().join(format!("disk/{LINKS_IN}{:016x}", hash_path(directory)));
+    match rustix::fs::symlink(directory, note) {
+        Err(rustix::io::Errno::EXIST) => Ok(()),
+        made => made,
+    }
+}
+
+pub(crate) fn directories_with_links(shared: &Journal) -> io::Result<Vec<PathBuf>> {
+    let all = cutline_undo::disk::entries(&shared.entrance().join("disk"))?.into_iter().map(|it| it.path);
+    let is_note = |it: &PathBuf| it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(LINKS_IN));
+    all.filter(is_note).map(std::fs::read_link).collect()
 }
 
 const COMMITTED: &str = "disk/committed.0.0";

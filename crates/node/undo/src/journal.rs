@@ -47,6 +47,8 @@ pub struct Journal {
     held: Option<Arc<OwnedFd>>,
     pub(crate) stops_if_taken: bool,
     pub(crate) keeping: Keeping,
+    /// See [`among_others`](Self::among_others).
+    others_prefix: Option<&'static str>,
 }
 
 impl Journal {
@@ -60,12 +62,19 @@ impl Journal {
             held: None,
             keeping: Keeping::default(),
             stops_if_taken: false,
+            others_prefix: None,
         }
     }
 
     /// Whether a rollback fails if another program has taken a file of the work that it would undo.
     pub fn stopping_if_taken(&self, stops_if_taken: bool) -> Self {
         Self { stops_if_taken, ..self.clone() }
+    }
+
+    /// The same journal, in a directory where other jobs leave theirs under names that begin with `prefix`.
+    /// Their pins are no names of a file either.
+    pub fn among_others(self, prefix: &'static str) -> Self {
+        Self { others_prefix: Some(prefix), ..self }
     }
 
     /// The same journal, with another place for what its rollbacks copy out.
@@ -348,6 +357,25 @@ impl Journal {
 
     /// How many pins lead to `file`, counting no further than `limit`. A program must not count them among its names.
     pub(crate) fn count_pins(&self, file: &Inode<impl AsFd>, limit: u32) -> io::Result<u32> {
+        let mut count = self.count_own_pins(file, limit)?;
+        // Most files have just their name besides, and the directory may be large.
+        let Some(prefix) = self.others_prefix.filter(|_| count + 1 < limit && file.glance.is_regular())
+        else {
+            return Ok(count);
+        };
+        // A pin that cannot be looked at passes for a name, which at worst stops the run.
+        for other in entries(disk::parent(&self.directory)).unwrap_or_default() {
+            if other.name().starts_with(prefix)
+                && other.path != self.directory
+                && cutline_private::is_own_directory(&other.path)
+            {
+                count += Self::at(&other.path, self.key).count_own_pins(file, limit - count).unwrap_or(0);
+            }
+        }
+        Ok(count)
+    }
+
+    fn count_own_pins(&self, file: &Inode<impl AsFd>, limit: u32) -> io::Result<u32> {
         let mut count = 0;
         for (age, records) in self.all_epochs()?.iter().rev().enumerate() {
             if count == limit {

@@ -8,6 +8,7 @@
 //! listed.0.2        the node on which block 2 ended has read the lists of outputs
 //! outputs.3.2       see `outputs`; folding.3.2 is about to replace it
 //! made.0.0          the directory itself did not exist before the job
+//! links-moved.3.0   see `moved_links`; that has been done for incarnation 3
 //! lock.3            held to change the files or the originals in incarnation 3
 //! new-names          see `NewNames`; new-names.id shows whether the journal is a copy
 //! originals/        see `originals`
@@ -152,6 +153,15 @@ impl Disk {
 
     pub(super) fn has_any_arrived(&self, epoch: Epoch) -> io::Result<bool> {
         Ok(!self.blocks("arrived", epoch.0)?.is_empty())
+    }
+
+    pub(super) fn note_links_moved(&self, incarnation: Incarnation) -> io::Result<()> {
+        self.add(&format!("links-moved.{incarnation}.0"))?;
+        self.remove("links-moved", |it| it.number < incarnation.0)
+    }
+
+    pub(super) fn are_links_moved(&self, incarnation: Incarnation) -> io::Result<bool> {
+        Ok(!self.blocks("links-moved", incarnation.0)?.is_empty())
     }
 
     pub(super) fn note_ended(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {

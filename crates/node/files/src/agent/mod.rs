@@ -37,6 +37,7 @@ mod kept_place;
 mod lease_timer;
 mod made_again;
 mod manifest;
+mod moved_links;
 mod originals;
 mod output_syncer;
 mod outputs;

@@ -147,7 +147,7 @@ impl FileManager {
         loop {
             let held = disk.held(epoch)?;
             if held.is_superset(&peers) {
-                return Ok(());
+                return self.move_links(directory);
             } else if !held.contains(&block) {
                 return Err(io::Error::other(format!(
                     "{} was emptied during the restore",

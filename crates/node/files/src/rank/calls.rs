@@ -92,7 +92,14 @@ fn follow_and_sort(number: c_long, given: Arguments) -> isize {
     let follow = || {
         let mut followed = [None, None];
         for (kept, &position) in followed.iter_mut().zip(former_temporary::paths_of(number)) {
-            *kept = path(given[position]).and_then(former_temporary::follow).map(|it| (position, it));
+            // A link's target does not begin in any directory of the caller's.
+            let from = match position {
+                0 => (number != SYS_symlinkat).then_some(AT_FDCWD),
+                _ => Some(given[position - 1] as RawFd),
+            };
+            *kept = path(given[position])
+                .and_then(|it| former_temporary::follow(from, it))
+                .map(|it| (position, it));
         }
         followed
     };
@@ -102,6 +109,10 @@ fn follow_and_sort(number: c_long, given: Arguments) -> isize {
         let result = sort(number, arguments);
         // A cut may have fallen inside the call, and the restore may have moved the files again.
         if ![ENOENT, ENOTDIR, EACCES].map(|it| -it as isize).contains(&result) || follow() == followed {
+            if number == SYS_mkdirat && [EACCES, EPERM, EROFS].map(|it| -it as isize).contains(&result) {
+                path(given[1])
+                    .inspect(|it| former_temporary::handle_refused_directory(given[0] as RawFd, it));
+            }
             return result;
         }
     }
@@ -241,7 +252,11 @@ fn make(number: c_long, arguments: Arguments) -> isize {
         SYS_symlinkat => path(a).zip(path(c)).map_or_else(call, |(target, path)| {
             let lasting = temporary_links::lasting_target(target, (b as RawFd, path));
             names::create((b as RawFd, path), call, |at, name| {
-                outcome(rustix::fs::symlinkat(lasting.as_deref().unwrap_or(target), at, name))
+                let noted = temporary_links::note_for_moves(target, at);
+                outcome(
+                    noted
+                        .and_then(|()| rustix::fs::symlinkat(lasting.as_deref().unwrap_or(target), at, name)),
+                )
             })
         }),
         SYS_linkat => {

@@ -6,17 +6,20 @@
 
 #![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
 
-use super::kernel::as_path;
+use super::kernel::{as_path, borrow};
 use super::process::{hooks, page, settings};
-use crate::places::Directory;
+use crate::places::{Directory, Role};
+use crate::real_temporary::end_of;
 use cutline_private::{Missing, check_owner};
-use cutline_undo::identity::{hash_path, moved};
+use cutline_undo::identity::{hash_path, kernel_name, moved};
 use libc::*;
+use rustix::fd::RawFd;
 use rustix::io::Errno;
+use std::borrow::Cow;
 use std::ffi::{CStr, CString};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
-use std::path::Path;
+use std::path::{Component, Path};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Carries the page's flag through an image.
@@ -32,20 +35,52 @@ pub(super) fn paths_of(number: c_long) -> &'static [usize] {
         SYS_symlinkat => &[0, 2],
         SYS_chdir | SYS_truncate | SYS_utime => &[0],
         SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr => &[0],
+        SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr | SYS_statfs => &[0],
+        SYS_chown | SYS_lchown => &[0],
+        SYS_fchownat => &[1],
         _ => return &[],
     };
     if settings().former_temporaries.is_empty() { &[] } else { positions }
 }
 
-/// Where `path` is now, if it lies where the temporary files once were.
-pub(super) fn follow(path: &CStr) -> Option<CString> {
+/// `path` from the root. A relative one counts only if it has a name from an old path, as when `mkdir -p` goes step by step.
+fn whole_path(from: Option<RawFd>, path: &Path) -> Option<Cow<'_, Path>> {
+    if path.is_absolute() {
+        return Some(path.into());
+    }
+    settings().layout.directory(&Role::RealTemporary)?;
+    let first = path.components().find(|it| matches!(it, Component::Normal(_)))?;
+    let from = from
+        .filter(|_| settings().former_temporaries.iter().any(|it| it.components().any(|it| it == first)))?;
+    let directory = cutline_guest::stack::with_room(|| match from {
+        AT_FDCWD => rustix::process::getcwd(Vec::new()).ok().map(|it| as_path(&it).to_path_buf()),
+        _ => (from >= 0).then(|| kernel_name(borrow(from)).ok())?,
+    });
+    Some(end_of(&directory?, path).into())
+}
+
+/// After a `mkdir` that was not allowed. `mkdir -p` would have found a directory above the old `$TMPDIR` in place.
+pub(super) fn handle_refused_directory(from: RawFd, path: &CStr) {
     let _shield = cutline_guest::CriticalSection::raise();
-    let now = &settings().layout.any_temporary()?.path;
+    let Some(path) = whole_path(Some(from), as_path(path)) else { return };
+    let is_real = settings().layout.directory(&Role::RealTemporary).is_some();
+    if is_real && settings().former_temporaries.iter().any(|it| it.starts_with(&path)) && !path.exists() {
+        (hooks().doubt)(&format!(
+            "needs the directory {}, which held its $TMPDIR before a restore, and is not allowed to make it; have that \
+             directory made again, and resume",
+            path.display()
+        ));
+    }
+}
+
+/// Where `path` is now, if it lies where the temporary files once were. A relative one begins in `from`.
+pub(super) fn follow(from: Option<RawFd>, path: &CStr) -> Option<CString> {
+    let _shield = cutline_guest::CriticalSection::raise();
+    let (now, whole) = (&settings().layout.any_temporary()?.path, whole_path(from, as_path(path))?);
     // Of directories that lie in each other, the innermost counts.
-    let around =
-        settings().former_temporaries.iter().chain([now]).filter(|it| as_path(path).starts_with(&***it));
+    let around = settings().former_temporaries.iter().chain([now]).filter(|it| whole.starts_with(&***it));
     let former = around.max_by_key(|it| it.iter().count()).filter(|it| *it != now)?;
-    let found = moved(as_path(path), former, now)?;
+    let found = moved(&whole, former, now)?;
     let mut bytes = found.into_os_string().into_vec();
     bytes.extend((path.to_bytes().ends_with(b"/") && !bytes.ends_with(b"/")).then_some(b'/'));
     CString::new(bytes).ok()

@@ -21,7 +21,7 @@ pub fn vet_program(directory: RawFd, path: &CStr) -> bool {
     if pass_on(JOURNAL_FD).and(pass_on(AGENT_FD)).and(pass_on(LIBRARY_FD)).is_err() {
         (hooks().refuse)("has closed cutline's descriptors without the C library, and starts a program");
     }
-    if super::former_temporary::follow(path).is_some() {
+    if super::former_temporary::follow(None, path).is_some() {
         (hooks().doubt)(&format!(
             "starts {}, which is where $TMPDIR led before a restore, and may be another user's by now; resume with the \
              $TMPDIR that the job had then, once nobody else has that name",

@@ -6,10 +6,12 @@
 
 use super::kernel::{as_path, borrow};
 use super::process::{hooks, settings};
+use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use cutline_undo::identity::kernel_name;
-use rustix::fd::{AsFd, RawFd};
+use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use std::ffi::{CStr, CString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
@@ -18,6 +20,18 @@ const WAS_ABSOLUTE: &[u8] = b"//.";
 const WAS_RELATIVE: &[u8] = b"///.";
 /// Slashes up to this fill the target to its own length, since programs size their buffers by `lstat`.
 const END_OF_MARK: &[u8] = b"/.";
+
+/// On one machine a link is written as it is, and `agent::moved_links` changes it. An error is the call's.
+pub(super) fn note_for_moves(target: &CStr, directory: BorrowedFd) -> Result<(), Errno> {
+    let (_shield, layout) = (CriticalSection::raise(), &settings().layout);
+    cutline_guest::stack::with_room(|| {
+        let Some((real, shared)) = layout.real_temporary.as_ref().zip(layout.journal(Domain::Shared)) else {
+            return Ok(());
+        };
+        let directory = kernel_name(directory).ok().filter(|it| real.is_named_by(it, as_path(target)));
+        directory.map_or(Ok(()), |it| crate::real_temporary::note_link_in(&shared, &it))
+    })
+}
 
 /// What to write into the link at `place`, if not `target` itself.
 pub(super) fn lasting_target(target: &CStr, place: (RawFd, &CStr)) -> Option<CString> {

@@ -34,6 +34,11 @@ struct Account {
 }
 
 impl Account {
+    /// Each session with the next, unless the file has come back from another journal's directory in between.
+    fn pairs(&self) -> impl Iterator<Item = &[Session]> {
+        self.sessions.windows(2).filter(|pair| !pair[1].is_creation)
+    }
+
     fn is_open(&self) -> bool {
         self.sessions.last().is_some_and(|it| it.left.is_none())
     }
@@ -281,7 +286,7 @@ impl Ownership {
             return Ok(false);
         }
         let was_found_empty = if self.accounts(file).count() == 1 {
-            let mut pairs = self.accounts(file).flat_map(|it| it.sessions.windows(2));
+            let mut pairs = self.accounts(file).flat_map(Account::pairs);
             // Another job's rollback takes its own lines out of a log.
             let is_cut = |left: Stamp, found: Stamp| {
                 found.size_bytes == 0 || (found.size_bytes < left.size_bytes && !self.is_log(file))
@@ -468,8 +473,7 @@ impl Ownership {
     /// Whether the only process that writes the file has found it otherwise than it had left it.
     fn has_interruption(&self, file: FileId) -> bool {
         let is_broken = |pair: &[Session]| pair[0].left.is_some_and(|left| !left.matches(pair[1].found));
-        self.accounts(file).count() == 1
-            && self.accounts(file).any(|it| it.sessions.windows(2).any(is_broken))
+        self.accounts(file).count() == 1 && self.accounts(file).any(|it| it.pairs().any(is_broken))
     }
 
     fn judge_log(&self, file: FileId, size_at_cut: u64, size_bytes: u64) -> Verdict {
