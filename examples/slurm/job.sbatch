@@ -15,6 +15,7 @@
 # If the job is cancelled or fails, the same `sbatch` goes on where it stopped. To go on with other options or
 # variables, name the chain's directory: CHAIN_DIR=cutline-archive-1234 sbatch ...
 # With --fresh before the programs, it discards that chain and begins with the first segment.
+# With --from N there, the segment that was under way goes back to its snapshot N.
 #
 #SBATCH --requeue
 #SBATCH --no-kill
@@ -67,12 +68,15 @@ if [ -n "${SLURM_ARRAY_JOB_ID:-}${SLURM_RESTART_COUNT:-}" ]; then
 fi
 
 # Slurm repeats the options at each requeue, so --fresh is taken out, and given only to a segment that has not begun.
-is_fresh='' is_past_options='' is_value=''
+# So is --from, which is meant for one segment.
+is_fresh='' from='' is_past_options='' is_value=''
 for word; do
     shift
     # After --ntasks-per-node the program may come without a number of ranks. It is the first word that no option takes.
     case $is_value:$word in
         yes:*) is_value='' ;;
+        from:* | :--from=*) is_value='' from=${word#--from=} && continue ;;
+        :--from) is_value=from && continue ;;
         :-n* | :--np* | :--ntasks | :--ntasks=* | :--multi-prog* | :-- | :[!-]*) is_past_options=yes ;;
         :--*=* | :-l | :--label | :--fresh | :--once | :--resume | :--retry | :--pack) ;;
         :--start-anywhere | :--step-back | :--allow-memory-store) ;;
@@ -83,6 +87,7 @@ for word; do
     esac
     if [ "$word$is_past_options" = --fresh ]; then is_fresh=yes; else set -- "$@" "$word"; fi
 done
+[ -z "$is_fresh" ] || [ -z "$from" ] || refuse "--from goes back, and --fresh starts anew; leave one out"
 
 # Refuses a line that may have had a colon before a further `-n N PROGRAM`, which the first program would take for its
 # own arguments. Only a number, or a file that cannot be run, is surely no program.
@@ -127,6 +132,8 @@ done
 #
 #     job.1, job.2, ...    links to the numbers of the Slurm jobs that have worked on the chain; the last one owns it
 #     submission           hashes of the first job's programs, and of all its arguments and variables
+#     varied               a later job has had other arguments or variables
+#     from-JOB-N           the segment for which that job's --from is meant, in its call that ends with segment N
 #     planned-N            the chain is finished once segment N is
 #     before-N.done, segment-N.done, after-N.done
 
@@ -256,6 +263,7 @@ if [ "$owner" != "$job" ]; then
     ln -sT "$job" "$notes/job.$((claims + 1))" || refuse "another job has just taken the chain in $state"
 fi
 [ -s $notes/submission ] || echo "$programs $submission" >$notes/submission || exit
+[ "$owner" = "$job" ] || grep -q " $submission\$" $notes/submission || true >$notes/varied || exit
 
 # A batch script of your own may call this one several times. Each call goes on with the next numbers.
 allocation=$job-${SLURM_RESTART_COUNT:-0}
@@ -393,7 +401,15 @@ if [ -n "$out" ] && [ "$out" = "$err" ] && [ "$(stat -f -c %T "${out#*:}")" = nf
 fi
 
 run_segment() {
-    archive=$state/$name
+    archive=$state/$name origin=archive
+    if [ -n "$from" ]; then
+        meant=$notes/from-$job-$last
+        [ -s "$meant" ] || { echo "$name" >"$meant" && sync "$meant" $notes; } || return
+        meant=$(cat "$meant") || return
+        [ "$meant" != "$name" ] || origin=$from
+    fi
+    # The chain may have been made longer, which changes no segment.
+    [ ! -e $notes/varied ] || set -- --ignore-env SEGMENTS "$@"
     # With under five minutes left, the next segment might not even have the time to suspend.
     [ -z "$has_run" ] || { left=$(seconds_left) && [ "${left:-300}" -ge 300 ]; } || requeue
     has_run=yes
@@ -407,7 +423,7 @@ run_segment() {
         set -- --fresh "$@"
     else
         has_failed && [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || set -- --once "$@"
-        set -- --from archive "$@"
+        set -- --from "$origin" "$@"
     fi
     rm -rf "$notes/$name.ended-$allocation" "$notes/$name.in-doubt-$allocation"
     true >>$notes/heartbeat

@@ -405,6 +405,54 @@ fn script_without_slurm(sandbox: &Sandbox) -> Command {
 }
 
 #[test]
+fn a_chain_goes_back_only_in_the_segment_that_was_under_way_and_can_be_made_longer() {
+    for (from, segments) in [("--from 1", "2"), ("--from=1", "2"), ("", "3")] {
+        let sandbox = chain_sandbox();
+        let plain = script_without_slurm(&sandbox);
+        install_script(&sandbox, "scontrol", "");
+        sandbox.write("model.sh", "until [ -e ../cues/go$SEGMENT ]; do : >../cues/at$SEGMENT; done");
+        let script = |options: &str, segments: &str, job: &str, restarts: &str| {
+            sandbox.write("events", "");
+            let mut command = sandbox.command("sh");
+            command.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+            command.envs([("SEGMENTS", segments), ("CHAIN_DIR", "chain"), ("SLURM_RESTART_COUNT", restarts)]);
+            command.env("SLURM_JOB_ID", job);
+            let line = format!(
+                "../job.sbatch {options} --dir ../state --events ../events --exclude ../cues --interval off --keep 3 \
+                 -n 1 bash ../model.sh"
+            );
+            command.args(line.split_whitespace());
+            command
+        };
+        let ask =
+            |what: &str| _ = sandbox.run(sandbox.cutline().args([what, "--dir", "../state"])).exits_with(0);
+        let suspend_at = |mut command: Command, cue: &str| {
+            let mut job = sandbox.spawn(&mut command);
+            patiently("the segment", || {
+                assert_eq!(job.try_wait().unwrap(), None, "{from}");
+                sandbox.path(cue).exists().then_some(())
+            });
+            ["snapshot", "suspend"].into_iter().for_each(ask);
+            assert_eq!(job.wait().unwrap().code(), Some(75));
+        };
+        let has_gone_back = || {
+            let events = sandbox.read("events");
+            let restore = events.lines().find(|it| it.contains("restore_finished")).unwrap();
+            serde_json::from_str::<serde_json::Value>(restore).unwrap()["snapshot"] == 1
+        };
+        suspend_at(script("", "2", "42", "0"), "cues/at1");
+        sandbox.run(&mut script("--fresh --from 1", "2", "43", "0")).exits_with(2);
+        sandbox.write("cues/go1", "");
+        suspend_at(script(from, segments, "44", "0"), "cues/at2");
+        assert_eq!(has_gone_back(), !from.is_empty());
+        sandbox.write("cues/go2", "");
+        sandbox.write("cues/go3", "");
+        sandbox.run(&mut script(from, segments, "44", "1")).exits_with(0);
+        assert!(!has_gone_back());
+    }
+}
+
+#[test]
 fn what_a_hook_has_written_outlives_a_power_cut_once_it_counts_as_done() {
     let sandbox = chain_sandbox();
     let Some(disk) = Disk::forgetful(sandbox.make_folder("results")) else { return };
