@@ -48,3 +48,4 @@ mkdir -p "$docs"
 for part in README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples journal; do
     cp -R --no-preserve=mode "$source/$part" "$docs"
 done
+(cd "$source" && find docs examples -type f -perm -u+x) | while read -r script; do chmod 755 "$docs/$script"; done

@@ -49,6 +49,13 @@ fn the_tarball_works_anywhere_with_nothing_on_the_path_and_the_deb_holds_the_sam
 fn the_tutorials_commands_work_and_say_what_it_shows() {
     let sandbox = Sandbox::default();
     let tree = script("install.sh", &sandbox, "tree");
+    for recipe in ["payu/payu-mpirun", "cime/cime-mpirun", "archiver/archive.sh"] {
+        shell(
+            &sandbox,
+            "/usr/bin",
+            &format!("test -x {}/share/doc/cutline/examples/{recipe}", tree.display()),
+        );
+    }
     let tutorial = std::fs::read_to_string(tree.join("share/doc/cutline/docs/tutorial.md")).unwrap();
     let blocks = tutorial.split("```console\n").skip(1).map(|block| block.split("```").next().unwrap());
     let (commands, shown): (Vec<_>, Vec<_>) =

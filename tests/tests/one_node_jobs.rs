@@ -1,6 +1,6 @@
 //! In an allocation of one node, every command has the same `--dir` by default.
 
-use cutline_tests::{Sandbox, patiently};
+use cutline_tests::{Sandbox, patiently, repository};
 use std::process::Command;
 
 fn command(sandbox: &Sandbox, task: &str, line: &str) -> Command {
@@ -32,4 +32,51 @@ fn once_knows_outside_the_allocation_that_the_job_has_run() {
     let once = || command(&sandbox, "", "--once -n 1 echo ran");
     assert_eq!(sandbox.run(&mut once()).exits_with(0).stdout, "ran\n");
     assert_eq!(sandbox.run(once().env_remove("PBS_NODEFILE")).exits_with(0).stdout, "");
+}
+
+#[test]
+fn the_payu_recipe_starts_a_swept_run_anew_after_a_requeue_and_after_a_refusal() {
+    let sandbox = Sandbox::default();
+    sandbox.make_folder("work/work");
+    sandbox.write("recipe", std::fs::read(repository().join("examples/payu/payu-mpirun")).unwrap());
+    let recipe = |options: &str| {
+        let mut command = sandbox.command("sh");
+        let cutline = std::path::PathBuf::from(sandbox.cutline().get_program());
+        command.env("PATH", format!("{}:/usr/bin", cutline.parent().unwrap().display()));
+        command.arg("../recipe").args(options.split(' ')).args([
+            "-n",
+            "1",
+            "sh",
+            "-c",
+            "exec sleep ${NAP:-0}",
+        ]);
+        command
+    };
+    let mut first = sandbox.spawn(recipe("--events ../events").env("NAP", "1000"));
+    patiently("the model", || sandbox.read("events").contains("rank_started").then_some(()));
+    sandbox.run(sandbox.cutline().arg("suspend")).exits_with(0);
+    assert_eq!(first.wait().unwrap().code(), Some(75));
+    // As if the recipe had been killed before it could keep the output.
+    let kept = sandbox.path("work/work.cutline/work");
+    std::fs::remove_dir_all(&kept).unwrap();
+
+    sandbox.run(&mut recipe("--interval wrong")).exits_with(2);
+    assert!(!kept.exists());
+    sandbox.run(recipe("--interval off").env("SLURM_RESTART_COUNT", "1")).exits_with(0);
+}
+
+#[test]
+fn a_command_returns_69_if_a_disk_error_keeps_all_its_nodes_from_starting() {
+    let sandbox = Sandbox::default();
+    let dir = sandbox.path("state");
+    let line = ["run", "--dir", dir.to_str().unwrap(), "--local-nodes=2", "--spares=0", "-n", "1", "true"];
+    let mut strace = sandbox.command("strace");
+    strace
+        .args(["-f", "-o/dev/null", "-etrace=mkdirat", "-einject=mkdirat:error=EIO", "-P"])
+        .arg(dir.join("nodes"));
+    sandbox
+        .run(strace.arg(sandbox.cutline().get_program()).args(line))
+        .exits_with(69)
+        .says("cannot start n0");
+    sandbox.run(sandbox.cutline().args(line)).exits_with(0);
 }

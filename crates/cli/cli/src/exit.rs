@@ -87,6 +87,10 @@ pub(crate) fn failed(error: anyhow::Error) -> i32 {
     class_of(&error).ending(String::new()).exit_code()
 }
 
+pub(crate) fn ending_of(error: &anyhow::Error) -> Ending {
+    class_of(error).ending(format!("{error:#}"))
+}
+
 /// Most of what stops a command before its job runs is something that it was asked and cannot do.
 fn class_of(error: &anyhow::Error) -> ErrorClass {
     let of_archive =

@@ -46,6 +46,8 @@ struct Launcher<'a> {
     addresses: BTreeMap<String, SocketAddr>,
     /// The nodes that the events have as up.
     announced: BTreeMap<String, u32>,
+    /// Why nodes that are not yet gone have failed.
+    failures: BTreeMap<String, Ending>,
     coordinator: String,
     ending: Option<Ending>,
     deadline: Option<Instant>,
@@ -75,6 +77,7 @@ pub(crate) async fn run(
         clearing_up: BTreeMap::new(),
         addresses: BTreeMap::new(),
         announced: BTreeMap::new(),
+        failures: BTreeMap::new(),
         coordinator: String::new(),
         ending: None,
         deadline: None,
@@ -231,11 +234,13 @@ impl Launcher<'_> {
                 self.reporter
                     .announce(&Event::Warning { message: format!("{node} has left: {}", departure.ending) });
             }
+            News::Said(node, Word::Failure(ending)) => _ = self.failures.insert(node, ending),
             News::Gone(node, pid) => {
                 self.kill(&node, pid);
                 self.nodes.remove(&node);
+                let failure = self.failures.remove(&node);
                 if self.nodes.is_empty() {
-                    self.handle_last_gone();
+                    self.handle_last_gone(failure);
                 }
             }
             News::StartWanted(node, reply) => {
@@ -290,11 +295,13 @@ impl Launcher<'_> {
         matches!(self.ending, Some(Ending::Finished(_) | Ending::Unsupported(_)))
     }
 
-    fn handle_last_gone(&mut self) {
+    fn handle_last_gone(&mut self, failure: Option<Ending>) {
         // Nodes that have only just started die of the signal, or leave without having seen the job.
         if self.is_suspending {
             self.ending.get_or_insert(Ending::Suspended);
         }
+        // Only a node that somebody has killed is waited for.
+        self.ending = self.ending.take().or(failure);
         if self.ending.is_some() {
             return self.deadline = Some(Instant::now());
         }

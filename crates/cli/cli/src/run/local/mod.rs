@@ -12,7 +12,7 @@ use crate::runtime::{block_on, keep_log};
 use anyhow::{Context, anyhow};
 use cutline_agent::control_socket::ControlClient;
 use cutline_agent::{Console, Departure, Identity, Layout};
-use cutline_protocol::Event;
+use cutline_protocol::{Ending, Event};
 use serde::{Deserialize, Serialize};
 use std::io::Write;
 use std::net::TcpListener;
@@ -29,10 +29,16 @@ enum Word {
     Event(Event),
     ClearingUp,
     Departure(Departure),
+    /// The node has met an error, which it prints itself.
+    Failure(Ending),
 }
 
 /// The body of a local node. Its listening socket comes as standard input.
 pub(crate) fn be_node(dir: PathBuf, name: String, dir_identity: (u64, u64)) -> anyhow::Result<i32> {
+    run_node(dir, name, dir_identity).inspect_err(|error| say(Word::Failure(crate::exit::ending_of(error))))
+}
+
+fn run_node(dir: PathBuf, name: String, dir_identity: (u64, u64)) -> anyhow::Result<i32> {
     let layout = Layout(dir);
     let _pin = layout.inherit_pin(dir_identity);
     let config = layout.read_config()?;
