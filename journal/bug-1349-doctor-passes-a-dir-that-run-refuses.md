@@ -8,3 +8,5 @@
 - **Runs.** 2 of 2 each.
 - **Control.** With the user's own directory both give 0 (2 of 2).
 - **Cause.** `disk` looks only at room and memory (`crates/cli/cli/src/doctor/machine.rs`), and the trial runs in a private folder of its own (`trial.rs`, `private_folder_in`).
+
+**The case** is `b1349_doctor_passes_a_dir_that_run_refuses.py`.

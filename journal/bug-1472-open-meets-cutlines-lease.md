@@ -1,0 +1,12 @@
+# B1472: An `open` with `O_NONBLOCK` fails on cutline's lease (open)
+
+**Found by** independent testing that held a record of file calls against a plain run's.
+
+**How it shows.** One rank empties a local file of 1 MiB or more that is older than the cut, while another opens it with `O_NONBLOCK`. Between 65 and 110 of 900 such calls fail, and none under `mpirun`.
+No fault is needed. A program that does not check ends with 0 and lacks bytes. 882756b8 has it too.
+
+**Cause,** from reading. `rank/emptying.rs` takes a write lease, and `rank/opening.rs` passes the kernel's `EWOULDBLOCK` on to the program.
+
+**No fix has been tried.** `open` could try again after that error on a regular file, but would have to tell cutline's lease from another program's.
+
+**The case** is `b1472_open_meets_cutlines_lease.py`.
