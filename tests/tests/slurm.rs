@@ -758,6 +758,8 @@ fn an_etcd_that_starts_slowly_is_no_cause_for_a_warning_and_one_that_never_does_
             assert_eq!((await_code(&sandbox), &*sandbox.read("stderr")), (0, ""));
         } else {
             patiently("the warning", || sandbox.read("stderr").contains(" is waiting: ").then_some(()));
+            slurm.run("scancel 1").exits_with(0);
+            patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
         }
     }
 }
