@@ -5,7 +5,7 @@
 //! From any other, nothing is removed whose name a person might have chosen.
 
 use crate::disk::{entries, is_first, unless_absent};
-use crate::identity::{Inode, Status, magic_link};
+use crate::identity::{FileId, Inode, Status, magic_link};
 use crate::journal::remove_anchored;
 use crate::search::is_placeholder;
 use rustix::fd::BorrowedFd;
@@ -95,16 +95,18 @@ pub fn remove_journals_files(directory: &Path, part: &str) -> io::Result<bool> {
     /// A rank that has not ended yet may add a name, and a network client may leave one of its own for a moment.
     const TRIES: u32 = 5;
     let Some(anchor) = unless_absent(cutline_private::Anchor::direct(directory))? else { return Ok(true) };
+    let mut proved = None;
     for tries in 0..TRIES {
         std::thread::sleep(std::time::Duration::from_millis(20) * tries);
-        if clear(&anchor, part)? {
+        if clear(&anchor, part, &mut proved)? {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-fn clear(directory: &Path, part: &str) -> io::Result<bool> {
+/// `proved` is the directory that an earlier try has found to be all the job's, and from which it has removed the mark.
+fn clear(directory: &Path, part: &str, proved: &mut Option<FileId>) -> io::Result<bool> {
     let Some(opened) = Inode::open(directory)? else { return Ok(true) };
     if !opened.glance.is_directory() {
         return Ok(false);
@@ -112,10 +114,11 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
     // Through the descriptor, so that the names are removed from the directory in which they were seen.
     let mark = opened.magic_link().join("created");
     let said = read_mark(&opened.magic_link());
-    let is_whole = part.is_empty() && said.starts_with(EMPTY_THEN);
+    let is_whole = part.is_empty() && (said.starts_with(EMPTY_THEN) || *proved == Some(opened.id));
     if is_whole && is_another_jobs(&said, directory) {
         return Ok(false);
     }
+    *proved = is_whole.then_some(opened.id);
     let mut all = entries(&opened.magic_link())?;
     // Last, for the sake of a removal that is interrupted.
     all.sort_by_key(|it| it.path == mark);
@@ -128,7 +131,7 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
                 | "watched",
             )
             | ("disk", "originals") => {
-                clear(&entry.path, entry.name())?;
+                clear(&entry.path, entry.name(), &mut None)?;
             }
             // The links that say these things lead to their own names.
             ("", name @ ("created" | "damaged"))
@@ -151,6 +154,20 @@ fn clear(directory: &Path, part: &str) -> io::Result<bool> {
 mod tests {
     use super::*;
     use rustix::fd::AsFd;
+
+    #[test]
+    fn a_name_that_comes_after_the_mark_has_gone_is_removed_too() {
+        let top = cutline_fuzz::scratch_folder();
+        let journal = top.path().join(".cutline-1");
+        let made = cutline_private::directory(&journal, cutline_private::Missing::Create).unwrap();
+        note_creation(made.as_fd(), &journal).unwrap();
+        let mut proved = None;
+        // Under this spelling it is emptied, and cannot be removed.
+        clear(&journal.join("."), "", &mut proved).unwrap_err();
+        assert!(entries(&journal).unwrap().is_empty());
+        fs::write(journal.join("late"), "").unwrap();
+        assert!(clear(&journal, "", &mut proved).unwrap());
+    }
 
     #[test]
     fn another_jobs_journal_that_is_given_this_ones_name_stays() {

@@ -57,7 +57,7 @@ impl FileManager {
             if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
                 && copied.insert(path)
             {
-                redone.place = place(self.keep_once_there_is_room(incarnation, path, &source)?);
+                redone.place = place(self.keep_once_there_is_room((incarnation, cut), path, &source)?);
             }
         }
         self.permit(incarnation)?;
@@ -69,10 +69,10 @@ impl FileManager {
         if list == before || cut == THE_END { Ok(()) } else { journal.write_redone(&list) }
     }
 
-    /// A full disk must not end the run.
+    /// A full disk must not end the run. A snapshot is given up, since a suspension would wait for it without a limit.
     fn keep_once_there_is_room(
         &self,
-        incarnation: Incarnation,
+        (incarnation, cut): (Incarnation, Epoch),
         path: &Path,
         source: &Inode,
     ) -> io::Result<PathBuf> {
@@ -83,6 +83,12 @@ impl FileManager {
                 Some(RollbackError::CannotKeep { directory, cause, .. })
                     if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
                 {
+                    if cut != THE_END {
+                        let directory = directory.display();
+                        return Err(io::Error::other(format!(
+                            "{directory} is full; make room there for the kept files"
+                        )));
+                    }
                     if tries % TRIES_PER_WARNING == 0 {
                         self.add_notices(vec![Notice::NoRoom(directory.clone())]);
                     }
