@@ -20,15 +20,32 @@ fn allocation(workload: &Workload, sandbox: &Sandbox, temporary: &str) -> Plan {
 }
 
 #[test]
-fn a_hard_link_across_the_edge_is_refused_with_a_cure_that_works() {
+fn a_hard_link_across_the_edge_fails_as_between_two_file_systems_unless_the_directory_is_shared() {
     for names in ["scratch + '/a', 'b'", "'a', scratch + '/b'"] {
-        let workload = model(&format!("old, new = {names}; open(old, 'w').close(); os.link(old, new)"));
-        let sandbox = workload.sandbox();
-        let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
-        job.wait().exits_with(2).says("add --shared");
-        job.run_instead(&allocation(&workload, &job.sandbox, "first").options("--shared ../first"));
-        job.wait().exits_with(0);
+        let link = "try: os.link(old, new)\nexcept OSError as error: print(error.strerror)";
+        let workload = model(&format!("old, new = {names}; open(old, 'w').close()\n{link}"));
+        for (options, printed) in [("", "Invalid cross-device link\n"), ("--shared ../first", "")] {
+            let sandbox = workload.sandbox();
+            let mut job = allocation(&workload, &sandbox, "first").options(options).start_in(sandbox);
+            assert_eq!(job.wait().exits_with(0).stdout, printed);
+        }
     }
+}
+
+#[test]
+fn lost_work_is_undone_though_the_next_command_calls_the_directory_shared() {
+    let workload = model("at('saved'); open(scratch + '/log', 'a').write('once'); at('lost')");
+    let sandbox = workload.sandbox();
+    let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_everything();
+    job.cue("lost");
+    job.run_instead(&allocation(&workload, &job.sandbox, "first").options("--shared ../first"));
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("first/log"), "once");
 }
 
 #[test]

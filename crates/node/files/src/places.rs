@@ -289,11 +289,11 @@ impl Layout {
     fn add_real_temporary(&mut self, places: &Places, working: &Path) {
         let is_one_machine = self.is_shared("/".as_ref(), Medium::Attached);
         let Some(shared) = self.journal(Domain::Shared).filter(|_| is_one_machine) else { return };
-        // What the user has said about it holds. And a job that loses its journal with it does not go on.
+        // A job that loses its journal with it does not go on.
+        let is_apart = |path: &Path| !working.starts_with(path) && !shared.directory.starts_with(path);
         let may_travel = |path: &Path| {
             !self.rules.iter().any(|(top, _)| top.parent().is_some() && path.starts_with(&**top))
-                && !working.starts_with(path)
-                && !shared.directory.starts_with(path)
+                && is_apart(path)
         };
         let given = places.temporary.as_deref().map(|it| (canonical(&working.join(it)), working.join(it)));
         let given = given.filter(|(path, _)| {
@@ -304,7 +304,11 @@ impl Layout {
         });
         let chosen = RealTemporary::choose((&shared, places.job), given, places.may_change_machine);
         let path = chosen.as_ref().and_then(|it| it.path.clone());
-        if let Some(path) = path.filter(|it| may_travel(it) && is_writable(nearest_existing(it))) {
+        if let Some(path) =
+            path.filter(|it| is_apart(it) && !self.excludes(it) && is_writable(nearest_existing(it)))
+        {
+            // A later `--shared` changes nothing, since the work so far is in this directory's journal.
+            self.rules.retain(|(top, _)| *top != path);
             self.rules.push((path.clone(), Rule::Local));
             self.add_directory(Role::RealTemporary, &path, places.job);
         }

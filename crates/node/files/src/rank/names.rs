@@ -218,10 +218,10 @@ pub(super) fn link(
             return Ok(if place.occupant(false)?.is_some() { -libc::EEXIST as isize } else { call() });
         }
         if let Some(subject) = subject {
-            if let Some(domain) =
-                place.domain.filter(|_| file.glance.device() == place.directory.glance.device())
-            {
-                own_disk::allow_linking([subject.domain, domain], &place.path);
+            // Each of two journals would take the writes that the other has recorded for a stranger's.
+            let is_temporary = |domain| settings().layout.is_real_temporary(domain);
+            if place.domain.is_some_and(|it| is_temporary(it) != is_temporary(subject.domain)) {
+                return Ok(-libc::EXDEV as isize);
             }
             // The program has deleted it, and the kernel would give it no other name if it were not for our pin.
             let (status, name_count) = recorders::journal(subject.domain)?.count_names(&file)?;

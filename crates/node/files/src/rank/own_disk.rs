@@ -77,19 +77,6 @@ pub(super) fn allow_naming(old: (Option<Domain>, &Path), (domain, new): (Domain,
     Ok(())
 }
 
-/// Call this before a file of the first domain gets the further name `new` in the second. Each journal would take the
-/// writes that the other has recorded for a stranger's.
-pub(super) fn allow_linking(domains: [Domain; 2], new: &Path) {
-    let [old_is_inside, new_is_inside] = domains.map(|it| settings().layout.is_real_temporary(it));
-    if old_is_inside != new_is_inside {
-        (hooks().refuse)(&format!(
-            "makes the hard link {}, by which a file would lie both in $TMPDIR and outside it; add \
-             --shared \"${{TMPDIR:-/tmp}}\", and keep that directory until the job has ended",
-            new.display()
-        ));
-    }
-}
-
 /// Call this before what the kernel calls `path` is changed, removed or renamed.
 pub(super) fn allow_change(domain: Domain, path: &Path) -> io::Result<()> {
     if domain == Domain::Local
