@@ -242,13 +242,6 @@ impl DesiredState {
         }
     }
 
-    /// Whether the ledger is better off without this node's vote. After one loss, each of the ledger's writes and
-    /// elections would wait for a voter's slow disk.
-    pub fn is_unfit_to_vote(&self, life: AgentInstance) -> bool {
-        self.orders.leaving(life).is_some()
-            || self.record.slow_nodes.iter().any(|it| it.life == life && it.cause == crate::SlowCause::Disk)
-    }
-
     pub fn member(&self, life: AgentInstance) -> Option<&Member> {
         self.roster.iter().find(|member| member.life == life)
     }

@@ -320,12 +320,12 @@ impl Driver<'_> {
             Some(it) if it.orders.leaving(self.me.life).is_some_and(|it| it.is_shut_down) => {
                 Tenure::ShuttingDown
             }
-            Some(it) if it.is_unfit_to_vote(self.me.life) => Tenure::Drained,
+            Some(it) if it.orders.leaving(self.me.life).is_some() => Tenure::Drained,
             _ => Tenure::Staying,
         });
         let has_vote = etcd_supervisor.has_vote(|| {
             let Some(state) = self.node.desired_state() else { return 0 };
-            state.roster.iter().filter(|member| !state.is_unfit_to_vote(member.life)).count()
+            state.roster.iter().filter(|member| state.orders.leaving(member.life).is_none()).count()
         });
         self.node.handle_report(now, Report::Vote(has_vote));
     }

@@ -207,19 +207,3 @@ fn storms_with_slow_machines_break_no_promise() {
     assert_eq!(failures, []);
     assert!(tale.left_behind > 20, "too tame: {tale:?}");
 }
-
-#[test]
-fn a_spare_is_unfit_to_vote_while_its_disk_is_slow() {
-    let mut group = Setup::of(3, 2).running();
-    let spare = group.spare();
-    let is_unfit = |group: &cutline_sim::Group| {
-        let state = group.desired_state_on(spare).unwrap();
-        let unfit = Vec::from_iter(state.roster.iter().filter(|it| state.is_unfit_to_vote(it.life)));
-        assert!(unfit.iter().all(|it| it.name == spare.to_string()));
-        !unfit.is_empty()
-    };
-    group.slow_down(spare, Part::Disk, 1000);
-    group.until(is_unfit);
-    group.slow_down(spare, Part::Disk, 1);
-    group.until(|group| !is_unfit(group));
-}

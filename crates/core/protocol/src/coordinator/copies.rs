@@ -199,6 +199,11 @@ impl Copies {
         self.refusing.contains(&life)
     }
 
+    /// They may have been mended, and nothing else would show that.
+    pub(super) fn try_broken_routes_again(&mut self) {
+        self.route_failing_since.clear();
+    }
+
     /// The ways, from and to, on which every copy has failed for so long.
     pub(super) fn broken_routes(&self, patience: Duration) -> BTreeSet<(AgentInstance, AgentInstance)> {
         let failing = self.route_failing_since.iter();

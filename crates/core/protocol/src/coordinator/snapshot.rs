@@ -142,6 +142,7 @@ impl Coordinator {
             let epoch = self.record.last_snapshot.next();
             (self.record.last_snapshot, self.record.is_snapshot_open) = (epoch, true);
             self.snapshot = Some(OpenSnapshot::new(now, epoch));
+            self.copies.try_broken_routes_again();
             self.events.push(Event::SnapshotStarted { snapshot: epoch });
         }
     }
