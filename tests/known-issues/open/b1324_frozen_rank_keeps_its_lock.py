@@ -27,10 +27,11 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 1) {
         puts("started"), fflush(stdout);
-        sleep(6);
+        while (access(argv[1], F_OK)) usleep(20000);
         flock(lock, LOCK_EX);
         FILE *out = fopen("out", "a");
-        sleep(6);
+        puts("locked"), fflush(stdout);
+        while (access(argv[2], F_OK)) usleep(20000);
         fputs("result\n", out);
         fclose(out);
         flock(lock, LOCK_UN);
@@ -38,17 +39,28 @@ int main(int argc, char **argv) {
     MPI_Finalize();
 }
 """
-cwd = fresh()
+cwd, cues = fresh(), fresh()
+"held" in sys.argv and (cues / "lock").touch()
 (cwd / "lock").touch()
-job = Job("--local-nodes 2 --spares 1 --interval off", f"-n 2 {build(MODEL)}", cwd)
+job = Job(
+    f"--local-nodes 2 --spares 1 --interval off --exclude {cues}",
+    f"-n 2 {build(MODEL)} {cues}/lock {cues}/unlock",
+    cwd,
+)
 out = job.cwd / "out"
-job.until(out.exists if "held" in sys.argv else job.out.read_text) or void("it has not started")
+job.until(out.exists if "held" in sys.argv else job.out.read_text) or void(
+    "it has not started"
+)
 job.ask("snapshot").returncode and void("no commit")
-out.exists() == ("held" in sys.argv) or void("the commit was too slow")
-job.until(out.exists) and not out.read_text() or void("the lock is not held")
-job.signal(job.rank(1)["node"], signal.SIGKILL if "control" in sys.argv else signal.SIGSTOP)
+(cues / "lock").touch()
+# A rank that is frozen inside a call on a file is killed, which frees the lock.
+job.until(lambda: "locked" in job.out.read_text()) or void("the lock is not held")
+job.signal(
+    job.rank(1)["node"], signal.SIGKILL if "control" in sys.argv else signal.SIGSTOP
+)
 job.nth("node_lost")
-code = job.wait(170)
+(cues / "unlock").touch()
+code = job.wait(35)
 if code == 0 and out.read_text() == "result\n":
     held("it has ended")
-broken(f"exit code {code} within 170 s of the loss; {job.said()[-700:]}")
+broken(f"exit code {code} within 35 s of the loss; {job.said()[-700:]!r}")
