@@ -545,7 +545,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed for jobs on shared disks |
 | [B1203](bug-1203-cut-off-spares-seize-the-job.md) | Two cut-off spares seize the job again and again | fixed |
 | [B1204](bug-1204-healthy-side-of-a-cut-is-moved.md) | The healthy side of a cut is moved until no spare is left | fixed |
-| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | partly fixed |
+| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | open |
 | [B1206](bug-1206-full-rack-stops-all-commits.md) | A full disk on a rack's only machine stops all commits | fixed |
 | [B1207](bug-1207-new-coordinator-forgets.md) | A new coordinator starts the interval again, and forgets a drain | fixed |
 | [B1208](bug-1208-lossy-link-is-never-left.md) | A machine that loses packets keeps its ranks | fixed |
@@ -567,8 +567,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | A resume on another network never elects a leader, and one dead host makes cutline change the network | fixed while the old network works |
 | [B1348](bug-1348-app-files-and-later-mca.md) | App files, and an `--mca` after a colon, give ranks something else than under Open MPI | fixed |
 | [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | `doctor` passes a `--dir` that `run` refuses | open |
-| [B1361](bug-1361-own-link-turns-the-replay-off.md) | Once the job has moved a link on the way, redone work is shown a script's later delivery | fixed, never released |
-| [B1363](bug-1363-marked-input-is-read-in-a-later-version.md) | After a power cut, an input that the job has only marked is read in its later version | fixed, never released |
+| [B1361](bug-1361-own-link-turns-the-replay-off.md) | Once the job has moved a link on the way, redone work is shown a script's later delivery | fixed |
+| [B1363](bug-1363-marked-input-is-read-in-a-later-version.md) | After a power cut, an input that the job has only marked is read in its later version | fixed |
 | [B1364](bug-1364-own-moves-pass-for-a-taken-file.md) | A job's own new directory makes its old file pass for another program's | fixed |
 | [B1372, B1373](bug-1372-packed-blocks-pass-for-peers.md) | Blocks that are packed before the first commit pass for having begun together | fixed |
 | [B1375](bug-1375-packed-job-cannot-be-drained.md) | A packed job refuses a drain beside an idle, healthy machine, and gives a false reason | fixed |
@@ -576,17 +576,25 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1383](bug-1383-refusal-before-the-hand-over.md) | A new refusal of a launch line came before the hand-over | fixed |
 | [B1384](bug-1384-old-nodes-lack-a-piece.md) | A step on its old nodes stops, though it may go on from the archive | fixed |
 | [B1385](bug-1385-old-nodes-resume-a-stale-commit.md) | Old nodes resume a stale commit while the archive is away | fixed |
-| [B1390 and B1391](bug-1391-own-change-is-hidden-after-a-commit.md) | After a loss and a commit, the job's own change is hidden from it | fixed, never released |
-| [B1393](bug-1393-retry-after-mkdir-has-no-safe-way-on.md) | After making a missing output directory, the advice of `--retry` leads to doubled records | fixed, never released |
+| [B1390 and B1391](bug-1391-own-change-is-hidden-after-a-commit.md) | After a loss and a commit, the job's own change is hidden from it | fixed |
+| [B1393](bug-1393-retry-after-mkdir-has-no-safe-way-on.md) | After making a missing output directory, the advice of `--retry` leads to doubled records | fixed |
 | [B1430](bug-1430-snapshot-misses-a-removed-directory.md) | A snapshot is given up because a rank has just removed a directory | fixed |
 | [B1470](bug-1470-two-ranks-win-one-rename.md) | Two ranks are told that they have won one rename | fixed |
 | [B1471](bug-1471-link-revives-a-deleted-file.md) | `link` succeeds on a file that another rank has deleted | fixed |
+| [B1472](bug-1472-open-meets-cutlines-lease.md) | An `open` with `O_NONBLOCK` fails on cutline's lease | open |
+| [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | `F_SETLKW` never returns `EDEADLK` | open |
+| [B1482](bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
+| [B1486](bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
+| [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | open |
+| [B1490](bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |
+| [B1491](bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | partly fixed |
+| [B1492](bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | partly fixed |
 | [B1493](bug-1493-drain-claims-success.md) | `drain` claims success if the job stops meanwhile | fixed |
-| [B1500, B1501, B1502](bug-1500-edge-of-a-travelling-tmpdir.md) | Links, scripts and staged inputs in a `$TMPDIR` that travels | fixed, never released |
-| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` | open |
-| [B1504, B1505](bug-1504-proofs-of-descriptors.md) | Proving whose a descriptor is holds a rank up, or closes another thread's | fixed, never released |
-| [B1506](bug-1506-own-scratch-file-passes-for-an-input.md) | The job's own scratch file in `$TMPDIR` passes for a changed input | fixed, never released |
-| [B1507](bug-1507-settle-after-moves-a-tmpdir.md) | With `--settle-after`, a saved job leaves a `$TMPDIR` that is still there | fixed, never released |
+| [B1500, B1501, B1502](bug-1500-edge-of-a-travelling-tmpdir.md) | Links, scripts and staged inputs in a `$TMPDIR` that travels | fixed |
+| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` | fixed for the four forms found |
+| [B1504, B1505](bug-1504-proofs-of-descriptors.md) | Proving whose a descriptor is holds a rank up, or closes another thread's | fixed |
+| [B1506](bug-1506-own-scratch-file-passes-for-an-input.md) | The job's own scratch file in `$TMPDIR` passes for a changed input | fixed |
+| [B1507](bug-1507-settle-after-moves-a-tmpdir.md) | With `--settle-after`, a saved job leaves a `$TMPDIR` that is still there | fixed |
 | [B1510](bug-1510-hand-over-with-corrected-variables.md) | A job was handed to its build without the variables that had placed it | fixed |
 | [B1511](bug-1511-one-node-and-several.md) | A job that came from one node to several, or back, began again | fixed |
 | [B1512](bug-1512-output-through-a-colleagues-link.md) | Events, a report and the job script's error file followed another user's link | fixed |
@@ -598,3 +606,6 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1543](bug-1543-host-reaches-too-few-disks.md) | Ranks stay on a host that reaches too few disks for their copies | open |
 | [B1544](bug-1544-relay-to-a-slow-disk.md) | A snapshot waits for a slow disk to which a full one has handed its piece | fixed |
 | [B1545, B1546, B1547](bug-1545-sieges-that-stop-the-commits.md) | Faults that last, and still stop all commits beside healthy machines | open |
+| [B1550](bug-1550-another-jobs-pin-passes-for-a-name.md) | An abandoned job's journal in `$TMPDIR` stops another job for good | fixed, never released |
+| [B1551](bug-1551-file-comes-back-across-the-edge.md) | A file that is renamed into `$TMPDIR` and back is set aside | fixed |
+| [B1600](bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |

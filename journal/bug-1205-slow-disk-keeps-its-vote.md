@@ -1,4 +1,4 @@
-# B1205: A spare with a slow disk keeps its vote (partly fixed)
+# B1205: A spare with a slow disk keeps its vote (open)
 
 **Found by** independent testing of slow machines, in one run on busy cores.
 
@@ -6,10 +6,5 @@
 
 **Cause.** One of the two voters that were left had a disk of 0.5 MB/s. Nothing told the ledger of a slow disk.
 
-**Fix.** A node whose disk has been named slow hands its vote over as a drained one does, and offers no seat.
-
-**Cost.** A change of the ledger's members for each such verdict on a voter.
-
-**Left.** A death before the disk has been named, as in the reproducer, where both come at once: the members cannot be changed without a leader.
-
-**Test.** `a_spare_is_unfit_to_vote_while_its_disk_is_slow` covers the verdict, and the tests of a drain cover the handover.
+**Tried, and taken out.** A node whose disk had been named slow handed its vote over as a drained one does. Independent testing showed that this could give one rack the majority, whose loss then stopped the job
+(B1591, `tests/known-issues/quiet/b1591_slow_disk_gives_one_rack_the_majority.py`). Nor did it help if the death came before the disk was named, as in the reproducer.

@@ -1,6 +1,6 @@
 # The open bugs, and how far a fix has got
 
-This table has every bug of the [known issues](../docs/known-issues.md), which say what goes wrong. Many are partly fixed, and the row is then about what is left.
+This table has every bug of the [known issues](../docs/known-issues.md) that has a page here. The others were not reached. Many are partly fixed, and the row is then about what is left.
 It goes strictly by what the bug's page shows:
 
 - **Shown impossible:** the page has an argument that no fix can exist, and it should convince a sceptic.
@@ -82,15 +82,24 @@ It goes strictly by what the bug's page shows:
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1202](bug-1202-packing-before-the-first-commit.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | **tried and failed** | Taking its vote could give one rack the majority. |
 | [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1343](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | not reached | No fix has been built. |
+| [B1472](bug-1472-open-meets-cutlines-lease.md) | not reached | No fix has been built. |
+| [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
+| [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | not reached | No fix has been built. |
+| [B1491](bug-1491-node-that-fails-to-start.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | not reached | No fix has been built. |
 | [B1511](bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1543](bug-1543-host-reaches-too-few-disks.md) | not reached | No fix has been built. |
 | [B1545](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
 | [B1546](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
 | [B1547](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
+| [B1571](bug-1571-cleaned-tmpdir-is-not-refilled.md) | not reached | No fix has been built. |
+| [B1573](bug-1573-lock-wait-goes-by-the-wrong-signal.md) | not reached | No fix has been built. |
+| [B1580](bug-1580-discarded-job-comes-back.md) | not reached | No fix has been built. |
+| [B1581](bug-1581-suspension-waits-for-room.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1582](bug-1582-finished-line-is-refused.md) | not reached | No fix has been built. |

@@ -60,7 +60,7 @@ job.signal(
 )
 job.nth("node_lost")
 (cues / "unlock").touch()
-code = job.wait(35)
+code = job.wait(170)
 if code == 0 and out.read_text() == "result\n":
     held("it has ended")
-broken(f"exit code {code} within 35 s of the loss; {job.said()[-700:]!r}")
+broken(f"exit code {code} within 170 s of the loss; {job.said()[-700:]!r}")

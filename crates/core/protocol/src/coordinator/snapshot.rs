@@ -142,7 +142,10 @@ impl Coordinator {
             let epoch = self.record.last_snapshot.next();
             (self.record.last_snapshot, self.record.is_snapshot_open) = (epoch, true);
             self.snapshot = Some(OpenSnapshot::new(now, epoch));
-            self.copies.try_broken_routes_again();
+            // Once for each commit, since finding a route broken can take longer than one snapshot lasts.
+            if epoch == self.record.restore_point().next() {
+                self.copies.try_broken_routes_again();
+            }
             self.events.push(Event::SnapshotStarted { snapshot: epoch });
         }
     }
