@@ -3,8 +3,11 @@
 
 Forms: `SIGUSR1`, `SIGTERM`, `timeout`. `control`: there is room.
 """
-import signal, sys, time
+import signal
+import sys
+import time
 from pathlib import Path
+
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from rig import broken, held
 from scene import CONTROL, Disk, Scene, form, shell

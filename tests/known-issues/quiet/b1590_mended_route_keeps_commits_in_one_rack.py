@@ -17,7 +17,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from cluster import CONTROL, LOAD, WORDS, Cluster, sh
 from rig import CUTLINE, broken, fresh, held, void
 
-URL, QUIET = "http://10.0.0.1:2379", dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+URL, QUIET = "http://10.0.0.1:2379", {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 LATER = int(next((it for it in WORDS if it.isdigit()), 30))
 sh("ip address add 10.0.0.1/24 dev br0")
 etcd = subprocess.Popen(["etcd", "--data-dir", fresh() / "d", "--listen-client-urls", URL, "--advertise-client-urls", URL], **QUIET)
