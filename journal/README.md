@@ -139,6 +139,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [baseline](baseline.md) | The version that later ones are measured against |
 | [measuring-overhead](measuring-overhead.md) | Measuring half a percent on a machine that wanders by five |
 | [set-aside-data-path](set-aside-data-path.md) | A rewrite that did not land, and why |
+| [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Which bug was behind each |
 | [work-that-did-not-land](work-that-did-not-land.md) | Where process trees and the speed work are kept, and what became of their bugs |
 | [promises](promises.md) | The list of promises, as of 493d1ef |
 | [promise-checks](promise-checks.md) | Each run of the check against that list |
@@ -492,6 +493,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1045](bug-1045-spoiled-cut-passes-for-an-edit.md) | A snapshot that is given up makes the job's own log pass for edited | fixed |
 | [B1050](bug-1050-own-truncation-passes-for-a-read.md) | The job's own truncation passes for a script's read | fixed |
 | [B1051](bug-1051-model-finds-cutlines-copies.md) | The model finds cutline's copies among its files | fixed |
+| [B1053](bug-1053-journal-stays-after-the-end.md) | A job that has ended leaves its journal behind | fixed |
 | [B1101](bug-1101-shutdown-takes-both-copies.md) | Machines that are shut down take both copies of a piece along | fixed |
 | [B1102](bug-1102-shutdown-takes-the-ledger.md) | Machines that are shut down take the ledger's quorum along | fixed |
 | [B1103](bug-1103-going-back-to-a-damaged-snapshot.md) | Going back gives up the intact commit for a damaged one | fixed |
@@ -588,7 +590,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | open |
 | [B1490](bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |
 | [B1491](bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | partly fixed |
-| [B1492](bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | partly fixed |
+| [B1492](bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | fixed |
 | [B1493](bug-1493-drain-claims-success.md) | `drain` claims success if the job stops meanwhile | fixed |
 | [B1500, B1501, B1502](bug-1500-edge-of-a-travelling-tmpdir.md) | Links, scripts and staged inputs in a `$TMPDIR` that travels | fixed |
 | [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` | fixed for the four forms found |
@@ -606,6 +608,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1543](bug-1543-host-reaches-too-few-disks.md) | Ranks stay on a host that reaches too few disks for their copies | open |
 | [B1544](bug-1544-relay-to-a-slow-disk.md) | A snapshot waits for a slow disk to which a full one has handed its piece | fixed |
 | [B1545, B1546, B1547](bug-1545-sieges-that-stop-the-commits.md) | Faults that last, and still stop all commits beside healthy machines | open |
-| [B1550](bug-1550-another-jobs-pin-passes-for-a-name.md) | An abandoned job's journal in `$TMPDIR` stops another job for good | fixed, never released |
+| [B1550](bug-1550-another-jobs-pin-passes-for-a-name.md) | An abandoned job's journal in `$TMPDIR` stops another job for good | fixed |
 | [B1551](bug-1551-file-comes-back-across-the-edge.md) | A file that is renamed into `$TMPDIR` and back is set aside | fixed |
+| [B1570, B1572](bug-1570-cure-skips-a-rollback.md) | The refusal of a hard link stops `git clone`, and its cure skips a rollback | fixed, never released |
+| [B1571](bug-1571-cleaned-tmpdir-is-not-refilled.md) | Once a script has asked, a `$TMPDIR` that is cleaned around its journal is not refilled | open |
+| [B1573](bug-1573-lock-wait-goes-by-the-wrong-signal.md) | A wait for a lock goes by SIGALRM's flags, whichever signal has come | open |
+| [B1580](bug-1580-discarded-job-comes-back.md) | A job that `--fresh` has given up comes back when the number of nodes changes | open |
+| [B1581](bug-1581-suspension-waits-for-room.md) | While kept files wait for room, no suspension ends the job | partly fixed |
+| [B1582](bug-1582-finished-line-is-refused.md) | A finished `--once` line of 882756b8 is refused | open |
+| [B1590](bug-1590-mended-route-keeps-commits-in-one-rack.md) | After a cut has been mended, commits keep both copies in one rack | fixed, never released |
 | [B1600](bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |

@@ -103,3 +103,4 @@ It goes strictly by what the bug's page shows:
 | [B1580](bug-1580-discarded-job-comes-back.md) | not reached | No fix has been built. |
 | [B1581](bug-1581-suspension-waits-for-room.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1582](bug-1582-finished-line-is-refused.md) | not reached | No fix has been built. |
+| [B1601](bug-1601-due-timer-is-saved-as-off.md) | not reached | No fix has been built. |

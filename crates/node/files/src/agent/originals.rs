@@ -16,6 +16,7 @@ use cutline_protocol::{Block, Epoch};
 use cutline_undo::identity::{FileId, Inode, RawPath};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
 use std::fs;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -24,6 +25,8 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 const DRAFT: &str = "list.new";
+/// How the name of the draft begins while a node writes it.
+const TAKEN_DRAFT: &str = "list.by.";
 
 /// Changed only under [`Disk::lock`].
 pub(super) struct Originals {
@@ -143,30 +146,47 @@ impl Originals {
             !original.users.is_empty()
         });
         self.is_saved = false;
-        permit().and_then(|()| self.save())?;
+        self.save(permit)?;
         let mut files = items.iter().filter(|(_, item)| matches!(item, Item::File(..)));
         files.try_for_each(|(path, _)| fs::remove_file(self.copy_path(path)))
     }
 
-    pub(super) fn save(&mut self) -> io::Result<()> {
+    pub(super) fn save(&mut self, permit: Permit) -> io::Result<()> {
+        permit()?;
         if self.is_saved {
             return Ok(());
         }
-        let mut body = postcard::to_stdvec(&self.by_path).map_err(io::Error::other)?;
+        let body = postcard::to_stdvec(&self.by_path).map_err(io::Error::other)?;
+        let used_bytes = 8 + body.len() as u64;
         cutline_private::directory(&self.directory, cutline_private::Missing::Create)?;
-        let (file, used_bytes) = (self.open_draft()?, 8 + body.len() as u64);
+        let spare = self.directory.join(DRAFT);
+        let own = self.directory.join(format!("{TAKEN_DRAFT}{:016x}", super::temporary::random()));
+        unless_absent(fs::rename(&spare, &own))?;
+        self.publish(&own, body, permit).inspect_err(|_| _ = fs::rename(&own, &spare))?;
+        sync_path(&self.directory).and_then(|()| sync_path(parent(&self.directory)))?;
+        self.is_saved = true;
+        // At once, while the blocks of the last list are still free.
+        let _ = self.open_draft().map(|draft| keep_room(&draft, used_bytes));
+        Ok(())
+    }
+
+    /// A node may be frozen in here, and go on after a later one has saved. By then its `draft` has lost its name.
+    fn publish(&self, draft: &Path, mut body: Vec<u8>, permit: Permit) -> io::Result<()> {
+        let file = create_private(draft)?;
+        let others = cutline_undo::disk::entries(&self.directory)?;
+        permit()?;
+        let is_anothers =
+            |name: &OsStr| name.as_bytes().starts_with(TAKEN_DRAFT.as_bytes()) && !draft.ends_with(name);
+        for other in others.iter().filter(|it| it.path.file_name().is_some_and(is_anothers)) {
+            unless_absent(fs::remove_file(&other.path))?;
+        }
         // Emptying the draft would give up its room.
         body.resize(body.len().max((file.metadata()?.len() as usize).saturating_sub(8)), 0);
         file.write_all_at(&[&xxh3_64(&body).to_le_bytes()[..], &body].concat(), 0)
             .and_then(|()| file.sync_data())?;
         // The copies must have their names before a list speaks of them.
         sync_path(&self.directory)?;
-        fs::rename(self.directory.join(DRAFT), self.directory.join("list"))?;
-        sync_path(&self.directory).and_then(|()| sync_path(parent(&self.directory)))?;
-        self.is_saved = true;
-        // At once, while the blocks of the last list are still free.
-        let _ = self.open_draft().map(|draft| keep_room(&draft, used_bytes));
-        Ok(())
+        fs::rename(draft, self.directory.join("list"))
     }
 
     /// For when the disk is likely to have room: before the ranks start, and after a commit.
@@ -208,4 +228,29 @@ fn decode(bytes: &[u8]) -> Option<BTreeMap<RawPath, Original>> {
         bytes.split_first_chunk().filter(|(sum, body)| u64::from_le_bytes(**sum) == xxh3_64(body))?;
     let list: BTreeMap<RawPath, Original> = postcard::from_bytes(body).ok()?;
     list.keys().all(|path| stays_inside(path)).then_some(list)
+}
+
+#[cfg(test)]
+mod frozen_writer {
+    use super::*;
+    use std::cell::Cell;
+
+    #[test]
+    fn a_node_that_thaws_while_it_saves_leaves_a_later_list_alone() {
+        let top = tempfile::tempdir().unwrap();
+        let directory = top.path().join("originals");
+        let list = |name: &str| {
+            let original = Original { item: Item::Absent, file: None, users: BTreeMap::new(), saved: None };
+            let by_path = [((&PathBuf::from(name)).into(), original)].into();
+            Originals { directory: directory.clone(), by_path, is_saved: false }
+        };
+        let permits = Cell::new(0);
+        let freeze_at_the_second = || match permits.replace(permits.get() + 1) {
+            1 => list("later").save(&|| Ok(())),
+            _ => Ok(()),
+        };
+        let outcome = list("earlier").save(&freeze_at_the_second);
+        let found = decode(&fs::read(directory.join("list")).unwrap()).unwrap();
+        assert!(found.contains_key(Path::new("later")) && outcome.is_err());
+    }
 }

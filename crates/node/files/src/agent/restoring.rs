@@ -433,7 +433,7 @@ impl FileManager {
             }
             let mut now = Tree::at(&self.layout, directory, incarnation, Epoch(u64::MAX));
             originals.add(block, &wanted.keys().cloned().collect(), &mut now)?;
-            self.permit(incarnation).and_then(|()| originals.save())?;
+            originals.save(&|| self.permit(incarnation))?;
         }
         Ok(wanted)
     }

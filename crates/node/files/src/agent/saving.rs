@@ -344,7 +344,7 @@ impl FileManager {
             originals.add(block, paths, &mut self.oldest_tree(directory, incarnation)?)?;
             originals.retain(block, paths, epoch, journal.floor()?);
             originals.note_digests(files.digests(&directory.role));
-            self.permit(incarnation).and_then(|()| originals.save())?;
+            originals.save(&|| self.permit(incarnation))?;
         }
         self.list_outputs(incarnation, block, &files, changes)?;
         for (domain, journal) in outputs::journals(&self.layout) {

@@ -1,0 +1,17 @@
+# Tests that have failed now and then
+
+| Test | Cause |
+|---|---|
+| `a_new_disks_stale_copy_stops_the_run_every_time_until_it_is_mended` | B1167. It has since passed 50 times in a row |
+| `names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals` | B1166 |
+| `with_the_journal_on_another_file_system` | B1174 |
+| `a_file_may_be_renamed_by_one_client_of_a_network_file_system_while_another_has_it_open` | Not reproduced |
+| `files_on_a_lost_disk_come_back_as_of_the_cut_though_they_were_saved_while_changing` | B1430 |
+| `a_machine_that_thaws_after_the_others_have_resumed_from_the_archive_joins_them` | B1602 |
+| Any that compares the working directory | B1053 |
+| Any, at its start | B1600 |
+| Those of Slurm | B1029, and B1513 |
+| `a_timerfd_with_an_absolute_deadline_never_fires_early` | B1601, which is open |
+| `through_power_cuts`, `an_error_that_stays_on_every_node_stops_the_run_which_resumes_once_it_is_gone` | Each ran out of time once while still making progress, with other work saturating the disk. Beside such work the first took 213 s, and 196 s on 882756b8 |
+
+The [list of bugs](README.md#bugs) has their pages.
