@@ -68,7 +68,8 @@ fn is_ours(part: &str, name: &str) -> bool {
     let is_number = |word: &str| word.parse::<u64>().is_ok();
     match (part, &Vec::from_iter(name.split('.'))[..]) {
         ("", ["job-is-alive" | "coordinator-is-alive"]) => true,
-        ("", ["running", locks, dir]) => is_hash(locks) && is_hash(dir),
+        ("", ["newest-commit"] | ["newest-commit", "new"]) => true,
+        ("", ["running" | "serves", one, other]) if is_hash(one) && is_hash(other) => true,
         ("", ["floor" | "incarnation", number]) => is_number(number),
         ("", ["epoch" | "marker" | "noted" | "receipts" | "undone", one, other]) | ("lost", [one, other]) => {
             is_number(one) && is_number(other)

@@ -167,6 +167,20 @@ mod tests {
     use super::*;
     use cutline_protocol::JobId;
 
+    /// A node that is still saving makes the journal anew, without its mark, after another has removed it.
+    #[test]
+    fn a_signature_is_removed_with_a_journal_that_has_no_mark() {
+        for command in ["model", "model\0member 1"] {
+            let directory = tempfile::tempdir().unwrap();
+            let (working_folder, shared) = (directory.path().to_owned(), vec![".".into()]);
+            let places = Places { working_folder, shared, command: command.into(), ..Places::default() };
+            let journal = places.find_shared_journal().unwrap();
+            cutline_private::directory(&journal, cutline_private::Missing::Create).unwrap();
+            assert!(Unfinished::find(&places).is_none() && journal.read_dir().unwrap().count() > 0);
+            assert!(cutline_undo::remove_journals_files(&journal, "").unwrap(), "{command:?}");
+        }
+    }
+
     #[test]
     fn of_two_jobs_that_start_together_only_one_is_let_in() {
         let directory = tempfile::tempdir().unwrap();
