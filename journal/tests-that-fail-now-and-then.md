@@ -10,6 +10,7 @@
 | `a_machine_that_thaws_after_the_others_have_resumed_from_the_archive_joins_them` | B1602 |
 | Any that compares the working directory | B1053 |
 | Any, at its start | B1600 |
+| `mpich::a_truncated_message_is_reported_and_its_sender_goes_on` | Once the plain run failed, without cutline: the last `MPI_Ssend` got an I/O error from libfabric. 218 more plain runs passed, so the cause is not known |
 | Those of Slurm | B1029, and B1513 |
 | `a_timerfd_with_an_absolute_deadline_never_fires_early` | B1601, which is open |
 | `through_power_cuts`, `an_error_that_stays_on_every_node_stops_the_run_which_resumes_once_it_is_gone` | Each ran out of time once while still making progress, with other work saturating the disk. Beside such work the first took 213 s, and 196 s on 882756b8 |
