@@ -1,10 +1,17 @@
-# B1601: A `timerfd` that is just due is saved as switched off (open)
+# B1601: A `timerfd` that was just due was saved as switched off (fixed)
 
 **Found by** the project's own tests. `a_timerfd_with_an_absolute_deadline_never_fires_early` hung once on an overloaded machine, and then passed about a hundred times there.
 
-**How it shows.** A restored rank sleeps for ever.
+**How it showed.** A restored rank slept for ever.
 
-**Cause, by reading.** A timer that is due, and whose interrupt has yet to come, reads like one that is off. The cut waits 0.2 ms for its tick, if it has no period.
-On that machine a small program saw 111 of 1,500 ticks come later than that. The hung rank itself was not looked at.
+**Cause.** A timer that is due, and whose interrupt has yet to come, reads like one that is off. The cut waited 0.2 ms for its tick, if it had no period.
+On that machine a small program saw 111 of 1,500 ticks come later than that.
 
-**Thought through, and not built.** A longer wait adds to the pause for every timer that is really off, and is still a guess. The library could know which timers have been set and not yet read.
+**Fix.** The timers are set so that the kernel's own state tells. One that fires once gets a period of 222 years, and one that is switched off gets a flag that means nothing alone.
+The program is shown neither. A timer with a period, no such flag and no time left is due. The cut no longer waits.
+
+**Not chosen.** A longer wait is still a guess. Notes of which timers have been read would race with the cut, and miss duplicated descriptors.
+
+**Cost.** `timerfd_gettime` has a handler. The period and the flag show in `/proc/self/fdinfo`, and to an excluded program that inherits the timer.
+
+**Test.** `a_timerfd_comes_back_on_if_it_was_due_and_off_if_it_was_spent`.

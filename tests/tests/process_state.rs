@@ -230,6 +230,11 @@ fn a_timerfd_with_an_absolute_deadline_never_fires_early() {
 }
 
 #[test]
+fn a_timerfd_comes_back_on_if_it_was_due_and_off_if_it_was_spent() {
+    Workload::new(1, program("process/due_timers")).survives_node_losses(3);
+}
+
+#[test]
 fn asking_for_a_lease_or_for_guard_pages_harms_no_snapshot() {
     Workload::new(1, program("process/fallbacks")).survives_node_losses(2);
 }

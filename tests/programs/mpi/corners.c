@@ -177,6 +177,8 @@ static void truncation(void) {
         /* MPICH's depends on the network. */
         if (!IS_MPICH) printf("count %d\n", count_in(&status));
     }
+    /* In a plain run MPICH's last send can fail if the receiver closes its socket first. */
+    if (IS_MPICH && !getenv("CUTLINE_HOST_NAME")) MPI_Barrier(WORLD);
 }
 
 static void leaks(void) {

@@ -24,12 +24,8 @@ pub(crate) fn field(fdinfo: &str, label: &str, radix: u32) -> io::Result<u64> {
 
 /// Those of `events` that have occurred, and any error or hang-up.
 pub(crate) fn poll_now(fd: BorrowedFd, events: PollFlags) -> io::Result<PollFlags> {
-    poll_for(fd, events, Timespec::default())
-}
-
-pub(crate) fn poll_for(fd: BorrowedFd, events: PollFlags, timeout: Timespec) -> io::Result<PollFlags> {
     let mut polled = [PollFd::from_borrowed_fd(fd, events)];
-    rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, Some(&timeout)))?;
+    rustix::io::retry_on_intr(|| rustix::event::poll(&mut polled, Some(&Timespec::default())))?;
     Ok(polled[0].revents())
 }
 

@@ -1,7 +1,7 @@
 //! `timerfd`: the time left, the period, and the expirations that have not been read.
 
-use crate::kernel::{call, create, fdinfo, field, poll_for};
-use rustix::event::PollFlags;
+use crate::kernel::{call, create, fdinfo, field};
+use cutline_guest::TIMER_IS_OFF;
 use rustix::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use rustix::time::{Itimerspec, TimerfdTimerFlags, Timespec, timerfd_gettime, timerfd_settime};
 use std::io;
@@ -26,12 +26,6 @@ impl TimerFd {
         let ticks = || field(&fdinfo(fd)?, "ticks:", 10);
         let (mut setting, mut unread_ticks) = (timerfd_gettime(fd)?, ticks()?);
         for _ in 0..READINGS_MAX {
-            // A timer that is due, but whose interrupt has yet to come, reads like one that is off. So its tick is
-            // waited for. One that is really off seldom has a period, and then the wait is short.
-            if setting.it_value == Timespec::default() {
-                let tv_nsec = if setting.it_interval == Timespec::default() { 200_000 } else { 20_000_000 };
-                poll_for(fd, PollFlags::IN, Timespec { tv_sec: 0, tv_nsec })?;
-            }
             setting = timerfd_gettime(fd)?;
             if std::mem::replace(&mut unread_ticks, ticks()?) == unread_ticks {
                 break;
@@ -40,8 +34,9 @@ impl TimerFd {
         let fdinfo = fdinfo(fd)?;
         let clock = field(&fdinfo, "clockid:", 10)? as libc::clockid_t;
         let flags = TimerfdTimerFlags::from_bits_retain(field(&fdinfo, "settime flags:", 8)? as u32);
-        let is_due_again = setting.it_value == Timespec::default() && unread_ticks > 0;
-        let left_ns = to_ns(if is_due_again { setting.it_interval } else { setting.it_value });
+        // With no time left, one that is on is due, and its interrupt is late. In a rank each of those has a period.
+        let is_on = setting.it_interval != Timespec::default() && flags.bits() as i32 != TIMER_IS_OFF;
+        let left_ns = to_ns(setting.it_value).max(is_on.into());
         let origin_ns = if flags.contains(TimerfdTimerFlags::ABSTIME) { programs_time_ns(clock)? } else { 0 };
         let next_ns = (left_ns > 0).then(|| origin_ns.saturating_add(left_ns));
         Ok(Self { clock, flags, period: setting.it_interval, next_ns, unread_ticks })

@@ -58,6 +58,8 @@ pub const SHARED_COPY_FD: i32 = 1003;
 pub const LIBRARY_FD: i32 = 1004;
 /// This path stays in the image, and leads to the job's own library on any machine, wherever cutline is installed.
 pub const LIBRARY_PATH: &str = "/proc/self/fd/1004";
+/// The flags with which a `timerfd` is switched off. Alone, this one means nothing to the kernel, which shows it in `fdinfo`.
+pub const TIMER_IS_OFF: i32 = libc::TFD_TIMER_CANCEL_ON_SET;
 /// The environment variable that holds the folder of a swapped-in MPI, and then the files that were found to fit it.
 pub const MPI_SWAP_VARIABLE: &str = "CUTLINE_SWAPPED_MPI";
 /// The environment variable that holds the name of the host on which a rank started.

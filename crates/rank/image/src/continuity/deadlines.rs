@@ -8,8 +8,6 @@ use super::{handlers, ids, original};
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::{Arguments, syscall};
 use libc::{CLOCK_MONOTONIC, CLOCK_REALTIME, c_long, clockid_t, itimerspec, sigevent, timespec};
-use rustix::io::Errno;
-use rustix::path::Arg;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -26,7 +24,7 @@ cutline_guest::per_thread!(unsafe fn deadline() -> &Deadline = "cutline_deadline
 static TIMER_CLOCKS: Mutex<BTreeMap<i32, clockid_t>> = Mutex::new(BTreeMap::new());
 
 /// Never zero, which would disarm a timer.
-fn by_machine(clock: clockid_t, time_ns: i64) -> timespec {
+pub(super) fn by_machine(clock: clockid_t, time_ns: i64) -> timespec {
     from_ns(time_ns.saturating_sub(clocks::translate(clock).1).max(1))
 }
 
@@ -208,34 +206,4 @@ pub unsafe fn timer_settime(number: c_long, [timer, flags, new, old, ..]: Argume
     }
     // SAFETY: the program's own call.
     unsafe { syscall(number, [timer, flags, new.as_ref().map_or(0, |new| &raw const *new as usize), old]) }
-}
-
-/// # Safety
-/// The arguments must be right for the call.
-pub unsafe fn timerfd_settime(number: c_long, [fd, flags, new, old, ..]: Arguments) -> isize {
-    let _shield = CriticalSection::raise();
-    // SAFETY: the caller's promise that it is null or valid.
-    let mut new = unsafe { (new as *const itimerspec).as_ref() }.copied();
-    if let Some(new) = &mut new
-        && flags as i32 & libc::TFD_TIMER_ABSTIME != 0
-        && is_valid(&new.it_value)
-        && to_ns(&new.it_value) != 0
-        && clocks::any_is_offset()
-    {
-        match clock_of_timerfd(fd as i32) {
-            Ok(Some(clock)) => new.it_value = by_machine(clock, to_ns(&new.it_value)),
-            // It is no timer, or not open, and the kernel will say so.
-            Ok(None) | Err(Errno::NOENT) => {}
-            Err(errno) => return -errno.raw_os_error() as isize,
-        }
-    }
-    // SAFETY: the program's own call.
-    unsafe { syscall(number, [fd, flags, new.as_ref().map_or(0, |new| &raw const *new as usize), old]) }
-}
-
-fn clock_of_timerfd(fd: i32) -> Result<Option<clockid_t>, Errno> {
-    let fdinfo = format!("/proc/thread-self/fdinfo/{fd}").into_with_c_str(crate::kernel::read)?;
-    Ok(String::from_utf8_lossy(&fdinfo)
-        .lines()
-        .find_map(|line| line.strip_prefix("clockid:")?.trim().parse().ok()))
 }

@@ -16,6 +16,7 @@ pub mod notice;
 pub mod pthread;
 pub mod random;
 mod restart;
+pub mod timerfd;
 pub mod usage;
 pub mod waits;
 

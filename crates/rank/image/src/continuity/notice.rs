@@ -26,8 +26,6 @@ const LOOKS: u32 = 100;
 /// Where a `siginfo_t` has `si_value`.
 const VALUE_WORD: usize = 3;
 const RECORD_BYTES: usize = size_of::<libc::signalfd_siginfo>();
-/// The kernel gives the lowest signals first, and each of those once. So a notice is among this many records.
-const FIRST_RECORDS: usize = 2 * libc::SIGTERM as usize;
 const THE_JOBS_OWN: u64 = u64::from_le_bytes(*b"cutline!");
 
 /// Whether this signal is to be dropped. Safe in a handler.
@@ -57,16 +55,16 @@ pub(super) fn was_taken_for_the_job(info: &siginfo_t, life: Life) -> bool {
     if life == Life::now() { is_for_the_job(info) } else { may_be_one(info) }
 }
 
-/// Takes the notices out of `bytes`, which the program has just read from `fd`, if that is a `signalfd`. Returns how
-/// many bytes are left.
+/// Takes the notices out of `bytes`, which the program has just read from `fd`, if that is a `signalfd`, and
+/// translates the senders of the other signals. Returns how many bytes are left.
 #[inline]
 pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
-    let word = |record: &[u8], index: usize| i32::from_ne_bytes(record.as_chunks().0[index]);
-    // The signal, an error number that is always 0, and the code.
-    let could_be = |record: &[u8]| {
-        SIGNALS.contains(&word(record, 0)) && (word(record, 1), word(record, 2)) == (0, libc::SI_USER)
+    let could_be = |record: &[u8]| SIGNALS.contains(&word(record, 0)) && word(record, 2) == libc::SI_USER;
+    let sender = |record: &[u8]| known_sender(word(record, 2), word(record, 3));
+    let has_candidate = || {
+        let mut records = bytes.chunks_exact(RECORD_BYTES).take_while(|it| begins_like_a_record(it));
+        records.any(|it| could_be(it) || sender(it) != word(it, 3))
     };
-    let has_candidate = || bytes.chunks_exact(RECORD_BYTES).take(FIRST_RECORDS).any(could_be);
     if !bytes.len().is_multiple_of(RECORD_BYTES) || !has_candidate() || !is_signalfd(fd) {
         return bytes.len();
     }
@@ -78,11 +76,23 @@ pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
         // SAFETY: its fifth `int` is the sender.
         unsafe { (&raw mut info).cast::<i32>().add(4).write(word(&bytes[start..], 3)) };
         if !(could_be(&bytes[start..]) && was_taken_for_the_job(&info, life)) {
+            let _shield = CriticalSection::raise();
+            let known = sender(&bytes[start..]);
+            bytes[start..].as_chunks_mut().0[3] = known.to_ne_bytes();
             bytes.copy_within(start..start + RECORD_BYTES, kept_bytes);
             kept_bytes += RECORD_BYTES;
         }
     }
     kept_bytes
+}
+
+/// A record of a `signalfd` begins with the signal, an error number that is always 0, the code and the sender.
+fn word(record: &[u8], index: usize) -> i32 {
+    i32::from_ne_bytes(record.as_chunks().0[index])
+}
+
+fn begins_like_a_record(bytes: &[u8]) -> bool {
+    (1..=64).contains(&word(bytes, 0)) && word(bytes, 1) == 0
 }
 
 /// Likewise, for `len` bytes that were read into `pieces`.
@@ -99,8 +109,9 @@ pub unsafe fn remove_from_pieces(fd: usize, pieces: &[libc::iovec], len: usize, 
     };
     // SAFETY: the caller's promise.
     unsafe {
-        let mut signals = cells().step_by(RECORD_BYTES).take(FIRST_RECORDS).map(|cell| i32::from(*cell));
-        if !len.is_multiple_of(RECORD_BYTES) || !signals.any(|it| SIGNALS.contains(&it)) || !is_signalfd(fd) {
+        let mut first = [0; 8];
+        first.iter_mut().zip(cells()).for_each(|(byte, cell)| *byte = *cell);
+        if !len.is_multiple_of(RECORD_BYTES) || !begins_like_a_record(&first) || !is_signalfd(fd) {
             return len;
         }
         let _shield = CriticalSection::raise();
@@ -165,13 +176,17 @@ pub(super) fn unmark(info: &mut siginfo_t) {
 
 /// Names a restored rank, and its parent, by the ids that the program knows. It may have been restored once more since
 /// the signal was taken.
-fn translate_sender(info: &mut siginfo_t) {
-    if matches!(info.si_code, libc::SI_USER | libc::SI_TKILL) {
-        let _shield = CriticalSection::raise();
-        let known = |id| identity::known_pid_of(identity::real_pid_in_proc(id));
-        // SAFETY: with these codes its fifth `int` is the sender.
-        unsafe { (&raw mut *info).cast::<i32>().add(4).write(known(info.si_pid())) };
+fn known_sender(code: i32, id: i32) -> i32 {
+    match code {
+        libc::SI_USER | libc::SI_TKILL if id > 0 => identity::known_pid_of(identity::real_pid_in_proc(id)),
+        _ => id,
     }
+}
+
+fn translate_sender(info: &mut siginfo_t) {
+    let _shield = CriticalSection::raise();
+    // SAFETY: its fifth `int` is the sender, or is written back as it was.
+    unsafe { (&raw mut *info).cast::<i32>().add(4).write(known_sender(info.si_code, info.si_pid())) };
 }
 
 fn set_mark(info: &mut siginfo_t, mark: u64) {

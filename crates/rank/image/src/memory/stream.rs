@@ -200,7 +200,8 @@ impl Job<'_> {
                 false => (present(bytes, |_| true), 0),
             };
             // Blank windows too, for data: the mappings on either side of each would otherwise not join up.
-            if unchanged != 0 || (has_file && is_data) {
+            // And a first one, so that every rank asks the shared copy for the same stretch, wherever its windows fall.
+            if unchanged != 0 || (has_file && (is_data || start == part.start)) {
                 self.window(Record::FILE_PAGES, start, bytes, unchanged, false)?;
             }
             if own != 0 {

@@ -13,7 +13,7 @@ use cutline_image::continuity::addressed::{
     about_group, about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
     send_signal,
 };
-use cutline_image::continuity::{clocks, deadlines, faults, host_name, random, usage, waits};
+use cutline_image::continuity::{clocks, deadlines, faults, host_name, random, timerfd, usage, waits};
 
 /// The sizes of structures, in bytes.
 const TIME: usize = 16;
@@ -34,7 +34,7 @@ pub const CALLS: &[Group] = groups! {
     Passes, Kernel, "They only ask. An answer about the machine is that of the machine on which the rank runs now.": [
         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget,
         SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
-        SYS_timer_getoverrun, SYS_timerfd_gettime, SYS_rt_sigpending, SYS_sched_get_priority_max,
+        SYS_timer_getoverrun, SYS_timerfd_gettime => Run(timerfd::get_time), SYS_rt_sigpending, SYS_sched_get_priority_max,
         SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd, SYS_statfs(Path(0)) => Files,
         SYS_fstatfs, SYS_ustat, SYS_getxattr(Path(0)) => Files, SYS_lgetxattr(Path(0)) => Files, SYS_fgetxattr,
         SYS_listxattr(Path(0)) => Files, SYS_llistxattr(Path(0)) => Files, SYS_flistxattr,
@@ -124,7 +124,7 @@ pub const CALLS: &[Group] = groups! {
     ];
     Restored, Kernel, "Descriptors that are not files, with what waits in them. A snapshot refuses the uses that could not come back.": [
         SYS_pipe, SYS_pipe2, SYS_socketpair => Files, SYS_shutdown, SYS_eventfd, SYS_eventfd2, SYS_signalfd, SYS_signalfd4,
-        SYS_timerfd_create, SYS_timerfd_settime(Reads(2, 2 * TIME)) => Run(deadlines::timerfd_settime),
+        SYS_timerfd_create, SYS_timerfd_settime(Reads(2, 2 * TIME)) => Run(timerfd::set_time),
         SYS_epoll_create, SYS_epoll_create1, SYS_epoll_ctl, SYS_memfd_create,
     ];
 
