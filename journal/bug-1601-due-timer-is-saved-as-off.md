@@ -14,4 +14,5 @@ The program is shown neither. A timer with a period, no such flag and no time le
 
 **Cost.** `timerfd_gettime` has a handler. The period and the flag show in `/proc/self/fdinfo`, and to an excluded program that inherits the timer.
 
-**Test.** `a_timerfd_comes_back_on_if_it_was_due_and_off_if_it_was_spent`.
+**Test.** `a_timerfd_comes_back_on_if_it_was_due_and_off_if_it_was_spent`. It cannot make an interrupt late, and passed 17 times of 17 without the fix too.
+So it shows only that the fix loses no timer, fires none that is off, and stays hidden.

@@ -199,6 +199,14 @@ fn a_signal_reaches_each_rank_once_and_one_that_a_restore_would_undo_stops_the_r
 }
 
 #[test]
+fn a_signal_reaches_the_children_in_a_ranks_process_group_too() {
+    let mut job = Workload::new(1, program("launch/signalled_children")).protected().interval("off").start();
+    job.prints("ready");
+    job.signal_command(Signal::USR2);
+    assert_eq!(job.wait().exits_with(0).stdout, "ready\nrank 12\ninside 12\noutside 28\n");
+}
+
+#[test]
 fn a_resume_after_a_kill_does_not_undo_a_signal() {
     let mut job = signal_after_a_commit("--failure-timeout 1m", "prepared@2:freeze");
     job.next("snapshot_started");

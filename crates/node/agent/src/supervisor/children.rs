@@ -60,6 +60,16 @@ pub(super) async fn find(ranks: Vec<RankProcess>) -> Vec<Child> {
     children
 }
 
+/// Those that would be in the rank's own process group under `mpirun`, oldest first. Here that group is the node's.
+pub(super) fn in_group_of(rank: &RankProcess) -> Vec<u32> {
+    // SAFETY: the call only reads a number. It is zero for a group that began outside our container.
+    let group_of = |pid: u32| unsafe { libc::getpgid(pid as i32) };
+    let all = candidates().into_iter().filter_map(|pid| inspect(pid, std::slice::from_ref(rank)));
+    let mut members = Vec::from_iter(all.filter(|child| group_of(child.pid) == group_of(rank.pid)));
+    members.sort_by_key(|child| (child.start_ticks, child.pid));
+    members.into_iter().map(|child| child.pid).collect()
+}
+
 /// The agent's descendants, or all processes where the kernel does not list children.
 fn candidates() -> BTreeSet<u32> {
     let entries = |path: &str| fs::read_dir(path).into_iter().flatten().flatten();

@@ -131,8 +131,11 @@ impl Process {
 
     /// A rank that has finished is only kept for the snapshots of the others.
     pub(super) fn signal(&self, number: i32) {
-        let pid = Pid::from_raw(self.pid as i32).filter(|_| !self.is_gone && !self.has_finished);
-        if let Some((pid, signal)) = pid.zip(Signal::from_named_raw(number)) {
+        let is_running = !self.is_gone && !self.has_finished;
+        let Some(signal) = Signal::from_named_raw(number).filter(|_| is_running) else { return };
+        // Listed first, so that a child which a handler starts is spared.
+        let children = super::children::in_group_of(&self.identity);
+        for pid in [self.pid].into_iter().chain(children).filter_map(|pid| Pid::from_raw(pid as i32)) {
             // An error means that it is dead, which its exit will report.
             let _ = rustix::process::kill_process(pid, signal);
         }
