@@ -67,6 +67,11 @@ A link or a directory of the same kind still passed. Each one on the way to a pa
 
 **One thread ended the doubt for all.** Each thread now counts its own new paths (`one_thread_that_is_past_the_lost_work_does_not_end_the_doubt_of_another`).
 
+**Python's packages were exempt, and so was any path that contained `/lib/python`.** Independent testing of the known issues showed 560 for 280. Only Python's caches are exempt now.
+A file in `site-packages`, `dist-packages` or `lib/python3.N` is hashed and not copied, since a few packages would use up a rank's room for copies. So a change to one stops redone work.
+Importing numpy, pandas and xarray (767 modules, no caches, debug build, one run of two ranks) took 2.9 s of processor time for 2.3 s. On a spare's own disk, packages are still not compared.
+The tests are `a_changed_python_package_stops_redone_work_and_a_path_that_resembles_one_is_replayed` and `b021_python_package_changes_under_redone_work.py`.
+
 **Limits.**
 
 - An edit that keeps the size and time of an input with no hash, which the job also renames, links or writes. The old bytes are gone, so the time of change is the only trace, and the job's call overwrites it.

@@ -944,3 +944,22 @@ fn going_back_stops_at_names_that_have_come_or_gone_since_until_the_user_chooses
         }
     }
 }
+
+/// B21.
+#[test]
+fn a_changed_python_package_stops_redone_work_and_a_path_that_resembles_one_is_replayed() {
+    for place in ["venv/lib/python3.12/site-packages", "lib/python_runs"] {
+        let name = format!("{place}/physics.py");
+        let mut job =
+            run_to_the_loss(&model(&format!("at saved; cat {name} >&5; at lost")).input(&name, "280"));
+        shell(&job, &format!("printf 560 >new; mv new {name}"));
+        job.kill_rank(0);
+        if place == "lib/python_runs" {
+            job.next("restore_finished");
+            assert_eq!(result(job), "280");
+        } else {
+            job.cue("lost");
+            job.wait().exits_with(65).says(&name);
+        }
+    }
+}

@@ -47,6 +47,19 @@ pub fn is_python_cache(path: &Path) -> bool {
     path.ends_with(PYTHON_CACHE) || (parent(path).ends_with(PYTHON_CACHE) && is_compiled_python(path))
 }
 
+/// Whether `path` is or lies in `site-packages`, `dist-packages`, or a directory such as `lib/python3.12`.
+pub fn is_in_python_library(path: &Path) -> bool {
+    let is_version = |it: &str| {
+        it.starts_with(['2', '3']) && it.chars().all(|it| it.is_ascii_digit() || ".t".contains(it))
+    };
+    path.ancestors().any(|it| {
+        let version = it.file_name().and_then(OsStr::to_str).and_then(|name| name.strip_prefix("python"));
+        ["site-packages", "dist-packages"].iter().any(|name| it.ends_with(name))
+            || (version.is_some_and(|it| is_version(it.trim_end_matches(".zip")))
+                && parent(it).ends_with("lib"))
+    })
+}
+
 /// Python's `NAME.pyc` and Numba's `NAME.nbi` and `NAME.nbc`, and the drafts `.1234` and `.tmp.12ab` of each.
 fn is_compiled_python(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();

@@ -23,7 +23,6 @@ const UNHASHED_NOTES_MAX: usize = 1024;
 const THREADS_MAX: usize = 16;
 const FILES_PER_THREAD_MIN: usize = 256;
 const WRITTEN_MAX: usize = 1024;
-const SOFTWARE: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Files {
@@ -354,7 +353,7 @@ fn is_scratch(path: &Path) -> bool {
 }
 
 pub(super) fn is_python(path: &Path) -> bool {
-    SOFTWARE.iter().any(|part| path.to_string_lossy().contains(part))
+    cutline_files::is_in_python_library(path) || path.iter().any(|part| part == "__pycache__")
 }
 
 /// Those of `paths` of which a part may have got its name after `since_ns`. That moves the time of change both of the

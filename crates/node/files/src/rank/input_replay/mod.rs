@@ -72,7 +72,6 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 /// For one file, and for all that a rank reads between two cuts.
 const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
-const NO_INPUTS: [&str; 4] = ["/site-packages/", "/dist-packages/", "/__pycache__/", "/lib/python"];
 
 pub(super) static INPUT_REPLAY: Part<InputReplay> = Part::new(InputReplay::new());
 /// Spares most calls of `close` the lock.
@@ -441,7 +440,7 @@ fn is_input(name: &Path) -> bool {
     // Inputs are staged in memory, beside the C library's semaphores.
     let is_staged = text.strip_prefix("/dev/shm/").is_some_and(|it| !it.starts_with("sem."));
     (is_staged || !text.starts_with("/dev/"))
-        && !NO_INPUTS.iter().any(|part| text.contains(part))
+        && !cutline_undo::disk::is_python_cache(name)
         && !is_system_file(text.as_bytes())
 }
 

@@ -109,7 +109,9 @@ impl InputReplay {
         // Its descriptor cannot be read into just any buffer.
         let is_direct = rustix::fs::fcntl_getfl(file.fd)?.contains(OFlags::DIRECT);
         let (is_staged, _) = page().reads.counter(&read.path).has_changed(file.id, read.modified_ns);
-        if !is_direct && !read.path.ends_with(LOADS) && (fits(COPY_BYTES_MAX) || fits(TINY_COPY_BYTES_MAX)) {
+        // Thousands of modules would use up the room for copies. A change to one stops redone work.
+        let is_code = read.path.ends_with(LOADS) || cutline_undo::disk::is_in_python_library(&read.path);
+        if !is_direct && !is_code && (fits(COPY_BYTES_MAX) || fits(TINY_COPY_BYTES_MAX)) {
             return read.take_copy(file.fd);
         }
         if !is_direct && may_hash(size_bytes) {
