@@ -1,4 +1,4 @@
-# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (fixed with an archive or in a batch job)
+# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (fixed with an archive or in a batch job, and otherwise a stop)
 
 Found by independent testing of real programs.
 
@@ -25,7 +25,10 @@ leads elsewhere by then. That also concerns a cluster's ranks that have resolved
 **Cost.** The files that a job changes in `$TMPDIR` are copied into its snapshots, and each snapshot syncs one more journal. Neither was measured.
 Renaming a directory or a symbolic link across the edge of `$TMPDIR` gives `EXDEV`, as on a cluster. `--shared "$TMPDIR"` turns all of this off.
 
-**Left as it is.** A job with neither an archive nor a batch system still misses its files if `$TMPDIR` is emptied, as by a reboot. So does one whose `$TMPDIR` is on a network
-file system or is set with `--env`. A journal that is deleted alone from `$TMPDIR` looks like a cleaned directory, so files that lost work has made there stay.
+**Where the directory does not travel,** a new command looks for the job's listed outputs in it, and the run stops when it uses one that has gone, as in [B1571](bug-1571-cleaned-tmpdir-is-not-refilled.md).
+That takes two syncs at the job's start. Letting it travel for every job would refuse hard links out of `/tmp` that 882756b8 allowed.
+The tests are `a_file_that_the_job_has_removed_itself_is_not_missed` and `b1168_reboot_empties_tmpdir.py`.
+
+**Left as it is.** Such a run is lost. The loss goes unnoticed for a job that 882756b8 has begun, for a `$TMPDIR` that is set with `--env` or holds the working directory, and for empty directories and symbolic links. A journal that is deleted alone from `$TMPDIR` looks like a cleaned directory, so files that lost work has made there stay.
 
 **Test.** `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`.

@@ -1,4 +1,4 @@
-# B1503: Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` (fixed for the four forms found)
+# B1503: Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` (fixed)
 
 **Found by** independent testing of the fix of [B1168](bug-1168-temporary-files-stay-behind.md), of which it is a rest.
 
@@ -17,7 +17,10 @@ If `mkdir -p` may not make a missing directory above the old one, the run stops 
 **Cost.** `statfs`, `getxattr` and `listxattr` now pass through the library. A job that has made such a link and has moved lists its working directory at each restore. Neither was measured.
 `readlink` shows the new target, and a relative link becomes an absolute one. Going back with `--from`, after a move, to before the job replaced such a link stops with 65 and blames another program; `--if-taken redo` then ends right.
 
-**Left as it is.** These links still dangle, without a word: one that a script made in the first allocation only, if the job has made none; one that the job has renamed to another directory outside the working directory;
-and a relative one that leads out of `$TMPDIR`. `realpath` of the old path fails if a directory above it has gone too. All four are by reading, and were not tried.
+**The links that no search finds,** such as a script's, are followed by the rank. If a path leads nowhere, it reads the dangling link on the way, and makes the call in the new directory if that link leads into the old one.
+That is one more `stat` for each call with a path, in a job that has moved. Searching the working directory for every such job would have cost more, and missed links elsewhere.
+A relative link of the job's that leads out of `$TMPDIR` is pointed at its old target.
 
-**Tests.** `symbolic_links_follow_a_move`, `relative_steps_and_questions_about_files_follow_a_move`, and `b1503_some_paths_do_not_follow_a_moved_tmpdir.py`.
+**Left as it is.** `realpath` of the old path fails if a directory above it has gone too. So does starting a program through a script's link. Both are by reading.
+
+**Tests.** `symbolic_links_follow_a_move` and the two after it, and `b1503_some_paths_do_not_follow_a_moved_tmpdir.py`.

@@ -132,14 +132,14 @@ class Lab:
         (GATES / f"at.{gate}").unlink(missing_ok=True), allow(gate)
         return bool(self.job.until((GATES / f"at.{gate}").exists))
 
-    def commit(self):
+    def commit(self, seconds=25):
         with suppress(subprocess.TimeoutExpired):
             return (
                 subprocess.run(
                     [rig.CUTLINE, "snapshot", "--dir", self.job.dir],
                     check=False,
                     capture_output=True,
-                    timeout=25,
+                    timeout=seconds,
                     cwd="/",
                     **self.popen,
                 ).returncode
@@ -212,10 +212,10 @@ class Lab:
                     found[key] = oct(s.st_mode), path.is_symlink() and os.readlink(path)
         return found
 
-    def judge(self, has_times=True):
+    def judge(self, has_times=True, seconds=60):
         """Lets the job end, and holds its files against the plain run's. Files named trace* are compared line by line."""
         allow(10**9)
-        code = self.job.wait(60)
+        code = self.job.wait(seconds)
         said = [
             it.replace(str(rig.SCRATCH), "")[:600]
             for it in self.job.said().splitlines()

@@ -162,6 +162,25 @@ for point in 'one', 'two':
 }
 
 #[test]
+fn so_do_a_scripts_link_and_a_renamed_one_and_a_relative_link_out_of_the_directory_keeps_its_target() {
+    let workload = model(
+        "open('table', 'w').close(); os.symlink(os.path.relpath('table', scratch), scratch + '/link')
+os.symlink(scratch + '/new', 'draft'); os.rename('draft', '../elsewhere/renamed')
+at('saved'); open(scratch + '/link'); open('../staged/new', 'w').write('1')
+assert open('../elsewhere/renamed').read() == '1'
+os.remove('../elsewhere/renamed'); assert os.path.exists(scratch + '/new')",
+    );
+    let sandbox = workload.sandbox();
+    sandbox.make_folder("elsewhere");
+    std::os::unix::fs::symlink(sandbox.path("first"), sandbox.path("staged")).unwrap();
+    let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+    suspend_at(&mut job, "saved");
+    fs::remove_dir_all(job.sandbox.path("first")).unwrap();
+    job.run_instead(&allocation(&workload, &job.sandbox, "second/deeper"));
+    job.wait().exits_with(0);
+}
+
+#[test]
 fn relative_steps_and_questions_about_files_follow_a_move() {
     moves_twice(
         "import shutil
@@ -220,4 +239,74 @@ assert open(file.name).read() == '01'",
     job.cue("two");
     job.run_again();
     job.wait().exits_with(0);
+}
+
+/// The second rank, which is on another node, goes on with a file that the first has made.
+fn relay(then: &str) -> Workload {
+    let script = format!(
+        "{FRAME}from mpi4py import MPI
+world, sums = MPI.COMM_WORLD, scratch + '/sums'
+if world.rank == 0: open(sums, 'a').write('1')
+world.Barrier(); at('saved')
+if world.rank == 1: {then}
+world.Barrier()
+if world.rank == 0: open('result', 'w').write(open(sums).read())"
+    );
+    Workload::new(2, "/usr/bin/python3").arg("-c").arg(&script)
+}
+
+#[test]
+fn a_file_that_has_gone_between_two_commands_stops_the_run_once_it_is_needed() {
+    for (options, mode) in [("--archive ../archive", "a"), ("", "a"), ("", "w")] {
+        let workload = relay(&format!("open(sums, '{mode}').write('2')\nworld.Barrier(); at('written')"));
+        let mut job = workload.protected().interval("off").options(options).start();
+        job.prints("at saved");
+        job.cutline("files --settled").exits_with(0);
+        suspend_at(&mut job, "saved");
+        fs::remove_file(job.sandbox.path("tmp/sums")).unwrap();
+        job.run_again();
+        job.prints("at written");
+        (mode == "w").then(|| job.snapshot_now());
+        job.cue("written");
+        if mode == "a" {
+            job.wait().exits_with(65).says("tmp/sums, a temporary file of theirs");
+            job.run_instead(&workload.protected().interval("off").options(options).options("--resume"));
+        }
+        job.wait().exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "2");
+    }
+}
+
+#[test]
+fn a_file_that_the_job_has_removed_itself_is_not_missed() {
+    let workload =
+        model("a = scratch + '/a'; open(a, 'w').close(); at('one'); os.remove(a); at('two'); open(a, 'a')");
+    let mut job = workload.protected().interval("off").start();
+    job.prints("at one");
+    job.snapshot_now();
+    job.cutline("files --settled").exits_with(0);
+    job.cue("one");
+    suspend_at(&mut job, "two");
+    job.run_again();
+    job.wait().exits_with(0);
+}
+
+#[test]
+fn an_input_that_is_staged_again_does_not_take_the_place_of_what_the_job_has_made_of_it() {
+    for staged in ["0", "corrected"] {
+        let workload = relay("open(sums, 'a').write('2')");
+        let sandbox = workload.sandbox();
+        let plan = allocation(&workload, &sandbox, "first");
+        sandbox.write("first/sums", "0");
+        let mut job = plan.start_in(sandbox);
+        suspend_at(&mut job, "saved");
+        job.sandbox.write("first/sums", staged);
+        job.run_again();
+        if staged == "0" {
+            job.wait().exits_with(0);
+            assert_eq!(job.sandbox.read("work/result"), "012");
+        } else {
+            job.wait().exits_with(65).says("first/sums, a temporary file of theirs");
+        }
+    }
 }

@@ -289,6 +289,15 @@ fn stops_and_names(mut cluster: Cluster, name: &str) -> Cluster {
     cluster
 }
 
+/// B1662.
+#[test]
+fn the_jobs_own_file_that_it_reads_through_a_link_and_removes_is_no_input_of_the_spares() {
+    if in_namespaces() {
+        let last = "name=$(mktemp link/XXXXXX); touch -d 2001-01-01 $name; cat $name; rm $name";
+        move_to_a_spare("mkdir real; ln -s real link", "true", last).all_exit_with(0);
+    }
+}
+
 #[test]
 fn one_changed_byte_in_a_spares_large_copy_in_a_hidden_directory_among_thousands_of_files_stops_the_run() {
     if in_namespaces() {

@@ -315,6 +315,13 @@ impl Layout {
         self.real_temporary = chosen;
     }
 
+    /// The `$TMPDIR`, if it is left to the journal of shared files, and can be emptied while the job's directory stays.
+    pub(crate) fn staying_temporary(&self, places: &Places) -> Option<PathBuf> {
+        let working = canonical(&places.working_folder);
+        let path = canonical(&working.join(places.temporary.as_ref()?));
+        (self.is_shared_directory(&path) && !working.starts_with(&path)).then_some(path)
+    }
+
     /// That of [`RealTemporary::left`].
     pub(crate) fn left_journal(&self, job: JobId) -> Option<Journal> {
         let left = self.real_temporary.as_ref()?.left.as_ref()?;

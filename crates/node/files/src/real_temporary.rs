@@ -99,13 +99,18 @@ impl RealTemporary {
         if Self::read(shared, job).as_ref() == Some(&note) {
             return Ok(());
         }
-        let random = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ());
-        let draft = path.with_file_name(format!("temporary-draft.{random:016x}"));
-        let mut file = cutline_private::create_file(&draft)?;
-        file.write_all(&postcard::to_stdvec(&note).map_err(io::Error::other)?)?;
-        file.sync_data().and_then(|()| std::fs::rename(&draft, &path))?;
-        sync(parent(&path))
+        write_note(&path, &note)
     }
+}
+
+/// Whole and durably. Other nodes may be writing the same.
+pub(crate) fn write_note(path: &Path, note: &impl Serialize) -> io::Result<()> {
+    let random = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ());
+    let draft = path.with_file_name(format!("temporary-draft.{random:016x}"));
+    let mut file = cutline_private::create_file(&draft)?;
+    file.write_all(&postcard::to_stdvec(note).map_err(io::Error::other)?)?;
+    file.sync_data().and_then(|()| std::fs::rename(&draft, path))?;
+    sync(parent(path))
 }
 
 /// `directory` has no links in its path, so the `..` with which `path` begins can be resolved by their spelling.

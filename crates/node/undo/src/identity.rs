@@ -191,6 +191,12 @@ impl FileSystem {
 pub struct Status(Statx);
 
 impl Status {
+    /// False if the kernel does not tell.
+    pub fn is_on_another_mount(&self, other: &Self) -> bool {
+        self.0.stx_mask & other.0.stx_mask & StatxFlags::MNT_ID.bits() != 0
+            && self.0.stx_mnt_id != other.0.stx_mnt_id
+    }
+
     /// Only what never changes. Asking for more would make a network client flush its writes.
     pub fn glance(fd: impl AsFd) -> io::Result<Self> {
         let wanted = StatxFlags::TYPE | StatxFlags::INO | StatxFlags::BTIME;

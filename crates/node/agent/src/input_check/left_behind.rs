@@ -21,7 +21,7 @@ fn path_for(scope: &Scope, block: Block) -> Option<PathBuf> {
     Some(scope.file_manager.own_directories().first()?.join(name))
 }
 
-fn version_at(path: &Path) -> Option<FileVersion> {
+pub(super) fn version_at(path: &Path) -> Option<FileVersion> {
     Some(Fingerprint::at(path)?.version)
 }
 

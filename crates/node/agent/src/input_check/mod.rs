@@ -461,6 +461,9 @@ impl InputRecord {
         self.input_gate.check().map_or(Ok(()), fail)?;
         let mut copies = self.copies.lock().unwrap();
         let Some(opened) = self.reads.lock().unwrap().opened.clone() else { return Ok(()) };
+        let state = &self.config.layout.0;
+        let renewed =
+            copies.renewed_temporary_files(&Scope { file_manager, state, changed: Default::default() });
         let (looked, scope) = (file_manager.uses(self.launch.block)?, self.scope(file_manager)?);
         let may_recreate = self.config.accepts_changed_inputs && self.launch.is_new_command;
         let looks = self.reads.lock().unwrap().looks.clone();
@@ -474,6 +477,7 @@ impl InputRecord {
         {
             return fail(run_failure);
         }
+        copies.trust(&renewed);
         if let Some(all) = &mut self.reads.lock().unwrap().opened {
             all.drain(..opened.len());
         }
@@ -607,7 +611,17 @@ impl InputRecord {
             let file = Fingerprint::at(&path).ok_or(WrongInput(RunFailure::Unusable(missing)))?;
             opened.push((Some(path), file.version));
         }
-        copies.arrive(machine, has_arrived, || self.scope(file_manager), locate)?;
+        let node = machine.node();
+        let last_doubted = has_arrived.then(|| file_manager.last_doubted((block, cut), node)).flatten();
+        // Between two commands a file may have been put back from a stale copy, which is no delivery.
+        let last_doubted = last_doubted.filter(|_| !self.launch.is_new_command);
+        copies.arrive(machine, (has_arrived, last_doubted), || self.scope(file_manager), locate)?;
+        if has_arrived {
+            // Without the note, the next restore only doubts more.
+            let _ = file_manager.note_doubted((block, cut), node, &copies.doubted());
+        }
+        let disturbed = file_manager.disturbed_temporary_files(cut)?;
+        copies.doubt_temporary_files(disturbed, self.config.accepts_changed_inputs, &scope, locate);
         if copies.has_doubts_about_names() {
             file_manager.list_uses();
         }

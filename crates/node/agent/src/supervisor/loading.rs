@@ -125,7 +125,9 @@ fn gather(
     };
     match launch.piece.zip(part(FILES_PART)?) {
         Some(((piece, _), files)) => {
-            launch.is_new_command.then(|| job_context.file_manager.note_new_command());
+            launch
+                .is_new_command
+                .then(|| job_context.file_manager.note_new_command(launch.is_new_command_everywhere));
             job_context.file_manager.load(launch.block, piece.snapshot, files)?;
             let is_stopping = || job_context.is_stopping.load(std::sync::atomic::Ordering::SeqCst);
             job_context.file_manager.await_temporary_files(launch.block, piece.snapshot, is_stopping)?;

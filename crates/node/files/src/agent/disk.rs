@@ -4,9 +4,12 @@
 //! runs.3.2.NODE     block 2 was last here in incarnation 3, on that node
 //! holds.7.2         rolled back to snapshot 7, the directory has the files of block 2 as they were then
 //! arrived.7.2       those files came from the piece, and were not made here
+//! loaded.3.2        a new command has put the files of block 2 in order, for incarnation 3
 //! ended.3.2         block 2 ran to its end here in incarnation 3, so these may be the only results
 //! listed.0.2        the node on which block 2 ended has read the lists of outputs
 //! outputs.3.2       see `outputs`; folding.3.2 is about to replace it
+//! rebuilt.0.0       see `outputs` too
+//! doubted.7.2       the inputs that were in doubt when block 2 last came from that snapshot's piece
 //! made.0.0          the directory itself did not exist before the job
 //! links-moved.3.0   see `moved_links`; that has been done for incarnation 3
 //! lock.3            held to change the files or the originals in incarnation 3
@@ -153,6 +156,15 @@ impl Disk {
 
     pub(super) fn has_any_arrived(&self, epoch: Epoch) -> io::Result<bool> {
         Ok(!self.blocks("arrived", epoch.0)?.is_empty())
+    }
+
+    pub(super) fn note_loaded(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
+        self.add(&format!("loaded.{incarnation}.{block}"))?;
+        self.remove("loaded", |it| it.number < incarnation.0)
+    }
+
+    pub(super) fn loaded(&self, incarnation: Incarnation) -> io::Result<BTreeSet<Block>> {
+        self.blocks("loaded", incarnation.0)
     }
 
     pub(super) fn note_links_moved(&self, incarnation: Incarnation) -> io::Result<()> {

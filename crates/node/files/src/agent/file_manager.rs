@@ -340,6 +340,10 @@ impl FileManager {
             let outputs: Outputs =
                 if has_outputs && incarnation != AFTER_THE_END { Some(&list) } else { None };
             let permit = || self.await_lease(incarnation);
+            if outputs.is_some() {
+                // Without the note, as on a full disk, a new command at worst asks for `--resume`.
+                let _ = outputs::note_rebuilt(journal, &|| permit().map_err(io::Error::other));
+            }
             cutline_undo::roll_back(journal, epoch, incarnation, (missing, outputs), &permit)
         });
         let notices = rolled_back.map_err(|error| {

@@ -12,6 +12,7 @@
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
 //! - `temporary` gives each block a `$TMPDIR`, and `outputs` lists what it has written.
+//! - `disturbed` finds what has happened to the files in the real `$TMPDIR` between two commands.
 //! - `input_pins` keeps open inputs reachable when somebody replaces them, and `copier` copies large outputs
 //!   so that they need no pins. `watch_poller` looks after the files that the job makes again after a rollback.
 //! - `made_again` keeps a copy of each of those, and `taken` looks for files that scripts have taken too early.
@@ -24,6 +25,7 @@ mod carried;
 mod chunks;
 mod copier;
 mod disk;
+mod disturbed;
 mod earlier_runs;
 mod ending;
 mod error;

@@ -2,6 +2,7 @@
 //!
 //! The kernel follows a link without any call that names its target, so the ranks cannot be led on. They note each directory
 //! in which they make such a link. It may have been renamed since, so the whole working directory is searched too.
+//! A relative link out of `$TMPDIR` is pointed at where it led before.
 
 use super::disk::Disk;
 use super::file_manager::FileManager;
@@ -11,7 +12,8 @@ use super::undo_log::{Entry, View, parent, redate, sync_path, unless_absent};
 use crate::places::{Directory, Domain, HIDDEN_PREFIX};
 use crate::real_temporary;
 use cutline_private::Anchor;
-use cutline_protocol::Epoch;
+use cutline_protocol::{Block, Epoch};
+use cutline_undo::identity::moved;
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::fs;
@@ -20,14 +22,15 @@ use std::path::{Path, PathBuf};
 
 impl FileManager {
     /// Once all blocks have put their files into `temporary`, and before this node's ranks run.
-    pub(super) fn move_links(&self, temporary: &Directory) -> io::Result<()> {
+    pub(super) fn move_links(&self, temporary: &Directory, block: Block) -> io::Result<()> {
         let (Some(real), Some(shared)) = (&self.layout.real_temporary, self.layout.journal(Domain::Shared))
         else {
             return Ok(());
         };
         let noted =
             if real.has_moved() { real_temporary::directories_with_links(&shared)? } else { Vec::new() };
-        if noted.is_empty() {
+        let former = self.moved_temporary(block).map(|(former, _)| former);
+        if noted.is_empty() && former.is_none() {
             return Ok(());
         }
         let (_alone, incarnation) = (self.lock_disks(), self.roster().incarnation);
@@ -39,7 +42,10 @@ impl FileManager {
             }
             let mut paths =
                 BTreeSet::from_iter(Originals::read(&disk)?.paths().map(|it| temporary.path.join(it)));
-            paths.extend(self.links_in(noted)?);
+            let carried = paths.clone();
+            if !noted.is_empty() {
+                paths.extend(self.links_in(noted)?);
+            }
             for path in paths {
                 let user = rustix::process::geteuid().as_raw();
                 if !present_at(&path).is_some_and(|it| it.kind() == FileType::Symlink && it.owner() == user) {
@@ -47,7 +53,17 @@ impl FileManager {
                 }
                 let mut now = View::at(&shared, incarnation, Epoch(u64::MAX));
                 let Entry::Symlink(target, modified) = now.look_up(&path)? else { continue };
-                let Some(target) = real.moved_target(parent(&path), &target) else { continue };
+                let way_out = || {
+                    let former =
+                        former.as_ref().filter(|_| target.is_relative() && carried.contains(&path))?;
+                    let end =
+                        real_temporary::end_of(&moved(parent(&path), &temporary.path, former)?, &target);
+                    let is_astray = end != real_temporary::end_of(parent(&path), &target);
+                    (is_astray && !end.starts_with(former)).then_some(end)
+                };
+                let Some(target) = real.moved_target(parent(&path), &target).or_else(way_out) else {
+                    continue;
+                };
                 permit()?;
                 self.point(&path, &target).map_err(|error| {
                     let (path, target) = (path.display(), target.display());

@@ -99,6 +99,19 @@ impl Originals {
         self.by_path.get(path)?.saved
     }
 
+    /// Of the file or the symbolic link that was at `path` before the job.
+    pub(super) fn digest_if_of_size(&self, path: &Path, size_bytes: u64) -> io::Result<Option<Digest>> {
+        match self.by_path.get(path).map(|it| &it.item) {
+            Some(Item::File(shape, _)) if shape.size_bytes == size_bytes => unless_absent(
+                cutline_private::file(&self.copy_path(path), OFlags::RDONLY).and_then(Digest::of_file),
+            ),
+            Some(Item::Symlink(target, _)) if target.as_os_str().len() as u64 == size_bytes => {
+                Ok(Some(Digest::of_link(target)))
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Notes that at `epoch` the block has nothing but `paths`. What it had made and removed before `floor` is
     /// forgotten, because no rollback can bring it back.
     pub(super) fn retain(&mut self, block: Block, paths: &BTreeSet<RawPath>, epoch: Epoch, floor: Epoch) {

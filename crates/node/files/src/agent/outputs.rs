@@ -6,9 +6,12 @@
 //! Zeros follow the last entry: see [`keep_room`].
 
 use super::disk::Disk;
+use super::disturbed::staying_temporaries;
+use super::placing::Permit;
 use super::room::{extend, keep_room};
 use super::undo_log::{self, Journal, numbered, parent, sync_path, unless_absent};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places, Role};
+use crate::real_temporary::write_note;
 use cutline_private::OFlags;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::changes::Handling;
@@ -33,7 +36,7 @@ pub(super) struct Entry {
     pub handled: Vec<(FileId, Handling)>,
     /// What it had open at this cut, and at the following ones until there is another entry.
     pub open: BTreeSet<RawPath>,
-    /// The listed files that were no longer there at this cut, or just after it. It is not kept up once a script has asked.
+    /// The listed files that were no longer there at this cut, or just after it. Once a script has asked, it is kept up only in `$TMPDIR`.
     pub missing: BTreeSet<RawPath>,
 }
 
@@ -329,11 +332,13 @@ pub(super) fn find_missing(
     (incarnation, block, cut): (Incarnation, Block, Epoch),
     written: &BTreeMap<RawPath, Version>,
 ) -> io::Result<BTreeSet<RawPath>> {
-    if journal.was_asked()? {
+    let only_below = journal.was_asked()?.then(|| staying_temporaries(journal)).transpose()?;
+    if only_below.as_ref().is_some_and(Vec::is_empty) {
         return Ok(BTreeSet::new());
     }
     let mut missing = present(read(journal, |it| it.block == block)?.into_values().flatten());
     missing.extend(written.keys().cloned());
+    missing.retain(|it| only_below.as_ref().is_none_or(|all| all.iter().any(|top| it.starts_with(&**top))));
     let mut view = cutline_undo::View::at(journal.clone(), incarnation, cut);
     missing.retain(|it| !matches!(view.identify(it), Ok(Some(_))));
     Ok(missing)
@@ -363,9 +368,46 @@ pub(super) fn last_versions(journal: &Journal) -> io::Result<Vec<(RawPath, Versi
 
 /// What any block has done to each file. One that a rollback has made again is listed under its new identity too.
 pub(super) fn handled(journal: &Journal) -> io::Result<BTreeSet<(FileId, Handling)>> {
-    let all = BTreeSet::from_iter(read(journal, |_| true)?.into_values().flatten().flat_map(|it| it.handled));
+    let all = as_listed(journal)?;
+    let rebuilt = follow_rebuilt(journal, &all, &noted_as_rebuilt(journal)?)?;
+    Ok(all
+        .iter()
+        .flat_map(|&(file, how)| [(file, how), (*rebuilt.get(&file).unwrap_or(&file), how)])
+        .collect())
+}
+
+fn as_listed(journal: &Journal) -> io::Result<BTreeSet<(FileId, Handling)>> {
+    Ok(read(journal, |_| true)?.into_values().flatten().flat_map(|it| it.handled).collect())
+}
+
+/// For each listed file that rollbacks have made again, the last that they have put in its place.
+type Rebuilt = BTreeMap<FileId, FileId>;
+const REBUILT: &str = "rebuilt.0.0";
+
+fn noted_as_rebuilt(journal: &Journal) -> io::Result<Rebuilt> {
+    let bytes = unless_absent(cutline_private::read_file(&Disk::of(journal).path.join(REBUILT)))?;
+    Ok(bytes.and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or_default())
+}
+
+fn follow_rebuilt(
+    journal: &Journal,
+    listed: &BTreeSet<(FileId, Handling)>,
+    noted: &Rebuilt,
+) -> io::Result<Rebuilt> {
     let successor = journal.successors()?;
-    Ok(all.iter().flat_map(|&(file, how)| [(file, how), (successor(file), how)]).collect())
+    let all = listed.iter().map(|(file, _)| (*file, successor(*noted.get(file).unwrap_or(file))));
+    Ok(all.filter(|(file, now)| file != now).collect())
+}
+
+/// Comes before a rollback, after which the journal forgets what earlier ones have made again.
+pub(super) fn note_rebuilt(journal: &Journal, permit: Permit) -> io::Result<()> {
+    let noted = noted_as_rebuilt(journal)?;
+    let now = follow_rebuilt(journal, &as_listed(journal)?, &noted)?;
+    if now == noted {
+        Ok(())
+    } else {
+        permit().and_then(|()| write_note(&Disk::of(journal).path.join(REBUILT), &now))
+    }
 }
 
 /// Whether the job has written or named `file` before any cut, wherever its directory was then.

@@ -6,11 +6,12 @@ use super::originals::Originals;
 use super::{outputs, undo_log};
 use crate::page::{Note, OpenFile, OpenFor, Use};
 use crate::places::{Domain, Role, medium_at};
+use crate::real_temporary::write_note;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::View;
 use cutline_undo::changes::Handling;
 use cutline_undo::disk::parent;
-use cutline_undo::identity::{FileId, Inode, Medium, moved};
+use cutline_undo::identity::{FileId, Inode, Medium, RawPath, moved};
 use cutline_undo::reads::Doubts;
 use rustix::fd::AsFd;
 use std::collections::{BTreeMap, BTreeSet};
@@ -203,6 +204,33 @@ impl FileManager {
     /// Whether `block` has been loaded into other directories than it was saved in. None if it has none.
     pub fn has_arrived(&self, block: Block) -> Option<bool> {
         self.roster().blocks.get(&block)?.has_arrived
+    }
+
+    /// For a block that has arrived: the paths that are in doubt on the machine `node`, for the next restore of `epoch`.
+    pub fn note_doubted(
+        &self,
+        (block, epoch): (Block, Epoch),
+        node: u32,
+        paths: &BTreeSet<RawPath>,
+    ) -> io::Result<()> {
+        let Some(note) = self.doubted_note(block, epoch) else { return Ok(()) };
+        let incarnation = self.roster().incarnation;
+        self.permit(incarnation)?;
+        write_note(&note, &((incarnation.next(), node, self.own_journals()?), paths))
+    }
+
+    /// What the restore just before this one has [noted](Self::note_doubted) in these very directories.
+    pub fn last_doubted(&self, (block, epoch): (Block, Epoch), node: u32) -> Option<BTreeSet<RawPath>> {
+        let bytes = cutline_private::read_file(&self.doubted_note(block, epoch)?).ok()?;
+        let (meant_for, paths): ((Incarnation, u32, Vec<Option<FileId>>), _) =
+            postcard::from_bytes(&bytes).ok()?;
+        let incarnation = self.roster().incarnation;
+        (meant_for == (incarnation, node, self.own_journals().ok()?)).then_some(paths)
+    }
+
+    fn doubted_note(&self, block: Block, epoch: Epoch) -> Option<PathBuf> {
+        let first = self.layout.directories.iter().find(|directory| !directory.role.is_temporary())?;
+        Some(Disk::of(&first.journal()).path.join(format!("doubted.{epoch}.{block}")))
     }
 
     /// Whether the job has changed `path` in the real `$TMPDIR`, and its files there have come from the pieces of `epoch`.

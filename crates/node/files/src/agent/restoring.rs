@@ -5,6 +5,7 @@
 
 use super::carried::{BlockFiles, Carried};
 use super::disk::{Disk, DiskLock};
+use super::disturbed;
 use super::error::{DiskError, without_advice};
 use super::file_manager::FileManager;
 use super::first_use::FirstUse;
@@ -104,12 +105,15 @@ impl FileManager {
             self.under_lease(incarnation, self.rewound_journals(), make_ready)??;
         }
         self.admit(incarnation, block, Epoch(0), BlockFiles::default(), &BTreeSet::new())?;
+        self.note_staying_temporary()?;
         super::Unfinished::require_none(&self.places)
     }
 
     /// Between the rewinds and [`load`](Self::load), in a command's first restore.
-    pub fn note_new_command(&self) {
-        self.roster().is_new_command = true;
+    /// It `is_new_everywhere` unless this node has only joined a job that runs.
+    pub fn note_new_command(&self, is_new_everywhere: bool) {
+        let mut roster = self.roster();
+        (roster.is_new_command, roster.is_new_command_everywhere) = (true, is_new_everywhere);
     }
 
     /// Whether a finished file that is missing has been taken by a script, and not wiped.
@@ -144,10 +148,14 @@ impl FileManager {
             self.roster().blocks.get(&block).and_then(|it| Some(it.directories.get(&role)?.peers.clone()));
         let Some((directory, peers)) = self.layout.directory(&role).zip(peers) else { return Ok(()) };
         let disk = Disk::of(&directory.journal());
+        let incarnation = self.roster().incarnation;
+        let is_new_command = self.roster().is_new_command_everywhere;
         loop {
             let held = disk.held(epoch)?;
-            if held.is_superset(&peers) {
-                return self.move_links(directory);
+            // A new command also looks through the files that the directory holds already.
+            if held.is_superset(&peers) && (!is_new_command || disk.loaded(incarnation)?.is_superset(&peers))
+            {
+                return self.move_links(directory, block);
             } else if !held.contains(&block) {
                 return Err(io::Error::other(format!(
                     "{} was emptied during the restore",
@@ -191,6 +199,7 @@ impl FileManager {
         };
         // The bytes of the files are read only as far as some are needed.
         let (mut unread_bytes, mut brought) = (0, BTreeSet::new());
+        let (is_new_command, mut disturbed) = (self.roster().is_new_command_everywhere, Vec::new());
         for listing in &manifest.directories {
             let Some(directory) = self.layout.directory(&listing.role) else {
                 if listing.items.is_empty() {
@@ -200,7 +209,15 @@ impl FileManager {
             };
             let ready = self.make_ready(directory, incarnation, block, epoch, &listing.peers)?;
             self.check_no_collision(directory, block, listing)?;
-            let wanted = self.note_arrival(&ready, incarnation, block, listing, &manifest.open)?;
+            let mut wanted = self.note_arrival(&ready, incarnation, block, listing, &manifest.open)?;
+            let may_be_disturbed = is_new_command && ready.holds && listing.role == Role::RealTemporary;
+            let staged = may_be_disturbed.then(|| disturbed::staged_again(directory, listing)).transpose()?;
+            let staged = staged.unwrap_or_default();
+            if !staged.is_empty() && !self.is_emptied_by_scripts(listing)? {
+                // A name that the job has emptied may hold the next delivery.
+                let items = staged.iter().map(|it| (it.clone(), listing.items[it].clone()));
+                wanted.extend(items.filter(|(_, item)| *item != Item::Absent));
+            }
             if !wanted.is_empty() {
                 // The watch would take this for a script's doing.
                 let placed = wanted.keys().map(|path| directory.path.join(&**path)).collect();
@@ -216,14 +233,29 @@ impl FileManager {
             }
             for (path, item) in &listing.items {
                 if wanted.contains_key(path) {
-                    io::copy(&mut (&mut source).take(std::mem::take(&mut unread_bytes)), &mut io::sink())?;
+                    skip(&mut source, &mut unread_bytes)?;
                     placer.place(path, item, &mut source)?;
                     if manifest.open.contains(&*listing.root.join(&**path)) {
                         files.placed.insert((&directory.path.join(&**path)).into());
                     }
-                } else if let Item::File(shape, _) = item {
-                    unread_bytes += shape.size_bytes;
+                    continue;
                 }
+                let (is_staged, path) = (staged.contains(path), directory.path.join(&**path));
+                let is_disturbed = match item {
+                    Item::File(shape, _) if may_be_disturbed && disturbed::may_differ(&path, *shape) => {
+                        skip(&mut source, &mut unread_bytes)?;
+                        disturbed::differs(&path, *shape, &mut source)?
+                    }
+                    Item::Absent => is_staged,
+                    Item::Symlink(target, _) => {
+                        may_be_disturbed && !path.read_link().is_ok_and(|it| it == **target)
+                    }
+                    _ => {
+                        unread_bytes += if let Item::File(shape, _) = item { shape.size_bytes } else { 0 };
+                        may_be_disturbed && present_at(&path).is_none()
+                    }
+                };
+                disturbed.extend(is_disturbed.then(|| RawPath::from(&path)));
             }
             placer.finish()?;
             self.note_placed_inputs(&files.placed, epoch);
@@ -255,6 +287,12 @@ impl FileManager {
         for directory in self.layout.directories.iter().filter(|it| !files.directories.contains_key(&it.role))
         {
             self.make_ready(directory, incarnation, block, epoch, &BTreeSet::new())?;
+        }
+        if is_new_command {
+            permit().and_then(|()| self.note_disturbed(block, epoch, disturbed))?;
+        }
+        if let Some(directory) = self.layout.directory(&Role::RealTemporary).filter(|_| is_new_command) {
+            Disk::of(&directory.journal()).note_loaded(incarnation, block)?;
         }
         self.admit(incarnation, block, epoch, files, &brought)?;
         // Before the node compares them, so that no other file can take a name between that and the rank's open.
@@ -588,4 +626,8 @@ fn describe(role: &Role) -> String {
         Role::Temporary | Role::RealTemporary => "$TMPDIR".into(),
         Role::Declared(path) => path.display().to_string(),
     }
+}
+
+fn skip(source: &mut impl Read, unread_bytes: &mut u64) -> io::Result<()> {
+    io::copy(&mut source.take(std::mem::take(unread_bytes)), &mut io::sink()).map(drop)
 }

@@ -34,6 +34,7 @@ pub(super) struct Roster {
     pub failed_rollbacks: BTreeMap<Role, Arc<RollbackError>>,
     /// No command was running before this restore, so a job script may have cleaned up.
     pub is_new_command: bool,
+    pub is_new_command_everywhere: bool,
     /// Some block has found other names here than on its first machine.
     pub lists_uses: bool,
     /// Why this incarnation must not go on.

@@ -391,7 +391,9 @@ impl FileManager {
                 }
                 _ => BTreeSet::new(),
             };
-            self.warn_of_taken_outputs((&journal, incarnation), &missing, names);
+            if !missing.is_empty() && !journal.was_asked()? {
+                self.warn_of_taken_outputs((&journal, incarnation), &missing, names);
+            }
             if !(written.is_empty() && missing.is_empty() && handled.is_empty() && has_same_open) {
                 let entry = outputs::Entry {
                     cut: files.next_epoch,

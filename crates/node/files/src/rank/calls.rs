@@ -97,8 +97,12 @@ fn follow_and_sort(number: c_long, given: Arguments) -> isize {
                 0 => (number != SYS_symlinkat).then_some(AT_FDCWD),
                 _ => Some(given[position - 1] as RawFd),
             };
+            let follows_last = former_temporary::follows_last(number, given, position);
             *kept = path(given[position])
-                .and_then(|it| former_temporary::follow(from, it))
+                .and_then(|it| {
+                    former_temporary::follow(from, it)
+                        .or_else(|| former_temporary::follow_links(from?, it, follows_last))
+                })
                 .map(|it| (position, it));
         }
         followed

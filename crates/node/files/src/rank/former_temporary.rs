@@ -6,14 +6,16 @@
 
 #![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
 
-use super::kernel::{as_path, borrow};
+use super::kernel::{Arguments, as_path, borrow};
 use super::process::{hooks, page, settings};
 use crate::places::{Directory, Role};
 use crate::real_temporary::end_of;
 use cutline_private::{Missing, check_owner};
 use cutline_undo::identity::{hash_path, kernel_name, moved};
+use cutline_undo::reads::LINKS_MAX;
 use libc::*;
 use rustix::fd::RawFd;
+use rustix::fs::AtFlags;
 use rustix::io::Errno;
 use std::borrow::Cow;
 use std::ffi::{CStr, CString};
@@ -84,6 +86,46 @@ pub(super) fn follow(from: Option<RawFd>, path: &CStr) -> Option<CString> {
     let mut bytes = found.into_os_string().into_vec();
     bytes.extend((path.to_bytes().ends_with(b"/") && !bytes.ends_with(b"/")).then_some(b'/'));
     CString::new(bytes).ok()
+}
+
+/// Likewise if a symbolic link on the way leads there, whoever has made it. The kernel would find that link dangling.
+pub(super) fn follow_links(from: RawFd, path: &CStr, follows_last: bool) -> Option<CString> {
+    let _shield = cutline_guest::CriticalSection::raise();
+    settings().layout.directory(&Role::RealTemporary).filter(|_| from >= 0 || from == AT_FDCWD)?;
+    let has_slash = path.to_bytes().ends_with(b"/");
+    let is_missing =
+        |it: &&Path| rustix::fs::statat(borrow(from), *it, AtFlags::empty()).err() == Some(Errno::NOENT);
+    let hop = |path: &CString| {
+        let path = as_path(path);
+        let mut missing = path.ancestors().skip(usize::from(!follows_last)).take_while(is_missing);
+        let (link, target) = missing.find_map(|it| {
+            Some((it, rustix::fs::readlinkat(borrow(from), it.components().as_path(), Vec::new()).ok()?))
+        })?;
+        let mut bytes =
+            moved(path, link, &link.parent()?.join(as_path(&target)))?.into_os_string().into_vec();
+        bytes.extend(has_slash.then_some(b'/'));
+        CString::new(bytes).ok()
+    };
+    cutline_guest::stack::with_room(|| {
+        std::iter::successors(hop(&path.into()), hop).take(LINKS_MAX).find_map(|it| follow(Some(from), &it))
+    })
+}
+
+/// Whether a call follows a symbolic link at the end of the path that is its argument at `position`.
+pub(super) fn follows_last(number: c_long, arguments: Arguments, position: usize) -> bool {
+    let has = |index: usize, flags: c_int| arguments[index] as c_int & flags == flags;
+    match number {
+        SYS_openat => !has(2, O_NOFOLLOW) && !has(2, O_CREAT | O_EXCL),
+        SYS_statx => !has(2, AT_SYMLINK_NOFOLLOW),
+        SYS_newfstatat | SYS_faccessat2 | SYS_utimensat => !has(3, AT_SYMLINK_NOFOLLOW),
+        SYS_fchownat => !has(4, AT_SYMLINK_NOFOLLOW),
+        SYS_linkat => position == 1 && has(4, AT_SYMLINK_FOLLOW),
+        SYS_faccessat | SYS_fchmodat | SYS_futimesat | SYS_chdir | SYS_truncate | SYS_utime | SYS_chown => {
+            true
+        }
+        SYS_setxattr | SYS_removexattr | SYS_getxattr | SYS_listxattr | SYS_statfs => true,
+        _ => false,
+    }
 }
 
 /// Before a `program` starts whose paths cannot be followed. The job stops unless every old name leads to its files.

@@ -217,6 +217,10 @@ pub(super) fn link(
             name_events::meet_at_creation(&place)?;
             return Ok(if place.occupant(false)?.is_some() { -libc::EEXIST as isize } else { call() });
         }
+        // The kernel refuses this. A record would put the file into a second journal, which knows nothing of its writes.
+        if file.glance.is_on_another_mount(&place.directory.glance) {
+            return Ok(-libc::EXDEV as isize);
+        }
         if let Some(subject) = subject {
             // Each of two journals would take the writes that the other has recorded for a stranger's.
             let is_temporary = |domain| settings().layout.is_real_temporary(domain);

@@ -11,9 +11,9 @@ use super::elsewhere::FromFirst;
 use super::fingerprint::{Fingerprint, SMALL_BYTES, id_at, is_made_since, now_ns};
 use super::hashes;
 use super::inventory::{Entry, Inventory, Scope, is_software};
-use super::left_behind::LeftBehind;
+use super::left_behind::{LeftBehind, version_at};
 use super::machine::Machine;
-use super::names::Names;
+use super::names::{Names, resolve};
 use super::summary::{self, Differences};
 use cutline_files::{Doubts, RawPath, Use};
 use cutline_protocol::{FileVersion, FirstInputs, Look, RunFailure};
@@ -40,7 +40,8 @@ pub(super) struct Copies {
     /// If the block had lost its first machine before the first commit, and so `expected` is another's.
     from_first: Differences,
     elsewhere: Option<FromFirst>,
-    /// What an earlier run would have had here, had it not moved.
+    /// What an earlier run would have had here, had it not moved. Outside the directories that travel, the job's temporary
+    /// files that a new command has found gone or changed.
     left_behind: LeftBehind,
     names: Names,
     /// The directories for which some machine's inventory had no room, and of which the block has only copies.
@@ -138,6 +139,33 @@ impl Copies {
         self.left_behind = left_behind;
     }
 
+    /// For a restore. If the user `accepts` the temporary files as they are, all doubts about them end.
+    pub(super) fn doubt_temporary_files(
+        &mut self,
+        disturbed: Vec<RawPath>,
+        accepts: bool,
+        scope: &Scope,
+        locate: impl Fn(&Path) -> PathBuf,
+    ) {
+        let earlier = self.left_behind.extract_if(.., |path, _| !scope.travels(&locate(path)));
+        let all = Vec::from_iter(earlier.map(|(path, _)| RawPath::from(&locate(&path))).chain(disturbed));
+        for path in all.into_iter().filter(|it| !accepts && !scope.file_manager.is_no_input(it)) {
+            self.left_behind.insert(path.clone(), version_at(&path));
+        }
+    }
+
+    /// The doubted temporary files that have been made or written since. Once the block's uses until now have been checked,
+    /// that was another block's work or a script's, and they are to be [trusted](Self::trust).
+    pub(super) fn renewed_temporary_files(&self, scope: &Scope) -> Vec<RawPath> {
+        let renewed =
+            self.left_behind.iter().filter(|(path, then)| !scope.travels(path) && version_at(path) != **then);
+        renewed.map(|(path, _)| path.clone()).collect()
+    }
+
+    pub(super) fn trust(&mut self, paths: &[RawPath]) {
+        paths.iter().for_each(|it| _ = self.left_behind.remove(it));
+    }
+
     /// What the first machine had, and this one has otherwise or not at all.
     pub(super) fn left_behind(&self) -> impl Iterator<Item = &RawPath> {
         let doubts = self.doubts.keys().filter(|it| self.expected.entries.contains_key(*it) && !is_log(it));
@@ -173,6 +201,14 @@ impl Copies {
         let is_opened = |it: &Option<FileVersion>| opened.iter().any(|(_, version)| Some(*version) == *it);
         let path = by_name.or_else(|| Some(left.iter().find(|it| is_opened(it.1))?.0.to_path_buf()))?;
         (!scope.file_manager.is_no_input(&path)).then(|| {
+            if !scope.travels(&path) {
+                return RunFailure::InDoubt(format!(
+                    "the ranks use {}, a temporary file of theirs that was removed or changed between two commands; add \
+                     --resume if that was meant, or start anew with --fresh (with --archive, snapshots have such files, and \
+                     an empty $TMPDIR gets them back)",
+                    path.display()
+                ));
+            }
             RunFailure::InDoubt(format!(
                 "the ranks use {}, which was different on the machine that they lost in an earlier run; copy it from there, \
                  or add --start-anywhere to go on with what is here, and start anew with --fresh",
@@ -199,6 +235,10 @@ impl Copies {
 
     pub(super) fn has_doubts(&self) -> bool {
         !self.doubts.is_empty()
+    }
+
+    pub(super) fn doubted(&self) -> BTreeSet<RawPath> {
+        self.doubts.keys().cloned().collect()
     }
 
     /// In the terms of the ranks' logs of reads.
@@ -257,11 +297,12 @@ impl Copies {
     }
 
     /// For a restore: finds out where `machine` has something else than is expected. It reads no file. `has_arrived`
-    /// says that the directories that travel are new to the block.
+    /// says that the directories that travel are new to the block. If it has just run here, a file that was not among the
+    /// `last_doubted` has been delivered since it came.
     pub(super) fn arrive<'a>(
         &mut self,
         machine: Machine,
-        has_arrived: bool,
+        (has_arrived, last_doubted): (bool, Option<BTreeSet<RawPath>>),
         scope: impl Fn() -> io::Result<Scope<'a>>,
         locate: impl Fn(&Path) -> PathBuf,
     ) -> io::Result<()> {
@@ -274,8 +315,11 @@ impl Copies {
             let left_out = &self.expected.left_out | &found.left_out;
             // Afterwards, since another node that has the same disk may be putting its own block's files there.
             let scope = &scope()?;
-            self.compare(found, scope, |path, doubt, _| {
-                doubt.is_some() || is_copy(&last, &machine, has_arrived, scope, path)
+            self.compare(found, scope, |path, doubt, now| {
+                let is_delivered = now.is_some()
+                    && scope.travels(path)
+                    && last_doubted.as_ref().is_some_and(|it| !it.contains(path));
+                doubt.is_some() || (!is_delivered && is_copy(&last, &machine, has_arrived, scope, path))
             });
             self.doubts.retain(|path, _| !scope.skips(path));
             if is_new {
@@ -456,7 +500,8 @@ impl Copies {
         if self.arrived_ns.is_none_or(|arrived_ns| is_made_since(path, version, arrived_ns)) {
             return false;
         }
-        let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        // The job may have removed it since.
+        let path = path.canonicalize().ok().or_else(|| resolve(path)).unwrap_or_else(|| path.into());
         !path.parent().is_some_and(|it| self.expected.listed.contains(it))
             && (scope.travels(&path) || !(is_software(&path) || self.is_at_home(&path)))
             && !scope.skips(&path)

@@ -250,9 +250,16 @@ impl OpenGap {
     /// `last` is what the path's last use has found, which this one has not.
     fn has_changed(&mut self, read: &Read, last: Outcome) -> io::Result<bool> {
         let paths = Vec::from_iter(links_from(name_in_key(&read.path)));
+        let link = Outcome::of([FileType::Symlink.as_raw_mode().into(), 0, 0]);
         let mut has_changed = match last {
             Outcome::UNKNOWN => false,
             Outcome::ABSENT_BEFORE_CUT => read.kept != Kept::Absence && self.has_come_since_cut(&paths)?,
+            // A symbolic link that leads nowhere is there for `lstat`, and not for `stat`.
+            _ if paths.len() > 1
+                && [last, outcome(read)].iter().all(|it| [Outcome::ABSENT, link].contains(it)) =>
+            {
+                self.has_come_since_cut(&paths)?
+            }
             _ => true,
         };
         for path in paths.iter().filter(|it| is_input(it)) {

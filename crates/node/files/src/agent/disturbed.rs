@@ -1,0 +1,115 @@
+//! The job's files in the real `$TMPDIR` that a new command does not find as the snapshot has them.
+//!
+//! A script may have taken or converted such a file on purpose, or a reboot or a cleaner may have wiped it. That makes no
+//! difference until the ranks use the name again, so the node is told these paths, and stops the run then.
+//! Only an input that has been staged anew, over what the job had made of it, is known for what it is.
+
+use super::chunks::Digest;
+use super::disk::Disk;
+use super::file_manager::FileManager;
+use super::manifest::{Item, Listing};
+use super::originals::Originals;
+use super::outputs;
+use super::placing::present_at;
+use super::undo_log::{Journal, Shape, numbered, sync_path, unless_absent};
+use crate::places::{Directory, Domain};
+use crate::real_temporary::write_note;
+use cutline_protocol::{Block, Epoch};
+use cutline_undo::disk::open_unseen;
+use cutline_undo::identity::{RawPath, Time, hash_path};
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+use std::path::Path;
+
+/// Of the notes in the journal of shared files. Each holds a list of paths.
+const STAYING: &str = "staying-temporary";
+const DISTURBED: &str = "disturbed";
+
+fn read_notes(shared: &Journal, kind: &str, number: u64) -> io::Result<Vec<RawPath>> {
+    let mut all = Vec::new();
+    for (_, note) in numbered(&Disk::of(shared).path, kind)?.into_iter().filter(|it| it.0 == number) {
+        if let Some(bytes) = unless_absent(cutline_private::read_file(&note))? {
+            all.extend(postcard::from_bytes::<Vec<RawPath>>(&bytes).map_err(io::Error::other)?);
+        }
+    }
+    Ok(all)
+}
+
+/// Each `$TMPDIR` that ranks have been told, and whose files are in no snapshot.
+pub(super) fn staying_temporaries(shared: &Journal) -> io::Result<Vec<RawPath>> {
+    read_notes(shared, STAYING, 0)
+}
+
+fn has_shape(path: &Path, shape: Shape) -> bool {
+    present_at(path).is_some_and(|it| {
+        (it.size_bytes(), Time::from_ns(it.modified_ns())) == (shape.size_bytes, shape.modified)
+    })
+}
+
+fn digest_at(path: &Path) -> Option<Digest> {
+    present_at(path).filter(|it| it.is_regular())?;
+    open_unseen(path).and_then(Digest::of_file).ok()
+}
+
+/// Whether something is at `path` that has to be compared with the snapshot's file.
+pub(super) fn may_differ(path: &Path, shape: Shape) -> bool {
+    present_at(path).is_some() && !has_shape(path, shape)
+}
+
+/// Takes the bytes of the snapshot's file from `source`.
+pub(super) fn differs(path: &Path, shape: Shape, source: impl Read) -> io::Result<bool> {
+    Ok(Some(Digest::of_file(source.take(shape.size_bytes))?) != digest_at(path))
+}
+
+/// The inputs that the job has changed or removed, and that have their first bytes again. A script that fills
+/// `$TMPDIR` in every allocation does so also if the directory has outlasted the last one.
+pub(super) fn staged_again(directory: &Directory, listing: &Listing) -> io::Result<BTreeSet<RawPath>> {
+    let (originals, mut found) = (Originals::read(&Disk::of(&directory.journal()))?, BTreeSet::new());
+    for (name, item) in &listing.items {
+        let path = directory.path.join(&**name);
+        if !matches!(item, Item::File(shape, _) if has_shape(&path, *shape))
+            && let Some(now) = present_at(&path)
+            && let Some(first) = originals.digest_if_of_size(name, now.size_bytes())?
+            && Some(first) == digest_at(&path).or_else(|| Some(Digest::of_link(&path.read_link().ok()?)))
+        {
+            found.insert(name.clone());
+        }
+    }
+    Ok(found)
+}
+
+impl FileManager {
+    /// For ranks that start from the beginning. Restored ones go on using the same directory.
+    pub(super) fn note_staying_temporary(&self) -> io::Result<()> {
+        let temporary = self.layout.staying_temporary(&self.places);
+        let Some((path, shared)) = temporary.zip(self.layout.journal(Domain::Shared)) else { return Ok(()) };
+        let note = Disk::of(&shared).path.join(format!("{STAYING}.0.{:016x}", hash_path(&path)));
+        if note.try_exists()? { Ok(()) } else { write_note(&note, &vec![RawPath::from(&path)]) }
+    }
+
+    /// In a new command's first restore. The `paths` are from the block's piece. Every restore of `epoch` reads the note.
+    pub(super) fn note_disturbed(
+        &self,
+        block: Block,
+        epoch: Epoch,
+        mut paths: Vec<RawPath>,
+    ) -> io::Result<()> {
+        let Some(shared) = self.layout.journal(Domain::Shared) else { return Ok(()) };
+        let (disk, staying) = (Disk::of(&shared), staying_temporaries(&shared)?);
+        if !staying.is_empty() {
+            let mut outputs = outputs::present_at(&shared, epoch)?;
+            outputs.retain(|it| staying.iter().any(|top| it.starts_with(&**top)) && !it.exists());
+            paths.extend(outputs.iter().map(RawPath::from));
+        }
+        let note = disk.path.join(format!("{DISTURBED}.{epoch}.{block}"));
+        if !paths.is_empty() {
+            return write_note(&note, &paths);
+        }
+        unless_absent(std::fs::remove_file(note))?.map_or(Ok(()), |()| sync_path(&disk.path))
+    }
+
+    /// The temporary files of all blocks that a command which resumed from `epoch` has found gone or changed.
+    pub fn disturbed_temporary_files(&self, epoch: Epoch) -> io::Result<Vec<RawPath>> {
+        self.layout.journal(Domain::Shared).map_or(Ok(Vec::new()), |it| read_notes(&it, DISTURBED, epoch.0))
+    }
+}
