@@ -331,6 +331,7 @@ fn a_later_allocation_goes_back_to_an_older_snapshot_of_the_archive_with_its_fil
     job.cutline("node start").exits_with(0);
     archive_after(&mut job, 90);
     suspend(&mut job);
+    assert!(job.cutline("prune").exits_with(0).stdout.contains("the archive's older ones"));
 
     job.next_allocation(&plan().options(&format!("--from {dropped}")));
     job.wait().exits_with(2).says(&format!("--from can be one of: {wanted}, "));

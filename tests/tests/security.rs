@@ -726,3 +726,25 @@ fn events_and_a_report_follow_ones_own_link_and_no_other_users() {
         assert!(!sandbox.path("new").exists());
     }
 }
+
+#[test]
+fn the_ranks_own_output_files_follow_no_other_users_link() {
+    for (link, target) in [("1/rank.0/stdout", "home/stdout"), ("1/rank.0", "home")] {
+        if as_root() {
+            let sandbox = Sandbox::default();
+            let link = sandbox.path("work/ranks").join(link);
+            sandbox.make_folder("home");
+            sandbox.write("home/stdout", PRECIOUS);
+            sandbox.run(sandbox.command("mkdir").arg("-p").args(link.parent())).exits_with(0);
+            symlink(sandbox.path(target), &link).unwrap();
+            lchown(&link, OTHER_USER, OTHER_USER).unwrap();
+            let run =
+                || sandbox.run(sandbox.cutline().args("run --output-filename ranks -n 1 echo 1".split(' ')));
+            run().exits_with(65).says("belongs to another user");
+            assert_eq!(sandbox.read("home/stdout"), PRECIOUS);
+            lchown(&link, Some(0), Some(0)).unwrap();
+            run().exits_with(0);
+            assert_eq!(sandbox.read("home/stdout"), "1\n");
+        }
+    }
+}

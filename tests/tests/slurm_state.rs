@@ -121,14 +121,14 @@ fn signals_reach_the_ranks_from_the_command_and_under_the_job_script() {
 
 #[test]
 fn a_suspended_job_is_not_begun_again_when_it_comes_from_one_node_to_several_or_back() {
-    for (first, second) in [(1, 2), (2, 1)] {
+    for (first, second, codes) in [(1, 2, "75\n65\n0\n"), (2, 1, "75\n0\n0\n")] {
         let sandbox = Sandbox::default();
         let slurm = Slurm::start(&sandbox);
         sandbox.write(
             "model.sh",
             "[ $PMI_RANK = 1 ] || echo began >>log; until [ -e ../cues/go ]; do sleep 0.05; done",
         );
-        let line = "cutline run --exclude ../cues -n 2 bash ../model.sh; echo $? >>../codes";
+        let line = "cutline run --once --exclude ../cues -n 2 bash ../model.sh; echo $? >>../codes";
         let suspend = "until [ -s log ] && cutline status | grep -q 'state     running'; do sleep 0.1; done && cutline suspend";
         sandbox.make_folder("cues");
         run_script(&slurm, &sandbox, &format!("sbatch --nodes={first}"), &format!("{suspend} &\n{line}"));
@@ -136,9 +136,46 @@ fn a_suspended_job_is_not_begun_again_when_it_comes_from_one_node_to_several_or_
         for nodes in [second, first] {
             run_script(&slurm, &sandbox, &format!("sbatch --nodes={nodes}"), line);
         }
-        assert_eq!(sandbox.read("codes"), "75\n65\n0\n");
+        assert_eq!(sandbox.read("codes"), codes);
+        run_script(&slurm, &sandbox, &format!("sbatch --nodes={second}"), line);
+        assert_eq!(sandbox.read("codes"), format!("{codes}0\n"));
         assert_eq!(sandbox.read("work/log"), "began\n");
     }
+}
+
+#[test]
+fn a_job_that_fresh_has_given_up_on_another_number_of_nodes_does_not_come_back() {
+    for (first, second) in [(1, 2), (2, 1)] {
+        let sandbox = Sandbox::default();
+        let slurm = Slurm::start(&sandbox);
+        sandbox.write(
+            "model.sh",
+            "[ $PMI_RANK = 1 ] || echo began >>log; until [ -e ../cues/go ]; do sleep 0.05; done",
+        );
+        let run = |nodes, before, option| {
+            let line = format!("cutline run {option} --exclude ../cues -n 2 bash ../model.sh");
+            let script = format!("{before}\n{line}; echo $? >>../codes");
+            run_script(&slurm, &sandbox, &format!("sbatch --nodes={nodes}"), &script);
+        };
+        sandbox.make_folder("cues");
+        let suspend = "until [ -s log ] && cutline status | grep -q 'state     running'; do sleep 0.1; done && cutline suspend &";
+        run(first, suspend, "");
+        run(second, "rm log; touch ../cues/go", "--fresh");
+        run(first, "rm log", "");
+        assert_eq!(sandbox.read("codes"), "75\n0\n0\n");
+        assert_eq!(sandbox.read("work/log"), "began\n");
+    }
+}
+
+#[test]
+fn a_line_that_once_finds_finished_is_not_refused_for_a_launchers_option() {
+    let sandbox = Sandbox::default();
+    let run = |line: &str| sandbox.run(sandbox.cutline().args(line.split(' ')));
+    let doubtful = "run --once -n 1 true : --mca mpi_yield_when_idle 1 -n 1 true";
+    run(doubtful).exits_with(2).says("after a colon");
+    run("run --once -n 1 true : -n 1 true").exits_with(0);
+    run(doubtful).exits_with(0).says("nothing was run");
+    run(&doubtful.replace("--once ", "")).exits_with(2).says("after a colon");
 }
 
 #[test]

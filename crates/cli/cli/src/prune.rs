@@ -1,5 +1,6 @@
 //! `cutline prune`: a running job is asked to, and a stopped one has it done for it.
 
+use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::user_requests;
@@ -28,7 +29,14 @@ pub(crate) fn prune(about: &About) -> anyhow::Result<i32> {
         Store::open(&layout.pieces(&node), record.job, &record.secret)?
             .retain(|piece| piece.snapshot >= record.restore_point());
     }
-    user_requests::announce(about, &Then::Prune, record.restore_point());
+    let snapshot = record.restore_point();
+    if record.has_older() && !about.json {
+        answer!(
+            "the nodes keep only snapshot {snapshot}; to drop the archive's older ones, prune while the job runs"
+        );
+    } else {
+        user_requests::announce(about, &Then::Prune, snapshot);
+    }
     Ok(0)
 }
 

@@ -79,6 +79,8 @@ pub struct Record {
     pub is_new_command: bool,
     pub history: History,
     pub signals: crate::signals::Notes,
+    /// What `--from` has named before [`Retreats::asked`].
+    pub asked_earlier: Vec<Epoch>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -195,6 +197,11 @@ impl Record {
             && archived.chain(&self.older).chain(&self.commit).all(fits)
     }
 
+    /// Whether `--from` has taken the job back there. It may still stand in a script that is requeued.
+    pub fn has_gone_back_to(&self, snapshot: Epoch) -> bool {
+        snapshot == self.retreats.asked || self.asked_earlier.contains(&snapshot)
+    }
+
     /// Its place among the archive's notes.
     pub fn position(&self) -> (Term, u64) {
         (self.term, self.sequence)
@@ -238,6 +245,16 @@ impl Record {
     pub fn committed_piece(&self, block: Block) -> Option<(PieceName, Digest)> {
         let commit = self.commit.as_ref()?;
         Some((PieceName { snapshot: commit.snapshot, block }, commit.pieces[block.0 as usize].digest))
+    }
+
+    /// Those of the older commits that only the nodes have.
+    pub(crate) fn unarchived_older_pieces(&self) -> impl Iterator<Item = (PieceName, Digest)> {
+        let commits =
+            self.older.iter().filter(|it| self.archive.iter().all(|archive| !archive.holds(it.snapshot)));
+        commits.flat_map(|commit| {
+            let names = self.shape.all_blocks().map(|block| PieceName { snapshot: commit.snapshot, block });
+            names.zip(commit.pieces.iter().map(|it| it.digest))
+        })
     }
 
     /// Every commit that the job could be resumed from, oldest first.

@@ -85,7 +85,7 @@ pub enum Interval {
 impl Settings {
     /// See [`Self::from`]. `None` once the job has gone back there.
     pub(crate) fn wanted_retreat(&self, record: &Record) -> Option<Epoch> {
-        self.from.filter(|&snapshot| snapshot != record.retreats.asked)
+        self.from.filter(|&snapshot| !record.has_gone_back_to(snapshot))
     }
 
     pub(crate) fn unix_ms(&self, now: Time) -> u64 {

@@ -39,6 +39,8 @@ pub enum Task {
     /// Answer [`Report::Rehearsed`].
     Rehearse(crate::Rehearsal),
     Collect(Keep),
+    /// Committed output may be printed up to this commit, the newest that would outlast all of the job's machines.
+    Print(Epoch),
     /// Be one of the [`crate::Witnesses`] from now on, and try these places too; or no longer.
     Witness(Option<Vec<String>>),
     /// End all ranks, print what they still had to say, and answer [`Report::Left`]. The blocks are those that

@@ -244,8 +244,13 @@ impl Config {
     }
 
     /// The user has said to start anew, whatever files an earlier run of this command has left. Returns their journals.
-    pub fn disown_unfinished_runs(&self) -> Vec<PathBuf> {
-        Unfinished::disown_all(&self.places(JobId::default(), ""))
+    pub fn disown_unfinished_runs(&self, is_fresh: bool) -> Vec<PathBuf> {
+        Unfinished::disown_all(&self.places(JobId::default(), ""), is_fresh)
+    }
+
+    /// See [`Unfinished::find_given_up`].
+    pub fn find_given_up(&self, job: JobId) -> std::io::Result<Option<PathBuf>> {
+        Unfinished::find_given_up(&self.places(job, ""))
     }
 
     /// For a job with no commit whose nodes have all stopped. If it has changed no file, nothing of it needs to stay.

@@ -26,7 +26,7 @@ pub use cutline_ledger::ETCD_ENTRY_BYTES_MAX;
 /// Raise the version with any change to [`Record`] after a release. A [`Label`] follows the envelope.
 const FORMAT: Format = Format { magic: *b"cutlrcrd", version: 6 };
 /// A record of this version lacks only the last fields. These are their bytes when they are empty.
-const RELEASED: (u32, &[u8]) = (5, &[0]);
+const RELEASED: (u32, &[u8]) = (5, &[0, 0]);
 /// The same, compressed. etcd takes no more than 1.5 MiB, which 5,000 machines with an archive would exceed.
 const PACKED_FORMAT: Format = Format { magic: *b"cutlrcrz", version: FORMAT.version };
 /// Also how soon a write that has failed is tried again.

@@ -197,6 +197,7 @@ async fn work(
         rewinding: None,
         warnings: Vec::new(),
         is_restored_but_not_run: false,
+        lasting: Epoch(0),
     };
     let mut rounds = tokio::time::interval(Duration::from_secs(1));
     loop {
@@ -283,6 +284,8 @@ struct ActiveWork {
     /// Those that have been passed on, and still hold.
     warnings: Vec<String>,
     is_restored_but_not_run: bool,
+    /// See [`Task::Print`].
+    lasting: Epoch,
 }
 
 impl ActiveWork {
@@ -338,11 +341,16 @@ impl ActiveWork {
             }
             Task::CallOff(piece) => job_context.storage.store.call_off(piece),
             Task::Witness(places) => self.watchdog.witness(places),
+            Task::Print(lasting) => {
+                self.lasting = lasting;
+                job_context.forwarder.handle_commit(lasting, Epoch(0));
+                self.supervisors.iter().for_each(|it| it.handle_commit(lasting, lasting));
+            }
             Task::Collect(keep) => {
                 let (committed, undo_from) = (keep.committed, keep.undo_from);
                 job_context.file_manager.post_outcomes(keep.committed, keep.undecided_from);
-                job_context.forwarder.handle_commit(keep.committed, undo_from);
-                self.supervisors.iter().for_each(|supervisor| supervisor.handle_commit(keep.committed));
+                job_context.forwarder.handle_commit(self.lasting, undo_from);
+                self.supervisors.iter().for_each(|it| it.handle_commit(keep.committed, self.lasting));
                 job_context.storage.collect(keep);
                 if job_context.next_trim.lock().unwrap().replace((committed, undo_from)).is_none() {
                     spawn_blocking(move || job_context.trim_journal());
@@ -378,7 +386,9 @@ impl ActiveWork {
         }
         self.is_restored_but_not_run = launch.piece.is_some();
         self.job_context.unsynced_blocks.fetch_add(1, SeqCst);
-        self.supervisors.push(Supervisor::start(self.job_context.clone(), launch, first));
+        let supervisor = Supervisor::start(self.job_context.clone(), launch, first);
+        launch.piece.iter().for_each(|(piece, _)| supervisor.handle_commit(piece.snapshot, self.lasting));
+        self.supervisors.push(supervisor);
     }
 
     /// Ends the ranks, and all that they have started.
@@ -417,7 +427,7 @@ impl ActiveWork {
         let has_commit = record.restore_point() != Epoch(0);
         if matches!(ending, Ending::Unsupported(_)) && !has_commit && !self.supervisors.is_empty() {
             // The next Slurm step has new directories, and must not be told to look for this job's snapshots.
-            self.job_context.site.config.disown_unfinished_runs();
+            self.job_context.site.config.disown_unfinished_runs(false);
         }
         // Without blocks, any ranks that are here belong to an incarnation that was given up.
         if ending == Ending::Finished(0) && !blocks.is_empty() {

@@ -29,7 +29,7 @@ pub use pin::Pin;
 pub use retry::with_retries;
 pub use rustix::fs::OFlags;
 pub use sealing::add_seals;
-pub use walk::{Links, open_output};
+pub use walk::{Links, create_output_directory, open_output};
 
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::{Mode, StatVfsMountFlags, fchmod, fstat, openat};

@@ -62,6 +62,20 @@ pub fn open_output(path: &Path, flags: OFlags) -> io::Result<File> {
     Err(Errno::LOOP.into())
 }
 
+/// Makes the directories that such a file is to lie in, as `mkdir -p` would, but through no other user's link.
+pub fn create_output_directory(path: &Path) -> io::Result<()> {
+    match (resolve(path, Missing::Fail), path.parent().zip(path.iter().next_back())) {
+        (Err(absent), Some((parent, name))) if absent.kind() == io::ErrorKind::NotFound => {
+            create_output_directory(parent)?;
+            match mkdirat(resolve(parent, Missing::Fail)?.directory, name, Mode::from_raw_mode(0o777)) {
+                Err(Errno::EXIST) => Ok(()),
+                made => Ok(made?),
+            }
+        }
+        (found, _) => found.map(drop),
+    }
+}
+
 fn walk(path: &Path, missing: Missing, trusted: Links, may_be_file: bool) -> io::Result<Found> {
     let mut remaining = Vec::from_iter(path.iter().rev().map(OsStr::to_owned));
     let start =

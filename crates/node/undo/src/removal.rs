@@ -67,7 +67,7 @@ fn is_hash(word: &str) -> bool {
 fn is_ours(part: &str, name: &str) -> bool {
     let is_number = |word: &str| word.parse::<u64>().is_ok();
     match (part, &Vec::from_iter(name.split('.'))[..]) {
-        ("", ["job-is-alive" | "coordinator-is-alive"]) => true,
+        ("", ["job-is-alive" | "coordinator-is-alive" | "given-up-by-fresh"]) => true,
         ("", ["newest-commit"] | ["newest-commit", "new"]) => true,
         ("", ["running" | "serves", one, other]) if is_hash(one) && is_hash(other) => true,
         ("", ["floor" | "incarnation", number]) => is_number(number),

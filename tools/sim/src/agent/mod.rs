@@ -54,6 +54,10 @@ impl Agent {
 
 impl Group {
     pub(crate) fn work(&mut self, pid: Pid, task: Task) {
+        if matches!(task, Task::Print(_)) {
+            // Before the dice are thrown, so that the seeds keep their stories.
+            return;
+        }
         if !matches!(task, Task::Lease(..)) {
             note!(self, "{:6}  is to {task:?}", self.machine_of(pid));
         }
@@ -93,7 +97,7 @@ impl Group {
             Task::Direct(Direction::Snapshot(epoch, step)) => self.take_step(pid, epoch, step),
             Task::Direct(Direction::Close(epoch)) => self.close_snapshot(pid, epoch),
             Task::Fetch { order, address } => self.fetch(pid, order, Machine::at(&address)),
-            Task::CallOff(_) => {}
+            Task::CallOff(_) | Task::Print(_) => {}
             Task::Witness(places) => {
                 let (now, since) = (self.now, &mut self.process(pid).agent.witness_since);
                 *since = places.map(|_| since.unwrap_or(now));

@@ -94,6 +94,25 @@ fn the_job_goes_back_to_a_kept_commit_when_asked_and_only_once() {
     group.finish();
 }
 
+#[test]
+fn a_request_to_go_back_stays_spent_after_another_has_been_obeyed() {
+    let mut group = Setup { keep: 9, ..Setup::of(3, 1) }.running();
+    let restart_from = |group: &mut Group, snapshot| {
+        let newest = group.next_commit();
+        group.cut_all_power();
+        group.ask_to_go_back(snapshot);
+        group.start_all();
+        (group.next_restore().unwrap(), newest)
+    };
+    let first = group.next_commit();
+    assert_eq!(restart_from(&mut group, first).0, first);
+    let second = group.next_commit();
+    assert_eq!(restart_from(&mut group, second).0, second);
+    let (restored, newest) = restart_from(&mut group, first);
+    assert_eq!(restored, newest);
+    group.finish();
+}
+
 fn with_history(last: u32) -> Group {
     let retention = Retention { last, ..Retention::default() };
     let mut group = Setup { has_archive: true, steps_back: true, retention, ..Setup::of(3, 1) }.running();

@@ -83,6 +83,22 @@ fn a_drained_machine_takes_no_copy_along_that_the_commit_needs() {
 }
 
 #[test]
+fn drained_machines_do_not_take_the_last_copy_of_an_older_commit_along() {
+    let setup = Setup { interval: Interval::Every(secs(200)), keep: 9, ..Setup::of(6, 2) };
+    let mut group = setup.running_under(Machine(0));
+    let older = cutline_protocol::PieceName { snapshot: group.committed(), block: Block(1) };
+    for partner in group.holders(older.block) {
+        group.user_request(partner, Then::Drain(partner.to_string()));
+        group.until(|group| group.orders().is_some_and(|it| it.leaving.iter().any(|it| it.has_handed_over)));
+        group.destroy(partner);
+        group.until(|group| group.orders().is_some_and(|it| it.leaving.is_empty()));
+    }
+    assert!(group.record().unwrap().kept(older.snapshot).is_some());
+    assert!(group.machines().any(|machine| group.stores(machine, older)));
+    group.finish();
+}
+
+#[test]
 fn a_drain_outlasts_a_cut_and_the_coordinator() {
     let (mut group, drained) = (Setup::of(3, 2).running_under(Machine(0)), Machine(1));
     group.user_request(drained, Then::Drain(drained.to_string()));

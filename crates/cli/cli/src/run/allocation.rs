@@ -73,24 +73,23 @@ impl Allocation {
     }
 
     pub(super) fn starts_step(&self, run: &Run) -> bool {
-        self.system == BatchSystem::Slurm
-            && self.nodes > 1
-            && run.ssh.hostfile.is_none()
-            && run.ssh.host.is_empty()
+        self.system == BatchSystem::Slurm && self.nodes > 1 && !names_hosts(run)
+    }
+
+    /// The option for the number of ranks, if the user has left that to the allocation.
+    pub(super) fn rank_count(&self, run: &Run) -> Option<OsString> {
+        let is_count_free =
+            run.first.ranks.is_none() && run.others.is_empty() && !run.placing.implies_count();
+        // With several cores for each rank, the launchers differ in how many they start.
+        let slots =
+            self.slots.filter(|_| is_count_free && !names_hosts(run) && !run.placing.names_cores())?;
+        Some(format!("--ntasks={slots}").into())
     }
 
     /// Adds what the user has left to the allocation, as options, so that every node reads the same from them.
     pub(super) fn complete(&self, run: Run) -> anyhow::Result<(Run, Option<SharedMark>)> {
-        let (mut words, mut mark) = (Vec::<OsString>::new(), None);
-        let are_hosts_named = run.ssh.hostfile.is_some() || !run.ssh.host.is_empty();
-        let is_count_free =
-            run.first.ranks.is_none() && run.others.is_empty() && !run.placing.implies_count();
-        // With several cores for each rank, the launchers differ in how many they start.
-        if let Some(slots) =
-            self.slots.filter(|_| is_count_free && !are_hosts_named && !run.placing.names_cores())
-        {
-            words.push(format!("--ntasks={slots}").into());
-        }
+        let (mut words, mut mark) = (Vec::from_iter(self.rank_count(&run)), None);
+        let are_hosts_named = names_hosts(&run);
         if let Some(asked) = run.cluster.nodes {
             let spares = self.nodes.checked_sub(asked).filter(|left| run.spares.is_none_or(|it| it == *left));
             let spares = spares.filter(|_| !are_hosts_named).with_context(|| {
@@ -122,9 +121,13 @@ impl Allocation {
         Ok((run.without_option("--nodes").with_options(words), mark))
     }
 
-    /// One for each command, so that the programs of one script, and the tasks of an array, keep apart. On one node `--dir`
-    /// outlasts the allocation.
+    /// On one node `--dir` outlasts the allocation.
     pub(super) fn default_archive(&self, run: &Run) -> Option<PathBuf> {
+        (self.nodes > 1).then(|| Self::archive_of_several(run))
+    }
+
+    /// One for each command, so that the programs of one script, and the tasks of an array, keep apart.
+    pub(super) fn archive_of_several(run: &Run) -> PathBuf {
         let programs = [&run.first]
             .into_iter()
             .chain(&run.others)
@@ -132,8 +135,12 @@ impl Allocation {
         // The next build has to find the same name.
         let command = serde_json::json!([Vec::from_iter(programs), array_task()]).to_string();
         let hash = xxhash_rust::xxh3::xxh3_64(command.as_bytes()) as u32;
-        (self.nodes > 1).then(|| format!("{DEFAULT_ARCHIVE}-{hash:08x}").into())
+        format!("{DEFAULT_ARCHIVE}-{hash:08x}").into()
     }
+}
+
+fn names_hosts(run: &Run) -> bool {
+    run.ssh.hostfile.is_some() || !run.ssh.host.is_empty()
 }
 
 /// A file with a new name in the default archive. A node that finds it shares that directory with the command.

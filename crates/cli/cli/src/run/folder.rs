@@ -97,16 +97,12 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
         let pin = layout.pin().with_context(unwritable)?;
         PIN.get_or_init(|| pin);
     }
-    let lock = cutline_private::append_to_file(&layout.lock()).with_context(unwritable)?;
-    ensure!(
-        take(&lock)?,
-        "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"
-    );
+    let lock = lock(layout)?;
     // See `Layout::lock_holder`. A hole takes no room on a full disk.
     cutline_private::with_retries(|| lock.set_len(lock.metadata()?.len() + 1)).with_context(unwritable)?;
 
     if fresh {
-        let disowned = config.disown_unfinished_runs();
+        let disowned = config.disown_unfinished_runs(true);
         empty(config).with_context(unwritable)?;
         // The new job removes that one.
         let own = config.given_up_job().and_then(|job| config.find_shared_journal(job));
@@ -127,8 +123,29 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
 /// Removes the job that the locked directory holds.
 pub(super) fn empty(config: &Config) -> io::Result<()> {
     let layout = &config.layout;
-    keep_set_aside(layout)?;
     cutline_agent::runtime::Label::in_directory(layout).inspect(|old| config.give_up(old.job.id()));
+    remove_job(layout)
+}
+
+/// Likewise, for a `--fresh` that does not use the directory itself.
+pub(super) fn discard(layout: &Layout) -> anyhow::Result<()> {
+    let _lock = lock(layout)?;
+    remove_job(layout).with_context(|| format!("cannot discard the job in {}", layout.0.display()))
+}
+
+fn lock(layout: &Layout) -> anyhow::Result<File> {
+    let dir = layout.0.display();
+    let lock = cutline_private::append_to_file(&layout.lock())
+        .with_context(|| format!("cannot write in {dir}; choose another --dir"))?;
+    ensure!(
+        take(&lock)?,
+        "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"
+    );
+    Ok(lock)
+}
+
+fn remove_job(layout: &Layout) -> io::Result<()> {
+    keep_set_aside(layout)?;
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
     layout.job_files().iter().rev().try_for_each(|path| layout.remove(path))?;
     File::open(&layout.0)?.sync_all()?;

@@ -14,6 +14,7 @@ pub(crate) mod local;
 mod meeting;
 mod multi_prog;
 pub(crate) mod network;
+mod node_count;
 pub(crate) mod own_step;
 mod presence;
 mod programs;
@@ -37,10 +38,12 @@ use crate::runtime::block_on;
 use crate::{exit, handover};
 use allocation::{Allocation, BatchSystem};
 use anyhow::{bail, ensure};
-use cutline_agent::Archive;
 use cutline_agent::output::{InitialSizes, LogPlaces};
+use cutline_agent::runtime::Label;
+use cutline_agent::{Archive, Layout};
 use cutline_protocol::signals::Recipients;
 use reporter::Reporter;
+use std::path::{Path, PathBuf};
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let sizes = InitialSizes::measure();
@@ -52,6 +55,12 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         run.cluster.nodes.is_none() || !run.cluster.join.is_empty() || allocation.is_some(),
         "--nodes needs --join and --key, unless the command stands in a batch script in the place of mpirun"
     );
+    if let Some(allocation) = &allocation {
+        if let Some(code) = node_count::check_job_of_one(&run, allocation, &dir)? {
+            return Ok(exit::has_finished(code, None));
+        }
+        run = node_count::with_archive_of_several(run, allocation, &dir)?;
+    }
     let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
     let dirs = step.as_ref().map(|step| step.earlier_directories(&run)).transpose()?.flatten();
     let dirs = dirs.unwrap_or(vec![dir]);
@@ -62,7 +71,9 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     } else {
         handover::before_running(&dirs, archive.as_deref())?;
     }
-    if let Some(objection) = run.objection.take() {
+    if let Some(objection) = run.objection.take()
+        && !(run.once && !run.fresh && has_ended(dirs.first().filter(|_| step.is_none()), archive.as_deref()))
+    {
         bail!(objection);
     }
     let _mark;
@@ -96,6 +107,15 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     step.iter().for_each(|step| step.handle_end(&run));
     directories.iter().for_each(|directories| directories.remove_own_and_obsolete(outcome.as_ref().ok()));
     outcome
+}
+
+/// Whether `--once` will find a job that is over, and so will run nothing.
+fn has_ended(dir: Option<&PathBuf>, archive: Option<&Path>) -> bool {
+    let label = match archive {
+        Some(archive) => Archive(archive.into()).label(),
+        None => dir.and_then(|dir| Label::in_directory(&Layout(dir.clone()))),
+    };
+    label.is_some_and(|it| it.job.exit_code == Some(0))
 }
 
 /// Any of the many small writes at the start may be the first to fail. Those that name no place are in `--dir`.

@@ -178,6 +178,17 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         }
         return Ok(Start::HasFinished(cleanup::finish(config, Some(known.job), code)?, kept));
     }
+    if let Some(mark) = config.find_given_up(known.job).context("cannot read the undo journal")? {
+        let place = config.layout.0.display();
+        let archive = config.archive.as_ref().map_or(String::new(), |it| format!(" and {}", it.0.display()));
+        return Err(NotIntact(format!(
+            "the job that is saved here has been given up by a --fresh of the same command elsewhere, and its files \
+             are now that run's; to go on with that run, remove {place}{archive}, and resume it where it ran; to \
+             resume this one after all, remove {}",
+            mark.display()
+        ))
+        .into());
+    }
     if let Some(archive) = config.archive.as_ref().filter(|_| run.step_back || is_going_back(run, known)) {
         config.settings.vouched = (known.job, crate::vouching::vouched_in(archive, known.job)?);
     }
@@ -212,7 +223,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         }
         config.settings.from = Some(snapshot);
     } else if let Some(Origin::Snapshot(snapshot)) =
-        run.from.filter(|_| known.retreats.asked != known.restore_point())
+        run.from.filter(|it| *it != Origin::Snapshot(known.restore_point()))
     {
         say!(
             "cutline: the job has gone back to snapshot {snapshot} before, and does so only once, to keep the \
@@ -379,7 +390,7 @@ fn cannot_go_back(snapshot: Epoch, trouble: &str) -> NotIntact {
 }
 
 fn is_going_back(run: &Run, known: &Record) -> bool {
-    matches!(run.from, Some(Origin::Snapshot(snapshot)) if snapshot != known.retreats.asked)
+    matches!(run.from, Some(Origin::Snapshot(snapshot)) if !known.has_gone_back_to(snapshot))
         && known.exit_code != Some(0)
 }
 
@@ -445,7 +456,7 @@ fn inherit(
     let archived = note.archive.as_ref().map_or(Epoch(0), |archive| archive.snapshot());
     // A `--from` that has been obeyed stays on the command line, and accepts no further loss.
     let is_archived = |it| {
-        it == archived || (it != note.retreats.asked && note.archive.iter().any(|archive| archive.holds(it)))
+        it == archived || (!note.has_gone_back_to(it) && note.archive.iter().any(|archive| archive.holds(it)))
     };
     if archived == newest
         || is_on_disks

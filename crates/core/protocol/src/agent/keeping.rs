@@ -14,6 +14,10 @@ impl Agent {
         let own_surplus =
             desired_state.orders.surplus.iter().filter(|(_, life)| *life == self.facts.member.life);
         let surplus = own_surplus.map(|(piece, _)| *piece).collect();
+        let lasting = record.archive.as_ref().map_or(committed, |it| it.noted.min(committed));
+        if std::mem::replace(&mut self.lasting, lasting) != lasting {
+            work(Task::Print(lasting));
+        }
         let keep = Keep { committed, older, undo_from, undecided_from, surplus };
         if self.keep.replace(keep.clone()).as_ref() != Some(&keep) {
             work(Task::Collect(keep));

@@ -25,6 +25,8 @@ pub(crate) struct Agent {
     is_hurried: bool,
     fetches: Fetches,
     keep: Option<Keep>,
+    /// That of the last [`Task::Print`].
+    lasting: Epoch,
     archiving: Option<Stamp>,
     rehearsing: Option<Stamp>,
     witnessing: Option<Vec<String>>,
@@ -74,6 +76,7 @@ impl Agent {
             snapshot: None,
             fetches: Fetches::default(),
             keep: None,
+            lasting: Epoch(0),
             archiving: None,
             rehearsing: None,
             witnessing: None,

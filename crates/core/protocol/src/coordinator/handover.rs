@@ -1,7 +1,7 @@
 //! Machines that are about to go: those that are shut down alone, and drained ones.
 //!
 //! Such a node still serves copies, but counts as no holder and no voter. It is let go only once the machines that
-//! stay hold the newest commit and the ledger.
+//! stay hold the newest commit, a copy of the older ones, and the ledger.
 
 use super::Coordinator;
 use super::phase::Phase;
@@ -27,6 +27,7 @@ pub(super) struct Handover {
 /// What would go with a node, from the least to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
+    OlderCommit,
     Copy,
     Vote,
     LastCopy,
@@ -97,6 +98,11 @@ impl Coordinator {
                 risks.entry(holder.life).and_modify(|it| *it = risk.max(*it)).or_insert(risk);
             }
         }
+        for holders in self.record.unarchived_older_pieces().map(|piece| holders.of(piece)) {
+            if holders.iter().all(|holder| is_leaving(holder.life)) {
+                holders.iter().for_each(|it| _ = risks.entry(it.life).or_insert(Risk::OlderCommit));
+            }
+        }
         risks
     }
 
@@ -104,6 +110,10 @@ impl Coordinator {
         let name = self.members.any_facts_of(life).map_or("a node", |facts| &facts.member.name);
         let snapshot = self.record.restore_point();
         self.warn(match risk {
+            Risk::OlderCommit => format!(
+                "{name} could not hand over its part of the snapshots before {snapshot}; without it, the job cannot go \
+                 back to all of them"
+            ),
             Risk::Copy => format!(
                 "{name} could not hand over its copies; without it, part of snapshot {snapshot} has too few"
             ),

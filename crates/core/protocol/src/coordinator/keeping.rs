@@ -80,6 +80,7 @@ impl Coordinator {
             Verdict::Pending => {}
             Verdict::Passed => {
                 self.retreat(now, snapshot, format!("the job goes back to snapshot {snapshot}"));
+                self.record.asked_earlier.extend(Some(self.record.retreats.asked).filter(|it| it.0 > 0));
                 // The user may have mended what `--step-back` could not.
                 (self.record.retreats.asked, self.record.retreats.cured_at_ms) = (snapshot, 0);
             }

@@ -200,6 +200,7 @@ fn first_record(
         commit: None,
         older: Vec::new(),
         retreats: Default::default(),
+        asked_earlier: Vec::new(),
         archive: None,
         allocation: 0,
         claim: settings.last_claim.next(me.life),

@@ -69,6 +69,10 @@ impl<'a> Planner<'a> {
                     && !self.holders.include(piece, order.to)
                     && !needlessly_slow.contains(&order.id)
             }
+            _ if self.record.older.iter().any(|it| it.snapshot == order.piece.snapshot) => {
+                self.members.is_leaving(order.from)
+                    && order.digest.is_some_and(|it| !self.holders.include((order.piece, it), order.to))
+            }
             _ => Some(order.piece.snapshot) == open,
         });
     }
@@ -128,6 +132,13 @@ impl<'a> Planner<'a> {
             Vec::from_iter(pieces().filter(|&piece| !self.spread.is_met_by(self.holders.of(piece))));
         pieces().for_each(|piece| self.hand_over(piece));
         lacking.iter().for_each(|&piece| self.repair(piece, Purpose::Repair(piece.1)));
+        if self.lasting.is_some() {
+            for piece in record.unarchived_older_pieces() {
+                if self.holders.of(piece).iter().all(|holder| self.members.is_leaving(holder.life)) {
+                    self.hand_over(piece);
+                }
+            }
+        }
         let recorded = record.commit.iter().flat_map(|commit| &commit.pieces);
         let moves = pieces().zip(recorded).filter_map(|(piece, recorded)| {
             let holders = self.holders.of(piece);

@@ -42,6 +42,8 @@ struct State {
     printed_bytes: u64,
     /// While only committed lines are printed: where the last of them ends.
     committed_bytes: Option<u64>,
+    /// Where the whole lines of the snapshot end from which it was loaded.
+    loaded_bytes: u64,
     /// No restore will send anything before this offset again.
     settled_bytes: u64,
     /// Where the log stood at the snapshots that a restore may still use.
@@ -82,6 +84,7 @@ impl Log {
             whole_bytes: 0,
             printed_bytes: 0,
             committed_bytes: (mode == OutputMode::Committed).then_some(0),
+            loaded_bytes: 0,
             settled_bytes: 0,
             cuts: BTreeMap::new(),
             owes_offset: false,
@@ -136,6 +139,12 @@ impl Log {
     /// Lets the lines be printed that no commit holds.
     pub(crate) fn release(&self) {
         self.lock().committed_bytes = None;
+    }
+
+    /// Lets the lines be printed that it was loaded with.
+    pub(crate) fn release_loaded(&self) {
+        let mut state = self.lock();
+        state.committed_bytes = state.committed_bytes.map(|limit| limit.max(state.loaded_bytes));
     }
 
     /// Has the printer told where the stream stands, even if the rank writes nothing for a long time.
@@ -212,9 +221,9 @@ impl Log {
             self.append(&chunk[..len]);
         }
         let mut state = self.lock();
-        let whole_bytes = state.line_start(state.len_bytes())?;
+        state.loaded_bytes = state.line_start(state.len_bytes())?;
         state.printed_bytes = state.line_start(printed_bytes.min(state.len_bytes()))?;
-        state.committed_bytes = state.committed_bytes.and(Some(whole_bytes));
+        state.committed_bytes = state.committed_bytes.and(Some(state.printed_bytes));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use cutline_private::with_retries;
 use cutline_protocol::{Incarnation, Rank};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -64,8 +64,8 @@ impl RankFiles {
         let digits = self.ranks.to_string().len();
         let directory = self.directory.join(format!("1/rank.{:0digits$}", rank.0));
         let path = directory.join(format!("std{}", stream.name()));
-        let open = |()| File::options().write(true).create(true).truncate(false).open(&path);
-        fs::create_dir_all(&directory)
+        let open = |()| cutline_private::open_output(&path, cutline_private::OFlags::empty());
+        cutline_private::create_output_directory(&directory)
             .and_then(open)
             .inspect_err(|error| tracing::warn!("{}: {error}", path.display()))
     }

@@ -115,6 +115,15 @@ impl Summary {
         JobId(self.id)
     }
 
+    pub fn shape(&self) -> Shape {
+        let Self { ranks, blocks, shares_all_files, .. } = *self;
+        Shape { command: self.command.clone(), ranks, blocks, shares_all_files }
+    }
+
+    pub fn working_directory(&self) -> Option<&std::path::Path> {
+        self.working_directory.as_deref().map(AsRef::as_ref)
+    }
+
     /// How `other` has ended, if it is this job or an earlier one.
     pub fn exit_code_of(&self, other: &Self) -> Option<i32> {
         let earlier = self.earlier_jobs.iter().find(|(id, ..)| *id == other.id).map(|(_, code, _)| *code);
@@ -123,7 +132,7 @@ impl Summary {
 
     /// A record in this build's format, for a job that is over. It has no history of snapshots.
     pub(crate) fn finished_record(&self) -> Option<Record> {
-        let Self { id, command, ranks, blocks, shares_all_files, claim: (number, owner), .. } = self.clone();
+        let Self { id, claim: (number, owner), .. } = *self;
         let earlier_jobs = (self.earlier_jobs.iter()).map(|&(job, exit_code, command_hash)| EndedJob {
             job: JobId(job),
             exit_code,
@@ -132,7 +141,7 @@ impl Summary {
         let record = Record {
             exit_code: Some(self.exit_code?),
             job: JobId(id),
-            shape: Shape { command, ranks, blocks, shares_all_files },
+            shape: self.shape(),
             working_directory: self.working_directory.clone(),
             allocation: self.allocation,
             term: Term(self.term),

@@ -45,7 +45,8 @@ struct Inbox(mpsc::UnboundedSender<News>);
 
 enum News {
     Directed(Direction),
-    Committed(Epoch),
+    /// The newest commit, and that of the last [`cutline_protocol::Task::Print`].
+    Committed(Epoch, Epoch),
     /// This snapshot was announced a while ago.
     Overdue(Epoch),
     /// It has been there for too long since it was found in the way of this snapshot.
@@ -117,8 +118,8 @@ impl Supervisor {
         self.inbox.send(News::Directed(direction));
     }
 
-    pub(crate) fn handle_commit(&self, snapshot: Epoch) {
-        self.inbox.send(News::Committed(snapshot));
+    pub(crate) fn handle_commit(&self, snapshot: Epoch, lasting: Epoch) {
+        self.inbox.send(News::Committed(snapshot, lasting));
     }
 
     /// The task ends when the ranks are dead and their output is in their logs.
@@ -146,11 +147,11 @@ impl SupervisorTask {
             match news {
                 News::Dismissed => break,
                 News::Directed(direction) => self.handle_direction(direction),
-                News::Committed(snapshot) => {
+                News::Committed(snapshot, lasting) => {
                     if snapshot > Epoch(0) && !std::mem::replace(&mut self.has_commit, true) {
                         self.inputs.end_survey();
                     }
-                    self.report_once_printed(snapshot)
+                    self.report_once_printed(lasting)
                 }
                 News::Overdue(epoch) => self.report_children_in_the_way(epoch),
                 News::ChildStays(epoch, child) => self.refuse_for_child(epoch, &child),
@@ -419,8 +420,10 @@ impl SupervisorTask {
     }
 
     fn report_once_printed(&mut self, snapshot: Epoch) {
-        if self.job_context.site.config.output == OutputMode::Committed {
+        let is_behind = self.launch.piece.is_some_and(|(piece, _)| snapshot < piece.snapshot);
+        if self.job_context.site.config.output == OutputMode::Committed && !is_behind {
             let (job_context, logs, launch) = (self.job_context.clone(), self.logs(), self.launch);
+            logs.iter().for_each(|log| log.release_loaded());
             self.tasks.spawn(async move {
                 job_context.forwarder.flush(&logs).await;
                 job_context.report(Report::Block(

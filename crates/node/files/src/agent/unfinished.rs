@@ -13,6 +13,8 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const SIGNATURE_PREFIX: &str = "serves.";
+/// What `--fresh` makes of the signature of a job on one machine, whose `--dir` may be out of its reach.
+const GIVEN_UP: &str = "given-up-by-fresh";
 
 /// The journal that another job has left.
 #[derive(Debug)]
@@ -88,14 +90,29 @@ impl Unfinished {
     /// For when the user has said to start anew. A job that is still running signs again at its next commit.
     ///
     /// Returns the journals that it has disowned. They stay, since another `--dir` may hold a commit that needs them.
-    pub fn disown_all(places: &Places) -> Vec<PathBuf> {
+    pub fn disown_all(places: &Places, is_fresh: bool) -> Vec<PathBuf> {
+        let disown = |signature: &Path| {
+            let hashes = signature.file_name().unwrap_or_default().to_string_lossy().matches('.').count();
+            if !(is_fresh && hashes > 1) {
+                return fs::remove_file(signature);
+            }
+            fs::rename(signature, signature.with_file_name(GIVEN_UP))?;
+            signature.parent().map_or(Ok(()), sync_path)
+        };
         let (mut journals, command_marker) =
             (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
         journals.retain(|journal| {
             let rivals = command_marker.rivals_in(journal).unwrap_or_default();
-            rivals.iter().filter(|it| fs::remove_file(it).is_ok()).count() > 0
+            rivals.iter().filter(|it| disown(it).is_ok()).count() > 0
         });
         journals
+    }
+
+    /// The mark that says so, if `--fresh` has given this job's files to another, and this one has not run since.
+    pub fn find_given_up(places: &Places) -> io::Result<Option<PathBuf>> {
+        let Some(journal) = places.find_shared_journal() else { return Ok(None) };
+        let mark = journal.join(GIVEN_UP);
+        Ok((cutline_private::exists(&mark)? && !is_signed(&journal)).then_some(mark))
     }
 }
 
@@ -221,7 +238,9 @@ mod tests {
             cutline_private::directory(&journal, cutline_private::Missing::Create).unwrap();
             assert!(Unfinished::find(&first).is_none());
             assert_eq!(Unfinished::require_none(&second).is_err(), is_refused, "{earlier:?}, {later:?}");
-            Unfinished::disown_all(&second);
+            Unfinished::disown_all(&second, true);
+            let is_given_up = Unfinished::find_given_up(&first).unwrap().is_some();
+            assert_eq!(is_given_up, is_refused && earlier.contains('\0'));
             Unfinished::require_none(&second).unwrap();
             assert_eq!(Unfinished::is_claimed(&first).unwrap(), !is_refused);
         }

@@ -1,0 +1,75 @@
+//! A batch script that comes from one node to several, or back.
+//!
+//! One node keeps its job in `--dir`, and several keep theirs in the default archive. It is the same command, so each
+//! looks in the other's place too, and `--fresh` and `--once` apply to what it finds there.
+
+use super::allocation::Allocation;
+use super::{configure, folder, programs, requeue, resume, slurm_queries};
+use crate::arguments::Run;
+use crate::exit::NotIntact;
+use cutline_agent::runtime::Label;
+use cutline_agent::{Archive, Layout};
+use std::path::Path;
+
+/// On one node, adds the default archive to the command if its job is there.
+pub(super) fn with_archive_of_several(run: Run, allocation: &Allocation, dir: &Path) -> anyhow::Result<Run> {
+    if allocation.nodes > 1 || run.archive.is_some() {
+        return Ok(run);
+    }
+    let archive = Archive(std::path::absolute(Allocation::archive_of_several(&run))?);
+    let Some(noted) = archive.label() else { return Ok(run) };
+    let here = Label::in_directory(&Layout(std::path::absolute(dir)?));
+    let is_its_job = match here.filter(|it| it.job.exit_code.is_none() && !run.fresh) {
+        Some(here) => here.job.id() == noted.job.id() || noted.job.exit_code_of(&here.job).is_some(),
+        // Another build would be given the command as it was typed.
+        None if noted.job.exit_code.is_none() => run.fresh || noted.is_own(),
+        // Each `--dir` may be another segment's.
+        None => run.once && run.dir.is_none(),
+    };
+    Ok(if is_its_job { run.with_options(["--archive".as_ref(), archive.0.as_os_str()]) } else { run })
+}
+
+/// On several nodes, for a job that this command has begun on one. Returns its exit code if nothing is to be run.
+pub(super) fn check_job_of_one(
+    run: &Run,
+    allocation: &Allocation,
+    dir: &Path,
+) -> anyhow::Result<Option<i32>> {
+    let layout = Layout(std::path::absolute(dir)?);
+    let is_ours = |here: &Label| {
+        let (theirs, nodes) = (here.job.shape(), allocation.nodes.saturating_sub(run.spares.unwrap_or(0)));
+        let counted = run.with_options(allocation.rank_count(run));
+        let is_same =
+            |ours: &str| ours == theirs.command || programs::find_changed(&theirs.command, ours).is_some();
+        theirs.shares_all_files
+            && here
+                .job
+                .working_directory()
+                .is_none_or(|it| resume::require_directory(".".as_ref(), it).is_ok())
+            && configure::check_ranks(&counted, Some(nodes)).is_ok_and(|(_, ours, _)| is_same(&ours.command))
+    };
+    let is_default = allocation.nodes > 1 && run.archive.is_none();
+    let Some(here) = is_default.then(|| Label::in_directory(&layout)).flatten().filter(is_ours) else {
+        return Ok(None);
+    };
+    if run.fresh {
+        run.objection.iter().try_for_each(|it| Err(anyhow::anyhow!(it.clone())))?;
+        requeue::refuse_to_discard(&[dir.into()], Some(&Allocation::archive_of_several(run)))?;
+        return folder::discard(&layout).map(|()| None);
+    }
+    match here.job.exit_code.or(layout.exit_code_returned().exists().then_some(0)) {
+        Some(code) => {
+            let has_run_since = Archive(Allocation::archive_of_several(run)).label().is_some();
+            Ok(Some(code).filter(|_| run.once && !has_run_since))
+        }
+        // That build takes these variables for a step's, and stays on this node.
+        None if !here.is_own() && !slurm_queries::uncorrected_variables().is_empty() => Ok(None),
+        None => Err(NotIntact(format!(
+            "{0} holds an unfinished run of this command, which began on one node, so its snapshots do not carry its \
+             files to others; to resume it, ask for one node; to start anew, remove its output and use --fresh; if \
+             you have done that before, remove {0}",
+            layout.0.display()
+        ))
+        .into()),
+    }
+}
