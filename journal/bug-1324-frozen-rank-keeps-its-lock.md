@@ -1,6 +1,6 @@
-# B1324: A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 (open)
+# B1324: A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 (fixed within one kernel)
 
-**Found by** independent testing of the clients. No fix has been tried.
+**Found by** independent testing of the clients.
 
 - **Promise.** P14 (recovery needs nobody), P22 (whatever holds things up is named), P16 (an old machine counts for nothing).
 - **How it shows.** A rank holds `flock` on a lock file that was there before the job, and that nobody writes. Its node freezes (SIGSTOP to the group), and is given up.
@@ -10,3 +10,7 @@
 - **Not run** on a file server. By reading, a client that is frozen or cut off from the job but not from the server keeps its locks there too, as does a dead NFS 3 client.
 - **Cause.** The rollback gives a locked file a new inode (crates/node/undo/src/rollback/contents.rs:128), but only looks at files that it has records of. A lock "has nothing to undo" (recorder/mod.rs:517) and leaves none. The frozen rank is in no call, so the gate does not kill it.
   files/src/rank/locks.rs:46-63 then waits with no limit and no warning, and `Held::take_again` for two minutes.
+- **Fix.** Before its first file lock, a process leaves a lasting mark on the gate. A restore on the same kernel kills all that have one, once no call is in flight. It costs one lock for each such process.
+- **What remains.** A frozen machine that the file server still counts as alive keeps its locks, and so does a child that has only inherited one. A restored rank that has waited for 30 s now names the file and the cure.
+  A new inode would free the lock from afar, but would also take it from an outsider who rightly holds it, so that was not built.
+- **Tests.** Both forms of `b1324_frozen_rank_keeps_its_lock.py`.

@@ -1,4 +1,4 @@
-# B1472: An `open` with `O_NONBLOCK` fails on cutline's lease (open)
+# B1472: An `open` with `O_NONBLOCK` fails on cutline's lease (fixed)
 
 **Found by** independent testing that held a record of file calls against a plain run's.
 
@@ -7,6 +7,8 @@ No fault is needed. A program that does not check ends with 0 and lacks bytes. 8
 
 **Cause,** from reading. `rank/emptying.rs` takes a write lease, and `rank/opening.rs` passes the kernel's `EWOULDBLOCK` on to the program.
 
-**No fix has been tried.** `open` could try again after that error on a regular file, but would have to tell cutline's lease from another program's.
+**Fix.** After that error, `open` tries again if the file is large enough for such a lease, or has just been replaced.
+
+**Cost.** It cannot tell whose lease it is. So on a file of 1 MiB or more it also waits for another program's, as an `open` without the flag would. The kernel ends that after 45 s.
 
 **The case** is `b1472_open_meets_cutlines_lease.py`.

@@ -1,4 +1,4 @@
-# B1473: `F_SETLKW` never returns `EDEADLK` (open)
+# B1473: `F_SETLKW` never returns `EDEADLK` (fixed)
 
 **Found by** independent testing that held a record of file calls against a plain run's.
 
@@ -7,6 +7,10 @@ despite `--rank-timeout` and `--stall-timeout`. 882756b8 has it too.
 
 **Cause.** `rank/locks.rs` turns the wait into a series of `F_SETLK`, so the kernel sees no waiter. From reading, no signal but `SIGALRM` interrupts that wait either.
 
-**No fix has been tried.** Ranks could note whom they wait for, and return `EDEADLK` on a cycle.
+**Fix.** A process that has waited for 50 ms while it holds such locks notes in the undo journal what it wants and has (`rank/lock_waits.rs`). If the notes form a cycle, the wait that began last gets `EDEADLK`.
+A note counts only while it is renewed, since its process may have been killed. Waiting in the kernel was no option: the lock could be granted on the wrong side of a cut.
+
+**Cost.** The error comes after 0.1 to 2 s, not at once, and later on a slow file server. Such a waiter spends up to a twentieth of its time on the notes.
+A cycle that includes a process outside the job is not seen.
 
 **The case** is `b1473_lock_wait_never_gets_edeadlk.py`.

@@ -65,3 +65,10 @@ fn forty_locks_are_saved_and_come_back_under_a_limit_of_1024_descriptors() {
     assert!(is_locked(&job));
     job.finish().exits_with(0);
 }
+
+/// B1573.
+#[test]
+fn a_signal_ends_a_wait_for_a_lock_unless_its_own_handler_restarts() {
+    let workload = with_table(Workload::new(1, program("files/lock_signals")));
+    workload.protected().interval("off").start().finish().exits_with(0);
+}

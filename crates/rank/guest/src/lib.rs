@@ -7,6 +7,7 @@
 //! - [`fd_owner`] tells the program's descriptors from those that we have open for a moment.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
 //! - [`identity`] is the process id that the program keeps through restores.
+//! - [`interruptions`] counts the signals that would have failed a system call.
 //! - work in the [`background`] takes short turns with the program.
 //! - [`delays`] adds up for how long our code keeps the program's threads.
 //! - [`stack`] moves our code off the program's stack.
@@ -23,6 +24,7 @@ pub mod fd_owner;
 pub mod fence;
 mod heap;
 pub mod identity;
+pub mod interruptions;
 mod origin;
 mod per_thread;
 pub mod pointers;

@@ -38,7 +38,7 @@ impl Probe {
             (self.waited, self.waited_in_silence, self.rest) = (Duration::ZERO, Duration::ZERO, REST);
         }
         if self.under_way.is_some() {
-            let writes = self.io_request.lock().1.and_then(completed_writes);
+            let writes = self.io_request.lock().1.and_then(written_sectors);
             let has_worked = std::mem::replace(&mut self.writes, writes).is_some_and(|it| Some(it) != writes);
             self.waited += round;
             self.waited_in_silence = if has_worked { Duration::ZERO } else { self.waited_in_silence + round };
@@ -100,7 +100,8 @@ impl IoRequest {
     }
 }
 
-fn completed_writes(device: u64) -> Option<u64> {
+/// Not the count of writes, which includes the empty flush that any `sync` sends to a frozen file system.
+fn written_sectors(device: u64) -> Option<u64> {
     let path = format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
-    std::fs::read_to_string(path).ok()?.split_whitespace().nth(4)?.parse().ok()
+    std::fs::read_to_string(path).ok()?.split_whitespace().nth(6)?.parse().ok()
 }

@@ -33,6 +33,13 @@ pub(super) fn was_replaced(fd: RawFd, from: RawFd, path: &CStr) -> bool {
         && Medium::of(borrow(fd)).is_ok_and(|it| it == Medium::Attached)
 }
 
+/// Whether an `open` that must not block may have failed on the lease of a process that is replacing the file.
+/// `before` is what the name led to before that call.
+pub(super) fn may_have_held_up(before: Option<Stat>, from: RawFd, path: &CStr) -> bool {
+    let now = rustix::fs::statat(borrow(from), path, AtFlags::empty()).ok();
+    [before, now].iter().flatten().any(is_large) || before.map(|it| it.st_ino) != now.map(|it| it.st_ino)
+}
+
 /// For a file that has just been opened as `fd`. False if it has to be emptied in the ordinary way.
 pub(super) fn replace(fd: RawFd) -> bool {
     rustix::fs::fstat(borrow(fd)).is_ok_and(|it| is_large(&it))

@@ -17,7 +17,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::mem::MaybeUninit;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 /// More journals than any one call has to do with.
 const ENTERED_MAX: usize = 6;
@@ -72,6 +72,18 @@ pub(super) fn enter_with_lock(domain: Domain) -> io::Result<()> {
             entry.gate.enter(caller)?;
             slot.set(MaybeUninit::new(Entry { caller, ..entry }));
         }
+    }
+    Ok(())
+}
+
+/// Comes before the program takes a file lock, so that a later restore on this machine can end the process.
+pub(super) fn mark_lock_holder() -> io::Result<()> {
+    /// The incarnation and the process that have done so.
+    static MARKED: AtomicU64 = AtomicU64::new(0);
+    let this = settings().incarnation.0 << 32 | rustix::process::getpid().as_raw_pid() as u64;
+    if MARKED.load(SeqCst) != this && owns_memory() {
+        open(settings().layout.nearest(Domain::Shared).0)?.mark_lock_holder(&settings().machine)?;
+        MARKED.store(this, SeqCst);
     }
     Ok(())
 }

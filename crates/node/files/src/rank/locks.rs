@@ -6,10 +6,12 @@
 use super::conflicts::Target;
 use super::kernel::{Arguments, borrow, nap_ns, raw};
 use super::known::{self, Subject};
+use super::lock_waits::Wait;
 use super::process::{owns_memory, page, settings};
 use super::readers::{self, Reason};
-use super::{operation, recorders};
+use super::{gates, operation, recorders};
 use crate::places::Domain;
+use cutline_guest::interruptions;
 use cutline_undo::Access;
 use cutline_undo::identity::{FileId, Inode, Medium, Status};
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -17,6 +19,9 @@ use std::ffi::{c_int, c_long};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// No restore can end a process on another machine.
+pub(super) const IF_LOST: &str = "if a lost machine still holds it, switch that one off";
 
 static EVER_LOCKED_BY_FCNTL: AtomicBool = AtomicBool::new(false);
 
@@ -65,41 +70,43 @@ pub(super) fn change(number: c_long, arguments: Arguments, bytes: Range<u64>, wa
     EVER_LOCKED_BY_FCNTL.fetch_or(number == libc::SYS_fcntl, SeqCst);
     let (fd, mut pause_ns) = (arguments[0] as RawFd, 20_000);
     let is_refusal = |result: isize| [-libc::EAGAIN as isize, -libc::EACCES as isize].contains(&result);
-    loop {
+    let (interruptions, mut wait) = (interruptions::count(), None);
+    let result = loop {
         let result = operation::look(&[Target::Lock(fd, bytes.start, bytes.end)], is_refusal, || {
             if let Some(subject) = subject(fd)? {
                 note_locking(borrow(fd), known::subject(fd)?.map(|it| it.file));
                 claim(subject, &bytes)?;
             }
-            Ok(raw(number, arguments))
+            let result = raw(number, arguments);
+            let is_deadlocked = waits
+                && is_refusal(result)
+                && wait.get_or_insert_with(Wait::begin).handle_refusal(number, arguments);
+            Ok(if is_deadlocked { -libc::EDEADLK as isize } else { result })
         });
         if !waits || !is_refusal(result) {
-            return result;
+            break result;
         }
-        // The C library's sleep is interrupted by the program's own signals only.
-        let pause = libc::timespec { tv_sec: 0, tv_nsec: pause_ns };
-        // SAFETY: it only reads `pause`.
-        if unsafe { libc::nanosleep(&pause, std::ptr::null_mut()) } != 0 && alarm_interrupts() {
-            return -libc::EINTR as isize;
+        if interruptions::count() == interruptions {
+            let pause = libc::timespec { tv_sec: 0, tv_nsec: pause_ns };
+            // SAFETY: it only reads `pause`.
+            unsafe { libc::nanosleep(&pause, std::ptr::null_mut()) };
+        }
+        if interruptions::count() != interruptions {
+            break -libc::EINTR as isize;
         }
         pause_ns = (pause_ns * 3 / 2).min(2_000_000);
-    }
-}
-
-/// An alarm is how programs put a limit on the wait.
-fn alarm_interrupts() -> bool {
-    // SAFETY: all zeros are a valid `sigaction`, and the call only fills it in.
-    let action = unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(libc::SIGALRM, std::ptr::null(), &mut action);
-        action
     };
-    action.sa_sigaction > libc::SIG_IGN && action.sa_flags & libc::SA_RESTART == 0
+    if let Some(wait) = wait {
+        wait.end();
+    }
+    result
 }
 
 /// Comes before the first lock on a file. `file` is None for an excluded one, whose old bytes are never read.
 pub(super) fn note_locking(fd: BorrowedFd, file: Option<FileId>) {
     page().has_locked.store(true, SeqCst);
+    // Without the mark, a restore at worst waits for this process's locks.
+    let _ = gates::mark_lock_holder();
     if let Some(file) = file.filter(|_| owns_memory()) {
         // If the file cannot be read now, nor can its old bytes later, so no descriptor of ours will drop the lock.
         let _ = readers::keep(file, fd, Reason::Locked);
@@ -152,11 +159,19 @@ fn listed_in(fdinfo: &str) -> Vec<Held> {
 }
 
 impl Held {
+    /// As `F_SETLK` would take it, unless it is of another kind.
+    pub(super) fn of_process(self) -> Option<libc::flock> {
+        (self.command == Some(libc::F_SETLK)).then(|| self.request())
+    }
+
+    fn request(self) -> libc::flock {
+        let kind = if self.is_exclusive { libc::F_WRLCK } else { libc::F_RDLCK };
+        libc::flock { l_type: kind as i16, l_whence: 0, l_start: self.start, l_len: self.len, l_pid: 0 }
+    }
+
     /// The holder from the last life may take a while to die, or a file server to give up on it.
     pub(super) fn take_again(self, fd: BorrowedFd) -> io::Result<()> {
-        let kind = if self.is_exclusive { libc::F_WRLCK } else { libc::F_RDLCK };
-        let lock =
-            libc::flock { l_type: kind as i16, l_whence: 0, l_start: self.start, l_len: self.len, l_pid: 0 };
+        let lock = self.request();
         let (fd, whole) =
             (fd.as_raw_fd() as usize, if self.is_exclusive { libc::LOCK_EX } else { libc::LOCK_SH });
         let attempt = || match self.command {
@@ -170,6 +185,6 @@ impl Held {
                 errno => return Err(io::Error::from_raw_os_error(errno)),
             }
         }
-        Err(io::Error::other("another process has held its lock for two minutes"))
+        Err(io::Error::other(format!("another process has held its lock for two minutes; {IF_LOST}")))
     }
 }

@@ -25,6 +25,7 @@ mod kernel;
 mod known;
 mod lease;
 mod listings;
+mod lock_waits;
 mod locks;
 mod mapped_reads;
 mod mappings;

@@ -19,6 +19,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 const LINKS_MAX: u32 = 40;
+/// They take longer than the 45 s after which the kernel breaks a lease, so what fails even then has another cause.
+const LEASE_WAITS_MAX: u32 = 25_000;
 
 /// `openat`.
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
@@ -42,6 +44,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     if flags.contains(OFlags::CREATE | OFlags::TRUNC) && !insists {
         super::own_disk::note_overwriting(Target::Path(from, path));
     }
+    let mut lease_waits = 0..LEASE_WAITS_MAX;
     let fd = operation::look(&[Target::Path(from, path)], take_back, || {
         if !insists {
             // Emptying must fail before the file is open, since closing it again would drop the program's locks.
@@ -53,6 +56,13 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
                 return Ok(-errno.raw_os_error() as isize);
             }
             let fd = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
+            if fd == -libc::EWOULDBLOCK as isize
+                && flags.contains(OFlags::NONBLOCK)
+                && emptying::may_have_held_up(found.ok(), from, path)
+                && lease_waits.next().is_some()
+            {
+                return Err(Stall::GivesWay);
+            }
             if fd >= 0 && kind == Ok(FileType::Directory) && flags.intersects(OFlags::CREATE | OFlags::TRUNC)
             {
                 close(fd);

@@ -4,7 +4,7 @@
 
 use super::machine::{Caller, Machine, Role, Thread};
 use super::ticket::{Kind, Ticket};
-use super::{CLOSING, Closed, Gate, LINK, control_lock, open};
+use super::{CLOSING, Closed, Gate, LINK, LOCK_HOLDERS, control_lock, open};
 use crate::disk::{entries, unless_absent};
 use crate::identity::{Status, magic_link, read_link};
 use crate::journal::Journal;
@@ -13,9 +13,10 @@ use cutline_protocol::Incarnation;
 use rustix::fd::{AsFd, OwnedFd};
 use rustix::fs::Mode;
 use rustix::io::Errno;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 const AFTER_ALL: Incarnation = Incarnation(u64::MAX);
@@ -79,10 +80,12 @@ pub struct Closing {
 
 impl Journal {
     /// For a node that has the lease of `incarnation`, so that all earlier leases have ended. It ends the job's
-    /// processes on this machine that are in the middle of a change.
+    /// processes on this machine that are in the middle of a change, or may hold file locks.
     pub fn close_gates_before(&self, incarnation: Incarnation, here: &Machine) -> io::Result<Closing> {
         let mut closing = Closing::default();
-        self.each_gate_before(incarnation, |_, path, gate| gate.close(path, here, &mut closing))?;
+        // A child may outlive a job that has ended.
+        let goes_on = incarnation < AFTER_ALL;
+        self.each_gate_before(incarnation, |_, path, gate| gate.close(path, here, goes_on, &mut closing))?;
         Ok(closing)
     }
 
@@ -210,7 +213,7 @@ impl Gate {
         Ok(busy)
     }
 
-    fn close(&self, path: &Path, here: &Machine, closing: &mut Closing) -> io::Result<()> {
+    fn close(&self, path: &Path, here: &Machine, goes_on: bool, closing: &mut Closing) -> io::Result<()> {
         match rustix::fs::fchmod(&self.fd, Mode::RWXU | CLOSING) {
             // Some file servers have no modes. The removal is what counts there.
             Err(_) if self.file_system.is_remote() => {}
@@ -247,6 +250,9 @@ impl Gate {
             }
         }
         if holders.is_empty() {
+            if goes_on {
+                self.kill_holders_of_file_locks(here)?;
+            }
             match rustix::fs::rmdir(&*Anchor::private(path)?) {
                 // A ticket may have come just now, and then the next attempt says whose it is.
                 Err(Errno::NOTEMPTY | Errno::EXIST) => holders.push(Holder::Unknown),
@@ -277,8 +283,33 @@ impl Gate {
     /// Returns those that may still have a call in flight. A lock can outlast its thread, if another thread of the
     /// process is stuck in a call that has nothing to do with this gate.
     fn halt_lock_holders(&self, here: &Machine) -> io::Result<Vec<Holder>> {
-        let (mut holders, mut unsearched) = (Vec::new(), Vec::new());
-        unsearched.push(0..i64::MAX);
+        let mut holders = Vec::new();
+        for (Caller { role, namespaces, thread: id }, process) in self.marks(0..LOCK_HOLDERS)? {
+            if namespaces != here.namespaces {
+                holders.push(Holder::Contained(id));
+            } else if let Some(thread) = Thread::find(if role == Role::Job { process } else { id }, id)? {
+                holders.extend((!thread.halt(role)?).then_some(Holder::Thread(id)));
+            }
+        }
+        Ok(holders)
+    }
+
+    /// Once no call is in flight. Nothing waits for their end: whoever wants one of their locks will.
+    fn kill_holders_of_file_locks(&self, here: &Machine) -> io::Result<()> {
+        for (caller, process) in self.marks(LOCK_HOLDERS..i64::MAX)? {
+            if let Some(process) =
+                Pid::from_raw(process.max(0)).filter(|_| caller.namespaces == here.namespaces)
+            {
+                // It may have ended just now.
+                let _ = kill_process(process, Signal::KILL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Who has locked one of these bytes, and in which process.
+    fn marks(&self, bytes: Range<i64>) -> io::Result<Vec<(Caller, i32)>> {
+        let (first, mut marks, mut unsearched) = (bytes.start, Vec::new(), vec![bytes]);
         while let Some(bytes) = unsearched.pop() {
             // The kernel names one lock at a time, and not the lowest first.
             let lock = match control_lock(self.fd.as_fd(), libc::F_GETLK, libc::F_WRLCK, bytes.clone()) {
@@ -293,13 +324,8 @@ impl Gate {
             }
             let rest = [bytes.start..lock.l_start, lock.l_start + 1..bytes.end];
             unsearched.extend(rest.into_iter().filter(|it| !it.is_empty()));
-            let Caller { role, namespaces, thread: id } = Caller::of_byte(lock.l_start);
-            if namespaces != here.namespaces {
-                holders.push(Holder::Contained(id));
-            } else if let Some(thread) = Thread::find(if role == Role::Job { lock.l_pid } else { id }, id)? {
-                holders.extend((!thread.halt(role)?).then_some(Holder::Thread(id)));
-            }
+            marks.push((Caller::of_byte(lock.l_start - first), lock.l_pid));
         }
-        Ok(holders)
+        Ok(marks)
     }
 }

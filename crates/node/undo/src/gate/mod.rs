@@ -33,6 +33,8 @@ pub use ticket::{Change, Ticket};
 const LINK: &str = "gate";
 /// Marks a gate that is being closed. It cannot be removed yet, since a later attempt has to find its locks.
 const CLOSING: Mode = Mode::SVTX;
+/// The bytes from here on mark no call, but a process that may hold file locks of the program's.
+const LOCK_HOLDERS: i64 = 1 << 57;
 
 #[derive(Debug, thiserror::Error)]
 #[error("its undo journal has been removed, or taken over by a later restore")]
@@ -80,6 +82,15 @@ impl<F: AsFd> Gate<F> {
     pub fn leave(&self, holder: Option<Caller>) {
         // It cannot fail, since it splits no lock.
         let _ = holder.map(|it| self.lock(it, libc::F_UNLCK));
+    }
+
+    /// Has the next rollback on this machine end the calling process, which would keep its file locks if it were frozen.
+    pub fn mark_lock_holder(&self, machine: &Machine) -> io::Result<()> {
+        if !self.has_local_locks() {
+            return Ok(());
+        }
+        let byte = LOCK_HOLDERS + Caller::this_thread(machine, Role::Job).byte();
+        control_lock(self.fd.as_fd(), libc::F_SETLK, libc::F_RDLCK, byte..byte + 1).map(drop)
     }
 
     fn lock(&self, caller: Caller, kind: i32) -> io::Result<()> {

@@ -10,7 +10,7 @@ use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
 use crate::threads::vectors::{self, Stamp};
 use cutline_guest::detour::Arguments;
-use cutline_guest::{CriticalSection, PARK_SIGNAL, stack};
+use cutline_guest::{CriticalSection, PARK_SIGNAL, interruptions, stack};
 use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
 use rustix::io::{self, Errno};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -21,7 +21,9 @@ const WANTS_INFO: usize = 1 << 63;
 const RUNS_ONCE: usize = 1 << 62;
 /// Marks one for a notice's signal that lacks `SA_RESTART`. The kernel must not see that, or a notice would fail a call.
 const INTERRUPTS: usize = 1 << 61;
-const MARKS: usize = WANTS_INFO | RUNS_ONCE | INTERRUPTS;
+/// Marks one for any signal that lacks `SA_RESTART`.
+const LACKS_RESTART: usize = 1 << 60;
+const MARKS: usize = WANTS_INFO | RUNS_ONCE | INTERRUPTS | LACKS_RESTART;
 const SA_RESTART: u64 = libc::SA_RESTART as u64;
 const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
 /// What parking may need of a stack: a signal frame, a second register area, and our own frames.
@@ -124,6 +126,7 @@ pub(super) fn should_wait_again(before: u32) -> bool {
 pub fn run_programs_handler(action: Action, info: &mut siginfo_t, context: &mut ucontext_t) {
     if action.has_handler() {
         this_thread().handled.fetch_add(1, SeqCst);
+        (action.flags & SA_RESTART == 0).then(interruptions::note);
         outside_handler(context, |context| action.run(info.si_signo, info, context));
     }
 }
@@ -157,9 +160,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
     let handler = HANDLERS[signal as usize].load(SeqCst);
-    if handler & INTERRUPTS != 0 {
-        restart::undo(context);
-    }
+    interrupt_call(handler, context);
     if handler & RUNS_ONCE != 0 {
         let _ = exchange(signal, Some(Action::default()));
     }
@@ -189,14 +190,22 @@ extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context
     notice::unmark(info);
     kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
     let handler = HANDLERS[signal as usize].load(SeqCst);
-    if handler & INTERRUPTS != 0 {
-        restart::undo(context);
-    }
+    interrupt_call(handler, context);
     let action = Action::raw(handler & !MARKS, 0, 0);
     stack::note_signal_stack(&context.uc_stack);
     CriticalSection::run_handler(signal, || action.run(signal, info, context));
     CriticalSection::hold(held);
     keep_faults_open(context);
+}
+
+/// Has the interrupted call fail with `EINTR` if the program's `handler` asks for that, where the kernel does not see to it.
+fn interrupt_call(handler: usize, context: &mut ucontext_t) {
+    if handler & INTERRUPTS != 0 {
+        restart::undo(context);
+    }
+    if handler & LACKS_RESTART != 0 {
+        interruptions::note();
+    }
 }
 
 /// Stands in for the default action, which is to die.
@@ -271,6 +280,7 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
             let added = if is_notice { SA_RESTART & !new.flags } else { 0 };
             let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
             let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);
+            let marks = marks | mark(SA_RESTART & !new.flags, LACKS_RESTART);
             slot.store(new.handler | marks | mark(added, INTERRUPTS), SeqCst);
             Action::new(ours, new.flags & !hidden | added, new.mask | bit(PARK_SIGNAL)).set(signal)?;
         }
