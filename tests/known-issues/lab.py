@@ -39,6 +39,8 @@ sh = lambda *words: subprocess.run(list(map(str, words)), check=True, capture_ou
 # Open MPI names its files there by process id. The scratch directory goes there too, and so ends with the namespace.
 sh("mount", "-t", "tmpfs", "-o", "size=1500M", "none", "/dev/shm"), sh("mount", "--bind", "/dev/shm", "/mnt")
 os.environ["TMPDIR"] = "/mnt"
+# The disks that are made there are in memory, which the command would refuse.
+os.environ["CUTLINE_ALLOW_MEMORY_STORE"] = "1"
 import rig
 
 IS_CONTROL = "control" in sys.argv[1:]
