@@ -137,6 +137,30 @@ impl Attributes {
     }
 }
 
+/// The attributes that only a call for that purpose changes. A write clears some other bits of the mode, and a new file
+/// inherits its access control lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Labels {
+    pub permissions: u16,
+    /// A hash of those called `user.*`, or zero for none. None if the file's mode did not let us read them.
+    pub xattrs: Option<u64>,
+}
+
+impl Labels {
+    pub(crate) fn new(mode: u32, xattrs: Option<&Xattrs>) -> Self {
+        use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+        let hash = |all: &Xattrs| {
+            let users = all.iter().filter(|(name, _)| !name.starts_with(ACL_PREFIX));
+            users.fold(0, |sum, (name, value)| sum ^ xxh3_64_with_seed(value, xxh3_64(name)))
+        };
+        Self { permissions: (mode & 0o777) as u16, xattrs: xattrs.map(hash) }
+    }
+
+    pub(crate) fn of(fd: BorrowedFd) -> io::Result<Self> {
+        Ok(Self::new(Status::of(fd)?.mode(), xattrs(&magic_link(fd))?.as_ref()))
+    }
+}
+
 /// Makes an empty file, a directory or a pipe at `path`, which only its owner can use as yet.
 pub fn create_private(path: &Path, kind: FileType) -> io::Result<Inode> {
     let mode = Mode::RUSR | Mode::WUSR;

@@ -4,6 +4,7 @@
 //! which files have to be synced before a commit, and which records must exist. They are not synced on a local
 //! disk, and after a power cut they may be short; `rollback/ownership` allows for that.
 
+use crate::attributes::Labels;
 use crate::codec::{decode, encode};
 use crate::disk::{entries, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, RawPath, Status};
@@ -37,6 +38,10 @@ pub(crate) enum Note {
     Deleted(FileId),
     /// These records exist, and the process relies on them to undo its next change.
     Recorded(Vec<KeyHash>),
+    /// The process is about to set attributes of the file, which has these.
+    Relabelling(FileId, Labels),
+    /// That call has returned, and has left these.
+    Relabelled(FileId, Labels),
 }
 
 /// The time from a process's first change to a file until it closes it.
@@ -44,6 +49,7 @@ pub(crate) enum Note {
 pub(crate) struct Session {
     pub file: FileId,
     pub found: Stamp,
+    pub found_mode: u16,
     /// None while the file is open.
     pub left: Option<Stamp>,
     /// This process has created the file.
@@ -236,6 +242,7 @@ mod tests {
         let session = Session {
             file: FileId(u64::MAX),
             found,
+            found_mode: u16::MAX,
             left: Some(found),
             is_creation: true,
             only_appends: true,

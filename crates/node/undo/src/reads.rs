@@ -23,6 +23,7 @@ mod doubts;
 mod gaps;
 mod given_up;
 mod handled;
+pub(crate) mod observed;
 mod older;
 mod pin_times;
 mod rehearsal;

@@ -115,9 +115,12 @@ fn change_now(
         }
         let result = if range.is_empty() {
             recorder.note_access_to_watched(fd, false)?;
+            let is_regular = Status::glance(fd)?.is_regular();
+            is_regular.then(|| recorder.begin_relabelling(file, fd)).transpose()?;
+            let result = super::gates::change_inode(fd, subject, call);
+            let _ = is_regular.then(|| recorder.end_relabelling(file, fd));
             // If this fails, a spare copy of the file may be left needlessly.
-            super::gates::change_inode(fd, subject, call)
-                .inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
+            result.inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
         } else {
             erase(recorder, (subject, fd), range, call)?
         };

@@ -39,7 +39,7 @@ fn protect(fd: BorrowedFd, range: &Range<u64>) -> Result<(), Stall> {
         contents::record(recorder, fd, subject)?;
         contents::save(recorder, (subject.file, fd), range, Reach::Exact)?;
         recorder.begin_change(subject.file, fd, false)?;
-        Ok(recorder.note_unknown(subject.file, range)?)
+        Ok(recorder.expect_stores(subject.file, range)?)
     })
 }
 

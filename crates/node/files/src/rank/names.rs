@@ -450,6 +450,9 @@ pub(super) fn rename(
             let note_arrival = || {
                 let (file, fd) = (moved.id, moved.fd.as_fd());
                 let _ = recorders::with(domain, |it| {
+                    if moved.glance.is_regular() {
+                        it.begin_relabelling(file, fd).and_then(|()| it.end_relabelling(file, fd))?;
+                    }
                     it.note_created(file, fd, false).and_then(|()| it.end_change(file, fd))
                 });
             };

@@ -1,6 +1,7 @@
 //! All receipts for one file, and what they say of its bytes.
 
 mod lines;
+mod lost_work;
 
 use super::checksum::{CELL_BYTES, Checksum, shares};
 use super::{Change, How};
@@ -118,6 +119,8 @@ pub(crate) struct Account {
     found: BTreeMap<u64, Vec<Vec<u8>>>,
     /// A process has erased bytes while others may have been writing.
     has_raced_erasure: bool,
+    /// None of these calls has made the file longer.
+    reach_bytes: u64,
 }
 
 impl Account {
@@ -125,12 +128,20 @@ impl Account {
         let previous = Turn { writer, number: self.count };
         self.count += 1;
         let by = Turn { writer, number: self.count };
+        self.reach_bytes = self.reach_bytes.max(match &change {
+            Change::Erase { range, .. } if range.end == u64::MAX => range.start,
+            Change::Write { range, .. } | Change::Erase { range, .. } | Change::Unknown(range) => range.end,
+            _ => 0,
+        });
         match change {
             Change::Write { range, cells, how } => {
                 let piece = |(range, (new, old))| Piece { range, new, old, by, how, is_erasure: false };
                 self.pieces.extend(shares(&range).zip(cells).map(piece));
             }
-            Change::Erase { range, .. } | Change::Unknown(range) | Change::Made(range)
+            Change::Erase { range, .. }
+            | Change::Unknown(range)
+            | Change::Mapped(range)
+            | Change::Made(range)
                 if range.is_empty() => {}
             Change::Erase { range, is_summed, is_alone } => {
                 self.has_raced_erasure |= !is_alone;
@@ -144,7 +155,7 @@ impl Account {
                 self.erased.insert(range, Some(by));
                 contested.into_iter().for_each(|range| self.erased.insert(range, None));
             }
-            Change::Unknown(range) => self.unknown.insert(range),
+            Change::Unknown(range) | Change::Mapped(range) => self.unknown.insert(range),
             Change::Made(range) => self.made.entry(writer).or_default().insert(range, by.number),
             Change::Withdrawn => {
                 while self.pieces.pop_if(|it| it.by == previous && it.how.is_append).is_some() {}

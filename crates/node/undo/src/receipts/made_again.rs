@@ -69,8 +69,9 @@ impl Checked {
     ) -> io::Result<bool> {
         let data = file.map_or(Ok(RangeSet::new()), |it| disk::data_ranges(it, bytes.size_bytes))?;
         let is_remote = file.map(Inode::new).transpose()?.is_some_and(|it| it.file_system.is_remote());
+        let is_shared = self.is_log && (is_remote || !self.is_read_back);
         account.is_contradicted(
-            if self.is_log { Rule::Log { is_remote } } else { Rule::OnlyTheJobs(&data) },
+            if is_shared { Rule::Log { is_remote } } else { Rule::OnlyTheJobs(&data) },
             bytes,
         )
     }
@@ -188,7 +189,14 @@ pub fn check_at_cut(journal: &Journal, incarnation: Incarnation, cut: Epoch, lea
     let draft = (cut != END).then(|| draft_baseline(journal, (incarnation, cut), checked).ok()).flatten();
     for look in 0..LOOKS.0 {
         std::thread::sleep(LOOKS.1 * look as u32);
-        edited = edited_at(journal, cut, due()?)?;
+        let (checked, is_local) = (due()?, !journal.is_remote()?);
+        let open =
+            |it: &Checked| Inode::expect(&it.path, it.file).ok().filter(|it| !it.file_system.is_remote());
+        let read_back = checked.iter().filter(|it| it.is_read_back && is_local).filter_map(open);
+        let restamped = crate::rollback::audit::restamped_by_others(journal, read_back)?;
+        let rest;
+        (edited, rest) = checked.into_iter().partition(|it| restamped.contains(&it.file));
+        edited.extend(edited_at(journal, cut, rest)?);
         if edited.is_empty() {
             let _ = draft.filter(|_| look == 0).map(|it| it.publish(cut, lease));
             return Ok(());
@@ -197,6 +205,8 @@ pub fn check_at_cut(journal: &Journal, incarnation: Incarnation, cut: Epoch, lea
     let mut result = Ok(());
     for it in edited {
         if let Some(error) = watch.report_edit(&it, lease)? {
+            // The rollback has no record of a file that the job has not changed since the commit.
+            it.is_read_back.then(|| journal.note_taken(&it.path)).transpose()?;
             journal.rollback_records(incarnation).create(&edited_key(it.file), &it.file)?;
             result = Err(error);
         }

@@ -37,7 +37,7 @@ pub(crate) enum Change {
     Write { range: Range<u64>, cells: Vec<(Checksum, Option<Checksum>)>, how: How },
     /// A truncation or a hole. If it `is_summed`, a write of zeros before it has accounted for all that it erases.
     Erase { range: Range<u64>, is_summed: bool, is_alone: bool },
-    /// These bytes may become anything, as under a mapping or a call that has failed. It proves nothing.
+    /// These bytes may become anything, as in a call that has failed. It proves nothing.
     Unknown(Range<u64>),
     /// The write of these bytes has returned.
     Made(Range<u64>),
@@ -51,6 +51,8 @@ pub(crate) enum Change {
     Withdrawn,
     /// A log's cell at `start`, just before the job cuts it in two. The lines that straddle the cut are compared with this.
     Found { start: u64, bytes: Vec<u8> },
+    /// These bytes may become anything by a store, which never lengthens a file.
+    Mapped(Range<u64>),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ pub(crate) mod reused;
 mod saved;
 mod sessions;
 
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Labels};
 use crate::claims::Access;
 use crate::disk::{parent, read_or_zeros, unless_absent};
 use crate::identity::{FileId, Inode, Status, kernel_name};
@@ -556,6 +556,17 @@ impl Recorder {
             self.files.entry(file).and_modify(|it| (it.is_written, it.is_path_noted) = (true, true));
         }
         self.open_session(file, fd, is_append)
+    }
+
+    /// Comes after that, so that the attributes which the call sets are known for the job's.
+    pub fn begin_relabelling(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        self.sessions.add(&mut self.output, &Note::Relabelling(file, Labels::of(fd)?))?;
+        self.sessions.send(&self.output)
+    }
+
+    /// Comes after the call. If this fails, any attributes pass for the job's.
+    pub fn end_relabelling(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        self.sessions.add(&mut self.output, &Note::Relabelled(file, Labels::of(fd)?))
     }
 
     /// For a recorded file that the process has written to before its cut, and still has open.

@@ -147,7 +147,12 @@ impl Recorder {
             .map(|()| (erased, erasing))
     }
 
-    /// For bytes that no checksum can be had of: before they are mapped, or after a call has not done as expected.
+    /// Comes before the program can store to `range`.
+    pub fn expect_stores(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
+        self.log(file, Change::Mapped(range.clone()))
+    }
+
+    /// For bytes that no checksum can be had of, as after a call has not done as expected.
     pub fn note_unknown(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
         if range.is_empty() { Ok(()) } else { self.log(file, Change::Unknown(range.clone())) }
     }
@@ -208,8 +213,10 @@ impl Recorder {
 
     pub(super) fn log(&mut self, file: FileId, change: Change) -> io::Result<()> {
         // This one takes a receipt back, so it must need neither a lease nor room.
-        let is_unknown = matches!(change, Change::Unknown(_));
+        let is_unknown = matches!(change, Change::Unknown(_) | Change::Mapped(_));
         let (output, receipts) = (&mut self.output, &mut self.receipts);
+        // So the next close sends these too.
+        receipts.unsent_bytes += u64::from(is_unknown || matches!(change, Change::Erase { .. }));
         let log = match &mut receipts.log {
             Some(log) => log,
             none => {

@@ -123,7 +123,7 @@ impl Sessions {
     }
 
     /// A network client's cache dies with its machine, and the rollback runs on another.
-    fn send(&self, output: &Output) -> io::Result<()> {
+    pub(super) fn send(&self, output: &Output) -> io::Result<()> {
         let file = self.file.as_ref().filter(|_| output.file_system.is_remote());
         file.map_or(Ok(()), |file| Ok(rustix::fs::fdatasync(file.as_fd())?))
     }
@@ -152,7 +152,7 @@ impl Sessions {
         // A creation cannot be made again if its note fails, so the first change notes it instead.
         self.unnoted_creations.extend(is_creation.then_some(file));
         let is_creation = self.unnoted_creations.contains(&file);
-        let found = Stamp::from(Status::of(fd)?);
+        let (found, found_mode) = Status::of(fd).map(|it| (Stamp::from(it), it.mode() as u16))?;
         // A rollback has to know how much was left of such a file at the first write. A log's runs tell how it has grown.
         let is_stale =
             |then: Stamp| found.size_bytes < then.size_bytes || !(only_appends || found.matches(then));
@@ -171,7 +171,16 @@ impl Sessions {
             ),
             None => self.put(
                 output,
-                Session { file, found, left: None, is_creation, only_appends, is_unwritten, closes: 0 },
+                Session {
+                    file,
+                    found,
+                    found_mode,
+                    left: None,
+                    is_creation,
+                    only_appends,
+                    is_unwritten,
+                    closes: 0,
+                },
                 None,
             ),
         }

@@ -10,7 +10,7 @@ use super::ownership::Ownership;
 use super::tails::Tails;
 use super::verdict::Verdict;
 use crate::RollbackError;
-use crate::attributes::grant_to_owner;
+use crate::attributes::{Attributes, grant_to_owner};
 use crate::disk::{self, unless_absent};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
@@ -101,6 +101,10 @@ impl Plan {
 
     pub(super) fn original(&self) -> &Original {
         &self.original
+    }
+
+    pub(super) fn attributes_mut(&mut self) -> &mut Attributes {
+        &mut self.original.attributes
     }
 
     pub(super) fn has_unknown_names(&self) -> bool {

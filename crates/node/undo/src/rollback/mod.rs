@@ -3,6 +3,7 @@
 //! It first looks and decides, and stops before it has changed anything if the result could be wrong. It can then be
 //! interrupted anywhere and run again, by any node. Its last step is one mark, which voids the records that it used.
 
+pub(crate) mod audit;
 mod caches;
 mod check;
 mod contents;
@@ -26,6 +27,7 @@ use crate::identity::{FileId, Inode, Status, Time};
 use crate::journal::Journal;
 use crate::notes::Stamp;
 use crate::past::Past;
+use crate::reads::observed::observed;
 use crate::receipts::made_again;
 use crate::record::{Entry, Key, Name, Original, Record};
 use crate::recorder::{Recorder, Writer, WriterState, pins};
@@ -429,8 +431,10 @@ fn watch_lost_work(
     plans: &[Plan],
 ) -> io::Result<()> {
     let (mut outputs, mut finished) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    let observed = if names.watch.journal.stops_if_taken { observed(&names.past)? } else { BTreeMap::new() };
     // An empty file is a signal, of which no copy can be short.
-    for (path, lost) in ownership.outputs().filter(|(_, lost)| lost.size_bytes > 0) {
+    for (file, path, mut lost) in ownership.outputs().filter(|(.., lost)| lost.size_bytes > 0) {
+        lost.is_read_back = observed.contains_key(&file);
         if lost.closes > 0 {
             finished.entry(disk::parent(path)).or_default().extend(path.file_name().map(PathBuf::from));
         }
@@ -688,6 +692,7 @@ fn decide(
     // Once a rollback has begun to change files, they no longer match the notes. So the first verdicts stand.
     let (newest, key) = (names.past.epochs.last().expect("there is something to undo"), verdicts_key());
     let first = names.past.epochs.iter().find_map(|records| records.read(&key).transpose());
+    let is_untouched = first.is_none();
     let (verdicts, from_copy) = match first.transpose().map_err(&failed)? {
         Some(first) => first,
         None => check::check(journal, (names, ownership), plans, &mut judged).map(|it| (judged, it))?,
@@ -719,10 +724,18 @@ fn decide(
             decided => decided.map(|()| plans.push(plan))?,
         }
     }
+    // After the refusals, for which `--if-taken redo` is no cure.
+    if is_untouched && journal.stops_if_taken {
+        let changed = audit::changed_by_others(journal, (names, ownership), &verdicts).map_err(&failed)?;
+        if !changed.is_empty() {
+            return Err(RollbackError::Taken(crate::TakenFiles(changed)));
+        }
+    }
     if names.is_rehearsal {
         return Ok(verdicts);
     }
     (names.permit)()?;
+    audit::keep_others_attributes((names, ownership), plans).map_err(&failed)?;
     names.tails = tails::keep(journal, (names, ownership), &verdicts).map_err(&failed)?;
     newest.create(&key, &(&verdicts, from_copy)).map_err(&failed)?;
     disk::sync(&newest.shard(&key)).and_then(|()| disk::sync(&newest.directory)).map_err(&failed)?;

@@ -3,12 +3,13 @@
 
 use super::logs;
 use super::verdict::Verdict;
-use crate::attributes::Attributes;
+use crate::attributes::{Attributes, Labels};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::mounts::Mounts;
 use crate::notes::{Note, Run, Session, Stamp};
 use crate::past::Past;
+use crate::reads::Read;
 use crate::receipts::{Account as Receipts, Bytes};
 use crate::record::Original;
 use crate::tree::Occupant;
@@ -44,7 +45,16 @@ impl Account {
     }
 }
 
+/// The job's calls that have set attributes of one file.
+#[derive(Default)]
+pub(super) struct Relabellings {
+    pub writers: BTreeSet<u64>,
+    pub found: Vec<Labels>,
+    pub left: Vec<Labels>,
+}
+
 pub(crate) struct Ownership {
+    pub(super) relabellings: BTreeMap<FileId, Relabellings>,
     /// By file and by process.
     accounts: BTreeMap<FileId, BTreeMap<u64, Account>>,
     /// Each path at which the job has changed anything.
@@ -64,12 +74,13 @@ pub(crate) struct Ownership {
     /// Some process has lost all its notes of an epoch, so it may have written to any file.
     has_lost_notes: bool,
     /// A lost machine takes with it the runs of the files that it had open.
-    is_remote: bool,
+    pub(super) is_remote: bool,
 }
 
 impl Ownership {
     pub(crate) fn read(journal: &Journal, past: &Past) -> io::Result<Self> {
         let mut this = Self {
+            relabellings: BTreeMap::new(),
             accounts: BTreeMap::new(),
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
@@ -126,13 +137,19 @@ impl Ownership {
                 self.arrivals.insert((now(*file), path.to_path_buf()), arrival);
                 self.moved.insert(now(*file));
             }
+            Note::Relabelling(file, found) => {
+                let calls = self.relabellings.entry(now(*file)).or_default();
+                calls.writers.insert(writer);
+                calls.found.push(*found);
+            }
+            Note::Relabelled(file, left) => self.relabellings.entry(now(*file)).or_default().left.push(*left),
             Note::Deleted(file) => _ = self.moved.insert(now(*file)),
             _ => {}
         }
     }
 
     /// The files that the job has written and left under that name, wherever they are now.
-    pub(super) fn outputs(&self) -> impl Iterator<Item = (&Path, LostWork)> {
+    pub(super) fn outputs(&self) -> impl Iterator<Item = (FileId, &Path, LostWork)> {
         self.written.iter().filter_map(|(key, writers)| {
             let (file, path, arrival) = (key.0, &key.1, self.arrivals.get(key));
             let now = Occupant::at(path).ok().flatten().filter(|it| it.id == file).map(|it| it.status);
@@ -169,9 +186,11 @@ impl Ownership {
                 is_log: self.is_log(file),
                 closes: here.map(|it| it.closes).fold(0, u32::saturating_add),
                 may_lack_closes: self.has_lost_power(),
+                is_read_back: false,
+                is_rewritten: !self.is_log(file),
                 incarnation: self.accounts(file).map(|it| it.incarnation).max()?,
             };
-            Some((path.as_path(), lost))
+            Some((file, path.as_path(), lost))
         })
     }
 
@@ -261,6 +280,29 @@ impl Ownership {
     /// Likewise, and more than to hold it open.
     pub(super) fn has_written(&self, file: FileId) -> bool {
         self.was_changed(file) && !self.is_unwritten(file) && self.held_open(file).is_none()
+    }
+
+    /// The modes with which the job has created it.
+    pub(super) fn first_modes(&self, file: FileId) -> impl Iterator<Item = u32> {
+        self.sessions(file).filter(|it| it.is_creation).map(|it| it.found_mode.into())
+    }
+
+    pub(super) fn has_one_writer(&self, file: FileId) -> bool {
+        self.accounts(file).count() == 1
+    }
+
+    /// Whether `read` has found a version that was written after one of the job's closes, and in none of its sessions.
+    pub(super) fn was_written_while_closed(&self, file: FileId, read: &Read) -> bool {
+        let at_ns = read.modified_ns;
+        let is_within = |it: &Session| {
+            it.found.changed_ns.min(it.found.modified_ns) <= at_ns
+                && it.left.is_none_or(|it| at_ns <= it.changed_ns)
+        };
+        let is_earlier = |it: &Session| !it.is_unwritten && it.left.is_some_and(|it| it.changed_ns < at_ns);
+        !self.relabellings.contains_key(&file)
+            && at_ns <= read.changed_ns
+            && self.sessions(file).any(is_earlier)
+            && !self.sessions(file).any(|it| is_within(it) || it.found.modified_ns == at_ns)
     }
 
     pub(super) fn is_created(&self, file: FileId) -> bool {

@@ -47,7 +47,7 @@ impl fmt::Display for TakenFiles {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "another program has emptied, removed, renamed or answered files of work that was lost, and might act on them \
+            "another program has changed, removed, renamed or answered files of work that was lost, and might act on them \
              twice: {}; the last commit is intact; if that program is safe to repeat, or once you have undone what it \
              did, run the same command with --if-taken redo; to avoid this, {}",
             self.names(),

@@ -19,10 +19,13 @@ pub(crate) struct Checked {
     pub copy: Option<PathBuf>,
     pub is_log: bool,
     pub is_unfinished: bool,
+    /// Redone work may still be reading it, so any other program's change counts, even once it is finished.
+    pub is_read_back: bool,
     /// How many of the job's processes are writing it. None unless it has been watched since the rollback or its creation.
     pub writers: Option<u32>,
     /// Its size in the lost work, if that is known not to have closed it.
     left_open_at: Option<u64>,
+    is_rewritten: bool,
     hash: u64,
 }
 
@@ -30,7 +33,9 @@ impl Checked {
     /// Whether all its present bytes are compared, and not only those that the job writes again. Every output is open at
     /// a loss, and a restore cannot wait for them all to be read.
     pub(crate) fn needs_baseline(&self, size_bytes: u64) -> bool {
-        self.left_open_at.is_none_or(|lost| size_bytes < lost && (self.is_log || size_bytes < OPEN_BYTES_MAX))
+        self.left_open_at.is_none_or(|lost| {
+            (size_bytes < lost || self.is_rewritten) && (self.is_log || size_bytes < OPEN_BYTES_MAX)
+        })
     }
 }
 
@@ -41,15 +46,20 @@ impl Watch {
         let is_redone = state.caught_up_at.is_none_or(|it| it >= floor);
         let counts = state.minds_edits() || (is_redone && (state.is_log || !state.has_other_writers));
         let kept = state.kept.filter(|_| counts)?;
+        let is_read_back = state.is_read_back
+            && self.journal.stops_if_taken
+            && state.caught_up_at.is_none_or(|it| it > floor);
         Some(Checked {
             path,
             file: kept.stands_for.unwrap_or(kept.file),
             pin: self.journal.watch_pin_path(kept.file),
-            copy: self.source(kept).filter(|_| kept.by != By::Pin),
+            copy: self.source(kept).filter(|_| kept.by != By::Pin && !is_read_back),
             is_log: state.is_log,
             is_unfinished: kept.stage == Stage::Unfinished,
             writers: Some(kept.writers).filter(|it| *it < u32::MAX / 2),
             left_open_at: (!state.was_seen_closed && !state.may_lack_closes).then_some(state.size_bytes),
+            is_read_back,
+            is_rewritten: state.is_rewritten,
             hash,
         })
     }

@@ -30,6 +30,10 @@ pub(crate) struct LostWork {
     pub has_one_writer: bool,
     /// It had only appended, as others may.
     pub is_log: bool,
+    /// It had changed the file otherwise, so its size does not tell how far the job has got.
+    pub is_rewritten: bool,
+    /// It had also read the file or looked at it, so redone work must meet no change of anybody else's there.
+    pub is_read_back: bool,
     /// The last that wrote it.
     pub incarnation: Incarnation,
 }
@@ -51,6 +55,7 @@ impl Watch {
         // What an earlier loss has left to do comes after this.
         let closes_left = lost.closes.saturating_add(mark.state.closes_left);
         let size_bytes = lost.size_bytes.max(mark.state.size_bytes);
+        let is_behind = mark.state.caught_up_at.is_none_or(|it| it > target);
         let state = State {
             size_bytes,
             closes_left,
@@ -64,6 +69,8 @@ impl Watch {
             has_one_writer: lost.has_one_writer
                 && (mark.state.has_one_writer || mark.state.counted.is_none()),
             is_log: lost.is_log,
+            is_rewritten: lost.is_rewritten || (mark.state.is_rewritten && is_behind),
+            is_read_back: lost.is_read_back || (mark.state.is_read_back && is_behind),
             replaced: mark.state.replaced.filter(|_| !lost.is_renamed),
             ..mark.state
         };

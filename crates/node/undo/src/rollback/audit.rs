@@ -1,0 +1,248 @@
+//! Proves that another program has changed a file that lost work has changed too.
+//!
+//! A rollback would take that change out with the job's own, or redone work would meet it too early. So the run stops,
+//! unless it has `--if-taken redo`. Only two kinds of change can be kept, and only if the lost work has neither read the
+//! file nor looked at it: lines that others append to a log, and what its mode allows to other users.
+//!
+//! Whatever a loss alone can leave proves nothing, so no receipt or note counts that may have been lost.
+
+use super::contents::Saved;
+use super::files::Plan;
+use super::names::Names;
+use super::ownership::Ownership;
+use super::verdict::Verdict;
+use crate::attributes::{Attributes, Labels, Xattrs};
+use crate::bytes::ranges;
+use crate::disk;
+use crate::identity::{FileId, Inode};
+use crate::journal::Journal;
+use crate::past::Past;
+use crate::reads::Read;
+use crate::reads::observed::observed;
+use crate::receipts::{Account, Bytes, log, made_again};
+use rustix::fd::AsFd;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+/// The files for which the run must stop. No rollback may have changed them yet.
+pub(super) fn changed_by_others(
+    journal: &Journal,
+    (names, ownership): (&Names, &Ownership),
+    verdicts: &BTreeMap<FileId, Verdict>,
+) -> io::Result<BTreeSet<PathBuf>> {
+    let past = &names.past;
+    let is_the_jobs = |file| ownership.was_changed(file) || past.original(file).is_some();
+    let files = names.tree.occupants.iter().filter(|(_, it)| it.status.is_regular() && is_the_jobs(it.id));
+    let files = files.filter(|(_, it)| !ownership.is_unwritten(it.id));
+    let [lost, committed] = receipts(journal, past, files.clone().map(|it| it.1.id))?;
+    let (observed, edited, mut changed) =
+        (observed(past)?, made_again::found_edited(journal)?, BTreeSet::new());
+    for (name, it) in files {
+        (names.permit)().map_err(io::Error::other)?;
+        let path = names.tree.path_of(name);
+        let is_changed = || -> io::Result<bool> {
+            let Some(inode) = Inode::open(&path)?.filter(|now| now.id == it.id) else { return Ok(false) };
+            let reads = observed.get(&it.id).map_or(&[][..], |it| it);
+            let file = Audited { past, ownership, id: it.id, reads };
+            let has_all_notes = ownership.power_cut_ns_of(&path, it.status)?.is_none();
+            Ok(edited.contains(&it.id)
+                || file.is_changed(
+                    &inode,
+                    verdicts.get(&it.id).unwrap_or(&Verdict::Own),
+                    has_all_notes.then(|| (&lost[&it.id], &committed[&it.id])),
+                )?)
+        };
+        match is_changed() {
+            // The job has made it unreadable, or it has just gone, which the rollback will find.
+            Err(error) if is_out_of_reach(&error) => {}
+            is_changed => changed.extend(is_changed?.then_some(path)),
+        }
+    }
+    Ok(changed)
+}
+
+/// Those since the cut, and those before it.
+fn receipts(
+    journal: &Journal,
+    past: &Past,
+    files: impl Iterator<Item = FileId> + Clone,
+) -> io::Result<[BTreeMap<FileId, Account>; 2]> {
+    let [mut lost, mut committed] =
+        [(); 2].map(|()| BTreeMap::from_iter(files.clone().map(|it| (it, Account::default()))));
+    let (later, earlier): (Vec<_>, Vec<_>) = log::epochs(journal)?
+        .into_iter()
+        .partition(|it| past.epochs.iter().any(|lost| lost.epoch <= it.epoch));
+    log::read_into(&mut lost, &later, &past.successors)?;
+    log::read_into(&mut committed, &earlier, &past.successors)?;
+    lost.iter_mut().for_each(|(file, it)| it.allow_for(&committed[file]));
+    Ok([lost, committed])
+}
+
+fn is_out_of_reach(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::PermissionDenied | ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle
+    )
+}
+
+struct Audited<'a> {
+    past: &'a Past,
+    ownership: &'a Ownership,
+    id: FileId,
+    reads: &'a [Read],
+}
+
+impl Audited<'_> {
+    /// There are no `receipts` after a power cut.
+    fn is_changed(
+        &self,
+        inode: &Inode,
+        verdict: &Verdict,
+        receipts: Option<(&Account, &Account)>,
+    ) -> io::Result<bool> {
+        let (file, is_observed) = (self.id, !self.reads.is_empty());
+        // Elsewhere a time or a page may be out of date, so both must agree.
+        let (is_fresh, is_foreign) = (inode.file_system.has_fresh_status(), *verdict == Verdict::Foreign);
+        let Some((lost, committed)) =
+            receipts.filter(|_| self.ownership.was_changed(file) && !(is_foreign && is_fresh))
+        else {
+            return Ok(is_foreign && is_fresh);
+        };
+        let is_written = self.ownership.has_written(file);
+        if is_written && is_fresh && self.has_other_labels(Labels::of(inode.fd.as_fd())?, is_observed) {
+            return Ok(true);
+        }
+        match verdict {
+            Verdict::Shared { theirs, doubtful, .. } => {
+                Ok(!doubtful.is_empty() || (is_written && is_observed && !theirs.is_empty()))
+            }
+            _ => Ok((is_fresh || is_foreign) && self.has_other_bytes(inode, lost, committed)?),
+        }
+    }
+
+    /// None for a file that has come with bytes for which there are no receipts.
+    fn size_at_cut(&self, lost: &Account) -> Option<u64> {
+        let original = self.past.original(self.id).filter(|_| !self.ownership.is_created(self.id));
+        original.map(|it| it.attributes.size_bytes).or(lost.has_creation().then_some(0))
+    }
+
+    fn has_other_bytes(&self, inode: &Inode, lost: &Account, committed: &Account) -> io::Result<bool> {
+        let Self { past, ownership, id: file, reads } = *self;
+        let is_remote = inode.file_system.is_remote() || ownership.is_remote;
+        let (is_closed, is_alone) = (!ownership.was_left_open(file), ownership.has_one_writer(file));
+        // A lost client takes its last receipts with it, and several may send one another's old bytes.
+        if is_remote && !(is_closed && is_alone) {
+            return Ok(false);
+        }
+        let Some(size_at_cut) = self.size_at_cut(lost) else { return Ok(false) };
+        let (size_bytes, has_all_places) =
+            (inode.status()?.size_bytes(), is_alone || !lost.has_write_under_way());
+        if (has_all_places && !lost.explains_size(size_at_cut, size_bytes))
+            || (!is_remote && reads.iter().any(|it| ownership.was_written_while_closed(file, it)))
+        {
+            return Ok(true);
+        }
+        let (reader, mut saved) = (disk::open_unseen(&inode.magic_link())?, Saved::of(past, file));
+        let mut now = Bytes::of(&reader, size_bytes);
+        let mut at_cut = Bytes::new(size_at_cut, |offset, buffer| saved.lay_over(offset, buffer));
+        let mut destroyed = ranges(size_at_cut..size_bytes);
+        destroyed.extend(past.extents.get(&file).into_iter().flatten().map(|(_, it)| it.range.clone()));
+        let destroyed = &destroyed & &disk::data_ranges(&reader, size_bytes)?;
+        let news = lost.unwritten_news(destroyed, (&mut now, &mut at_cut))?;
+        // A write that straddles the cut has its receipt before it.
+        let proved = committed.proved(&news, &mut now, &mut at_cut)?;
+        let has_news = has_all_places && news.iter().any(|it| proved.gaps(it).next().is_some());
+        Ok(has_news || lost.was_overwritten(&mut now, is_closed)?)
+    }
+
+    /// What other users may do counts only for a file that `is_observed`.
+    fn has_other_labels(&self, now: Labels, is_observed: bool) -> bool {
+        let Self { past, ownership, id, reads } = *self;
+        let none = Default::default();
+        let calls = ownership.relabellings.get(&id).unwrap_or(&none);
+        let at_cut =
+            past.original(id).map(|it| Labels::new(it.attributes.mode, it.attributes.xattrs.as_ref()));
+        let created = ownership.first_modes(id).map(|mode| Labels::new(mode, Some(&Xattrs::new())));
+        let mut own = Vec::from_iter(created.chain(at_cut));
+        if own.is_empty() || calls.found.len() != calls.left.len() {
+            return false;
+        }
+        own.extend(&calls.left);
+        own.sort_by_key(|it| (it.permissions, it.xattrs));
+        own.dedup();
+        let counted = if is_observed { 0o777 } else { 0o700 };
+        let is_own = |seen: Labels| {
+            own.iter().any(|it| {
+                has_mode(seen.permissions.into(), it.permissions.into(), counted)
+                    && seen.xattrs.zip(it.xattrs).is_none_or(|(one, other)| one == other)
+            })
+        };
+        let reads = reads.iter().filter(|it| calls.writers.is_empty() && !it.is_during_cut);
+        // Of two calls at once, the first may leave attributes that its process never sees.
+        let earlier = calls.found.iter().copied().chain(reads.map(|it| Labels::new(it.mode, None)));
+        let is_exact = calls.writers.len() <= 1 && !ownership.is_remote;
+        !earlier.filter(|_| is_exact).chain([now]).all(is_own)
+    }
+}
+
+/// cutline itself lets the owner read and write for a moment, to open a file, and may be killed just then.
+fn has_mode(mode: u32, wanted: u32, counted: u32) -> bool {
+    [wanted, wanted | 0o600].iter().any(|it| (it ^ mode) & counted == 0)
+}
+
+/// Where the job has set no attribute of a file, the rollback has none to undo. So the snapshot is taken to have had
+/// the present ones.
+pub(super) fn keep_others_attributes(
+    (names, ownership): (&Names, &Ownership),
+    plans: &mut [Plan],
+) -> io::Result<()> {
+    for plan in plans.iter_mut().filter(|it| !ownership.relabellings.contains_key(&it.id)) {
+        let Some(path) = plan.source_path(names) else { continue };
+        let is_in_place =
+            plan.wanted.iter().any(|name| names.tree.occupants.get(name).is_some_and(|it| it.id == plan.id));
+        let inode = Inode::expect(&path, plan.id)
+            .ok()
+            .filter(|it| it.glance.is_regular() && it.file_system.has_fresh_status());
+        let Some((Ok(status), inode)) = inode.filter(|_| is_in_place).map(|it| (it.status(), it)) else {
+            continue;
+        };
+        if ownership.power_cut_ns_of(&path, status)?.is_none()
+            && let Ok(now) = Attributes::read(inode.fd.as_fd(), status)
+        {
+            let then = plan.attributes_mut();
+            // A mode means something else under another group.
+            if !has_mode(now.mode, then.mode, 0o777) {
+                (then.mode, then.group) = (now.mode, now.group);
+            }
+            then.xattrs = now.xattrs;
+        }
+    }
+    Ok(())
+}
+
+/// While the job is at work: those of these local `files` whose size or attributes somebody else has changed since the last
+/// commit. A call that is under way can mislead this, so the caller has to ask again.
+pub(crate) fn restamped_by_others(
+    journal: &Journal,
+    files: impl Iterator<Item = Inode>,
+) -> io::Result<BTreeSet<FileId>> {
+    let floor = journal.floor()?;
+    // Before the notes and the receipts, each of which is there before its change.
+    let look = |it: Inode| Some((Labels::of(it.fd.as_fd()).ok()?, it.status().ok()?.size_bytes(), it.id));
+    let files = Vec::from_iter(files.filter_map(look));
+    if files.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let past = Past::read(journal, journal.epochs_from(floor)?, &["inode"])?;
+    let ownership = Ownership::read(journal, &past)?;
+    let [since, _] = receipts(journal, &past, files.iter().map(|it| it.2))?;
+    let is_changed = |(labels, size_bytes, id): &&(Labels, u64, FileId)| {
+        let (file, since) = (Audited { past: &past, ownership: &ownership, id: *id, reads: &[] }, &since[id]);
+        let is_resized = file.size_at_cut(since).is_some_and(|then| !since.explains_size(then, *size_bytes));
+        file.has_other_labels(*labels, true) || (is_resized && !since.has_write_under_way())
+    };
+    // A commit removes notes.
+    let has_all_notes = journal.floor()? == floor;
+    Ok(files.iter().filter(|it| has_all_notes && is_changed(it)).map(|it| it.2).collect())
+}
