@@ -269,6 +269,10 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["touch"] => assert_eq!(unsafe { libc::futimens(open[0].as_raw_fd(), std::ptr::null()) }, 0),
         ["idle", ms] => std::thread::sleep(std::time::Duration::from_millis(number(ms))),
         ["edit", name] => open.push(writable(name)),
+        ["chmod", name, mode] => {
+            let mode = std::os::unix::fs::PermissionsExt::from_mode(u32::from_str_radix(mode, 8).unwrap());
+            std::fs::set_permissions(name, mode).unwrap()
+        }
         ["shut"] => open.clear(),
         ["put", offset, text] => open[0].write_all_at(text.as_bytes(), number(offset)).unwrap(),
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),

@@ -1,5 +1,6 @@
 //! `--if-taken stop`: a script takes a file of lost work, or only seems to have.
 
+mod changes;
 mod logs;
 mod proofs;
 

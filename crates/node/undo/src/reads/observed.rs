@@ -1,6 +1,6 @@
 //! What lost work has seen of files, for the rollback's [audit](crate::rollback).
 
-use super::Read;
+use super::{Kept, Read};
 use crate::identity::FileId;
 use crate::past::Past;
 use std::collections::BTreeMap;
@@ -12,7 +12,7 @@ pub(crate) fn observed(past: &Past) -> io::Result<BTreeMap<FileId, Vec<Read>>> {
     for records in &past.epochs {
         for log in records.logs()? {
             let reads = records.parse_reads(&log)?.into_iter().map(|it| it.read);
-            for read in reads.filter(|it| it.mode & libc::S_IFMT == libc::S_IFREG) {
+            for read in reads.filter(|it| it.mode & libc::S_IFMT == libc::S_IFREG && it.kept != Kept::Source) {
                 all.entry(past.successors.of(read.file, records.incarnation)).or_default().push(read);
             }
         }
