@@ -148,12 +148,10 @@ impl Write<'_> {
         let known = self.memory.iter().map(|it| it.iov_len).reduce(usize::saturating_add);
         let len = len.min(known.unwrap_or(len)).min(super::appending::CALL_BYTES_MAX);
         let range = offset..offset.saturating_add(len as u64);
-        match receipts::readable(self.memory, len) {
-            Some(parts) => receipts::changing(subject, borrow(self.fd), |to| {
-                recorder.expect_write(to, offset, &parts, kind)
-            }),
-            None => recorder.note_unknown(subject.file, &range),
-        }
+        receipts::changing(subject, borrow(self.fd), |to| match receipts::readable(self.memory, len) {
+            Some(parts) => recorder.expect_write(to, offset, &parts, kind),
+            None => recorder.expect_unknown(to, &range),
+        })
         .map(|()| range)
     }
 
@@ -202,14 +200,23 @@ impl Write<'_> {
             // A call with an offset of its own appends too, but does not tell where.
             let is_log = self.offset.is_none() && rustix::fs::fcntl_getfl(fd)?.contains(OFlags::APPEND);
             recorder.begin_change(subject.file, fd, is_log)?;
-            if subject.is_remote {
-                return self.append_in_turn(recorder, subject, call);
-            }
-            recorder.begin_append_turn(subject.file)?;
-            let result = self.append_in_turn(recorder, subject, call);
-            record_outcome(|| describe(&[Target::Fd(self.fd)]), || recorder.end_append_turn(subject.file));
-            result
+            self.in_turn(recorder, subject, |recorder| self.append_in_turn(recorder, subject, call))
         })
+    }
+
+    fn in_turn<T>(
+        self,
+        recorder: &mut Recorder,
+        subject: Subject,
+        work: impl FnOnce(&mut Recorder) -> Result<T, Stall>,
+    ) -> Result<T, Stall> {
+        if subject.is_remote {
+            return work(recorder);
+        }
+        recorder.begin_append_turn(subject.file)?;
+        let result = work(recorder);
+        record_outcome(|| describe(&[Target::Fd(self.fd)]), || recorder.end_append_turn(subject.file));
+        result
     }
 
     /// On a local disk, no other process of the job appends meanwhile, so none moves the offset of a shared descriptor.
@@ -318,12 +325,17 @@ impl Write<'_> {
             recorder.note_write(subject.file, &range);
             start.set(Some(offset));
             // With the recorder still held, no other thread's write moves the descriptor's offset or changes the old bytes.
-            let is_exclusive = self.offset.is_none() || recorder.is_checked(subject.file)? || !owns_memory();
+            let is_log = recorder.is_checked_log(subject.file)?;
+            let is_exclusive =
+                is_log || self.offset.is_none() || recorder.is_checked(subject.file)? || !owns_memory();
             let kind = if is_rank() { WriteKind::ByRank } else { WriteKind::ByChild };
-            let expected = self.log(recorder, subject, (offset, self.len), kind)?;
-            let done = is_exclusive.then(|| leased(call));
-            done.as_ref().inspect(|it| settle(recorder, expected.clone(), it));
-            Ok::<_, Stall>((expected, done))
+            let write = |recorder: &mut Recorder| {
+                let expected = self.log(recorder, subject, (offset, self.len), kind)?;
+                let done = is_exclusive.then(|| leased(call));
+                done.as_ref().inspect(|it| settle(recorder, expected.clone(), it));
+                Ok::<_, Stall>((expected, done))
+            };
+            if is_log { self.in_turn(recorder, subject, write) } else { write(recorder) }
         })?;
         done.unwrap_or_else(|| {
             let result = leased(call);

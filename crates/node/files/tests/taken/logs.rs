@@ -83,3 +83,21 @@ fn and_in_what_the_jobs_own_truncation_leaves_of_a_log() {
         }
     }
 }
+
+/// B3.
+#[test]
+fn and_beside_bytes_that_the_job_overwrites() {
+    for overwrite in ["patch out 1 a", "patch out 1 abc; child patch out 2 d; patch out 1 e"] {
+        for (before, after) in [("idle 0", overwrite), (overwrite, "idle 0")] {
+            for offset in [None, Some(0), Some(4)] {
+                let mut scene = redoing_a_log();
+                scene.obey(&format!("write 345; {before}"));
+                assert_eq!(
+                    finds_edit(scene, offset, after),
+                    offset.is_some(),
+                    "{before}, {offset:?}, {after}"
+                );
+            }
+        }
+    }
+}

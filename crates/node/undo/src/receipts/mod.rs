@@ -49,7 +49,7 @@ pub(crate) enum Change {
     Baseline { is_by_rollback: bool },
     /// The append of the receipt before this one was not made there.
     Withdrawn,
-    /// A log's cell at `start`, just before the job cuts it in two. The lines that straddle the cut are compared with this.
+    /// A log's cell at `start`, just before the job overwrites or erases a part of it. The rest is compared with this.
     Found { start: u64, bytes: Vec<u8> },
     /// These bytes may become anything by a store, which never lengthens a file.
     Mapped(Range<u64>),

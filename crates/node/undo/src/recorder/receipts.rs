@@ -59,6 +59,7 @@ pub(super) struct Receipts {
 struct FileUse {
     /// Whether it is being made again, and whether by this process alone. None until that is needed after an open.
     check: Option<(bool, bool)>,
+    is_checked_log: Option<bool>,
     /// Kept only on a file server.
     written: RangeSet<u64>,
 }
@@ -93,12 +94,45 @@ impl Recorder {
         // The kernel refuses the second.
         if range.is_empty() || range.end > i64::MAX as u64 {
             return Ok(());
+        } else if kind != WriteKind::Append {
+            self.copy_edges(to, &range)?;
         }
         let size_bytes = if kind == WriteKind::Append { 0 } else { Status::cached(to.fd)?.size_bytes() };
         self.log_write((to, size_bytes), range, of_cells(offset, parts), kind)
     }
 
-    /// Comes after such a write. Bytes that are missing from then on have been taken. It uses room that the receipt has kept.
+    /// Comes before a write whose bytes cannot be had.
+    pub fn expect_unknown(&mut self, to: Changing, range: &Range<u64>) -> io::Result<()> {
+        self.copy_edges(to, range).and_then(|()| self.note_unknown(to.file, range))
+    }
+
+    /// Comes before `range` is overwritten or erased. A checksum proves nothing of a line that has lost a part, so of a log
+    /// that is being made again, this logs the cells in which the range begins and ends.
+    fn copy_edges(&mut self, to: Changing, range: &Range<u64>) -> io::Result<()> {
+        if !self.is_checked_log(to.file)? {
+            return Ok(());
+        }
+        let edges =
+            [range.start, range.end].into_iter().filter(|it| it % CELL_BYTES > 0 && *it < i64::MAX as u64);
+        for start in BTreeSet::from_iter(edges.map(|it| it / CELL_BYTES * CELL_BYTES)) {
+            let mut bytes = vec![0; CELL_BYTES as usize];
+            match (to.reader)() {
+                // A file that the job cannot read is not compared.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
+                reader => read_or_zeros(reader?.as_fd(), &mut bytes, start)?,
+            }
+            self.log(to.file, Change::Found { start, bytes })?;
+        }
+        Ok(())
+    }
+
+    /// Whether the file is a log that is being made again. Then the job's processes take turns to overwrite it too.
+    pub fn is_checked_log(&mut self, file: FileId) -> io::Result<bool> {
+        let known = &mut self.receipts.files.entry(file).or_default().is_checked_log;
+        known.map_or_else(|| self.watch.is_checked_log(file), Ok).map(|it| *known.insert(it))
+    }
+
+    /// Comes after a write. Bytes that are missing from then on have been taken. It uses room that the receipt has kept.
     pub fn note_made(&mut self, file: FileId, range: Range<u64>) -> io::Result<()> {
         let receipt = Receipt { file, change: Change::Made(range) };
         self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
@@ -131,14 +165,7 @@ impl Recorder {
         let end =
             if is_checked { erased.end } else { shares(&erased).next().map_or(erased.end, |it| it.end) };
         if range.start < end {
-            let start = range.start / CELL_BYTES * CELL_BYTES;
-            if start < range.start && self.watch.is_checked_log(to.file)? {
-                let mut bytes = vec![0; CELL_BYTES as usize];
-                // A file that the job cannot read is not compared.
-                if (to.reader)().is_ok_and(|it| read_or_zeros(it.as_fd(), &mut bytes, start).is_ok()) {
-                    self.log(to.file, Change::Found { start, bytes })?;
-                }
-            }
+            self.copy_edges(to, range)?;
             let zeros = Vec::from_iter(shares(&(range.start..end)).map(|_| Checksum::OF_ZEROS));
             self.log_write((to, size_bytes), range.start..end, zeros, WriteKind::ByChild)?;
         }
@@ -239,7 +266,7 @@ impl Recorder {
 
     /// A network client is about to send the file's bytes, so their receipts go first.
     pub(super) fn log_close(&mut self, file: FileId) -> io::Result<()> {
-        self.receipts.files.entry(file).and_modify(|it| it.check = None);
+        self.receipts.files.entry(file).and_modify(|it| (it.check, it.is_checked_log) = (None, None));
         if self.receipts.relied_on.contains(&file) {
             self.log(file, Change::Closed)?;
             self.receipts.relied_on.remove(&file);

@@ -1,7 +1,15 @@
-//! What the receipts say of a log: what the rollback has left and the job's lines stay where they are.
+//! What the receipts say of a log: what the rollback has left and the job's lines stay where they are, except for the very
+//! bytes that the job overwrites or erases.
 
 use super::{Account, Bytes, CELL_BYTES, Cell, Piece, overlapping};
+use rangemap::RangeSet;
 use std::io;
+
+impl Piece {
+    fn is_line(&self) -> bool {
+        self.how.is_baseline || self.how.is_append
+    }
+}
 
 impl Account {
     /// Appends from several clients of a file server overwrite one another.
@@ -10,44 +18,76 @@ impl Account {
         is_remote && writers.next().is_some_and(|first| writers.any(|it| it != first))
     }
 
-    /// The pieces whose places are known, and whose starts the job has not erased. It may do more to the log now than
-    /// append, as the lost work had.
-    fn own_lines(&self, is_remote: bool) -> impl Iterator<Item = &Piece> {
-        let may_collide = self.may_collide(is_remote);
-        let is_line = move |it: &&Piece| it.how.is_baseline || (it.how.is_append && !is_remote);
-        let cells = self.cells().filter(|_| self.origins == 1);
-        let groups = cells.flat_map(|it| overlapping(it.iter().filter(|it| !it.is_erasure)));
-        // Local appends never overlap, unless one was not made or somebody has cut the log.
-        groups.filter(move |group| group.len() == 1 || group.iter().all(is_line)).flatten().filter(
-            move |it| {
-                let is_placed =
-                    !it.how.is_append || if is_remote { !may_collide } else { self.has_returned(it) };
-                is_placed && !self.unknown.overlaps(&it.range) && !self.erased.contains_key(&it.range.start)
-            },
-        )
+    /// Whether the piece is known to have been at its place. An append counts on a file server even before it has returned,
+    /// since that receipt may still be in the client's cache.
+    fn is_placed(&self, piece: &Piece, (is_remote, may_collide): (bool, bool)) -> bool {
+        !piece.is_erasure
+            && (!piece.how.is_append || (!may_collide && (is_remote || self.has_returned(piece))))
     }
 
     /// How much of a log of `size_bytes` only an edit can change.
     pub(crate) fn lasting_bytes(&self, size_bytes: u64, is_remote: bool) -> u64 {
-        match self.origins == 1 && self.erased.is_empty() && !self.may_collide(is_remote) {
-            true => size_bytes,
-            false => self.own_lines(is_remote).last().map_or(0, |it| it.range.end.min(size_bytes)),
+        let may_collide = self.may_collide(is_remote);
+        if self.origins != 1 {
+            return 0;
+        } else if self.erased.is_empty() && !may_collide {
+            return size_bytes;
         }
+        let placed = self.pieces.iter().filter(|it| self.is_placed(it, (is_remote, may_collide)));
+        let ends = placed.flat_map(|it| self.erased.gaps(&it.range)).map(|it| it.end);
+        ends.max().map_or(0, |it| it.min(size_bytes))
     }
 
     pub(super) fn lacks_lines(&self, bytes: &mut Bytes, is_remote: bool) -> io::Result<bool> {
-        for piece in self.own_lines(is_remote) {
-            let was_whole = || {
-                let found = self.found.get(&(piece.range.start / CELL_BYTES * CELL_BYTES));
-                let is_line = piece.how.is_baseline || piece.how.is_append;
-                found.filter(|_| is_line).is_none_or(|all| all.iter().any(|it| Cell(it).holds(piece)))
-            };
-            if !(bytes.cell(piece.range.start)?.holds(piece)
-                || (self.erased.overlaps(&piece.range) && was_whole()))
-            {
+        let may_collide = self.may_collide(is_remote);
+        for pieces in self.cells().filter(|_| self.origins == 1) {
+            let now = bytes.cell(pieces[0].range.start)?;
+            let mut groups = overlapping(pieces.iter().filter(|it| !it.is_erasure));
+            groups.retain(|group| !(may_collide && group.iter().any(|it| it.how.is_append)));
+            let is_placed = |it: &Piece| self.is_placed(it, (is_remote, may_collide));
+            if groups.iter().any(|group| self.lacks_bytes_of(group, now, is_placed)) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// For pieces that overlap, in the order of their starts.
+    fn lacks_bytes_of(&self, group: &[&Piece], now: Cell, is_placed: impl Fn(&Piece) -> bool) -> bool {
+        let is_open = |at: u64| self.erased.contains_key(&at) || self.unknown.contains(&at);
+        let placed = || group.iter().filter(|it| is_placed(it));
+        // A line lands on another only if the log has been cut.
+        let lines = || placed().filter(|it| it.is_line()).map(|it| &it.range);
+        if lines().zip(lines().skip(1)).any(|(one, next)| next.start < one.end && !is_open(next.start)) {
+            return true;
+        }
+        let mut changed = placed().filter(|it| !now.holds(it));
+        let Some(found) = self.found.get(&(group[0].range.start / CELL_BYTES * CELL_BYTES)) else {
+            // The job has replaced the whole cell, or has changed it before the file was watched as a log.
+            let is_overwritten = group.iter().any(|it| !it.is_line() && now.holds(it));
+            let is_touched =
+                |it: &&Piece| self.erased.overlaps(&it.range) || self.unknown.overlaps(&it.range);
+            return changed.next().is_some() && !is_overwritten && !group.iter().any(is_touched);
+        };
+        // The offsets at which the cell has a piece's bytes. Any state of the cell in which the piece is whole tells those.
+        let intact = |piece: &Piece| {
+            let whole =
+                std::iter::once(now).chain(found.iter().map(|it| Cell(it))).find(|it| it.holds(piece));
+            let bytes = piece.range.clone().map(|at| at..at + 1);
+            RangeSet::from_iter(bytes.filter(|at| whole.is_some_and(|it| it.bytes(at) == now.bytes(at))))
+        };
+        // The writes that are whole come first, so a header that has been rewritten many times costs no search.
+        let overwrites = || group.iter().filter(|it| !it.is_line());
+        let mut overwritten =
+            RangeSet::from_iter(overwrites().filter(|it| now.holds(it)).map(|it| it.range.clone()));
+        for piece in overwrites() {
+            if overwritten.gaps(&piece.range).next().is_some() {
+                overwritten.extend(intact(piece));
+            }
+        }
+        changed.any(|piece| {
+            let intact = std::cell::LazyCell::new(|| intact(piece));
+            overwritten.gaps(&piece.range).flatten().any(|at| !is_open(at) && !intact.contains(&at))
+        })
     }
 }
