@@ -5,7 +5,7 @@
 //! incarnation.3/synced/FILE.pending   the agent is about to sync the file
 //! incarnation.3/synced/FILE.done      this much of it is durable
 //! incarnation.3/synced/FILE.void      a process is taking that back
-//! incarnation.3/synced/FILE.gone      a process that came to do so has found the file shorter already
+//! incarnation.3/synced/FILE.gone      a process has found the file shorter than that
 //! incarnation.3/synced/syncing        a sync is under way, or has failed if nobody holds the directory's lock
 //! ```
 //!
@@ -129,7 +129,17 @@ impl Erasing {
     }
 }
 
-/// Comes before [`take_back`], whose truncation would hide another program's. If a process of the job has shortened the
+/// Whether the file is shorter than its note says. The job itself may be shortening it just now.
+pub(crate) fn is_short(
+    journal: &Journal,
+    incarnation: Incarnation,
+    (file, fd): (FileId, BorrowedFd),
+) -> io::Result<bool> {
+    let note = Durable::read(journal, &directory(journal, incarnation).join(format!("{file}.done")))?;
+    note.map_or(Ok(false), |it| Ok(Status::of(fd)?.size_bytes() < it.size_bytes))
+}
+
+/// Comes under [`Erasing`], before a call that would hide another program's truncation. If a process of the job has shortened the
 /// file meanwhile, it has taken the note first.
 pub(crate) fn keep_if_short(
     journal: &Journal,
@@ -138,8 +148,7 @@ pub(crate) fn keep_if_short(
 ) -> io::Result<()> {
     let directory = directory(journal, incarnation);
     let [done, gone] = ["done", "gone"].map(|it| directory.join(format!("{file}.{it}")));
-    if let Some(note) = Durable::read(journal, &done)?
-        && Status::of(fd)?.size_bytes() < note.size_bytes
+    if is_short(journal, incarnation, (file, fd))?
         && unless_absent(rustix::fs::rename(&done, &gone))?.is_some()
     {
         disk::sync(&directory)?;

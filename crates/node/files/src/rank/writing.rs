@@ -228,7 +228,9 @@ impl Write<'_> {
     ) -> Result<isize, Stall> {
         let (fd, name) = (borrow(self.fd), || describe(&[Target::Fd(self.fd)]));
         let size_now = || Status::cached(fd).map(|it| it.size_bytes());
-        let expected = self.log(recorder, subject, (size_now()?, self.len), WriteKind::Append)?;
+        let size_bytes = size_now()?;
+        receipts::changing(subject, fd, |to| recorder.check_length(to, size_bytes))?;
+        let expected = self.log(recorder, subject, (size_bytes, self.len), WriteKind::Append)?;
         let result = recorder.expect_append(subject.file, self.len as u64).map_err(Stall::from);
         let result = result.and_then(|()| leased(call));
         let (count, position) =

@@ -121,6 +121,7 @@ pub(crate) struct Account {
     has_raced_erasure: bool,
     /// None of these calls has made the file longer.
     reach_bytes: u64,
+    was_found_shorter: bool,
 }
 
 impl Account {
@@ -161,6 +162,7 @@ impl Account {
                 while self.pieces.pop_if(|it| it.by == previous && it.how.is_append).is_some() {}
             }
             Change::Found { start, bytes } => self.found.entry(start).or_default().push(bytes),
+            Change::FoundShorter => self.was_found_shorter = true,
             Change::Closed => drop(self.closes.insert(writer, by.number)),
             Change::Created | Change::Baseline { .. } => self.origins += 1,
         }
@@ -247,6 +249,13 @@ impl Account {
     /// Whether somebody else has cut off bytes that the job had written. The receipts must be all since some cut.
     /// If the file `is_closed`, no write was under way.
     pub(crate) fn was_cut_short(&self, bytes: &mut Bytes, is_closed: bool) -> io::Result<bool> {
+        if self.was_found_shorter
+            && self.erased.is_empty()
+            && self.origins <= 1
+            && self.reach_bytes < u64::MAX
+        {
+            return Ok(true);
+        }
         // A receipt comes before its write, which a process may have died without making.
         let was_made = |it: &Piece| {
             is_closed

@@ -53,6 +53,8 @@ pub(crate) enum Change {
     Found { start: u64, bytes: Vec<u8> },
     /// These bytes may become anything by a store, which never lengthens a file.
     Mapped(Range<u64>),
+    /// The file no longer reaches as far as the process has written in this epoch.
+    FoundShorter,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

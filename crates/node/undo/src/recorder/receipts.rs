@@ -60,6 +60,8 @@ struct FileUse {
     /// Whether it is being made again, and whether by this process alone. None until that is needed after an open.
     check: Option<(bool, bool)>,
     is_checked_log: Option<bool>,
+    /// How far its writes have reached.
+    made_end: Option<u64>,
     /// Kept only on a file server.
     written: RangeSet<u64>,
 }
@@ -98,7 +100,28 @@ impl Recorder {
             self.copy_edges(to, &range)?;
         }
         let size_bytes = if kind == WriteKind::Append { 0 } else { Status::cached(to.fd)?.size_bytes() };
+        if kind != WriteKind::Append && size_bytes < range.end {
+            self.check_length(to, size_bytes)?;
+        }
         self.log_write((to, size_bytes), range, of_cells(offset, parts), kind)
+    }
+
+    /// Comes before a write that lengthens a file of `size_bytes`, and so would hide that somebody has cut it short.
+    pub fn check_length(&mut self, to: Changing, size_bytes: u64) -> io::Result<()> {
+        let left = self.receipts.files.get(&to.file).and_then(|it| it.made_end);
+        if left == Some(size_bytes) || to.is_remote || self.output.file_system.is_remote() {
+            return Ok(());
+        }
+        let (journal, incarnation) = (&self.output.journal, self.output.records.incarnation);
+        if crate::synced::is_short(journal, incarnation, (to.file, to.fd))? {
+            let _erasing = Erasing::begin(journal, incarnation)?;
+            crate::synced::keep_if_short(journal, incarnation, (to.file, to.fd))?;
+        }
+        if left.is_some_and(|it| size_bytes < it) {
+            self.log(to.file, Change::FoundShorter)?;
+            self.receipts.files.entry(to.file).and_modify(|it| it.made_end = None);
+        }
+        Ok(())
     }
 
     /// Comes before a write whose bytes cannot be had.
@@ -134,6 +157,8 @@ impl Recorder {
 
     /// Comes after a write. Bytes that are missing from then on have been taken. It uses room that the receipt has kept.
     pub fn note_made(&mut self, file: FileId, range: Range<u64>) -> io::Result<()> {
+        let made_end = &mut self.receipts.files.entry(file).or_default().made_end;
+        *made_end = (*made_end).max((!range.is_empty()).then_some(range.end));
         let receipt = Receipt { file, change: Change::Made(range) };
         self.receipts.log.as_mut().map_or(Ok(()), |log| log.append(&receipt, false))
     }
