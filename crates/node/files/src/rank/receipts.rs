@@ -39,11 +39,12 @@ pub(super) fn readable(memory: &[libc::iovec], mut len: usize) -> Option<Vec<&[u
     (len == 0).then_some(parts)
 }
 
-/// What a copy in the kernel is about to take from `source`, if that is a file. None for a pipe.
-pub(super) fn read_ahead(source: BorrowedFd, offset: Option<u64>, len: usize) -> Option<Vec<u8>> {
+/// What a copy in the kernel is about to take from `source`, if that is a file, with its time of change. None for a pipe.
+pub(super) fn read_ahead(source: BorrowedFd, offset: u64, len: usize) -> Option<(Vec<u8>, (i64, u64))> {
     let status = rustix::fs::fstat(source).ok()?;
     (FileType::from_raw_mode(status.st_mode) == FileType::RegularFile).then_some(())?;
-    let offset = offset.or_else(|| rustix::fs::tell(source).ok())?;
     let mut bytes = vec![0; (status.st_size as u64).saturating_sub(offset).min(len as u64) as usize];
-    cutline_undo::disk::read_or_zeros(source, &mut bytes, offset).ok().map(|()| bytes)
+    cutline_undo::disk::read_or_zeros(source, &mut bytes, offset)
+        .ok()
+        .map(|()| (bytes, (status.st_ctime, status.st_ctime_nsec)))
 }

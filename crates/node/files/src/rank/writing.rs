@@ -38,11 +38,16 @@ impl Write<'_> {
     /// For a copy from a descriptor, at an offset or else where that stands. It cannot be made twice.
     pub(super) fn copy_from(self, (source, offset): (RawFd, Option<u64>), call: impl Fn() -> isize) -> isize {
         operation::change(&[Target::Fd(self.fd), Target::Fd(source)], || {
-            let bytes =
-                known::subject(self.fd)?.and_then(|_| receipts::read_ahead(borrow(source), offset, self.len));
+            let offset = offset.or_else(|| rustix::fs::tell(borrow(source)).ok());
+            let read = || receipts::read_ahead(borrow(source), offset?, self.len);
+            let before = known::subject(self.fd)?.and_then(|_| read());
+            // Another process may write to the source meanwhile, and the receipt is wrong then.
+            let (bytes, is_doubtful) =
+                (before.as_ref().map(|it| &it.0), || before.is_some() && read() != before);
             let vector =
                 |it: &Vec<u8>| libc::iovec { iov_base: it.as_ptr().cast_mut().cast(), iov_len: it.len() };
-            Write { memory: bytes.as_ref().map(vector).as_slice(), ..self }.attempt(&Cell::new(None), &call)
+            Write { memory: bytes.map(vector).as_slice(), ..self }
+                .attempt(&Cell::new(None), (&call, &is_doubtful))
         })
     }
 
@@ -69,7 +74,9 @@ impl Write<'_> {
                 false
             })
         };
-        match operation::overwrite(&[Target::Fd(self.fd)], is_undone, || self.attempt(&start, &call)) {
+        match operation::overwrite(&[Target::Fd(self.fd)], is_undone, || {
+            self.attempt(&start, (&call, &|| false))
+        }) {
             (count @ 1.., Some(Cut::Restored)) => {
                 start.get().map_or(count, |start| again(start, count as usize))
             }
@@ -172,14 +179,19 @@ impl Write<'_> {
         let _ = self.log(recorder, subject, (start, count as usize), WriteKind::Append);
     }
 
-    /// Notes in `start` where the bytes go, unless they are appended.
-    fn attempt(self, start: &Cell<Option<u64>>, call: &impl Fn() -> isize) -> Result<isize, Stall> {
+    /// Notes in `start` where the bytes go, unless they are appended. `is_doubtful` says after the call whether it may have
+    /// written other bytes than those of `memory`.
+    fn attempt(
+        self,
+        start: &Cell<Option<u64>>,
+        (call, is_doubtful): (&impl Fn() -> isize, &dyn Fn() -> bool),
+    ) -> Result<isize, Stall> {
         let (Some(subject), fd) = (known::subject(self.fd)?, borrow(self.fd)) else { return Ok(call()) };
         let flags = rustix::fs::fcntl_getfl(fd)?;
         let result = match (flags.intersects(OFlags::RWMODE), flags.contains(OFlags::APPEND)) {
             (false, _) => return Ok(call()),
             (true, true) => self.append(fd, subject, call)?,
-            (true, false) => self.overwrite(fd, subject, start, call)?,
+            (true, false) => self.overwrite(fd, subject, start, (call, is_doubtful))?,
         };
         contents::send_to_server(fd, subject);
         Ok(result)
@@ -298,13 +310,13 @@ impl Write<'_> {
         fd: BorrowedFd,
         subject: Subject,
         start: &Cell<Option<u64>>,
-        call: &impl Fn() -> isize,
+        (call, is_doubtful): (&impl Fn() -> isize, &dyn Fn() -> bool),
     ) -> Result<isize, Stall> {
         let surprise = |expected: &Range<u64>, result: &Result<isize, Stall>| {
             let count = count_of(result);
             let position = self.offset.is_none().then(|| rustix::fs::tell(fd).ok()).flatten();
             let end = position.unwrap_or(expected.start.saturating_add(count));
-            ((end.saturating_sub(count)..end) != *expected).then_some((count, end))
+            ((end.saturating_sub(count)..end) != *expected || is_doubtful()).then_some((count, end))
         };
         let settle = |recorder: &mut Recorder, expected: Range<u64>, result: &Result<isize, Stall>| {
             match surprise(&expected, result) {

@@ -273,6 +273,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
             let mode = std::os::unix::fs::PermissionsExt::from_mode(u32::from_str_radix(mode, 8).unwrap());
             std::fs::set_permissions(name, mode).unwrap()
         }
+        ["copy", from, to] => drop(std::fs::copy(from, to).unwrap()),
         ["shut"] => open.clear(),
         ["put", offset, text] => open[0].write_all_at(text.as_bytes(), number(offset)).unwrap(),
         ["stat", name] => return std::fs::metadata(name).map_or("none".into(), |it| it.len().to_string()),
