@@ -86,8 +86,9 @@ impl Places {
     /// Fails if the undo records that take the shared files back to `snapshot` are not all there, or if that rollback
     /// would be refused. `last` is the newest incarnation that is known to have run.
     pub fn check_undo_records(&self, snapshot: Epoch, last: Incarnation) -> Result<(), RollbackError> {
-        let journal = Layout::find(self).journal(Domain::Shared).filter(|it| it.directory.exists());
-        journal.map_or(Ok(()), |journal| {
+        let layout = Layout::find(self);
+        let journal = layout.journal(Domain::Shared).filter(|it| it.directory.exists());
+        journal.map(|it| it.excluding(layout.excluded())).map_or(Ok(()), |journal| {
             let outputs = || crate::agent::written_by(&journal, snapshot);
             cutline_undo::check_records(&journal, snapshot, last, Some(&outputs))
         })
@@ -436,6 +437,10 @@ impl Layout {
     /// Those of `--shared` and `--local`.
     pub(crate) fn excludes(&self, path: &Path) -> bool {
         cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
+    }
+
+    pub(crate) fn excluded(&self) -> impl Iterator<Item = PathBuf> {
+        self.rules.iter().filter(|(_, rule)| *rule == Rule::Excluded).map(|(path, _)| path.to_path_buf())
     }
 
     pub(crate) fn domain(&self, path: &Path, medium: Medium) -> Domain {

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 pub enum RollbackError {
     #[error(
         "{0} was edited in place from outside the job, so the bytes that it had at the snapshot may be gone; it has \
-         been left as it is, and the job has to start again with --fresh"
+         been left as it is; if the job can do without those bytes, as with a log that was rotated, add --exclude {0} to go \
+         on with what is left of it, and otherwise start again with --fresh"
     )]
     Edited(PathBuf),
     #[error(
         "{0} is part of the snapshot but was removed from outside the job; if it was only moved, move it back and \
-         run again, and otherwise start again with --fresh"
+         run again; if the job can do without it, add --exclude {0}; and otherwise start again with --fresh"
     )]
     Missing(PathBuf),
     #[error(

@@ -47,6 +47,8 @@ pub struct Journal {
     held: Option<Arc<OwnedFd>>,
     pub(crate) stops_if_taken: bool,
     pub(crate) keeping: Keeping,
+    /// See [`excluding`](Self::excluding).
+    excluded: Arc<[PathBuf]>,
     /// See [`among_others`](Self::among_others).
     others_prefix: Option<&'static str>,
 }
@@ -62,6 +64,7 @@ impl Journal {
             held: None,
             keeping: Keeping::default(),
             stops_if_taken: false,
+            excluded: Arc::default(),
             others_prefix: None,
         }
     }
@@ -69,6 +72,16 @@ impl Journal {
     /// Whether a rollback fails if another program has taken a file of the work that it would undo.
     pub fn stopping_if_taken(&self, stops_if_taken: bool) -> Self {
         Self { stops_if_taken, ..self.clone() }
+    }
+
+    /// The user has excluded these files since they were recorded. A rollback still undoes the job's own changes, but
+    /// takes whatever others have left of them, and so goes on where it would otherwise refuse.
+    pub fn excluding(&self, files: impl Iterator<Item = PathBuf>) -> Self {
+        Self { excluded: files.collect(), ..self.clone() }
+    }
+
+    pub(crate) fn excludes(&self, path: &Path) -> bool {
+        self.excluded.iter().any(|it| it == path)
     }
 
     /// The same journal, in a directory where other jobs leave theirs under names that begin with `prefix`.

@@ -334,7 +334,7 @@ impl FileManager {
     ) -> Result<(), RollbackError> {
         let list = || outputs::written_by(journal, epoch);
         let has_outputs = matches!(keeping, Keeping::In(_));
-        let journal = &journal.keeping(keeping);
+        let journal = &journal.keeping(keeping).excluding(self.layout.excluded());
         self.fence(journal, incarnation)?;
         let rolled_back = self.under_lease(incarnation, [journal.clone()], || {
             let outputs: Outputs =

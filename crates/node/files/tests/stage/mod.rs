@@ -363,6 +363,11 @@ impl Node {
         Self { places: Places { stops_if_taken: false, ..self.places }, ..self }.restart()
     }
 
+    /// A new agent, with `--exclude`.
+    pub(crate) fn excluding(self, path: PathBuf) -> Self {
+        Self { places: Places { excluded: vec![path], ..self.places }, ..self }.restart()
+    }
+
     pub(crate) fn hosting(self, block: Block) -> Self {
         Self { block, ..self }
     }

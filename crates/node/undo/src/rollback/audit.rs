@@ -34,7 +34,8 @@ pub(super) fn changed_by_others(
     let past = &names.past;
     let is_the_jobs = |file| ownership.was_changed(file) || past.original(file).is_some();
     let files = names.tree.occupants.iter().filter(|(_, it)| it.status.is_regular() && is_the_jobs(it.id));
-    let files = files.filter(|(_, it)| !ownership.is_unwritten(it.id));
+    let files = files
+        .filter(|(name, it)| !ownership.is_unwritten(it.id) && !journal.excludes(&names.tree.path_of(name)));
     let [lost, committed] = receipts(journal, past, files.clone().map(|it| it.1.id))?;
     let (observed, edited, mut changed) =
         (observed(past)?, made_again::found_edited(journal)?, BTreeSet::new());

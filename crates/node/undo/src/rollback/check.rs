@@ -34,8 +34,14 @@ pub(super) fn check(
     verdicts.extend(
         made_again::found_edited(journal).map_err(&failed)?.into_iter().map(|it| (it, Verdict::Foreign)),
     );
+    for plan in plans.iter().filter(|it| journal.excludes(&it.path(names))) {
+        verdicts.retain(|id, verdict| (*id, &*verdict) != (plan.id, &Verdict::Foreign));
+    }
     let is_due = |it: &&Plan| {
-        !it.wanted.is_empty() && it.original().attributes.kind().is_file() && !ownership.is_created(it.id)
+        !it.wanted.is_empty()
+            && !journal.excludes(&it.path(names))
+            && it.original().attributes.kind().is_file()
+            && !ownership.is_created(it.id)
     };
     let (plans, cut) = (plans.iter().filter(is_due), names.past.epochs[0].epoch);
     let checked = names.watch.all_checked().map_err(&failed)?;

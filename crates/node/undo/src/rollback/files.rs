@@ -210,6 +210,7 @@ impl Plan {
         }
         let is_shared_log = matches!(verdict, Verdict::Shared { .. });
         let is_whole = is_shared_log
+            || journal.excludes(&path)
             || contents::is_restorable(&names.past, self.id, self.size_bytes(), status.size_bytes());
         if *verdict == Verdict::Foreign || !is_whole {
             (self.is_rebuilt, self.uses_copy) = (true, true);

@@ -108,6 +108,7 @@ fn roll_back_held(
     };
     permit()?;
     let watch = Watch::read(journal, incarnation).map_err(&failed)?;
+    watch.end_where_excluded().map_err(&failed)?;
     let gone = watch
         .review(&|| permit().map_err(io::Error::other))
         .map_err(|error| permit().err().unwrap_or(failed(error)))?;
@@ -706,9 +707,11 @@ fn decide(
         ) {
             // A commit may just have removed the pin of a file that had no name.
             Err(RollbackError::Missing(_))
-                if missing == Missing::IsInSnapshot || plan.original().name_count == 0 =>
+                if missing == Missing::IsInSnapshot
+                    || plan.original().name_count == 0
+                    || journal.excludes(&plan.path(names)) =>
             {
-                if plan.original().name_count > 0 {
+                if plan.original().name_count > 0 && missing == Missing::IsInSnapshot {
                     journal.note_damage().map_err(&failed)?;
                 }
                 for Name { directory, name } in plan.wanted {

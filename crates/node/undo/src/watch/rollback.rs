@@ -92,6 +92,16 @@ impl Watch {
         Ok(())
     }
 
+    pub(crate) fn end_where_excluded(&self) -> io::Result<()> {
+        for mark in self.peek_all() {
+            let mut mark = mark?;
+            if self.journal.excludes(&mark.path) {
+                self.forget(&mut mark)?;
+            }
+        }
+        Ok(())
+    }
+
     /// For a directory whose files are about to be replaced by a snapshot's, or removed.
     pub fn end_all(&self) -> io::Result<()> {
         crate::remove_journals_files(&self.journal.watch_directory(), "watched").map(drop)
