@@ -581,7 +581,7 @@ fn without_a_lease_a_change_waits() {
 
 /// The job has `history` open, with a header and one record in it. The result is what the rollback has kept.
 fn kept_of_history(orders: &[&str], meanwhile: impl Fn(&fs::File)) -> Vec<String> {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     fs::write(stage.path("history"), "count 1, title ....;record 1;").unwrap();
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());
     let mut rank = node.start(1, Epoch(0)).remove(0);
@@ -609,7 +609,7 @@ fn what_somebody_else_writes_into_an_open_file_is_kept_and_named() {
 #[test]
 fn so_is_a_write_over_the_jobs_new_bytes_after_which_the_job_goes_on() {
     for next in ["put 2 c", "shut"] {
-        let stage = Stage::with_inputs(0);
+        let stage = Stage::with_inputs(0).redoing();
         let mut node = stage.sharing_node();
         let mut rank = node.start(1, Epoch(0)).remove(0);
         // The clock that stamps files has to tick in between.
@@ -666,7 +666,7 @@ fn a_hole_comes_back_as_a_hole_and_written_zeros_as_data() {
 
 #[test]
 fn somebody_elses_edit_is_set_aside_and_a_file_that_the_job_only_opened_is_left_alone() {
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let mut node = stage.sharing_node();
     let mut rank = node.start(1, Epoch(0)).remove(0);
     rank.ask("open a");

@@ -18,7 +18,7 @@ const CHANGES: [(&str, &str); 4] = [
 fn an_edit_long_after_a_power_cut_is_not_destroyed() {
     for (name, order) in CHANGES {
         for loses_notes in [true, false] {
-            let stage = Stage::with_inputs(0);
+            let stage = Stage::with_inputs(0).redoing();
             let (inputs, mut node) = (stage.tree(), stage.sharing_node());
             node.start(1, Epoch(0))[0].ask(order);
             stage.lose_power(Duration::from_secs(600), loses_notes);

@@ -48,7 +48,7 @@ fn others_bytes_are_kept_however_long_they_are_and_in_however_many_files() {
 #[test]
 fn without_room_for_a_copy_the_rollback_stops_before_it_changes_anything() {
     let Some(small) = Mounted::by("mount -t tmpfs -o size=64k,mode=700 none $0") else { return };
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let (mut node, theirs) = (stage.sharing_node(), "theirs".repeat(20_000));
     assert!(small.run(&format!("mkdir {0} && mount --bind $0 {0}", node.kept_files().display())));
     let mut rank = node.start(1, Epoch(0)).remove(0);
@@ -66,7 +66,7 @@ fn without_room_for_a_copy_the_rollback_stops_before_it_changes_anything() {
 #[test]
 fn a_copy_that_the_archive_has_no_room_for_goes_beside_the_journal() {
     let Some(small) = Mounted::by("mount -t tmpfs -o size=64k,mode=700 none $0") else { return };
-    let stage = Stage::with_inputs(0);
+    let stage = Stage::with_inputs(0).redoing();
     let (mut node, theirs) = (stage.node_keeping_in(small.0.path()), "theirs".repeat(20_000));
     let mut rank = node.start(1, Epoch(0)).remove(0);
     ["edit hist", "put 0 ours"].iter().for_each(|it| drop(rank.ask(it)));
@@ -141,7 +141,7 @@ fn an_edit_that_keeps_the_size_and_time_of_a_file_that_is_made_again_costs_a_res
         for (work, is_saving) in
             [held, by_several, over_it].into_iter().flat_map(|it| [(it, false), (it, true)])
         {
-            let mut scene = Scene::on(new_stage(), &["patch hist 0 1"], &work);
+            let mut scene = Scene::on(new_stage().redoing(), &["patch hist 0 1"], &work);
             scene.obey(&work[..2]);
             edit(&scene.stage, "hist", 0, "X");
             scene.obey(&work[2..]);
@@ -175,7 +175,7 @@ fn so_does_one_of_a_file_or_a_log_that_the_lost_work_had_not_closed() {
 
 #[test]
 fn an_edit_that_lengthens_a_restored_log_does_not_pass_for_an_append() {
-    let mut scene = Scene::on(Stage::with_inputs(0), &["append log 1"], &["append log 2"]);
+    let mut scene = Scene::on(Stage::with_inputs(0).redoing(), &["append log 1"], &["append log 2"]);
     fs::write(scene.stage.path("log"), "one,two,").unwrap();
     scene.obey(&["append log 2"]);
     scene.node.file_manager.finish(Block(0)).unwrap_err();

@@ -239,7 +239,7 @@ fn an_edit_is_noticed_in_a_file_that_the_job_has_open_or_has_renamed() {
 #[test]
 fn on_fuse_it_is_noticed_by_the_size() {
     let Some(mounted) = Mounted::by(FUSE) else { return };
-    let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &[], &RECORDS);
+    let mut scene = Scene::on(Stage::within(mounted.0.path(), 0).redoing(), &[], &RECORDS);
     scene.obey(&RECORDS[..2]);
     fs::write(scene.stage.path("hist"), "converted").unwrap();
     assert!(!scene.ranks[0].survives(RECORDS[2]));

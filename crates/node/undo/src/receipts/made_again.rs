@@ -109,15 +109,15 @@ impl Checked {
     }
 }
 
-/// Those that are unfinished, or that the job has changed since snapshot `first`.
+/// Those that are unfinished or read back, or that the job has changed since snapshot `first`.
 fn due(journal: &Journal, watch: &Watch, first: Epoch) -> io::Result<Vec<Checked>> {
-    let mut checked = watch.all_checked()?;
+    let mut checked = watch.all_checked_or_read_back()?;
     let finished = checked.iter().filter(|it| !it.is_unfinished);
     let mut accounts = BTreeMap::from_iter(finished.map(|it| (it.file, Account::default())));
     let mut epochs = if accounts.is_empty() { Vec::new() } else { log::epochs(journal)? };
     epochs.retain(|it| it.epoch >= first);
     log::read_into(&mut accounts, &epochs, &Successors::default())?;
-    checked.retain(|it| it.is_unfinished || !accounts[&it.file].is_empty());
+    checked.retain(|it| it.is_unfinished || it.is_read_back || !accounts[&it.file].is_empty());
     Ok(checked)
 }
 
@@ -177,7 +177,8 @@ fn edited_at(journal: &Journal, cut: Epoch, checked: Vec<Checked>) -> io::Result
 pub fn check_at_cut(journal: &Journal, incarnation: Incarnation, cut: Epoch, lease: Lease) -> io::Result<()> {
     let (watch, mut edited) = (Watch::read(journal, incarnation)?, Vec::new());
     let due = || due(journal, &watch, journal.floor()?);
-    let checked = if watch.is_empty() { Vec::new() } else { due()? };
+    let checked = due()?;
+    let has_read_back = checked.iter().any(|it| it.is_read_back);
     // A snapshot that has been given up cannot commit, and the next is checked in its place.
     if checked.is_empty()
         || baseline::exists(journal, incarnation, cut)?
@@ -199,14 +200,12 @@ pub fn check_at_cut(journal: &Journal, incarnation: Incarnation, cut: Epoch, lea
         edited.extend(edited_at(journal, cut, rest)?);
         if edited.is_empty() {
             let _ = draft.filter(|_| look == 0).map(|it| it.publish(cut, lease));
-            return Ok(());
+            return if has_read_back { watch.note_read_back_passed() } else { Ok(()) };
         }
     }
     let mut result = Ok(());
     for it in edited {
         if let Some(error) = watch.report_edit(&it, lease)? {
-            // The rollback has no record of a file that the job has not changed since the commit.
-            it.is_read_back.then(|| journal.note_taken(&it.path)).transpose()?;
             journal.rollback_records(incarnation).create(&edited_key(it.file), &it.file)?;
             result = Err(error);
         }
@@ -222,7 +221,8 @@ pub fn check_at_end(
     (block, all): (Block, &dyn Fn() -> io::Result<BTreeSet<Block>>),
     lease: Lease,
 ) -> io::Result<()> {
-    if Watch::read(journal, incarnation)?.is_empty() {
+    let watch = Watch::read(journal, incarnation)?;
+    if watch.is_empty() && watch.read_back()?.is_empty() {
         return Ok(());
     }
     let own = journal.incarnation_directory(incarnation);

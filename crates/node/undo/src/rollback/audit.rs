@@ -80,6 +80,11 @@ fn receipts(
     Ok([lost, committed])
 }
 
+/// Programs open logs for reading that they never read.
+pub(super) fn is_observed(reads: &[Read], is_log: bool) -> bool {
+    reads.iter().any(|it| !(is_log && it.is_file()))
+}
+
 fn is_out_of_reach(error: &io::Error) -> bool {
     matches!(
         error.kind(),
@@ -102,7 +107,7 @@ impl Audited<'_> {
         verdict: &Verdict,
         receipts: Option<(&Account, &Account)>,
     ) -> io::Result<bool> {
-        let (file, is_observed) = (self.id, !self.reads.is_empty());
+        let (file, is_observed) = (self.id, is_observed(self.reads, self.ownership.is_log(self.id)));
         // Elsewhere a time or a page may be out of date, so both must agree.
         let (is_fresh, is_foreign) = (inode.file_system.has_fresh_status(), *verdict == Verdict::Foreign);
         let Some((lost, committed)) =
@@ -117,6 +122,16 @@ impl Audited<'_> {
         match verdict {
             Verdict::Shared { theirs, doubtful, .. } => {
                 Ok(!doubtful.is_empty() || (is_written && is_observed && !theirs.is_empty()))
+            }
+            // The verdict on a log goes by its length alone.
+            Verdict::Own
+                if is_written
+                    && is_observed
+                    && is_fresh
+                    && self.ownership.is_log(file)
+                    && self.ownership.was_restamped(file, self.past.original(file), inode.status()?) =>
+            {
+                Ok(true)
             }
             _ => Ok((is_fresh || is_foreign) && self.has_other_bytes(inode, lost, committed)?),
         }

@@ -109,6 +109,8 @@ fn roll_back_held(
     permit()?;
     let watch = Watch::read(journal, incarnation).map_err(&failed)?;
     watch.end_where_excluded().map_err(&failed)?;
+    // There may have been nothing to undo.
+    watch.list_read_back(target, Default::default()).map_err(&failed)?;
     let gone = watch
         .review(&|| permit().map_err(io::Error::other))
         .map_err(|error| permit().err().unwrap_or(failed(error)))?;
@@ -433,9 +435,12 @@ fn watch_lost_work(
 ) -> io::Result<()> {
     let (mut outputs, mut finished) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
     let observed = if names.watch.journal.stops_if_taken { observed(&names.past)? } else { BTreeMap::new() };
+    let mut read_back = BTreeMap::new();
     // An empty file is a signal, of which no copy can be short.
-    for (file, path, mut lost) in ownership.outputs().filter(|(.., lost)| lost.size_bytes > 0) {
-        lost.is_read_back = observed.contains_key(&file);
+    for (file, path, lost) in ownership.outputs().filter(|(.., lost)| lost.size_bytes > 0) {
+        if observed.get(&file).is_some_and(|it| audit::is_observed(it, lost.is_log)) {
+            read_back.insert(path.into(), lost.is_log);
+        }
         if lost.closes > 0 {
             finished.entry(disk::parent(path)).or_default().extend(path.file_name().map(PathBuf::from));
         }
@@ -471,7 +476,8 @@ fn watch_lost_work(
         names.past.all_names().map(|(name, _)| name).chain(plans.iter().flat_map(|it| it.wanted.clone()));
     let changing =
         changing.filter(|name| names.tree.has(name.directory)).map(|name| names.tree.path_of(&name));
-    names.watch.reset(&ownership.touched, &changing.chain(names.misplaced()).collect())
+    names.watch.reset(&ownership.touched, &changing.chain(names.misplaced()).collect())?;
+    names.watch.list_read_back(target, read_back)
 }
 
 /// A power cut takes the last notes with it, and the last bytes. So any file with a record may have been finished, and

@@ -186,7 +186,6 @@ impl Ownership {
                 is_log: self.is_log(file),
                 closes: here.map(|it| it.closes).fold(0, u32::saturating_add),
                 may_lack_closes: self.has_lost_power(),
-                is_read_back: false,
                 is_rewritten: !self.is_log(file),
                 incarnation: self.accounts(file).map(|it| it.incarnation).max()?,
             };
@@ -285,6 +284,12 @@ impl Ownership {
     /// The modes with which the job has created it.
     pub(super) fn first_modes(&self, file: FileId) -> impl Iterator<Item = u32> {
         self.sessions(file).filter(|it| it.is_creation).map(|it| it.found_mode.into())
+    }
+
+    /// Whether its stamps show a write of somebody else's.
+    pub(super) fn was_restamped(&self, file: FileId, original: Option<&Original>, now: Status) -> bool {
+        (!self.was_left_open(file) && !self.explains(file, original, now.into()))
+            || self.has_interruption(file)
     }
 
     pub(super) fn has_one_writer(&self, file: FileId) -> bool {
@@ -491,8 +496,7 @@ impl Ownership {
         if self.is_log(file) && now.size_bytes() >= size_at_cut {
             return self.judge_log(file, size_at_cut, now.size_bytes());
         }
-        let is_edited = !self.was_left_open(file) && !self.explains(file, original, now.into());
-        if is_edited || self.has_interruption(file) || (self.is_log(file) && now.size_bytes() < size_at_cut) {
+        if self.was_restamped(file, original, now) || (self.is_log(file) && now.size_bytes() < size_at_cut) {
             return Verdict::Foreign;
         }
         Verdict::Own

@@ -2,7 +2,7 @@
 
 use super::marks::{By, Mark, Stage};
 use super::{Lease, Watch};
-use crate::identity::FileId;
+use crate::identity::{FileId, Inode, hash_path};
 use cutline_protocol::Epoch;
 use std::io;
 use std::path::PathBuf;
@@ -46,19 +46,16 @@ impl Watch {
         let is_redone = state.caught_up_at.is_none_or(|it| it >= floor);
         let counts = state.minds_edits() || (is_redone && (state.is_log || !state.has_other_writers));
         let kept = state.kept.filter(|_| counts)?;
-        let is_read_back = state.is_read_back
-            && self.journal.stops_if_taken
-            && state.caught_up_at.is_none_or(|it| it > floor);
         Some(Checked {
             path,
             file: kept.stands_for.unwrap_or(kept.file),
             pin: self.journal.watch_pin_path(kept.file),
-            copy: self.source(kept).filter(|_| kept.by != By::Pin && !is_read_back),
+            copy: self.source(kept).filter(|_| kept.by != By::Pin),
             is_log: state.is_log,
             is_unfinished: kept.stage == Stage::Unfinished,
             writers: Some(kept.writers).filter(|it| *it < u32::MAX / 2),
             left_open_at: (!state.was_seen_closed && !state.may_lack_closes).then_some(state.size_bytes),
-            is_read_back,
+            is_read_back: false,
             is_rewritten: state.is_rewritten,
             hash,
         })
@@ -68,6 +65,34 @@ impl Watch {
         let floor = if self.is_empty() { Epoch(0) } else { self.journal.floor()? };
         let describe = |mark: Mark| self.describe(mark, floor);
         self.peek_all().filter_map(|mark| mark.map(describe).transpose()).collect()
+    }
+
+    /// Those, and the files that are [read back](super::read_back).
+    pub(crate) fn all_checked_or_read_back(&self) -> io::Result<Vec<Checked>> {
+        let (mut all, mut read_back) = (self.all_checked()?, self.read_back()?);
+        for it in all.iter_mut().filter(|it| read_back.remove(&*it.path).is_some()) {
+            (it.is_read_back, it.copy) = (true, None);
+        }
+        for (path, is_log) in read_back {
+            // The job may have closed its directory.
+            let Some(it) = Inode::open(&path).ok().flatten().filter(|it| it.glance.is_regular()) else {
+                continue;
+            };
+            all.push(Checked {
+                path: path.to_path_buf(),
+                file: it.id,
+                pin: self.journal.watch_pin_path(it.id),
+                copy: None,
+                is_log,
+                is_unfinished: false,
+                is_read_back: true,
+                writers: Some(0),
+                left_open_at: None,
+                is_rewritten: !is_log,
+                hash: hash_path(&path),
+            });
+        }
+        Ok(all)
     }
 
     /// For a process of the job, which then reads all that it writes over.
@@ -84,6 +109,11 @@ impl Watch {
 
     /// The error that asks for a restore, since somebody has edited the file. None if its watch has just ended.
     pub(crate) fn report_edit(&self, edited: &Checked, lease: Lease) -> io::Result<Option<io::Error>> {
+        // A rollback has no record of a file that the job has not changed since the commit.
+        if edited.is_read_back {
+            lease().and_then(|()| self.journal.note_taken(&edited.path))?;
+            return Ok(Some(io::Error::other(super::Taken(edited.path.clone()))));
+        }
         Ok(self.lock(edited.hash, lease)?.map(|mut mark| self.give_up(&mut mark)))
     }
 }

@@ -64,7 +64,6 @@ pub(super) struct State {
     pub has_one_writer: bool,
     pub is_log: bool,
     pub is_rewritten: bool,
-    pub is_read_back: bool,
     /// The lost work had closed it, and the job has not changed it since it has caught up with that.
     pub was_seen_closed: bool,
     /// Another program has read it while it was unfinished.

@@ -8,6 +8,7 @@
 //! - `marks` has what the journal knows of each watched path.
 //! - `giving` brings a file back.
 //! - `asides` keeps the copies that are left for the user out of the job's sight.
+//! - `read_back` lists the files that redone work reads too.
 //! - `job`, `agent` and `rollback` are what each of those calls.
 
 mod agent;
@@ -16,6 +17,7 @@ mod checked;
 mod giving;
 mod job;
 mod marks;
+mod read_back;
 mod rollback;
 #[cfg(test)]
 mod tests;

@@ -32,8 +32,6 @@ pub(crate) struct LostWork {
     pub is_log: bool,
     /// It had changed the file otherwise, so its size does not tell how far the job has got.
     pub is_rewritten: bool,
-    /// It had also read the file or looked at it, so redone work must meet no change of anybody else's there.
-    pub is_read_back: bool,
     /// The last that wrote it.
     pub incarnation: Incarnation,
 }
@@ -70,7 +68,6 @@ impl Watch {
                 && (mark.state.has_one_writer || mark.state.counted.is_none()),
             is_log: lost.is_log,
             is_rewritten: lost.is_rewritten || (mark.state.is_rewritten && is_behind),
-            is_read_back: lost.is_read_back || (mark.state.is_read_back && is_behind),
             replaced: mark.state.replaced.filter(|_| !lost.is_renamed),
             ..mark.state
         };
@@ -83,6 +80,7 @@ impl Watch {
 
     /// Comes before a restore changes what is at these `files`, and at or below these `names`.
     pub fn reset(&self, files: &BTreeSet<PathBuf>, names: &BTreeSet<PathBuf>) -> io::Result<()> {
+        self.forget_read_back()?;
         for mark in self.peek_all() {
             let mut mark = mark?;
             if files.contains(&mark.path) || mark.path.ancestors().any(|it| names.contains(it)) {
@@ -104,6 +102,7 @@ impl Watch {
 
     /// For a directory whose files are about to be replaced by a snapshot's, or removed.
     pub fn end_all(&self) -> io::Result<()> {
+        self.forget_read_back()?;
         crate::remove_journals_files(&self.journal.watch_directory(), "watched").map(drop)
     }
 

@@ -1,0 +1,111 @@
+//! A script changes a file of lost work in place (B1030).
+
+use super::Scene;
+use crate::stage::Stage;
+use cutline_protocol::Block;
+use std::os::unix::fs::MetadataExt;
+
+/// Waits for the next tick of the clock that stamps files.
+const LATER: &str = "touch t; until touch u; [ u -nt t ]; do :; done; rm t u";
+
+/// What the job does before the snapshot and after it, and what the script then does to `out`.
+const CHANGES: [(&str, &str, &str); 10] = [
+    ("", "patch out 0 12", "printf X 1<>out"),
+    ("", "edit out; put 0 12", "printf X 1<>out"),
+    ("", "edit out; put 0 12", "printf X >>out"),
+    ("patch out 0 12", "edit out; put 1 3", "printf X 1<>out"),
+    ("patch out 0 0", "edit out; put 0 1", "printf 0 1<>out"),
+    ("patch out 0 12", "edit out; put 1 3", "truncate -s 9 out"),
+    ("", "patch out 0 1", "chmod u+x out"),
+    ("", "patch out 0 1; chmod out 600; stat out", "chmod g+r out"),
+    ("append out 1", "append out 2; stat out", "printf X 1<>out"),
+    ("append out 1", "append out 2; stat out", "printf X >>out"),
+];
+
+#[test]
+fn a_change_in_place_stops_the_restore_and_the_jobs_own_do_not() {
+    for (saved, lost, script) in CHANGES {
+        println!("{saved} | {lost} | {script}");
+        Scene::new(Stage::sharing_node, saved, lost).restore();
+        let mut scene = Scene::new(Stage::sharing_node, saved, "");
+        scene.script(LATER);
+        scene.obey(lost);
+        scene.script(&format!("{LATER}; {script}"));
+        scene.stops_at("out");
+    }
+}
+
+#[test]
+fn so_does_one_that_the_lost_work_has_read_and_that_was_then_put_back() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "patch out 0 1");
+    scene.script(&format!("{LATER}; touch -r out stamp; printf 2 1<>out"));
+    scene.obey("consult out; read; shut");
+    scene.script("printf 1 1<>out; touch -r stamp out");
+    scene.stops_at("out");
+}
+
+#[test]
+fn redone_work_does_not_end_after_a_change_of_a_file_that_it_reads_back() {
+    for work in ["append out 2; stat out", "patch out 0 2; stat out", "edit out; put 0 2; stat out"] {
+        for script in ["true", "printf X >>out", "printf X 1<>out", "chmod u+x out"] {
+            let mut scene = Scene::new(Stage::sharing_node, "append out 1", work);
+            scene.restore();
+            scene.obey(work);
+            scene.script(script);
+            scene.obey("append out 3");
+            assert_eq!(
+                scene.node.file_manager.finish(Block(0)).is_ok(),
+                script == "true",
+                "{work} | {script}"
+            );
+        }
+    }
+}
+
+#[test]
+fn what_others_may_do_with_a_file_is_not_rolled_back_unless_the_job_has_set_it() {
+    for (lost, script, mode) in [("append out 2", "chmod 664 out", 0o664), ("chmod out 664", "true", 0o600)] {
+        let mut scene = Scene::new(Stage::sharing_node, "append out 1; chmod out 600", lost);
+        scene.script(script);
+        scene.restore();
+        assert_eq!(scene.stage.path("out").metadata().unwrap().mode() & 0o777, mode);
+    }
+}
+
+/// B4.
+#[test]
+fn a_rank_notices_that_its_open_file_has_been_emptied_before_it_fills_it_again() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "edit out; put 0 1");
+    scene.script(": >out");
+    scene.obey("put 0 2");
+    scene.stops_at("out");
+    Scene::new(Stage::sharing_node, "", "edit out; put 0 1; child truncate out; put 0 2").restore();
+}
+
+/// B1640.
+#[test]
+fn a_copy_whose_source_the_job_writes_meanwhile_is_no_such_change() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "patch source 0 1");
+    let mut other = scene.node.start(2, scene.commit).remove(1);
+    scene.ranks[0]
+        .hold_before("copy source out", libc::SYS_copy_file_range, || drop(other.ask("patch source 0 2")));
+    assert_eq!(std::fs::read(scene.stage.path("out")).unwrap(), b"2");
+    drop(other);
+    scene.restore();
+}
+
+/// B1184.
+#[test]
+fn a_file_that_cannot_be_brought_back_may_be_excluded_and_still_loses_the_lost_works_bytes() {
+    for (script, left) in [(": >out", "\0\0"), ("printf X 1<>out", "X2")] {
+        let mut scene = Scene::new(Stage::sharing_node, "edit out; put 0 12", "");
+        scene.script(script);
+        scene.obey("put 2 3");
+        scene.ranks.clear();
+        let path = scene.stage.path("out");
+        let refusal = scene.node.rewind(scene.commit).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("--exclude {}", path.display())), "{refusal}");
+        scene.node.excluding(path.clone()).restore(scene.commit, &scene.piece).unwrap();
+        assert_eq!(std::fs::read_to_string(path).unwrap(), left);
+    }
+}
