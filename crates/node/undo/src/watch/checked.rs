@@ -73,9 +73,11 @@ impl Watch {
         for it in all.iter_mut().filter(|it| read_back.remove(&*it.path).is_some()) {
             (it.is_read_back, it.copy) = (true, None);
         }
+        // Without a mark, the clients of a file server need not have sent their receipts.
+        let is_local_file = |it: &Inode| it.glance.is_regular() && !it.file_system.is_remote();
         for (path, is_log) in read_back {
             // The job may have closed its directory.
-            let Some(it) = Inode::open(&path).ok().flatten().filter(|it| it.glance.is_regular()) else {
+            let Some(it) = Inode::open(&path).ok().flatten().filter(is_local_file) else {
                 continue;
             };
             all.push(Checked {
