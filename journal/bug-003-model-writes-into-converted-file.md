@@ -43,9 +43,11 @@ Lines that were appended in a race are compared too, since [appends take turns](
 An edit of the bytes that go is destroyed in a plain run too. The lost work had only appended, so the script had seen the log before the truncation, and a plain run that is paused there lets the edit come first.
 An edit after the truncation is that of a slow script, since the job is then beyond all that was lost. The tests are in `crates/node/files/tests/taken/logs.rs`.
 
-**Still open.** If the redone job overwrites part of a log that the lost work had only appended to, the rest of the receipts that it overlaps, 4 KiB at most each, is not compared.
-Nor is an append by `pwrite` that races with another program's, since that call does not tell where its bytes have landed.
+**If it overwrites a part of the log**, the same copy is made, of the 4 KiB at each end of the call, and the job's processes take turns. Each byte of a line must then be the line's, or that of a write
+over it. Before, every receipt that a write overlapped was left out. The price is 4 or 8 KiB of receipts for each such call while that log is being made again. The test is `and_beside_bytes_that_the_job_overwrites`.
 
-A script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
+**Still open.** An append by `pwrite` that races with another program's is not compared, since that call does not tell where its bytes have landed. Nor are the lines of several writers on a file server.
+
+Since [B1030](bug-1030-correction-in-place.md) an edit that is found stops the run. Under `--if-taken redo`, a script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

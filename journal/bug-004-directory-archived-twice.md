@@ -59,7 +59,9 @@ Once a second at most, the agent syncs the files of uncommitted work, open or cl
 A power cut takes none of that. The job takes a note back before it shortens the file or may write over a log. A shared lock, held during a truncation, keeps the agent from noting what is about to go.
 
 Holding the synced receipts against the file was rejected. The job's later write of zeros can outlast its receipt, and would stop a run that no script has touched. A hole is never the result of a write.
-A rank that comes to truncate a file and finds it shorter than its note keeps the note as evidence. A file that has regrown is still open if it is no log and has no such hole, or if the job truncates it next. That needs the ranks to read the note before each write.
+A rank that comes to truncate or to lengthen a file and finds it shorter than its note keeps the note as evidence. It reads the note unless the file ends where its own last write had, so that costs one `readlink`
+for each append to a log with several writers. If the file is shorter than that, it also logs a receipt, which proves the emptying without a power cut unless the job has truncated the file too.
+The tests are `a_rank_notices_that_its_open_file_has_been_emptied_before_it_fills_it_again` and `b004_emptied_file_regrows_before_a_power_cut.py`.
 
 The kernel reports a lost write to one sync alone. So a mark is made before each background sync and removed after its success, and every commit on that disk waits for the mark to go (`a_commit_waits_for_another_agents_sync_and_shares_its_error`).
 No rank waits at a close. The cost of the earlier writing was not timed. The test is `a_file_that_is_emptied_after_the_agent_has_synced_it_stops_the_restore_after_a_power_cut`.

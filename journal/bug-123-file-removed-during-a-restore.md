@@ -15,6 +15,7 @@
 
 **What remains.** A file of which the journal has neither pin nor copy cannot come back, and the run stops with 65, as [files.md](../docs/files.md#when-cutline-stops-waits-or-refuses) says.
 That is so if it is removed before the rollback has decided, and the power was cut in the instant between its close and the sync of its copy.
+The run then goes on without that file under `--exclude` ([B1184](bug-1184-rotated-log-loses-the-run.md)). A sync in each such `close` would end this, but would make ranks wait for a disk that is busy with images.
 
 **Found by** the check of the promises.
 

@@ -6,6 +6,8 @@
 
 **Not fixed.** No new fix has been tried. The window closes only if the job's `close` waits for the copy, which for large files was [weighed and rejected](large-outputs.md). A script that takes only [settled](../docs/finished-output.md) files is safe.
 
+The run is no longer lost: it goes on with `--exclude` ([B1184](bug-1184-rotated-log-loses-the-run.md)).
+
 **The test.** `limits/b424_edit_before_the_large_copy_ends_the_run.py`, which is expected to fail.
 
 **Found by:** not recorded.

@@ -1,0 +1,34 @@
+# B1030: A rollback undid a script's correction of a file of lost work
+
+**Found by** independent testing of scripts beside a job, and in many forms by the generated test of handlings, observations and acts.
+
+**How it showed.** A model writes its state and reads it back, and a script corrects it in place in between. After a loss the rollback set the script's version aside with a warning, or silently reset its mode.
+Redone work read the uncorrected bytes, and the run ended with 0. A record that a script had appended to such a file (B982) was seen too early or never.
+
+**Cause.** The rollback asked only whether it would destroy somebody's bytes, and then saved them.
+
+**Fix.** Repairs now need `--if-taken redo`. Otherwise `rollback/audit.rs` stops the run, before anything is changed, if one of these shows another program's change of a file that the lost work had changed:
+
+- the file is not as the job's last close had left it, or was not at the next open;
+- it lacks bytes of a write that had returned, has new bytes where the job has not written, or has a size that no call explains;
+- its mode or its `user.` attributes are none that the job has given it, which each such call now notes;
+- a read has found a version that was written while the job had the file closed.
+
+Others' lines in a log, and the mode's bits for other users, count only if the lost work has read the file or looked at it. Where the job has set no attribute, the rollback now leaves the present ones.
+A file that was both written and read is checked again before the first commit after the rollback, and at the job's end (`watch/read_back.rs`).
+
+**What failed on the way.**
+- The audit stopped two ranks that no script had touched: [B1640](bug-1640-receipt-of-a-raced-copy.md).
+- An open for reading counted as a read, which stopped every shared log that is opened with `a+`. A rename counted as a look.
+- The second check hung on the file's mark, which goes as soon as the job writes further than the lost work had.
+
+**Cost.** After a loss, an `ncatted`, a `touch` or a `chmod u+x` of unsettled output stops the run, and so does a stranger's line in a log that the model reads. A program that the job starts under `--exclude` counts as another program.
+Let scripts wait for `cutline confirm`, or give `--if-taken redo`. A rollback reads the lost work's bytes once more, and each call that sets attributes writes two notes, of which a file server is sent the first. Neither was timed.
+
+**Left open.**
+- An edit of mapped bytes, or of bytes that the job has overwritten since while it held the file open.
+- An edit of old bytes of an open file, more than 64 KiB from all that the lost work had written. It stays, and redone work can read it early.
+- An edit within two minutes of a power cut, or on a file server of a file that the job has open. The job's own writes may have lost their receipts there, so a stop would end runs that no script has touched.
+- A file that the lost work had created and never looked at loses a script's `chmod g+w` when it is made again. Stopping there would end a run for every `chmod -R g+rwX` (B984).
+
+**Tests.** `crates/node/files/tests/taken/changes.rs`, and the four forms of `b1030_script_corrects_a_file_that_is_read_back.py`.
