@@ -101,7 +101,7 @@ impl Rank {
         self.stop_at(order, call, true);
     }
 
-    fn stop_at(&mut self, order: &str, call: libc::c_long, makes_it: bool) {
+    pub(crate) fn stop_at(&mut self, order: &str, call: libc::c_long, makes_it: bool) {
         self.stop_with(order, (call, None), makes_it);
     }
 
