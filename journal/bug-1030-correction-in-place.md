@@ -19,6 +19,7 @@ A file that was both written and read is checked again before the first commit a
 
 **What failed on the way.**
 - The audit stopped two ranks that no script had touched: [B1640](bug-1640-receipt-of-a-raced-copy.md).
+- So did one rank's `chmod` between another's creation of the file and its note of the mode.
 - An open for reading counted as a read, which stopped every shared log that is opened with `a+`. A rename counted as a look.
 - The second check hung on the file's mark, which goes as soon as the job writes further than the lost work had.
 

@@ -195,8 +195,10 @@ impl Audited<'_> {
             })
         };
         let reads = reads.iter().filter(|it| calls.writers.is_empty() && !it.is_during_cut);
+        // The first call may have come before the file's maker has looked at it.
+        let found = calls.found.iter().skip(usize::from(ownership.is_created(id)));
         // Of two calls at once, the first may leave attributes that its process never sees.
-        let earlier = calls.found.iter().copied().chain(reads.map(|it| Labels::new(it.mode, None)));
+        let earlier = found.copied().chain(reads.map(|it| Labels::new(it.mode, None)));
         let is_exact = calls.writers.len() <= 1 && !ownership.is_remote;
         !earlier.filter(|_| is_exact).chain([now]).all(is_own)
     }
