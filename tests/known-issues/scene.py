@@ -81,6 +81,8 @@ class Disk:
 
 
 class Scene:
+    has_lost_a_node = False
+
     def __init__(
         self,
         model,
@@ -150,6 +152,7 @@ class Scene:
         before = len(self.job.events("restore_finished"))
         self.hold_all()
         self.job.destroy(self.job.rank(0)["node"])
+        self.has_lost_a_node = True
         is_restored = self.job.until(lambda: self.job.events("restore_finished")[before:], seconds)
         return (
             bool(is_restored)
@@ -172,10 +175,15 @@ class Scene:
         code = self.job.wait(seconds)
         return broken(f"the job hangs: {self.last_words()}") if code is None else code
 
+    def is_restorable(self):
+        """A stop may come before the copies of a destroyed node have been made again."""
+        answer = self.job.ask("verify")
+        return answer.returncode == 0 or (self.has_lost_a_node and answer.returncode == 1 and "it can be restored" in answer.stdout)
+
     def right_or_stopped(self, *right, found=None):
         """The verdict on a wrong result. A loud stop that leaves the commit intact holds too."""
         code = self.finish()
-        if code in (2, 65) and not CONTROL and self.job.ask("verify").returncode == 0:
+        if code in (2, 65) and not CONTROL and self.is_restorable():
             held(f"a stop with {code}, and the commit is intact: {self.last_words()}")
         self.judge(code, right, found)
 
