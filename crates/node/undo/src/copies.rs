@@ -116,7 +116,7 @@ impl<'a> Copyable<'a> {
     /// Returns the file's status just after its last byte was read.
     fn write(&self, draft: &Path, permit: &impl Fn() -> io::Result<()>) -> io::Result<Status> {
         let (source, copy) =
-            (disk::open_unseen(&self.file.magic_link())?, File::from(open_or_create(draft)?));
+            (disk::open_uncached(&self.file.magic_link())?, File::from(open_or_create(draft)?));
         let len_bytes = self.pinned.len_bytes;
         for start in (0..len_bytes).step_by(SLICE_BYTES as usize) {
             copy.sync_data()?;

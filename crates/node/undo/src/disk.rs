@@ -145,6 +145,12 @@ pub fn open_unseen(path: &Path) -> io::Result<File> {
     File::open(path).inspect(|file| _ = hide_reads(file))
 }
 
+/// Likewise one that ranks may be writing, which is read past a client's [cache](crate::page_cache).
+pub fn open_uncached(path: &Path) -> io::Result<File> {
+    let file = open_unseen(path)?;
+    crate::page_cache::bypass(&file).map(|_| file)
+}
+
 pub fn parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }

@@ -121,6 +121,12 @@ impl FileSystem {
         Ok(found)
     }
 
+    /// For a file that this process has identified. Unless it has met a network file system, this makes no call.
+    pub(crate) fn keeps_stale_pages(fd: BorrowedFd) -> io::Result<bool> {
+        Ok(NETWORK_MOUNTS[0].0.load(SeqCst) != 0
+            && [NFS, FUSE].contains(&Self::of(fd, Status::glance(fd)?)?.magic))
+    }
+
     /// For a process that has been restored, perhaps on another machine. No other thread may be running.
     pub fn forget_all() {
         NETWORK_MOUNTS.iter().flat_map(|(key, packed)| [packed, key]).for_each(|it| it.store(0, SeqCst));

@@ -33,6 +33,7 @@ mod journal;
 mod mounts;
 mod new_names;
 mod notes;
+pub mod page_cache;
 mod past;
 pub mod reads;
 pub mod receipts;

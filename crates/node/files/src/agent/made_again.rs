@@ -201,7 +201,7 @@ fn copy_to(
     source: &Inode,
     permit: &dyn Fn() -> io::Result<()>,
 ) -> io::Result<()> {
-    let source = match disk::open_unseen(&source.magic_link()) {
+    let source = match disk::open_uncached(&source.magic_link()) {
         // No script of the user's can have read it either.
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(()),
         source => source?,

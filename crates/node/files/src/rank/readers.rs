@@ -8,6 +8,7 @@ use super::kernel::borrow;
 use super::process::{Part, owns_memory};
 use cutline_guest::private::Fd;
 use cutline_undo::identity::{FileId, magic_link};
+use cutline_undo::page_cache::Uncached;
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeMap;
@@ -68,8 +69,8 @@ pub(super) fn kept(file: FileId) -> Option<BorrowedFd<'static>> {
 /// The one that is kept, or else a new one.
 pub(super) fn lend(file: FileId, fd: BorrowedFd) -> io::Result<Box<dyn AsFd>> {
     Ok(match kept(file) {
-        Some(reader) => Box::new(reader),
-        None => Box::new(open(fd)?),
+        Some(reader) => Box::new(Uncached::new(reader)?),
+        None => Box::new(Uncached::new(open(fd)?)?),
     })
 }
 

@@ -118,11 +118,15 @@ pub fn reopen(
     virtual_stat::set_directories(|path| settings().layout.relocate(former, path));
     known::forget_all();
     for Descriptor { number, object, flags, .. } in &captured.descriptors {
-        if let Object::File { output, .. } = object
+        if let Object::File { output, size_bytes, .. } = object
             && (output.is_some() || flags.contains(OFlags::WRONLY))
         {
             // If this fails, the program's next write pins the file.
             let _ = snapshot::record_output(borrow(*number), *output);
+            if !flags.contains(OFlags::PATH) {
+                cutline_undo::page_cache::evict(borrow(*number), 0..*size_bytes)
+                    .map_err(about("an open output"))?;
+            }
         } else if let Object::File { whereabouts: Whereabouts::Named(path), size_bytes, .. } = object {
             super::input_replay::watch_restored(borrow(*number), path, Some(*size_bytes))
                 .map_err(about(path.display()))?;

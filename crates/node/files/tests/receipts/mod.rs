@@ -232,3 +232,27 @@ fn a_snapshot_that_is_given_up_makes_no_write_of_the_jobs_pass_for_an_edit() {
         scene.node.file_manager.finish(Block(0)).unwrap();
     }
 }
+
+/// B1038. A write behind the back of a FUSE client that keeps its cache stands for another machine's.
+#[test]
+fn old_bytes_are_saved_from_the_server_and_not_from_a_stale_cache() {
+    let client = "mkdir $0/server $0/client && bindfs -o kernel_cache,attr_timeout=0 $0/server $0/client";
+    let Some(mounted) = Mounted::by(&format!("mount -t tmpfs -o mode=700 none $0 && {client}")) else {
+        return;
+    };
+    let (server, client) = (mounted.0.path().join("server"), mounted.0.path().join("client"));
+    let mut scene = Scene::on(Stage::within(&client, 0), &[], &[]);
+    let on_server = server.join(scene.stage.path("hist").strip_prefix(&client).unwrap());
+    let write = |text| {
+        fs::write(&on_server, text).unwrap();
+        fs::File::open(&on_server).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    };
+    write("old");
+    scene.read("hist");
+    write("new");
+    assert_eq!(scene.read("hist"), "old");
+    scene.commit(Epoch(2));
+    scene.obey(&["edit hist", "put 0 all"]);
+    scene.restore(Epoch(2));
+    assert_eq!(fs::read_to_string(&on_server).unwrap(), "new");
+}

@@ -50,7 +50,7 @@ impl Checked {
     fn open(&self) -> io::Result<Option<File>> {
         for path in [&self.path, &self.pin] {
             let inode = Inode::open(path).map(|it| it.filter(|it| it.id == self.file));
-            match inode.and_then(|it| it.map(|it| disk::open_unseen(&it.magic_link())).transpose()) {
+            match inode.and_then(|it| it.map(|it| disk::open_uncached(&it.magic_link())).transpose()) {
                 Err(error)
                     if matches!(error.raw_os_error(), Some(libc::EACCES | libc::ENOENT | libc::ESTALE)) => {}
                 Ok(None) => {}
@@ -94,7 +94,7 @@ impl Checked {
 
     /// If the copy from the job's last close is right, the edit came afterwards, as it could in a plain run.
     fn was_edited_at(&self, at: (&Journal, Epoch), account: &Account) -> io::Result<bool> {
-        let copy = self.copy.iter().map(|path| unless_absent(disk::open_unseen(path)));
+        let copy = self.copy.iter().map(|path| unless_absent(disk::open_uncached(path)));
         let mut is_edited = false;
         for file in std::iter::once(self.open()).chain(copy).filter_map(Result::transpose) {
             let file = file?;

@@ -466,6 +466,8 @@ impl Recorder {
             self.output.claim_range(file, Access::Write, &copy)?;
             let mut bytes = vec![0; (copy.end - copy.start) as usize];
             read_or_zeros(reader.as_fd(), &mut bytes, copy.start)?;
+            // A rollback may have left them there.
+            crate::page_cache::evict(&reader, copy.clone())?;
             // A script's bytes must not be saved as the snapshot's. A write stamps the file before it changes any, so
             // a look after the reading sees every edit that the reading has met.
             if !self.watch.is_empty() && !self.open_outputs.contains_key(&file) {

@@ -5,7 +5,7 @@
 //! The rank makes a small copy itself, and its agent a large one (see [`crate::copies`]).
 
 use crate::disk::{
-    is_first, open_or_create, open_unseen, parent, read_or_zeros, unless_absent, write_all_at,
+    is_first, open_or_create, open_uncached, parent, read_or_zeros, unless_absent, write_all_at,
 };
 use crate::identity::{FileId, FileSystem, Inode, kernel_name};
 use crate::journal::Journal;
@@ -117,7 +117,7 @@ pub(crate) fn copy_if_small(
     if let Some(newest) = lacking.last().filter(|_| is_small)
         && let Some(draft) = pinned.claim_draft(newest)?
     {
-        write_copy(&open_unseen(&file.magic_link())?, pinned.len_bytes, &draft)?;
+        write_copy(&open_uncached(&file.magic_link())?, pinned.len_bytes, &draft)?;
         pinned.publish(&draft, &lacking)?;
     }
     Ok(Some(pinned))

@@ -159,7 +159,7 @@ impl Audited<'_> {
         {
             return Ok(true);
         }
-        let (reader, mut saved) = (disk::open_unseen(&inode.magic_link())?, Saved::of(past, file));
+        let (reader, mut saved) = (disk::open_uncached(&inode.magic_link())?, Saved::of(past, file));
         let mut now = Bytes::of(&reader, size_bytes);
         let mut at_cut = Bytes::new(size_at_cut, |offset, buffer| saved.lay_over(offset, buffer));
         let mut destroyed = ranges(size_at_cut..size_bytes);

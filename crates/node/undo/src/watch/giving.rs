@@ -257,7 +257,7 @@ fn with_copy_beside<T>(
 
 /// With the attributes that the file has.
 pub(super) fn copy(from: &Inode<impl AsFd>, to: &Path, is_synced: bool) -> io::Result<Inode> {
-    let source = disk::open_unseen(&from.magic_link())?;
+    let source = disk::open_uncached(&from.magic_link())?;
     let attributes = Attributes::read(source.as_fd(), Status::of(&source)?)?;
     let copy = attributes.create(to)?;
     let target = File::options().write(true).open(copy.magic_link())?;
