@@ -407,7 +407,23 @@ impl Journal {
         if file.file_system.is_remote() && count + 1 < limit {
             unless_absent(Status::fresh(&self.watch_directory()))?;
         }
-        Ok(count + u32::from(count < limit && leads_to(&self.watch_pin_path(file.id), file.glance)?))
+        count += u32::from(count < limit && leads_to(&self.watch_pin_path(file.id), file.glance)?);
+        if file.file_system.accepts_stale_writes() && count + 1 < limit {
+            count = limit.min(count + self.count_removed_pins(file)?);
+        }
+        Ok(count)
+    }
+
+    /// A client only renames a pin that is removed while the agent copies from it, and leaves it so if it dies.
+    fn count_removed_pins(&self, file: &Inode<impl AsFd>) -> io::Result<u32> {
+        let mut count = 0;
+        for pin in self.all_epochs()?.iter().map(|records| records.pin_path(file.id)) {
+            unless_absent(Status::fresh(disk::parent(&pin)))?;
+            for entry in entries(disk::parent(&pin))?.iter().filter(|it| is_placeholder(&it.path)) {
+                count += u32::from(leads_to(&entry.path, file.glance)?);
+            }
+        }
+        Ok(count)
     }
 
     pub(crate) fn watch_directory(&self) -> PathBuf {
