@@ -44,6 +44,11 @@ impl Write {
     pub(crate) fn key(&self) -> Key {
         Key::of_file(self.file, Self::KIND)
     }
+
+    /// A process had the file open and unwritten at its cut, on a disk where no change of it can outlast its [`Write`].
+    pub(crate) fn none_yet_key(file: FileId) -> Key {
+        Key::of_file(file, "unwritten")
+    }
 }
 
 /// A name in a directory, whether or not anything is there.

@@ -581,6 +581,10 @@ impl Recorder {
     pub fn hold_unwritten(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
         self.unwritten.insert(file);
         self.files.entry(file).and_modify(|it| it.was_unwritten = true);
+        if self.output.due_for(&Inode::new(fd)?) == Due::Never && !self.output.file_system.is_remote() {
+            self.output.check_lease()?;
+            self.output.records.create(&Write::none_yet_key(file), &())?;
+        }
         self.hold_open(file, fd, is_append)
     }
 

@@ -11,7 +11,7 @@ use crate::notes::{Note, Run, Session, Stamp};
 use crate::past::Past;
 use crate::reads::Read;
 use crate::receipts::{Account as Receipts, Bytes};
-use crate::record::Original;
+use crate::record::{Entry, Key, Original, Write};
 use crate::tree::Occupant;
 use crate::watch::LostWork;
 use cutline_protocol::Incarnation;
@@ -63,6 +63,8 @@ pub(crate) struct Ownership {
     /// linked or deleted.
     written: BTreeMap<(FileId, PathBuf), BTreeSet<u64>>,
     moved: BTreeSet<FileId>,
+    /// After a power cut: the files that records prove the job to have only held open.
+    durably_unwritten: BTreeSet<FileId>,
     /// The names that it has given to files that had another: by which process, and after how many of its sessions.
     arrivals: BTreeMap<(FileId, PathBuf), (u64, usize)>,
     /// How often it has made, removed or renamed each name.
@@ -85,6 +87,7 @@ impl Ownership {
             touched: BTreeSet::new(),
             written: BTreeMap::new(),
             moved: BTreeSet::new(),
+            durably_unwritten: BTreeSet::new(),
             arrivals: BTreeMap::new(),
             name_changes: BTreeMap::new(),
             power_cut_ns: None,
@@ -117,6 +120,15 @@ impl Ownership {
                         _ => {}
                     }
                 }
+            }
+        }
+        for file in
+            past.originals.keys().filter(|it| this.power_cut_ns.is_some() && !past.extents.contains_key(it))
+        {
+            let has = |key: Key| past.epochs.iter().any(|records| records.path(&key).is_symlink());
+            let is_named = || past.all_names().any(|(_, entry)| entry == Entry::File(*file));
+            if has(Write::none_yet_key(*file)) && !has(Key::of_file(*file, Write::KIND)) && !is_named() {
+                this.durably_unwritten.insert(*file);
             }
         }
         Ok(this)
@@ -218,6 +230,9 @@ impl Ownership {
 
     /// Whether the notes prove that the job has done nothing to the file but to have it open for writing.
     pub(super) fn is_unwritten(&self, file: FileId) -> bool {
+        if self.durably_unwritten.contains(&file) {
+            return true;
+        }
         !(self.has_lost_power() || self.has_lost_notes || self.moved.contains(&file))
             && self.sessions(file).next().is_some()
             && self.sessions(file).all(|it| it.is_unwritten)
