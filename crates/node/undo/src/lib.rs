@@ -30,6 +30,7 @@ pub mod gate;
 mod holes;
 pub mod identity;
 mod journal;
+mod mending;
 mod mounts;
 mod new_names;
 mod notes;

@@ -312,6 +312,8 @@ impl FileManager {
         incarnation: Incarnation,
         missing: Missing,
     ) -> Result<(), RollbackError> {
+        // If this fails, the rollback says what is wrong.
+        let _ = journal.mend_modes();
         super::input_pins::note_changes_since(journal, epoch);
         let attempt = |keeping| self.roll_back_keeping((journal, keeping), epoch, incarnation, missing);
         if outputs::journals(&self.layout).all(|(_, it)| it.directory != journal.directory) {

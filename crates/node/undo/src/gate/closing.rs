@@ -4,7 +4,7 @@
 
 use super::machine::{Caller, Machine, Role, Thread};
 use super::ticket::{Kind, Ticket};
-use super::{CLOSING, Closed, Gate, LINK, LOCK_HOLDERS, control_lock, open};
+use super::{CLOSING, Closed, Gate, KEEPER, LINK, LOCK_HOLDERS, control_lock, open};
 use crate::disk::{entries, unless_absent};
 use crate::identity::{Status, magic_link, read_link};
 use crate::journal::Journal;
@@ -253,6 +253,9 @@ impl Gate {
             if goes_on {
                 self.kill_holders_of_file_locks(here)?;
             }
+            unless_gone(
+                rustix::fs::unlinkat(&self.fd, KEEPER, rustix::fs::AtFlags::empty()).map_err(Into::into),
+            )?;
             match rustix::fs::rmdir(&*Anchor::private(path)?) {
                 // A ticket may have come just now, and then the next attempt says whose it is.
                 Err(Errno::NOTEMPTY | Errno::EXIST) => holders.push(Holder::Unknown),

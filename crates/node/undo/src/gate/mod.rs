@@ -31,6 +31,8 @@ pub use ticket::{Change, Ticket};
 
 /// The link that leads to the gate, whose own name goes on with a dot and a random number.
 const LINK: &str = "gate";
+/// A link in the gate, since tidying takes empty directories away.
+const KEEPER: &str = "in-use";
 /// Marks a gate that is being closed. It cannot be removed yet, since a later attempt has to find its locks.
 const CLOSING: Mode = Mode::SVTX;
 /// The bytes from here on mark no call, but a process that may hold file locks of the program's.
@@ -149,10 +151,14 @@ impl Journal {
         let name = format!("{LINK}.{:016x}", crate::records::random()?);
         let directory = link.with_file_name(&name);
         make_directory(&directory)?;
+        unless_absent(
+            Anchor::private(&directory.join(KEEPER))
+                .and_then(|it| is_first(rustix::fs::symlink("../../job-is-alive", &*it))),
+        )?;
         if self.is_past(incarnation)? || !is_first(rustix::fs::symlink(&name, &*Anchor::private(&link)?))? {
             // A client that has had to repeat its request may find its own link.
             if std::fs::read_link(&link).ok().is_none_or(|it| it != *name) {
-                unless_absent(std::fs::remove_dir(&*Anchor::private(&directory)?))?;
+                crate::journal::remove_tree(&directory)?;
             }
         }
         Ok(())
