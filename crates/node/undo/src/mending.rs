@@ -44,8 +44,11 @@ fn has_only_ours(directory: &Inode, name: &str, owner: u32) -> io::Result<bool> 
     for entry in entries(&directory.magic_link())? {
         let Some(status) = unless_absent(Status::at(&entry.path))? else { continue };
         let is_pin = status.is_regular() && (entry.name().ends_with(".pin") || name == "inputs");
-        let is_kept = entry.name().ends_with(".copy")
-            || entry.name().starts_with("reads.") && !name.starts_with("epoch.");
+        let is_copy = [".copy", ".draft"].iter().any(|it| entry.name().ends_with(it));
+        // Nothing writes to what has been kept of lost work.
+        let is_kept = is_copy
+            || name == "baselines"
+            || (entry.name().starts_with("reads.") && !name.starts_with("epoch."));
         if !is_pin && (status.owner() != owner || (status.links() > 1 && !status.is_directory() && !is_kept))
         {
             return Ok(false);

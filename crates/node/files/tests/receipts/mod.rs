@@ -256,3 +256,16 @@ fn old_bytes_are_saved_from_the_server_and_not_from_a_stale_cache() {
     scene.restore(Epoch(2));
     assert_eq!(fs::read_to_string(&on_server).unwrap(), "new");
 }
+
+/// B1039. The link stands for what an NFS client leaves of a pin that is removed while the agent has it open.
+#[test]
+fn what_a_client_leaves_of_a_pin_is_not_taken_for_a_hard_link() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &["patch hist 0 1"], &[]);
+    scene.obey(&["edit hist", "put 0 2"]);
+    assert!(
+        mounted.run("pin=$(find $0 -path '*/epoch.1.*' -name '*.pin') && ln $pin $(dirname $pin)/.nfs0001")
+    );
+    scene.restore(Epoch(1));
+    assert_eq!(scene.read("hist"), "1");
+}
