@@ -465,6 +465,7 @@ fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
             recorder.note_created(file.id, file.fd, false).unwrap();
             recorder.begin_change(file.id, file.fd, false).unwrap();
             recorder.after_filling(&directory, "done".as_ref(), &mut None).unwrap();
+            recorder.note_unknown(file.id, &(0..11)).unwrap();
             (&done).write_all(b"the model's").unwrap();
             drop((recorder, done));
 
@@ -484,10 +485,7 @@ fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
             }
             let is_taken = outsider == "take" && fs::remove_file(&path).is_ok();
             match job.roll_back(3, || true) {
-                Err(RollbackError::Taken(taken)) => {
-                    let is_left_edited = fs::read(&path).is_ok_and(|it| it == b"t!e model's");
-                    assert!((is_taken || is_left_edited) && taken.0.contains(&path), "{step}")
-                }
+                Err(RollbackError::Taken(taken)) => assert!(is_taken && taken.0.contains(&path), "{step}"),
                 result if is_edited.get() => {
                     let places = [job.work.clone(), job.journal.doubtful_directory()];
                     let mut files = places.iter().filter_map(|it| fs::read_dir(it).ok()).flatten();
