@@ -963,3 +963,23 @@ fn a_changed_python_package_stops_redone_work_and_a_path_that_resembles_one_is_r
         }
     }
 }
+
+/// B1616.
+#[test]
+fn a_childs_program_may_differ_in_redone_work_only_if_the_job_has_built_it() {
+    let build = "cp /usr/bin/true own; date +%N >>own; ./own";
+    for is_relinked in [false, true] {
+        let model = model(&format!("at saved; {build}; ./tool; at lost"));
+        let mut job = plan(&model).start();
+        shell(&job, "cp /usr/bin/true /usr/bin/false .; ln -s true tool");
+        job.prints("at saved");
+        job.snapshot_now();
+        job.cue("saved");
+        job.prints("at lost");
+        is_relinked.then(|| shell(&job, "ln -sf false tool"));
+        lose(&mut job);
+        job.cue("lost");
+        let outcome = job.wait().exits_with(if is_relinked { 65 } else { 0 });
+        is_relinked.then(|| outcome.says("work/tool, and that code has been changed"));
+    }
+}

@@ -93,6 +93,8 @@ pub fn install(standard: Option<[BorrowedFd; 3]>, hooks: Hooks) -> Result<(), In
     libraries.iter().for_each(|library| inputs::note_unopened(libc::AT_FDCWD, library));
     if standard.is_some() {
         input_replay::note_code(&libraries);
+    } else {
+        input_replay::note_child_code(&libraries);
     }
     Ok(())
 }

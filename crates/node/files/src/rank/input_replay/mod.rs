@@ -14,6 +14,7 @@
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
+mod child_code;
 mod clashes;
 mod edits;
 mod ends;
@@ -28,6 +29,7 @@ mod sources;
 mod syncing;
 mod tasks;
 
+pub(super) use child_code::note_child_code;
 pub(super) use clashes::handle_creation;
 pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, note_mapped, watch_restored,

@@ -110,7 +110,9 @@ impl InputReplay {
         let is_direct = rustix::fs::fcntl_getfl(file.fd)?.contains(OFlags::DIRECT);
         let (is_staged, _) = page().reads.counter(&read.path).has_changed(file.id, read.modified_ns);
         // Thousands of modules would use up the room for copies. A change to one stops redone work.
-        let is_code = read.path.ends_with(LOADS) || cutline_undo::disk::is_in_python_library(&read.path);
+        let is_code = read.path.ends_with(LOADS)
+            || super::child_code::IS_NOTING_CODE.load(SeqCst)
+            || cutline_undo::disk::is_in_python_library(&read.path);
         if !is_direct && !is_code && (fits(COPY_BYTES_MAX) || fits(TINY_COPY_BYTES_MAX)) {
             return read.take_copy(file.fd);
         }
