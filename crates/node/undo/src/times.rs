@@ -118,6 +118,13 @@ pub fn shown_ns(
     note.holds_for(file.status().ok()?, name_of(&file)?).then_some(note.shown_ns)
 }
 
+/// Likewise for a file whose directory has been renamed, and which so has another path than when it was pinned.
+pub(crate) fn shown_ns_at_any_path(journal: &Path, now: Status) -> Option<u64> {
+    Note::read(&note_path(journal, now.inode().1))
+        .filter(|it| it.holds_for(now, it.name))
+        .map(|it| it.shown_ns)
+}
+
 /// Likewise for the program, which is not shown that a rollback has moved it either.
 pub fn shown_to_program_ns(
     journal: &Path,

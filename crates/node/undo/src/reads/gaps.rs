@@ -121,6 +121,12 @@ impl Gap {
         since_ns >= self.cut_ns
     }
 
+    /// For a regular file below a directory that the job has renamed.
+    pub fn is_only_pinned_since_cut(&self, status: Status) -> bool {
+        crate::times::shown_ns_at_any_path(&self.journal.entrance(), status)
+            .is_some_and(|it| it < self.cut_ns)
+    }
+
     /// A time ahead of the time of change has been set, and not left by a write.
     pub fn is_written_since_cut(&self, status: Status) -> bool {
         (self.cut_ns..=status.changed_ns()).contains(&status.modified_ns())

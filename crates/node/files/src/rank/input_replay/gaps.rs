@@ -249,7 +249,11 @@ impl OpenGap {
 
     /// `last` is what the path's last use has found, which this one has not.
     fn has_changed(&mut self, read: &Read, last: Outcome) -> io::Result<bool> {
-        let paths = Vec::from_iter(links_from(name_in_key(&read.path)));
+        let mut paths = Vec::from_iter(links_from(name_in_key(&read.path)));
+        // Whoever reads, renames or removes a symbolic link has no use for its target.
+        if read.kept == Kept::Source && FileType::from_raw_mode(read.mode).is_symlink() {
+            paths.truncate(1);
+        }
         let link = Outcome::of([FileType::Symlink.as_raw_mode().into(), 0, 0]);
         let mut has_changed = match last {
             Outcome::UNKNOWN => false,
@@ -297,7 +301,9 @@ impl OpenGap {
             return Ok(false);
         }
         if let Some((file, status)) = found.as_ref().filter(|it| it.1.is_regular()) {
-            return Ok(self.gap.has_come_since_cut(file, *status) && !self.explains(path, file.id, *status)?);
+            return Ok(self.gap.has_come_since_cut(file, *status)
+                && !(self.gap.is_only_pinned_since_cut(*status) && self.is_own_name(path, 1)?)
+                && !self.explains(path, file.id, *status)?);
         }
         if journal.has_record_of_name(path)? {
             return Ok(false);
