@@ -338,7 +338,7 @@ fn a_record_that_is_appended_in_answer_to_a_lost_step_is_not_seen_early() {
 /// B982.
 #[test]
 fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run() {
-    // The last read does not meet the end. With the first version put back, that is still open.
+    // The last read does not meet the end.
     let meeting_the_end = [COUNTS[0], COUNTS[2], COUNTS[5]].map(|count| (count, &[9, 1][..]));
     for (count, others) in meeting_the_end.into_iter().chain([("len(os.pread(fd, 4, 0))", &[9][..])]) {
         for other in others {
@@ -355,6 +355,51 @@ fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run()
             finish(&mut job).exits_with(65).says("work/in/a");
         }
     }
+}
+
+/// Has a script make a `change` while the lost work waits at `two`, and `undo` it before the loss.
+fn lose_after_two_changes(script: &str, [change, undo]: [&str; 2]) -> Job {
+    let model = model(script);
+    let mut job = save(&model, model.sandbox());
+    job.cue("saved");
+    job.prints("at two");
+    shell(&job.sandbox, change);
+    job.cue("two");
+    job.prints("at lost");
+    shell(&job.sandbox, undo);
+    job.kill_rank(0);
+    job
+}
+
+/// B982 and B991.
+#[test]
+fn an_open_input_that_no_longer_has_the_bytes_that_were_read_stops_the_run() {
+    let open = "fd = os.open('in/a', 0)";
+    let (held, opened) = (format!("{open}; at('saved')"), format!("at('saved'); {open}"));
+    let map = "view = mmap.mmap(fd, 0, prot=mmap.PROT_READ)";
+    let (edit, set_back) = ("printf 2 1<>in/a", "printf 1 1<>in/a");
+    let duplicated = format!("{opened}; first, fd = fd, os.dup(fd); os.close(first)");
+    for (before, read, changes) in [
+        (&held, "os.pread(fd, 4, 0)", ["echo 2 >>in/a", "truncate -s 2 in/a"]),
+        (&opened, "os.pread(fd, 1, 0)", [edit, set_back]),
+        (&format!("{open}; {map}; at('saved')"), "view[0]", [edit, set_back]),
+        (&format!("{opened}; {map}"), "view[0]", [edit, set_back]),
+        (&duplicated, "read('in/a'), os.pread(fd, 1, 0)", [edit, "true"]),
+        (&duplicated, "subprocess.check_output(['head', '-c1'], stdin=fd)", [edit, "true"]),
+    ] {
+        let mut job =
+            lose_after_two_changes(&format!("{before}; at('two'); say({read}); at('lost')"), changes);
+        finish(&mut job).exits_with(65).says("work/in/a").says("mapped");
+    }
+}
+
+#[test]
+fn a_steering_file_that_is_edited_between_its_uses_does_not() {
+    let step = "say(read('in/a'), subprocess.getoutput('cat <in/a; read x <in/a; echo $x').split())";
+    let script = format!("at('saved'); {step}; at('two'); {step}; at('lost')");
+    let mut job = lose_after_two_changes(&script, ["echo 2 >in/a", "echo 3 >in/a"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1 ['1', '1']\n2 ['2', '2']\n");
 }
 
 /// B982.

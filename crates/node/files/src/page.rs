@@ -262,6 +262,8 @@ pub struct OpenFile {
     pub file: FileId,
     pub version: FileVersion,
     pub purpose: OpenFor,
+    /// It is data, and no library.
+    pub is_mapped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -113,6 +113,18 @@ pub enum Kept {
     Listing,
     /// A read or a question has found the end of an open file.
     End,
+    /// A read has got the bytes from `start` to `size_bytes`, which the open had not found. The hash is theirs. `opened_ns` is the
+    /// time of modification in the note of that open.
+    Span {
+        start: u64,
+        opened_ns: u64,
+    },
+    /// The file has been mapped.
+    Mapping {
+        opened_ns: u64,
+    },
+    /// The job has read or mapped a file that it writes.
+    ReadBack,
 }
 
 impl Read {
@@ -153,7 +165,12 @@ impl Read {
     }
 
     pub fn take_hash(&mut self, file: BorrowedFd) -> io::Result<()> {
-        hash(file, self.size_bytes).map(|it| self.hash = Some(it))
+        hash(file, self.bytes()).map(|it| self.hash = Some(it))
+    }
+
+    /// Those that the hash covers.
+    fn bytes(&self) -> Range<u64> {
+        if let Kept::Span { start, .. } = self.kept { start..self.size_bytes } else { 0..self.size_bytes }
     }
 
     pub fn take_copy(&mut self, file: BorrowedFd) -> io::Result<Vec<u8>> {
@@ -177,7 +194,7 @@ impl Read {
 
     /// Whether a hash proves that `file` begins with the bytes that were read.
     pub fn is_start_of(&self, file: BorrowedFd, journal: &Journal) -> io::Result<bool> {
-        self.known_hash(journal)?.map_or(Ok(false), |known| Ok(hash(file, self.size_bytes)? == known))
+        self.known_hash(journal)?.map_or(Ok(false), |known| Ok(hash(file, self.bytes())? == known))
     }
 
     /// Whether `file` is the very file with all its old stamps, or has the same hash. Links and renames move the time of
@@ -218,10 +235,10 @@ impl Read {
     }
 }
 
-fn hash(file: BorrowedFd, size_bytes: u64) -> io::Result<u128> {
-    let (mut state, mut piece) = (Box::new(Xxh3::new()), vec![0; size_bytes.min(PIECE_BYTES) as usize]);
-    for start in (0..size_bytes).step_by(PIECE_BYTES as usize) {
-        let piece = &mut piece[..(size_bytes - start).min(PIECE_BYTES) as usize];
+fn hash(file: BorrowedFd, Range { start, end }: Range<u64>) -> io::Result<u128> {
+    let (mut state, mut piece) = (Box::new(Xxh3::new()), vec![0; (end - start).min(PIECE_BYTES) as usize]);
+    for start in (start..end).step_by(PIECE_BYTES as usize) {
+        let piece = &mut piece[..(end - start).min(PIECE_BYTES) as usize];
         disk::read_or_zeros(file, piece, start)?;
         state.update(piece);
     }
@@ -282,6 +299,34 @@ impl Records {
 
     pub fn has_record_of(&self, file: FileId) -> io::Result<bool> {
         Ok(self.original(file)?.is_some())
+    }
+
+    /// Whether `file` was there at the cut. None if it has no record.
+    pub fn is_older(&self, file: FileId) -> io::Result<Option<bool>> {
+        Ok(self.original(file)?.map(|it| it.is_some()))
+    }
+
+    /// Whether any process has changed the bytes or the attributes of `file`, which is older than the cut. Not on a file server.
+    pub fn has_record_of_write(&self, file: FileId) -> bool {
+        self.path(&Key::of_file(file, Write::KIND)).is_symlink()
+    }
+
+    /// The files that any rank has read, mapped or looked at in this epoch. An open alone does not count, and nor does a read
+    /// that has got only bytes which the open or the cut had found.
+    pub fn observed(&self) -> io::Result<BTreeSet<FileId>> {
+        let mut files = BTreeSet::new();
+        for log in self.logs()? {
+            let is_observed = |it: &Read| {
+                matches!(
+                    it.kept,
+                    Kept::End | Kept::Span { .. } | Kept::Mapping { .. } | Kept::ReadBack | Kept::Presence
+                )
+            };
+            files.extend(
+                self.parse_reads(&log)?.into_iter().map(|it| it.read).filter(is_observed).map(|it| it.file),
+            );
+        }
+        Ok(files)
     }
 
     /// Whether any process has made `file` or written to it in this epoch. This reads the notes of all ranks.
@@ -1069,13 +1114,18 @@ impl Journal {
 
     /// What `rank` has read in the work that has been lost, as far as it is `wanted`.
     pub fn lost_reads(&self, rank: Rank, wanted: impl Fn(&Entry) -> bool) -> io::Result<Vec<Lost>> {
+        self.lost_notes(rank, |it| !it.numbers.is_empty() && wanted(it))
+    }
+
+    /// Likewise, with the notes that stand for no numbered use.
+    pub fn lost_notes(&self, rank: Rank, wanted: impl Fn(&Entry) -> bool) -> io::Result<Vec<Lost>> {
         let mut all = Vec::new();
         self.refresh_lost()?;
         for records in self.all_lost()? {
             unless_absent(Status::fresh(&records.directory))?;
             let log = records.reads_path(rank);
             let mut found = records.parse_reads(&log)?;
-            found.retain(|it| !it.numbers.is_empty() && wanted(it));
+            found.retain(&wanted);
             if found.is_empty() {
                 continue;
             }

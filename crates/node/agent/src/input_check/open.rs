@@ -9,7 +9,7 @@ use super::hashes::{self, Urgency};
 use cutline_files::{FileId, FileManager, InputPin, OpenFile, OpenFor, RawPath};
 use cutline_protocol::{Block, Epoch, FileVersion, RunFailure};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -44,6 +44,8 @@ struct OpenInput {
     fingerprint: Fingerprint,
     /// The image has the bytes of a private mapping, and relies on the file only if it is the very same.
     is_only_mapped: bool,
+    /// See [`OpenFile::is_mapped`].
+    is_mapped: bool,
     /// Its name was taken away before it could be looked at. A rank that had not cut yet may have written to it first.
     had_lost_its_name: bool,
     pin: Option<InputPin>,
@@ -60,8 +62,9 @@ impl OpenInputs {
         deadline: Instant,
         is_worth_hashing: impl Fn(&Path, FileVersion) -> bool,
     ) -> io::Result<Self> {
-        let mut files = BTreeMap::new();
-        for OpenFile { path, file, version, purpose } in file_manager.open_inputs(block, epoch)? {
+        let (mut files, mut mapped) = (BTreeMap::new(), BTreeSet::new());
+        for OpenFile { path, file, version, purpose, is_mapped } in file_manager.open_inputs(block, epoch)? {
+            mapped.extend(is_mapped.then_some(file));
             files.entry(RawPath::from(&path)).or_insert((file, version, true)).2 &=
                 purpose == OpenFor::PrivateMapping;
         }
@@ -82,8 +85,14 @@ impl OpenInputs {
                 false if is_only_mapped => hashes::complete_or_request(path, now, Urgency::MayBeUsed),
                 _ => hashes::complete_or_request(path, now, Urgency::InUse),
             });
-            let mut input =
-                OpenInput { id, fingerprint, is_only_mapped, had_lost_its_name: now.is_none(), pin };
+            let mut input = OpenInput {
+                id,
+                fingerprint,
+                is_only_mapped,
+                is_mapped: mapped.contains(&id),
+                had_lost_its_name: now.is_none(),
+                pin,
+            };
             hashes::latest(fingerprint.version).inspect(|_| input.pin_large(file_manager, path, epoch));
             (name, input)
         };
@@ -181,6 +190,17 @@ impl OpenInputs {
             if (pinned.is_none() || is_rebuilt || then.bytes <= SMALL_BYTES) && input.is_at(&path)? {
                 if is_very_file && now.is_some_and(|it| it.version.bytes > then.bytes) {
                     file_manager.note_grown(block, input.id);
+                } else if is_very_file
+                    && input.is_mapped
+                    && now.is_some_and(|it| it.version.modified_ns != then.modified_ns)
+                {
+                    // Loads are not noted, so nothing tells which bytes the lost work has seen.
+                    let reason = format!(
+                        "the job had {} mapped at the snapshot, and that file has been written or touched since, so the \
+                         lost work may have seen other bytes; if it has not, add --resume, or else start anew with --fresh",
+                        path.display()
+                    );
+                    changed.get_or_insert(Changed { reason, is_another_file: false });
                 }
                 continue;
             }

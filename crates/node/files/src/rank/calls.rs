@@ -169,6 +169,10 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
 
 /// Notes what the call is about to find under its names. Any result but 0 takes the place of the call's.
 fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
+    if number == SYS_mmap && d as c_int & MAP_ANONYMOUS == 0 && d as c_int & MAP_DENYWRITE == 0 {
+        // Only the loader sets the latter, and code is compared when it is opened.
+        return input_replay::handle_mapping(e as RawFd);
+    }
     let follows = number == SYS_linkat && e as c_int & AT_SYMLINK_FOLLOW != 0;
     let purpose = match number {
         SYS_renameat2 | SYS_linkat => path(d).map(|to| Purpose::Naming { to: (c as RawFd, to), follows }),

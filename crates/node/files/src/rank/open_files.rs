@@ -13,6 +13,8 @@ use cutline_protocol::Epoch;
 use cutline_undo::identity::identify;
 use rustix::fd::BorrowedFd;
 use rustix::fs::OFlags;
+use rustix::mm::ProtFlags;
+use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 
@@ -23,7 +25,7 @@ pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
             if !is_system_file(path.as_os_str().as_bytes()) && !settings().layout.excludes(path) =>
         {
             let (version, file) = (cached_version_of(fd)?, identify(fd).ok()?);
-            Some(OpenFile { path: path.clone().into(), file, version, purpose })
+            Some(OpenFile { path: path.clone().into(), file, version, purpose, is_mapped: false })
         }
         _ => None,
     };
@@ -36,13 +38,16 @@ pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
         };
         describe(borrow(descriptor.number), whereabouts, purpose)
     });
+    let code = captured.views.iter().map(|it| &it.0).filter(|it| it.access.contains(ProtFlags::EXEC));
+    let code = BTreeSet::from_iter(code.map(|it| it.file));
     let mapped = captured.views.iter().filter_map(|(view, whereabouts)| {
         let purpose = match view.is_shared {
             true if view.is_writable() => OpenFor::Writing,
             true => OpenFor::Reading,
             false => OpenFor::PrivateMapping,
         };
-        describe(readers::kept(view.file)?, whereabouts, purpose)
+        let file = describe(readers::kept(view.file)?, whereabouts, purpose)?;
+        Some(OpenFile { is_mapped: !code.contains(&view.file), ..file })
     });
     Note::OpenFiles.write(journal_fd(), &(epoch, Vec::from_iter(opened.chain(mapped))))
 }

@@ -45,6 +45,7 @@ pub(in super::super) struct Watch {
     first_bytes: BTreeMap<FileId, u64>,
     /// Of the files that were mapped at the last cut.
     mapped_bytes: BTreeMap<FileId, u64>,
+    pub(super) proofs: BTreeMap<FileId, super::spans::Proof>,
 }
 
 impl Watch {
@@ -56,6 +57,7 @@ impl Watch {
             fixed_bytes: BTreeMap::new(),
             first_bytes: BTreeMap::new(),
             mapped_bytes: BTreeMap::new(),
+            proofs: BTreeMap::new(),
         }
     }
 
@@ -63,6 +65,7 @@ impl Watch {
         *self = Self {
             fixed_bytes: std::mem::take(&mut self.fixed_bytes),
             first_bytes: std::mem::take(&mut self.mapped_bytes),
+            proofs: std::mem::take(&mut self.proofs),
             ..Self::new()
         };
     }
@@ -142,6 +145,7 @@ pub(in super::super) fn watch_restored(
     if (fits || settings().grown.contains(&read.file)) && !flags.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
     }
+    cut_bytes.map(|cut_bytes| super::with(|it| it.check_restored(fd, cut_bytes))).transpose()?;
     cut_bytes.map(|it| WATCH.lock().first_bytes.insert(read.file, it));
     if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
         WATCH.lock().fixed_bytes.entry(read.file).or_insert(cut_bytes);

@@ -11,9 +11,11 @@ use super::super::known::{self, Subject};
 use super::super::operation;
 use super::super::process::{page, settings};
 use super::{
-    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, stamp, stop, syncing, with,
+    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, spans, stamp, stop,
+    syncing, with,
 };
 use crate::agent::is_any_output;
+use crate::places::Domain;
 use crate::read_counts::ENDS;
 use cutline_undo::identity::{FileId, Medium, Status, kernel_name};
 use cutline_undo::reads::{Kept, Lost, Own, Read};
@@ -22,7 +24,7 @@ use rustix::fs::OFlags;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -69,14 +71,18 @@ pub(in super::super) fn read_within(
     let result = call(allowed);
     let Ok(count) = u64::try_from(result) else { return result };
     let is_at_end = count < len as u64 && (count == 0 || kind != Reading::IntoPipe);
+    let may_be_new = count > 0 && spans::may_need_note(fd);
     let settle = |it: &mut InputReplay, file| {
         let reached = position(count)?;
         if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {
             return Err(has_grown(fd));
         }
+        if may_be_new {
+            it.note_span(fd, file, Some(reached.saturating_sub(count)..reached))?;
+        }
         if is_at_end { it.note_end(fd, file, reached) } else { Ok(()) }
     };
-    match if is_at_end || may_have_lost() { with_input(fd, settle) } else { 0 } {
+    match if is_at_end || may_be_new || may_have_lost() { with_input(fd, settle) } else { 0 } {
         error @ ..0 => error,
         _ => result,
     }
@@ -120,7 +126,10 @@ fn has_grown(fd: RawFd) -> io::Error {
 }
 
 /// Runs `work` if `fd` is open for reading a regular file that is not excluded. An error comes back negated.
-fn with_input(fd: RawFd, mut work: impl FnMut(&mut InputReplay, Subject) -> io::Result<()>) -> isize {
+pub(super) fn with_input(
+    fd: RawFd,
+    mut work: impl FnMut(&mut InputReplay, Subject) -> io::Result<()>,
+) -> isize {
     let mut attempt = || {
         if let Some(file) = known::subject(fd)?
             && Status::glance(borrow(fd))?.is_regular()
@@ -188,6 +197,21 @@ impl InputReplay {
         Ok(end.filter(|_| !is_own))
     }
 
+    /// None if `file` is no input.
+    pub(super) fn place_of_input(
+        &mut self,
+        fd: RawFd,
+        file: FileId,
+    ) -> io::Result<Option<(Domain, PathBuf)>> {
+        self.follow_cut();
+        if let Entry::Vacant(new) = self.end_keys.entry(file) {
+            let real = kernel_name(borrow(fd))?;
+            let domain = domain_of_input(&real, Medium::of(borrow(fd))?).filter(|_| is_input(&real));
+            new.insert(domain.map(|it| (it, real)));
+        }
+        Ok(self.end_keys[&file].clone())
+    }
+
     fn note_end(&mut self, fd: RawFd, Subject { file, .. }: Subject, size_bytes: u64) -> io::Result<()> {
         if let Some(lost) = self.next_sighting(fd, file)? {
             let read = &lost.entry.read;
@@ -200,13 +224,7 @@ impl InputReplay {
             self.count_redone(&read.path);
             return Ok(());
         }
-        self.follow_cut();
-        if let Entry::Vacant(new) = self.end_keys.entry(file) {
-            let real = kernel_name(borrow(fd))?;
-            let domain = domain_of_input(&real, Medium::of(borrow(fd))?).filter(|_| is_input(&real));
-            new.insert(domain.map(|it| (it, real)));
-        }
-        let Some((domain, real)) = self.end_keys[&file].clone() else {
+        let Some((domain, real)) = self.place_of_input(fd, file)? else {
             if settings().incarnation.0 > 1 && !growth::may_see_end(Status::cached(borrow(fd))?) {
                 let original = growth::original_of(Status::cached(borrow(fd))?)?;
                 stop(

@@ -9,7 +9,7 @@
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
 //! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
-//! [`owners`] tells the job's own changes from other people's.
+//! [`spans`] stops if an open file has lost bytes that were read from it. [`owners`] tells the job's own changes from other people's.
 //!
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
@@ -26,6 +26,7 @@ mod noting;
 mod owners;
 mod second_answers;
 mod sources;
+mod spans;
 mod syncing;
 mod tasks;
 
@@ -40,6 +41,7 @@ pub(super) use listed::listing;
 pub(super) use names::{enter, look};
 pub(super) use noting::handle_emptying;
 pub(super) use sources::{Purpose, handle_source};
+pub(super) use spans::handle_mapping;
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
 
@@ -107,6 +109,8 @@ pub(super) struct InputReplay {
     end_keys: BTreeMap<FileId, Option<(Domain, PathBuf)>>,
     /// The keys under which lost work has seen the end of each file.
     lost_ends: Option<BTreeMap<FileId, BTreeSet<PathBuf>>>,
+    /// What lost work has read of each file, beyond what its open had found. It is read with `lost`.
+    lost_spans: BTreeMap<FileId, Vec<Lost>>,
     /// The hashes of names that this process has lately made, in whichever epoch.
     made: BTreeSet<u64>,
     gaps: Option<Vec<gaps::OpenGap>>,
@@ -545,6 +549,7 @@ impl InputReplay {
             listed: BTreeMap::new(),
             end_keys: BTreeMap::new(),
             lost_ends: None,
+            lost_spans: BTreeMap::new(),
             made: BTreeSet::new(),
             gaps: None,
             lost: None,
@@ -571,11 +576,19 @@ impl InputReplay {
         if self.lost.is_none() {
             let (layout, mut all) = (&settings().layout, BTreeMap::<_, Vec<_>>::new());
             let is_excluded = |read: &Read| layout.excludes(&read.path) || layout.excludes(&read.real);
+            let is_span = |read: &Read| matches!(read.kept, Kept::Span { .. } | Kept::Mapping { .. });
+            let is_wanted = |it: &reads::Entry| {
+                (is_span(&it.read) || (!it.numbers.is_empty() && is_to_come(it))) && !is_excluded(&it.read)
+            };
+            self.lost_spans.clear();
             for (_, journal) in layout.journals() {
-                for lost in
-                    journal.lost_reads(settings().rank, |it| is_to_come(it) && !is_excluded(&it.read))?
-                {
-                    all.entry(lost.entry.read.path.to_path_buf()).or_default().push(Arc::new(lost));
+                for lost in journal.lost_notes(settings().rank, is_wanted)? {
+                    match is_span(&lost.entry.read) {
+                        true => self.lost_spans.entry(lost.entry.read.file).or_default().push(lost),
+                        false => {
+                            all.entry(lost.entry.read.path.to_path_buf()).or_default().push(Arc::new(lost))
+                        }
+                    }
                 }
             }
             page().reads.set_due(all.keys());
@@ -677,6 +690,10 @@ impl InputReplay {
                     let is_input = matches!(answer, Answer::Same(_) | Answer::Instead(_) | Answer::Grown);
                     edits::handle_open(borrow(fd as RawFd), now, is_input.then_some(&lost.entry.read))?;
                     let then = &lost.entry.read;
+                    if is_input {
+                        self.check_spans(borrow(fd as RawFd), (then.file, then.modified_ns), lost.epoch)?;
+                    }
+                    spans::handle_open(fd as RawFd, now, is_input.then_some(then))?;
                     if !matches!(answer, Answer::Same(_) | Answer::Grown) {
                         let is_copy = matches!(answer, Answer::Instead(_)) && then.kept == Kept::Copy;
                         let version = |it: &Read| (it.file, it.modified_ns, is_copy.then_some(it.size_bytes));
@@ -703,6 +720,7 @@ impl InputReplay {
                     self.skip_ends(&kernel_name(borrow(fd as RawFd))?, |_| true)?;
                 }
                 self.note(name, borrow(fd as RawFd), now, true)?;
+                spans::handle_open(fd as RawFd, now, None)?;
             }
         }
         Ok(true)

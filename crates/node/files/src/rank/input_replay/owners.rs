@@ -4,14 +4,19 @@
 //! hidden, or stop the run. A change is the job's only if a record names that very entry of a directory, or that very file.
 //! A directory above it proves nothing, and nor does an older output, or a size and a time.
 
-use super::super::process::settings;
+use super::super::kernel::borrow;
+use super::super::known::Subject;
+use super::super::process::{page, settings};
+use super::super::recorders;
 use super::names::{links_from, resolve};
 use super::{edits, gaps};
-use crate::agent::{has_handled, is_any_output, is_as_written, outputs_in};
+use crate::agent::{handling_of, has_handled, is_any_output, is_as_written, outputs_in};
 use cutline_protocol::Epoch;
-use cutline_undo::identity::{FileId, Inode, RawPath, Status};
+use cutline_undo::changes::Handling;
+use cutline_undo::identity::{FileId, Inode, RawPath, Status, kernel_name};
 use cutline_undo::reads::{Handled, Kept, LINKS_MAX, Lost, Own, name_at, steps_to};
 use cutline_undo::{Journal, Name, disk};
+use rustix::fd::RawFd;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io;
@@ -56,6 +61,21 @@ pub(super) fn end_of(path: &Path, found: Option<FileId>) -> Option<Name> {
 pub(super) fn is_output(journal: &Journal, path: &Path, file: FileId, status: Status) -> io::Result<bool> {
     Ok(is_any_output(journal, status)?
         && (is_as_written(journal, Epoch(0), path, status)? || has_handled(journal, file)?))
+}
+
+/// Whether a record of this epoch says that the job has made or written the file of `fd`. It reads no other rank's notes,
+/// so a no proves nothing.
+pub(super) fn is_known_as_written(
+    fd: RawFd,
+    Subject { file, domain, is_remote }: Subject,
+) -> io::Result<bool> {
+    let records = settings().layout.nearest(domain).1.records(settings().incarnation, page().epoch());
+    Ok(recorders::written_output(domain, file).is_some()
+        || records.has_record_of_write(file)
+        || match records.is_older(file)? {
+            Some(is_older) => is_remote || !is_older,
+            None => records.has_changed(file, &kernel_name(borrow(fd))?)?,
+        })
 }
 
 pub(super) fn has_outputs_in(journal: &Journal, path: &Path) -> io::Result<bool> {
@@ -116,10 +136,7 @@ impl<'a> Owners<'a> {
     pub(super) fn of_file(&self, path: &Path, file: FileId, status: Status) -> io::Result<Owner> {
         let (read, journal) = (&self.lost.entry.read, &self.lost.journal);
         let real = links_from(&read.real).last().unwrap_or_default();
-        let is_written = self.all_lost.iter().chain([self.so_far]).any(|it| it.has_written(file))
-            || edits::is_being_written(journal, file)?
-            || self.handled.has_committed_write(file)
-            || is_output(journal, &real, file, status)?;
+        let is_written = self.has_written(file)? || is_output(journal, &real, file, status)?;
         Ok(match () {
             () if is_written || is_excluded(path) => Owner::Job,
             // A rename gives the job the names, and not the bytes.
@@ -131,6 +148,26 @@ impl<'a> Owners<'a> {
             }
             () => Owner::Other,
         })
+    }
+
+    /// For a `file` that has other bytes than the lost work has read from it, or from the one that it stands for.
+    pub(super) fn of_bytes(&self, file: FileId) -> io::Result<Owner> {
+        let (then, journal) = (self.lost.entry.read.file, &self.lost.journal);
+        Ok(match () {
+            () if self.has_written(file)? || self.has_written(then)? => Owner::Job,
+            () if (file != then || self.may_lack_records()?)
+                && handling_of(journal, file)? == Some(Handling::Written) =>
+            {
+                Owner::Unknown
+            }
+            () => Owner::Other,
+        })
+    }
+
+    fn has_written(&self, file: FileId) -> io::Result<bool> {
+        Ok(self.all_lost.iter().chain([self.so_far]).any(|it| it.has_written(file))
+            || edits::is_being_written(&self.lost.journal, file)?
+            || self.handled.has_committed_write(file))
     }
 
     /// `paths` are the spellings of one path.
