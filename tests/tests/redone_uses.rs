@@ -248,6 +248,29 @@ fn nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode() {
     assert_eq!(seen_again(before, ("pass", look), (false, change)), "True 2 0");
 }
 
+/// B1180.
+#[test]
+fn nor_is_an_old_outputs_mode_or_what_fstat_shows() {
+    let before = "print(1, file=open('old', 'w')); fd = os.open('old', 0)";
+    let look = "os.stat('old').st_mode & 0o111, os.fstat(fd).st_mode & 0o111";
+    assert_eq!(seen_again(before, ("pass", look), (false, "chmod +x old")), "0 0");
+}
+
+/// B990, B1031 and B1650.
+#[test]
+fn a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs() {
+    let mark = "python3 -Ic \"import os; os.setxattr('in/a', 'user.ready', b'1')\"";
+    for (first, change, second, name) in [
+        ("os.rename('in', 'there'); os.link('there/a', 'kept')", "mv other/a there/a", "pass", "there/a"),
+        ("os.mkdir('new')", "touch new/a", "os.listdir('new'); os.remove('new/a'); os.rmdir('new')", "new/a"),
+        ("os.listxattr('in/a')", mark, "pass", "in/a"),
+    ] {
+        let script = format!("at('saved'); {first}; at('two'); {second}; at('lost')");
+        let mut job = lose_after_two_changes(&script, [change, "true"]);
+        finish(&mut job).exits_with(65).says("is redoing lost work").says(&format!("work/{name}"));
+    }
+}
+
 /// B1390 and B1391. The lost work has only looked, so each of its notes is still due when the changes have been committed.
 #[test]
 fn the_jobs_own_changes_are_seen_after_the_commits_that_have_dropped_their_records() {

@@ -22,6 +22,7 @@ pub(crate) const CLASHES: &str = "\0clashes";
 /// Of a directory: the creations that have failed for lack of it.
 pub(crate) const MISSES: &str = "\0misses";
 pub(crate) const SOURCES: &str = "\0sources";
+pub(crate) const ATTRIBUTES: &str = "\0attributes";
 pub(crate) const ENDS: &str = "\0ends";
 pub(crate) const CREATIONS: &str = "\0creations";
 pub(crate) const LOADS: &str = "\0loads";
@@ -272,7 +273,7 @@ impl Counts {
 
 /// The hash of `path`, the places where it may have a counter of its own, and the one that it shares otherwise.
 fn probes(path: &Path) -> (u64, impl Iterator<Item = usize> + use<>, usize) {
-    let part = if path.ends_with(ENDS) {
+    let part = if path.ends_with(ENDS) || path.ends_with(ATTRIBUTES) {
         2
     } else {
         usize::from([LOOKS, SOURCES, MISSES].iter().any(|it| path.ends_with(it)))

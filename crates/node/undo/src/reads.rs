@@ -125,6 +125,12 @@ pub enum Kept {
     },
     /// The job has read or mapped a file that it writes.
     ReadBack,
+    /// Redone work has repeated an open that had found this version.
+    Redone,
+    /// The hash is that of the file's extended attributes.
+    Attributes,
+    /// A look or an open has failed with this error, which says nothing about whether a file is there.
+    Refusal(i32),
 }
 
 impl Read {
@@ -433,6 +439,8 @@ pub struct Own {
     recorded: BTreeSet<FileId>,
     /// Other people's files that came under a name which the job had emptied. A rollback does not put them back.
     deliveries: BTreeSet<FileId>,
+    /// The names in the directories that it has made under which it has found somebody else's file. That goes with them.
+    delivered_at: BTreeSet<KeyHash>,
     /// The names at which such a file was still waiting.
     waiting: BTreeSet<KeyHash>,
     /// Likewise after a power cut, when it may also have been the job's.
@@ -488,6 +496,9 @@ impl Own {
         let file_in = |(_, entry)| if let record::Entry::File(file) = entry { Some(file) } else { None };
         own.moved = past.all_names().filter_map(file_in).collect();
         own.made = handled::made_in(past)?;
+        let is_delivered =
+            |(name, entry): &(Name, _)| *entry != record::Entry::Absent && own.made.contains(&name.directory);
+        own.delivered_at = past.all_names().filter(is_delivered).map(|(name, _)| name_hash(&name)).collect();
         own.recorded = past.originals.keys().copied().collect();
         if !has_all_notes {
             own.go_by_reads(past)?;
@@ -608,6 +619,11 @@ impl Own {
     /// Whether the job has made, removed or renamed that very entry.
     pub fn has_entry(&self, name: &Name) -> bool {
         self.names.contains(&name_hash(name))
+    }
+
+    /// Whether the job has made the directory of `name`, and has then moved or removed somebody else's file there.
+    pub fn has_taken_delivery(&self, name: &Name) -> bool {
+        self.delivered_at.contains(&name_hash(name))
     }
 
     /// If so, whatever is in `directory` without a record is somebody else's.
@@ -1195,7 +1211,7 @@ impl Journal {
     pub fn any_use_of(
         &self,
         read: &Read,
-        mut test: impl FnMut(Rank, Incarnation, &Read) -> bool,
+        mut test: impl FnMut(Rank, Incarnation, &Entry) -> bool,
     ) -> io::Result<bool> {
         for records in self.all_lost()?.into_iter().chain(self.epochs_from(Epoch(0))?) {
             // A network client may remember an older listing.
@@ -1203,9 +1219,8 @@ impl Journal {
             for log in records.logs()? {
                 let Some(rank) = log.extension().and_then(|it| it.to_str()?.parse().ok()) else { continue };
                 let all = records.parse_reads(&log)?;
-                let mut uses =
-                    all.iter().map(|it| &it.read).filter(|it| it.real == read.real || it.path == read.path);
-                if uses.any(|read| test(Rank(rank), records.incarnation, read)) {
+                let mut uses = all.iter().filter(|it| it.read.real == read.real || it.read.path == read.path);
+                if uses.any(|entry| test(Rank(rank), records.incarnation, entry)) {
                     return Ok(true);
                 }
             }

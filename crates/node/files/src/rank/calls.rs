@@ -169,9 +169,21 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
 
 /// Notes what the call is about to find under its names. Any result but 0 takes the place of the call's.
 fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
-    if number == SYS_mmap && d as c_int & MAP_ANONYMOUS == 0 && d as c_int & MAP_DENYWRITE == 0 {
-        // Only the loader sets the latter, and code is compared when it is opened.
-        return input_replay::handle_mapping(e as RawFd);
+    let is_users = || {
+        matches!(number, SYS_listxattr..=SYS_flistxattr)
+            || path(b).is_some_and(|it| it.to_bytes().starts_with(b"user."))
+    };
+    match number {
+        // Only the loader sets the second flag, and code is compared when it is opened.
+        SYS_mmap if d as c_int & (MAP_ANONYMOUS | MAP_DENYWRITE) == 0 => {
+            return input_replay::handle_mapping(e as RawFd);
+        }
+        SYS_fgetxattr | SYS_flistxattr if is_users() => return input_replay::handle_attributes(a as RawFd),
+        SYS_getxattr | SYS_lgetxattr | SYS_listxattr | SYS_llistxattr if is_users() => {
+            let follows = matches!(number, SYS_getxattr | SYS_listxattr);
+            return path(a).map_or(0, |it| input_replay::handle_attributes_at(it, follows));
+        }
+        _ => {}
     }
     let follows = number == SYS_linkat && e as c_int & AT_SYMLINK_FOLLOW != 0;
     let purpose = match number {

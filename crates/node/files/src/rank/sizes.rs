@@ -12,8 +12,8 @@ const SECOND_NS: u64 = 1_000_000_000;
 pub(super) fn in_stat<'a>(target: Target, result: isize, stat: impl FnOnce() -> &'a mut libc::stat) -> isize {
     let (Target::Fd(fd @ 0..), 0) = (target, result) else { return result };
     let stat = stat();
-    handle_size((fd, result), Some(stat.st_size as u64), |End { size_bytes, modified_ns }| {
-        stat.st_size = size_bytes as i64;
+    handle_size((fd, result), Some(stat.st_size as u64), |End { size_bytes, modified_ns, mode }| {
+        (stat.st_size, stat.st_mode) = (size_bytes as i64, mode);
         (stat.st_mtime, stat.st_mtime_nsec) =
             ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as i64);
         Some(result)
@@ -28,8 +28,8 @@ pub(super) fn in_statx<'a>(
     let (Target::Fd(fd @ 0..), 0) = (target, result) else { return result };
     let stat = stat();
     let told_bytes = (stat.stx_mask & libc::STATX_SIZE != 0).then_some(stat.stx_size);
-    handle_size((fd, result), told_bytes, |End { size_bytes, modified_ns }| {
-        stat.stx_size = size_bytes;
+    handle_size((fd, result), told_bytes, |End { size_bytes, modified_ns, mode }| {
+        (stat.stx_size, stat.stx_mode) = (size_bytes, mode as u16);
         (stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec) =
             ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as u32);
         Some(result)

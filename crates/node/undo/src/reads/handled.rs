@@ -240,6 +240,17 @@ impl Journal {
         names.map(|it| has_entry(&epochs, &it)).find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))
     }
 
+    /// Likewise for one entry.
+    pub fn has_record_of_entry(
+        &self,
+        epoch: Epoch,
+        incarnation: Incarnation,
+        name: &Name,
+    ) -> io::Result<bool> {
+        Ok(self.records(incarnation, epoch).entry(name)?.is_some()
+            || has_entry(&self.epochs_from(Epoch(0))?, name)?)
+    }
+
     /// Whether `path` goes through a symbolic link, and in one of the `epochs` the job has put another link or directory on its way.
     pub fn has_rerouted(&self, path: &Path, epochs: Range<Epoch>) -> io::Result<bool> {
         let steps = steps_to(path);

@@ -36,8 +36,9 @@ pub const CALLS: &[Group] = groups! {
         SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
         SYS_timer_getoverrun, SYS_timerfd_gettime => Run(timerfd::get_time), SYS_rt_sigpending, SYS_sched_get_priority_max,
         SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd, SYS_statfs(Path(0)) => Files,
-        SYS_fstatfs, SYS_ustat, SYS_getxattr(Path(0)) => Files, SYS_lgetxattr(Path(0)) => Files, SYS_fgetxattr,
-        SYS_listxattr(Path(0)) => Files, SYS_llistxattr(Path(0)) => Files, SYS_flistxattr,
+        SYS_fstatfs, SYS_ustat, SYS_getxattr(Path(0), Path(1)) => Files, SYS_lgetxattr(Path(0), Path(1)) => Files,
+        SYS_fgetxattr(Path(1)) => Files,
+        SYS_listxattr(Path(0)) => Files, SYS_llistxattr(Path(0)) => Files, SYS_flistxattr => Files,
         SYS_name_to_handle_at, SYS_getsockname, SYS_getpeername, SYS_getsockopt, SYS_cachestat = 451,
         SYS_statmount = 457, SYS_listmount = 458, SYS_lsm_get_self_attr = 459, SYS_lsm_list_modules = 461,
     ];

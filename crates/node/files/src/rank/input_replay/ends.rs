@@ -10,11 +10,11 @@ use super::super::kernel::borrow;
 use super::super::known::{self, Subject};
 use super::super::operation;
 use super::super::process::{page, settings};
+use super::owners::{Owner, Owners};
 use super::{
     Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, spans, stamp, stop,
     syncing, with,
 };
-use crate::agent::is_any_output;
 use crate::places::Domain;
 use crate::read_counts::ENDS;
 use cutline_undo::identity::{FileId, Medium, Status, kernel_name};
@@ -33,6 +33,13 @@ use std::sync::atomic::Ordering::SeqCst;
 pub(in super::super) struct End {
     pub size_bytes: u64,
     pub modified_ns: u64,
+    pub mode: u32,
+}
+
+impl End {
+    fn of(read: &Read) -> Self {
+        Self { size_bytes: read.size_bytes, modified_ns: read.modified_ns, mode: read.mode }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,6 +109,8 @@ pub(in super::super) fn handle_size(
             told_bytes.map_or_else(|| Status::cached(borrow(fd)).map(|it| it.size_bytes()), Ok)?;
         if let Some(end) = it.former_end(fd, file)?.filter(|it| it.size_bytes < told_bytes) {
             mended = mend(end).ok_or_else(|| has_grown(fd))?;
+        } else if let Some(end) = it.former_attributes(fd, file)? {
+            mended = mend(end).unwrap_or(result);
         }
         it.note_end(fd, file, told_bytes)
     };
@@ -111,11 +120,10 @@ pub(in super::super) fn handle_size(
     }
 }
 
-/// The ranks need not be in the same order as they were. A commit lists a file before it drops its records.
+/// The ranks need not be in the same order as they were.
 fn is_own(lost: &Lost, file: FileId, now: Status) -> io::Result<bool> {
-    Ok(edits::is_being_written(&lost.journal, file)?
-        || Own::so_far(&lost.journal, settings().incarnation)?.has_written(file)
-        || is_any_output(&lost.journal, now)?)
+    let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+    Ok(Owners::read(lost, &so_far)?.of_bytes(file, now)? != Owner::Other)
 }
 
 fn has_grown(fd: RawFd) -> io::Error {
@@ -180,7 +188,7 @@ impl InputReplay {
     fn former_end(&mut self, fd: RawFd, subject: Subject) -> io::Result<Option<End>> {
         let Some(lost) = self.next_sighting(fd, subject.file)? else { return Ok(None) };
         let (read, now) = (&lost.entry.read, Status::of(borrow(fd))?);
-        let end = Some(End { size_bytes: read.size_bytes, modified_ns: read.modified_ns });
+        let end = Some(End::of(read));
         if now.size_bytes() <= read.size_bytes {
             return Ok(end);
         }
@@ -195,6 +203,25 @@ impl InputReplay {
         let answer = if is_own { Answer::AsItIs } else { Answer::Grown };
         self.answers.insert(read.path.to_path_buf(), (version.0, version.1, answer));
         Ok(end.filter(|_| !is_own))
+    }
+
+    /// Likewise for a file to which somebody has only given another time or mode.
+    fn former_attributes(&mut self, fd: RawFd, Subject { file, .. }: Subject) -> io::Result<Option<End>> {
+        let Some(lost) = self.next_sighting(fd, file)? else { return Ok(None) };
+        let (read, now) = (&lost.entry.read, Status::cached(borrow(fd))?);
+        if (file, now.size_bytes()) != (read.file, read.size_bytes)
+            || (now.modified_ns(), now.mode()) == (read.modified_ns, read.mode)
+            || settings().is_begun_anew
+            || lost.is_given_up()
+        {
+            return Ok(None);
+        }
+        let version = (lost.entry.numbers.start, Some(stamp(now)));
+        if self.answers.get(&*read.path).is_none_or(|it| (it.0, it.1) != version) {
+            let answer = if is_own(&lost, file, now)? { Answer::AsItIs } else { Answer::Hidden };
+            self.answers.insert(read.path.to_path_buf(), (version.0, version.1, answer));
+        }
+        Ok((self.answers[&*read.path].2 == Answer::Hidden).then(|| End::of(read)))
     }
 
     /// None if `file` is no input.
@@ -238,12 +265,17 @@ impl InputReplay {
         // A read may have begun beyond the end.
         let size_bytes = size_bytes.min(status.size_bytes());
         page().reads.syncs(domain).mark(|| syncing::logs(domain))?;
-        self.note_name(&key, (status.inode(), size_bytes, status.modified_ns(), 0), &[], || {
-            Ok(Some((
-                domain,
-                Read { kept: Kept::End, size_bytes, ..Read::of_file(&key, &real, file, status) },
-            )))
-        })
+        self.note_name(
+            &key,
+            (status.inode(), size_bytes, status.modified_ns(), status.mode().into()),
+            &[],
+            || {
+                Ok(Some((
+                    domain,
+                    Read { kept: Kept::End, size_bytes, ..Read::of_file(&key, &real, file, status) },
+                )))
+            },
+        )
     }
 
     /// Passes over the next sightings at `real` for as long as they are obsolete. Returns their number.

@@ -3,13 +3,13 @@
 use super::super::kernel::borrow;
 use super::super::known::Subject;
 use super::super::process::{page, settings};
-use super::names::is_software;
+use super::names::{check_delivery, is_software};
 use super::owners::{Owner, Owners};
 use super::{InputReplay, check_replay, domain_of_input, is_due, is_input, with};
 use crate::read_counts::LISTINGS;
-use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Medium, hash_path, kernel_name};
 use cutline_undo::reads::{Kept, Lost, Own, Read};
+use cutline_undo::{Journal, Name};
 use rustix::fd::RawFd;
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -102,6 +102,8 @@ fn as_before(directory: FileId, lost: &Lost, now: Vec<u8>) -> io::Result<Vec<u8>
     let (owners, mut foreign) = (Owners::read(lost, &so_far)?, BTreeSet::new());
     for name in names_then.symmetric_difference(&names_now) {
         let has_come = names_now.contains(name);
+        let (read, entry) = (&lost.entry.read, |directory| Name { directory, name: (*name).into() });
+        (!has_come).then(|| check_delivery(lost, &read.real.join(name), &entry(read.file))).transpose()?;
         if owners.of_listed(directory, name, has_come)? == Owner::Other {
             check_replay(lost, &lost.entry.read.real.join(name), if has_come { "come" } else { "gone" })?;
             foreign.insert(*name);

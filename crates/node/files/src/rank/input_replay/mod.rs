@@ -5,7 +5,7 @@
 //! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
 //!
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
-//! [`clashes`] for creations that fail. [`edits`] covers the
+//! [`clashes`] for creations that fail. [`attributes`] compares extended attributes. [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
 //! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
@@ -14,6 +14,7 @@
 //! [`noting`] writes the log, [`syncing`] decides what must be on the disk, and [`gaps`] deals with a log that has lost its end.
 
 mod answers;
+mod attributes;
 mod child_code;
 mod clashes;
 mod edits;
@@ -30,6 +31,7 @@ mod spans;
 mod syncing;
 mod tasks;
 
+pub(super) use attributes::{handle_attributes, handle_attributes_at};
 pub(super) use child_code::note_child_code;
 pub(super) use clashes::handle_creation;
 pub(super) use edits::{
@@ -372,7 +374,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
             if held.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold(epoch)?;
             }
-            if read.kept != Kept::End && listed.insert((domain, lost.incarnation, lost.epoch)) {
+            if listed.insert((domain, lost.incarnation, lost.epoch)) {
                 lost.hold_handled(epoch)?;
             }
             let is_put_back = read.is_file() && lost.own.has_moved_file(read.file);
@@ -684,6 +686,7 @@ impl InputReplay {
                     if matches!(answer, Answer::Instead(_)) || lost.was_delivered() {
                         tasks::check_context(name, &lost)?;
                     }
+                    self.note_redone(name, &lost)?;
                     if matches!(answer, Answer::Same(_)) {
                         answers::handle_redone(name, &lost, now);
                     }

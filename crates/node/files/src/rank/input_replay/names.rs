@@ -7,8 +7,8 @@
 //! After `--from` or `--retry`, the work stops wherever it would be shown something else than what is there.
 
 use super::super::operation::{self, Stall};
-use super::super::process::{page, settings};
-use super::owners::{Owner, Owners, end_of};
+use super::super::process::{hooks, page, settings};
+use super::owners::{Owner, Owners, end_of, is_lost_delivery};
 use super::{
     Answer, InputReplay, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop, with,
 };
@@ -16,9 +16,9 @@ use crate::places::{Domain, medium_at};
 use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
-use cutline_undo::disk;
 use cutline_undo::identity::{FileId, Inode, Status, hash_path, real_path};
 use cutline_undo::reads::{Kept, LINKS_MAX, Limit, Lost, Own, Read};
+use cutline_undo::{Name, disk};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
 use std::ffi::CStr;
@@ -28,6 +28,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 const ABSENT: isize = -libc::ENOENT as isize;
 const BELOW_A_FILE: isize = -libc::ENOTDIR as isize;
+const REFUSALS: [isize; 2] = [-libc::EACCES as isize, -libc::ELOOP as isize];
 /// Programs search these for what is installed.
 const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
 
@@ -199,6 +200,18 @@ pub(super) fn note_creation(name: &Path, replaces: bool) {
     }
 }
 
+/// Comes before redone work finds nothing at `path`, where the `lost` work has found the entry `then`.
+pub(super) fn check_delivery(lost: &Lost, path: &Path, then: &Name) -> io::Result<()> {
+    if settings().stops_if_taken && !settings().is_begun_anew && is_lost_delivery(lost, path, then)? {
+        (hooks().doubt)(&format!(
+            "is redoing lost work that had found {}, which somebody had put into a directory that this work had made; add \
+             --if-taken redo if it will be delivered again and the job waits for it, or start anew with --fresh",
+            path.display()
+        ));
+    }
+    Ok(())
+}
+
 fn is_absence(result: isize) -> bool {
     matches!(result, ABSENT | BELOW_A_FILE)
 }
@@ -250,11 +263,24 @@ impl InputReplay {
         let is_below_a_file = result == Some(BELOW_A_FILE) && Status::at(name).is_err();
         let is_absent = result == Some(ABSENT) || is_below_a_file;
         if !is_hidden && is_due(key) {
+            if let Some(lost) =
+                self.covering(key)?.filter(|it| is_absent && it.entry.read.kept == Kept::Presence)
+            {
+                lost.entry.read.end.as_ref().map(|then| check_delivery(&lost, name, then)).transpose()?;
+            }
             self.skip_if_astray(key, is_absent);
         }
         let (is_noted, is_during_cut) = (!is_software(name) || may_be_input(name), page().is_snapshot_open());
         let found = match result.filter(|_| is_noted) {
             Some(_) if is_absent => Some(None),
+            Some(error) if REFUSALS.contains(&error) => {
+                let describe = |(domain, real): (_, PathBuf)| {
+                    page().reads.syncs(domain).has_unsynced_input.store(true, SeqCst);
+                    (domain, Read::without_file(key, &real, 0, Kept::Refusal(error as i32), &[]))
+                };
+                let version = ((0, 0), error as u64, 0, 0);
+                return self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)));
+            }
             Some(0..) => what_is_seen(name)?.map(Some),
             _ => None,
         };
@@ -363,6 +389,22 @@ impl InputReplay {
 
     /// The error that the lost work has had for this look, if the redone work is to have that too.
     fn hidden(&mut self, name: &Path, key: &Path) -> io::Result<Option<isize>> {
+        // After a failure, another mode is the user's cure.
+        if let Some(lost) = self.covering(key)?
+            && let Kept::Refusal(error) = lost.entry.read.kept
+            && !(settings().is_begun_anew || lost.is_given_up())
+        {
+            let first = lost.entry.numbers.start;
+            if self.answers.get(key).is_none_or(|it| it.0 != first) {
+                let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+                let is_hidden = Owners::read(&lost, &so_far)?.of_refusal(name)? == Owner::Other;
+                self.answers.insert(
+                    key.into(),
+                    (first, None, if is_hidden { Answer::Hidden } else { Answer::AsItIs }),
+                );
+            }
+            return Ok((self.answers[key].2 == Answer::Hidden).then_some(error as isize));
+        }
         let Some(lost) =
             self.covering(key)?.filter(|it| it.entry.read.kept == Kept::Absence && !settings().is_begun_anew)
         else {

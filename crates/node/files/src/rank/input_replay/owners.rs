@@ -136,7 +136,12 @@ impl<'a> Owners<'a> {
     pub(super) fn of_file(&self, path: &Path, file: FileId, status: Status) -> io::Result<Owner> {
         let (read, journal) = (&self.lost.entry.read, &self.lost.journal);
         let real = links_from(&read.real).last().unwrap_or_default();
-        let is_written = self.has_written(file)? || is_output(journal, &real, file, status)?;
+        // The lists have no modes, and no other attributes.
+        let is_same_version = (file, status.size_bytes(), status.modified_ns())
+            == (read.file, read.size_bytes, read.modified_ns);
+        let is_written = self.has_written(file)?
+            || (!status.is_regular() && self.has_recorded(file))
+            || ((!is_same_version || self.may_lack_records()?) && is_output(journal, &real, file, status)?);
         Ok(match () {
             () if is_written || is_excluded(path) => Owner::Job,
             // A rename gives the job the names, and not the bytes.
@@ -150,18 +155,49 @@ impl<'a> Owners<'a> {
         })
     }
 
-    /// For a `file` that has other bytes than the lost work has read from it, or from the one that it stands for.
-    pub(super) fn of_bytes(&self, file: FileId) -> io::Result<Owner> {
+    /// For an open `file` that is not as the lost work has seen it, or the one that it stands for.
+    pub(super) fn of_bytes(&self, file: FileId, status: Status) -> io::Result<Owner> {
         let (then, journal) = (self.lost.entry.read.file, &self.lost.journal);
         Ok(match () {
             () if self.has_written(file)? || self.has_written(then)? => Owner::Job,
             () if (file != then || self.may_lack_records()?)
-                && handling_of(journal, file)? == Some(Handling::Written) =>
+                && (handling_of(journal, file)? == Some(Handling::Written)
+                    || is_any_output(journal, status)?) =>
             {
                 Owner::Unknown
             }
             () => Owner::Other,
         })
+    }
+
+    /// For a `path` that the lost work was refused. The mode of anything on the way may be why.
+    pub(super) fn of_refusal(&self, path: &Path) -> io::Result<Owner> {
+        let is_touched = |step: &PathBuf| {
+            name_at(step).is_some_and(|it| self.may_have_changed(&it))
+                || Inode::open(step).ok().flatten().is_some_and(|it| self.has_recorded(it.id))
+        };
+        let is_unknown =
+            is_excluded(path) || steps_to(path).iter().any(is_touched) || self.may_lack_records()?;
+        Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
+    }
+
+    /// For the source of a rename, a link or a removal, which has been `found` to be another file. The lost work's record of
+    /// that entry is that very call's, and excuses nothing.
+    pub(super) fn of_source(&self, path: &Path, found: Option<FileId>) -> io::Result<Owner> {
+        let then = self.lost.entry.read.end.clone();
+        let Some(entry) = then.filter(|it| Some(it) == end_of(path, found).as_ref()) else {
+            return Ok(Owner::Unknown);
+        };
+        Ok(match () {
+            () if self.so_far.has_entry(&entry) || self.handled.has_committed_entry(&entry) => Owner::Job,
+            () if self.may_lack_records()? => Owner::Unknown,
+            () => Owner::Other,
+        })
+    }
+
+    fn has_recorded(&self, file: FileId) -> bool {
+        self.all_lost.iter().chain([self.so_far]).any(|it| it.has_recorded(file))
+            || self.handled.has_file(file)
     }
 
     fn has_written(&self, file: FileId) -> io::Result<bool> {
@@ -239,6 +275,17 @@ impl<'a> Owners<'a> {
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
         self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
     }
+}
+
+/// Whether `path` is missing because the rollback has removed a directory of the lost work, in which that had found somebody
+/// else's file at the entry `then`.
+pub(super) fn is_lost_delivery(lost: &Lost, path: &Path, then: &Name) -> io::Result<bool> {
+    let is_unrecorded = path.ancestors().any(|it| gaps::is_ours(it) || disk::is_python_cache(it));
+    if !lost.own.has_taken_delivery(then) || is_unrecorded || is_excluded(path) {
+        return Ok(false);
+    }
+    // It may have come again, and another rank may be ahead this time.
+    Ok(!lost.journal.has_record_of_name(path)? && !lost.handled()?.has_name(path))
 }
 
 /// `--exclude` follows a symbolic link to where it leads now.

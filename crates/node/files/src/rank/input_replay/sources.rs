@@ -78,9 +78,17 @@ impl InputReplay {
             let mut read = Read { kept: Kept::Source, ..Read::of_file(&key, &real, file.id, *status) };
             read.directory =
                 (!is_placed_by_job(domain, [name, &real])?).then(|| directory_of(name)).flatten();
+            // A directory above it that the job has moved does not make it the job's.
+            let (journal, epoch) = (settings().layout.nearest(domain).1, page().epoch());
+            read.end = end_of(name, Some(file.id));
+            if let Some(entry) = &read.end
+                && journal.has_record_of_entry(epoch, settings().incarnation, entry)?
+            {
+                read.end = None;
+            }
             if !status.is_regular() {
                 read.hash = hash_of_link(name);
-            } else if read.directory.is_some()
+            } else if (read.directory.is_some() || read.end.is_some())
                 && (!matches!(purpose, Purpose::Removal)
                     || read.size_bytes <= super::noting::COPY_BYTES_MAX[0])
                 && may_hash(read.size_bytes)
@@ -129,7 +137,7 @@ fn compare(
     }
     let is_same = match found {
         // The job had put it there, and the rank that did so may be behind this time.
-        _ if read.directory.is_none() => true,
+        _ if read.directory.is_none() && read.end.is_none() => true,
         // `--exclude` follows symbolic links to where they lead now.
         _ if real_path(name).is_ok_and(|it| settings().layout.excludes(&it)) => true,
         // Scripts may do as they please with output that the job only clears away.
@@ -157,7 +165,12 @@ fn compare(
     let is_moved = || {
         let own = Own::so_far(&lost.journal, settings().incarnation)?;
         let is_written = found.is_some_and(|it| own.has_written(it.0.id));
-        io::Result::Ok(is_written || own.has_moved(name) || own.has_moved(&read.real) || lost.is_overtaken()?)
+        let may_be_moved = read.directory.is_none()
+            || own.has_moved(name)
+            || own.has_moved(&read.real)
+            || lost.is_overtaken()?;
+        let owner = || Owners::read(lost, &own)?.of_source(name, found.map(|it| it.0.id));
+        io::Result::Ok(is_written || (may_be_moved && owner()? != Owner::Other))
     };
     Ok((is_same || is_moved()?).then_some(0))
 }

@@ -203,7 +203,8 @@ impl InputReplay {
             };
             if let Some(file) = find_change(fd, lost)?
                 && (then_ns == opened_ns || !is_of_another_open()?)
-                && Owners::read(lost, &Own::so_far(&lost.journal, settings().incarnation)?)?.of_bytes(file)?
+                && Owners::read(lost, &Own::so_far(&lost.journal, settings().incarnation)?)?
+                    .of_bytes(file, Status::cached(fd)?)?
                     == Owner::Other
             {
                 (hooks().doubt)(&format!(

@@ -1,15 +1,16 @@
 //! Stops redone work in which another rank has taken a task whose input has been changed since.
 //!
 //! Opens are replayed rank by rank. In a task farm the old version then goes to the wrong open, or to none. Either way
-//! the rank that had read it goes *astray*: it opens the path for another reason than it did, or never again. That alone
+//! the rank that had read it goes *astray*: it opens the path for another reason than it did, out of turn, or never again. That alone
 //! is no harm, since a program may poll by the clock. It is if the ranks take turns at the path, so that what one of
 //! them has not read, another has.
 
 use super::super::process::{hooks, page, settings};
-use super::{Answer, edits, judge, may_have_lost, what_is_at, with};
+use super::{Answer, InputReplay, edits, judge, may_have_lost, what_is_at, with};
 use crate::rank::operation::{self, Stall};
 use cutline_guest::CriticalSection;
-use cutline_undo::reads::{Entry, Kept, Lost};
+use cutline_undo::identity::FileId;
+use cutline_undo::reads::{Entry, Kept, Limit, Lost, Read};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
@@ -39,7 +40,7 @@ pub(in super::super) fn check_edits() {
 /// Before the lost work's version of `name` is handed out in the place of another.
 pub(super) fn check_context(name: &Path, lost: &Lost) -> io::Result<()> {
     let read = &lost.entry.read;
-    if page().reads.count(name) == read.first && read.context != context() {
+    if page().reads.count(name) == read.first && (read.context != context() || is_out_of_order(lost)?) {
         page().reads.note_astray(name);
         are_turns_taken(lost)?.then(|| stop(name));
     }
@@ -76,7 +77,7 @@ pub(super) fn check_tasks(is_end: bool) -> io::Result<()> {
             }
             compared.insert((name.to_path_buf(), lost.incarnation));
             if with(|it| it.taken_in_turns.contains(name)) || are_turns_taken(&lost)? {
-                (is_end || is_astray(&lost.entry)).then(|| stop(name));
+                (is_end || is_astray(&lost.entry) || is_out_of_order(&lost)?).then(|| stop(name));
                 with(|it| it.taken_in_turns.insert(name.into()));
             }
         }
@@ -84,21 +85,61 @@ pub(super) fn check_tasks(is_end: bool) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether another rank has read the path too, or has missed it only this time, and yet no two ranks have read one
-/// version of it in the lost work, as they do with a steering file.
+/// Whether another rank has already been given a later version than the one that this rank is still to read again. No plain
+/// run has that order.
+fn is_out_of_order(lost: &Lost) -> io::Result<bool> {
+    let then = &lost.entry.read;
+    lost.journal.any_use_of(then, |rank, incarnation, Entry { read, numbers, .. }| {
+        let is_later = (read.is_file() && !numbers.is_empty())
+            || (read.kept == Kept::Redone && read.changed_ns > then.changed_ns);
+        rank != settings().rank
+            && incarnation == settings().incarnation
+            && is_later
+            && version(read) != version(then)
+    })
+}
+
+fn version(read: &Read) -> (FileId, u64, u64) {
+    (read.file, read.size_bytes, read.modified_ns)
+}
+
+/// Whether another rank has read the path too, or has missed it only this time, and yet has shared no version of it with this
+/// one in the lost work, as it would with a steering file.
 fn are_turns_taken(lost: &Lost) -> io::Result<bool> {
-    let (mut readers, mut others, mut lookers) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
-    let is_read_by_two = lost.journal.any_use_of(&lost.entry.read, |rank, incarnation, read| {
+    let (mut readers, mut others, mut lookers) =
+        (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new(), BTreeSet::new());
+    lost.journal.any_use_of(&lost.entry.read, |rank, incarnation, Entry { read, .. }| {
         let is_later = incarnation > lost.incarnation;
         if read.is_file() || (read.kept == Kept::Absence && is_later && !lookers.contains(&rank)) {
             others.insert(rank);
         } else if !is_later {
             lookers.insert(rank);
         }
-        let version = (read.file, read.size_bytes, read.modified_ns);
-        read.is_file() && incarnation == lost.incarnation && *readers.entry(version).or_insert(rank) != rank
+        if read.is_file() && incarnation == lost.incarnation {
+            readers.entry(version(read)).or_default().insert(rank);
+        }
+        false
     })?;
-    Ok(!is_read_by_two && others.iter().any(|it| *it != settings().rank))
+    let team =
+        BTreeSet::from_iter(readers.into_values().filter(|it| it.contains(&settings().rank)).flatten());
+    Ok(others.iter().any(|it| *it != settings().rank && !team.contains(it)))
+}
+
+impl InputReplay {
+    /// For [`is_out_of_order`].
+    pub(super) fn note_redone(&mut self, name: &Path, lost: &Lost) -> io::Result<()> {
+        let then = &lost.entry.read;
+        if then.is_foreign
+            && page().reads.count(name) == then.first
+            && let Some((domain, _)) =
+                settings().layout.journals().find(|it| it.1.directory == lost.journal.directory)
+        {
+            self.follow_cut();
+            let read = Read { kept: Kept::Redone, is_own: true, is_foreign: false, ..then.clone() };
+            self.append(domain, &read, (0, true, Limit::default()), &[])?;
+        }
+        Ok(())
+    }
 }
 
 fn stop(name: &Path) {
