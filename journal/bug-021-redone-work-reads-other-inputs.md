@@ -31,7 +31,9 @@ delivery as long as the lost work did. A large file that was changed after the l
 **Task farms.** By file calls alone, a redone open on another rank cannot be told from that rank's own first open. But if a version goes to the wrong
 task, the rank that had read it either opens the path for another reason or never does again. So each note has a checksum of the messages that the rank
 had received and of the names that it had asked for. A changed file stops the run if that differs at the redone open, or if the open is still due when the rank
-exits, provided that the ranks take turns at the path: another has used it, and no two have read one version. That leaves steering files alone.
+exits, provided that the ranks take turns at the path: another has used it, and has shared no version with this one. That leaves steering files alone.
+It also stops if another rank has been given a later version first, as no plain run does. That finds tasks which differ only after a message's first 64 bytes, for one note at each redone open; hashing whole messages would slow every run.
+Its price is a needless stop if a steering file has changed, and the loss came before some rank's first read of it since the cut. The cases are `fixed/b021_farm_gives_a_task_the_wrong_input.py`.
 Replaying in the order of all ranks' opens was the other idea, but it gives a rank that runs ahead last month's forcing. The test is
 `a_farm_that_shares_out_its_tasks_differently_stops_at_an_input_that_is_staged_under_one_name`.
 
@@ -80,6 +82,6 @@ The tests are `a_changed_python_package_stops_redone_work_and_a_path_that_resemb
 - Committed output that somebody removes after lost work has read it, if that note is lost. An archiver of settled files makes the same calls ([B4](bug-004-directory-archived-twice.md)).
 - A version that only the lost machine had, and that came after its last snapshot. No code was tried. The survivors see the same whether or not the file was delivered
   just before the machine died, so no rule can restore it, or stop only when there was one. If a rank had already opened it, a stop is possible, but the note would have to reach a second machine before each open returns.
-- A farm in which two ranks read each version, or whose tasks differ only after a message's first 64 bytes.
+- A farm in which all ranks have shared some version; or whose tasks differ only after a message's first 64 bytes, and come in another order while the versions are read in the same.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.

@@ -1,10 +1,15 @@
-# B1031: A delivery into a directory that the lost work made and removed is lost (open)
+# B1031: A delivery into a directory that the lost work made and removed is lost
 
 **Found by** testing of the [work that did not land](work-that-did-not-land.md), and shown again since.
 
 **How it shows.** Lost work makes a directory, a script puts a file there, and the work lists the directory and removes it all. The redone work finds it empty, and the job returns 0.
-The case is `open/b1031_delivery_into_a_removed_directory.py`.
+The case is `fixed/b1031_delivery_into_a_removed_directory.py`.
 
 **Cause.** The rollback puts a file back only into a directory that the snapshot has.
 
-**Not fixed.** e3d2a988 stopped at any name in a new directory that was first recorded with a file. By reading, that also stops a job whose excluded child has made the file. It was not tried again.
+**Fix.** Every name that the job makes in a new directory is first recorded as free. One that is first recorded with a file has got that from somebody else. Redone work stops if a look, an open or a listing misses such a file.
+Stopping in the rollback, as a fix that never shipped did, would also stop a job whose excluded child makes the file again.
+
+**Cost.** A model that polls there stops too, although its script might have delivered again. `--if-taken redo` lets it go on.
+
+**Test.** `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs`.

@@ -11,8 +11,10 @@
 **Fix.** A note says whether the snapshot was still open, and only then do the lists excuse a name. A look that goes on after that gets a note of its own. A file is an output only if the lists have its identity or its path, too.
 A rename no longer excuses another size or time, and a regular file's mode is compared as well. [B990](bug-990-exchanged-directory-is-listed.md) has the rest of `input_replay/owners.rs`.
 
+The lists excuse no change of a mode either, and the ends of reads go by the same module. `fstat` shows the time and the mode that it showed (`nor_is_an_old_outputs_mode_or_what_fstat_shows`).
+
 **Cost.** One more note for each path that a rank polls while the ranks cut. After a loss, redone work now stops with 65 if it opens or enters a directory of old output that a script has removed since the lost work did so.
 
-**Left open.** On a machine's own disk the lists still excuse, since nothing records the files that an agent brings back. The watch on open files, the ends of reads and the doubt after a power cut still go by a size and a time.
+**Left open.** On a machine's own disk the lists still excuse, since nothing records the files that an agent brings back. The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.

@@ -17,6 +17,9 @@ then passed for one that had come, and a job that was alone stopped. The program
 
 **Cost, counted and not timed.** One more `stat` for each creation, and one `mkdir` for each rank that reads in an epoch.
 
-**Left open.** Other errors, such as `EACCES`, since a mode of a directory has no owner in the records. A log that is deleted after its rollback, and a damaged entry, which looks like one that a power cut has torn.
+**Refusals.** A look or an open that has failed with `EACCES` or `ELOOP` is noted with the directory or the file that was in the way. It fails as often again, unless the job has a record of that one or of a name on the way.
+Asking for records of every directory on the way excused everything, since the working directory always has one. The case is `fixed/b1183_refused_look_succeeds_early.py`.
+
+**Left open.** A refused creation, rename or removal. A log that is deleted after its rollback, and a damaged entry, which looks like one that a power cut has torn.
 
 **Tests.** `a_look_below_a_file_and_a_creation_in_a_missing_directory_fail_again` and `a_log_of_reads_that_has_been_deleted_stops_the_run_until_the_user_vouches_for_the_inputs`.

@@ -30,9 +30,16 @@ Commit 5774f1da went by the rollback's verdicts, which alone miss two cases: a f
 It stopped the reproducers, and has tests, but gave two false stops in `in_a_shared_folder`. The first came before a commit. That check could begin before bytes whose receipts had been removed: at a size that older lost work
 had seen, or in a file that had been under another name meanwhile. With both mended, the second came in a rollback, and its cause has not been found. The verdicts have not been tried without the receipts.
 
-**Also open: a first version that is put back.** Nothing is noted of a read that gets new bytes without meeting the end. That looks like a plain run which is paused until the first version is back, but it is none
+**A first version that is put back.** Nothing was noted of a read that gets new bytes without meeting the end. That looks like a plain run which is paused until the first version is back, but it is none
 if the script puts it back *because* it has seen the record used. A script that appends record 2, finds it in the model's output and then truncates the input gets `1` for `2`, with exit code 0.
-It takes no file, so the rules on taken output do not apply. Afterwards the input looks merely touched. A cure would note the size at full reads too, for one `fstat` each. It has not been built.
+It takes no file, so the rules on taken output do not apply. Afterwards the input looks merely touched. Independent testing of the known bugs found the same with an edit in place, also under a mapping.
+
+Now a read that gets bytes which its open or the snapshot does not prove notes their *span*, with a hash (`input_replay/spans.rs`). A file that is restored or opened again must have all its spans, or the run stops.
+Only what is read is hashed, in pieces of 256 KiB. Hashing all new bytes, as a fix that never shipped did, needs a budget, and a stop beyond it. A file that was mapped as data must keep its time of modification.
+The tests are `an_open_input_that_no_longer_has_the_bytes_that_were_read_stops_the_run` and the one after it.
+
+That costs one `statx` for each read of a file that the job does not write, and one note for each mapping, counted and not timed. Bytes that are read from a changed file, or through a descriptor that was inherited across `exec`, are read twice and hashed.
+A `touch` of mapped data now stops the next restore, since it looks just like an edit that was put back. Spans are synced in the background, so a power cut can take the last. `cp -p` under a mapping is still missed.
 
 **A third attempt is in the history, and is not applied:** `git diff 41042bc2 16019166`. Receipts carry the size that each call found, and a read notes new bytes with their hash. Both cases then stop.
 The earlier false stops came from `Account::written`, which drops an append's share of a cell that overlaps an unknown range. It also mends the receipt of `RWF_APPEND`, which has a wrong offset, and may be the cause of B985.

@@ -28,6 +28,9 @@ That needs every record since the snapshot, so each commit of redone work keeps 
 **Cost, counted and not timed.** The first look at a path or open of it in an epoch takes about six more calls. A verdict in redone work also reads the records `placed`, and the findings of every loss.
 New stops come only after a loss, where a script has removed or changed something that cannot be replayed, such as a large input in a directory that the job has moved.
 
-**Left open.** The last row, a machine's own disks, and looks while the ranks cut. The sources of renames and links, creations that fail, and the doubt after a power cut still go by the directories above a name. A name that has a record passes for the job's, although a script may have changed it since.
+**Sources.** The source of a rename, a link or a removal is somebody else's if its entry had no record then, is the same entry now, and has no record of the redone work's. Such a source is now hashed below a moved directory too.
+The test is `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs`.
+
+**Left open.** The last row, a machine's own disks, and looks while the ranks cut. Creations that fail, and the doubt after a power cut still go by the directories above a name. A name that has a record passes for the job's, although a script may have changed it since.
 
 **Tests.** `what_lies_below_a_directory_that_the_job_has_made_is_not_therefore_its_own` and `nor_what_lies_below_one_that_it_has_moved`.

@@ -17,7 +17,7 @@ use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{FileId, Inode, Status, hash_path, real_path};
-use cutline_undo::reads::{Kept, LINKS_MAX, Limit, Lost, Own, Read};
+use cutline_undo::reads::{Kept, LINKS_MAX, Limit, Lost, Own, Read, steps_to};
 use cutline_undo::{Name, disk};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
@@ -212,6 +212,14 @@ pub(super) fn check_delivery(lost: &Lost, path: &Path, then: &Name) -> io::Resul
     Ok(())
 }
 
+/// The directory on the way to `name` that may not be searched, or else the last thing on that way.
+fn obstacle_to(name: &Path) -> Option<FileId> {
+    let is_closed =
+        |it: &PathBuf| it.is_dir() && rustix::fs::access(it, rustix::fs::Access::EXEC_OK).is_err();
+    let closed = steps_to(name).into_iter().find(is_closed);
+    closed.as_deref().unwrap_or(name).ancestors().find_map(|it| Some(super::what_is_at(it).ok()??.0.id))
+}
+
 fn is_absence(result: isize) -> bool {
     matches!(result, ABSENT | BELOW_A_FILE)
 }
@@ -276,7 +284,8 @@ impl InputReplay {
             Some(error) if REFUSALS.contains(&error) => {
                 let describe = |(domain, real): (_, PathBuf)| {
                     page().reads.syncs(domain).has_unsynced_input.store(true, SeqCst);
-                    (domain, Read::without_file(key, &real, 0, Kept::Refusal(error as i32), &[]))
+                    let read = Read::without_file(key, &real, 0, Kept::Refusal(error as i32), &[]);
+                    (domain, Read { file: obstacle_to(name).unwrap_or(FileId(0)), is_during_cut, ..read })
                 };
                 let version = ((0, 0), error as u64, 0, 0);
                 return self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)));

@@ -170,14 +170,14 @@ impl<'a> Owners<'a> {
         })
     }
 
-    /// For a `path` that the lost work was refused. The mode of anything on the way may be why.
+    /// For a `path` that the lost work was refused. The note has the file or the directory whose mode was why.
     pub(super) fn of_refusal(&self, path: &Path) -> io::Result<Owner> {
-        let is_touched = |step: &PathBuf| {
-            name_at(step).is_some_and(|it| self.may_have_changed(&it))
-                || Inode::open(step).ok().flatten().is_some_and(|it| self.has_recorded(it.id))
-        };
-        let is_unknown =
-            is_excluded(path) || steps_to(path).iter().any(is_touched) || self.may_lack_records()?;
+        let is_changed = |step: &PathBuf| name_at(step).is_some_and(|it| self.may_have_changed(&it));
+        let is_unknown = is_excluded(path)
+            || self.has_recorded(self.lost.entry.read.file)
+            || self.has_written(self.lost.entry.read.file)?
+            || steps_to(path).iter().any(is_changed)
+            || self.may_lack_records()?;
         Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
     }
 
