@@ -394,6 +394,21 @@ fn lose_after_two_changes(script: &str, [change, undo]: [&str; 2]) -> Job {
     job
 }
 
+/// B1610, B1612 and B1615.
+#[test]
+fn a_look_that_tells_the_model_when_to_reload_does_so_at_the_same_step() {
+    let looks = "[(it.st_ino, it.st_mtime_ns, it.st_mode) for it in map(os.lstat, ['in/a', 'other', 'first', 'warm'])]";
+    let step = format!("say(*[a == b for a, b in zip({looks}, seen)], sorted(os.listdir('second')))");
+    let script = format!("seen = {looks}; at('saved'); {step}; at('two'); {step}; read('in/a'); at('lost')");
+    let change = "echo 2 >in/c; mv in/c in/a; touch other/c; ln -sfn other first; rm warm; mkdir warm; ln -sfn in second";
+    let mut job = lose_after_two_changes(&script, [change, "true"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(
+        job.sandbox.read("work/result"),
+        "True True True True ['a']\nFalse False False False ['a', 'b']\n"
+    );
+}
+
 /// B982 and B991.
 #[test]
 fn an_open_input_that_no_longer_has_the_bytes_that_were_read_stops_the_run() {

@@ -94,6 +94,22 @@ pub struct Read {
     pub is_below_a_file: bool,
     /// Other ranks may not have cut yet. What they have changed until then has no record in this epoch.
     pub is_during_cut: bool,
+    pub inode: u64,
+    pub links: u32,
+    /// For a look at a symbolic link: that link itself.
+    pub link: Option<Appearance>,
+    /// For a look that a symbolic link has led to a directory: where that was.
+    pub target: Option<RawPath>,
+}
+
+/// The part of what `stat` shows that another program's work may alter.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Appearance {
+    pub inode: u64,
+    pub links: u32,
+    pub size_bytes: u64,
+    pub modified_ns: u64,
+    pub changed_ns: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +170,10 @@ impl Read {
             end: None,
             is_below_a_file: false,
             is_during_cut: false,
+            inode: 0,
+            links: 0,
+            link: None,
+            target: None,
         }
     }
 
@@ -165,9 +185,16 @@ impl Read {
             size_bytes: status.size_bytes(),
             modified_ns: status.modified_ns(),
             changed_ns: status.changed_ns(),
+            inode: status.inode().1,
+            links: status.links(),
             hash: None,
             ..Self::without_file(path, real, 0, Kept::No, &[])
         }
+    }
+
+    pub fn appearance(&self) -> Appearance {
+        let Self { inode, links, size_bytes, modified_ns, changed_ns, .. } = *self;
+        Appearance { inode, links, size_bytes, modified_ns, changed_ns }
     }
 
     pub fn take_hash(&mut self, file: BorrowedFd) -> io::Result<()> {

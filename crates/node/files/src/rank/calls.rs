@@ -143,9 +143,16 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
     }
     let is_look = matches!(number, SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2);
     let result = match is_look.then(|| path(b)).flatten() {
-        Some(path) => input_replay::look(a as RawFd, path, follows, |path| {
-            make(number, [a, path.as_ptr() as usize, c, d, e, 0])
-        }),
+        Some(path) => {
+            let call = |path: &CStr| make(number, [a, path.as_ptr() as usize, c, d, e, 0]);
+            input_replay::look(a as RawFd, path, follows, call, |then| match number {
+                // SAFETY: this comes only after a success, when the kernel has filled in a `stat` there.
+                SYS_newfstatat => sizes::show_in_stat(then, unsafe { &mut *(c as *mut libc::stat) }),
+                // SAFETY: likewise.
+                SYS_statx => sizes::show_in_statx(then, unsafe { &mut *(e as *mut libc::statx) }),
+                _ => {}
+            })
+        }
         None => make(number, arguments),
     };
     // A restore in between has changed the kernel's ids, so the call may have gone to a process that is no more.
@@ -318,8 +325,15 @@ fn make(number: c_long, arguments: Arguments) -> isize {
         }
         SYS_faccessat | SYS_faccessat2 => look(target(a, b), call, || Ok(())),
         SYS_chdir => {
-            let enter = || operation::look(&[target(CWD, a)], |result| result < 0, || Ok(call()));
-            path(a).map_or_else(enter, |path| input_replay::enter(path, enter))
+            let enter = |path| {
+                operation::look(
+                    &[target(CWD, path)],
+                    |result| result < 0,
+                    || Ok(raw(number, [path, 0, 0, 0, 0, 0])),
+                )
+            };
+            path(a)
+                .map_or_else(|| enter(a), |path| input_replay::enter(path, |it| enter(it.as_ptr() as usize)))
         }
         SYS_getdents64 => rank_entry::list(arguments).unwrap_or_else(|| listings::read(arguments)),
         SYS_lseek => {

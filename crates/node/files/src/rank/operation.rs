@@ -123,12 +123,22 @@ pub(super) enum Cut {
 /// The snapshot that a straddling call has to wait for, and the incarnation in which it was made.
 type Raced = Option<(Epoch, cutline_protocol::Incarnation)>;
 
+const VANISHINGS_MAX: u32 = 100;
+
+/// A file server forgets a file as soon as another process has taken its name, although we have just opened it by that. The
+/// next attempt finds what is there now.
+fn has_vanished(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESTALE))
+}
+
 fn run(
     targets: &[Target],
     on_race: OnRace,
     mut work: impl FnMut() -> Result<isize, Stall>,
 ) -> (isize, Raced) {
     let (mut cut_deadline_ns, mut has_warned, mut begun_in) = (None, false, None);
+    let mut vanishings =
+        0..if targets.iter().any(|it| matches!(it, Target::Path(..))) { VANISHINGS_MAX } else { 0 };
     // A cut makes a long copy begin again. So that it ends however often snapshots come, it gives way to only one.
     let mut work = || loop {
         own_disk::note_paths(targets)?;
@@ -154,6 +164,7 @@ fn run(
             {
                 return (-libc::EMFILE as isize, None);
             }
+            Err(Stall::Failed(error)) if has_vanished(&error) && vanishings.next().is_some() => 200_000,
             Err(Stall::Failed(error)) => match wait_after(&error, || describe(targets)) {
                 Some(wait_ns) => {
                     has_warned |= is_full(&error);

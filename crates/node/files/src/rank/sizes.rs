@@ -3,6 +3,7 @@
 use super::conflicts::Target;
 use super::input_replay::{End, handle_size};
 use super::kernel::raw;
+use cutline_undo::reads::Appearance;
 use rustix::fd::RawFd;
 use std::ffi::c_int;
 
@@ -12,7 +13,8 @@ const SECOND_NS: u64 = 1_000_000_000;
 pub(super) fn in_stat<'a>(target: Target, result: isize, stat: impl FnOnce() -> &'a mut libc::stat) -> isize {
     let (Target::Fd(fd @ 0..), 0) = (target, result) else { return result };
     let stat = stat();
-    handle_size((fd, result), Some(stat.st_size as u64), |End { size_bytes, modified_ns, mode }| {
+    handle_size((fd, result), Some(stat.st_size as u64), |End { size_bytes, modified_ns, mode, has_name }| {
+        stat.st_nlink = stat.st_nlink.max(has_name.into());
         (stat.st_size, stat.st_mode) = (size_bytes as i64, mode);
         (stat.st_mtime, stat.st_mtime_nsec) =
             ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as i64);
@@ -28,12 +30,35 @@ pub(super) fn in_statx<'a>(
     let (Target::Fd(fd @ 0..), 0) = (target, result) else { return result };
     let stat = stat();
     let told_bytes = (stat.stx_mask & libc::STATX_SIZE != 0).then_some(stat.stx_size);
-    handle_size((fd, result), told_bytes, |End { size_bytes, modified_ns, mode }| {
+    handle_size((fd, result), told_bytes, |End { size_bytes, modified_ns, mode, has_name }| {
+        stat.stx_nlink = stat.stx_nlink.max(has_name.into());
         (stat.stx_size, stat.stx_mode) = (size_bytes, mode as u16);
         (stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec) =
             ((modified_ns / SECOND_NS) as i64, (modified_ns % SECOND_NS) as u32);
         Some(result)
     })
+}
+
+/// The count of links is left alone for a regular file, whose noted one may include the journal's. So is the device, which has
+/// another number on each machine.
+pub(super) fn show_in_stat(then: Appearance, stat: &mut libc::stat) {
+    let time = |ns: u64| ((ns / SECOND_NS) as i64, (ns % SECOND_NS) as i64);
+    (stat.st_ino, stat.st_size) = (then.inode, then.size_bytes as i64);
+    (stat.st_mtime, stat.st_mtime_nsec) = time(then.modified_ns);
+    (stat.st_ctime, stat.st_ctime_nsec) = time(then.changed_ns);
+    if stat.st_mode & libc::S_IFMT == libc::S_IFDIR {
+        stat.st_nlink = then.links.into();
+    }
+}
+
+pub(super) fn show_in_statx(then: Appearance, stat: &mut libc::statx) {
+    let time = |ns: u64| ((ns / SECOND_NS) as i64, (ns % SECOND_NS) as u32);
+    (stat.stx_ino, stat.stx_size) = (then.inode, then.size_bytes);
+    (stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec) = time(then.modified_ns);
+    (stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec) = time(then.changed_ns);
+    if u32::from(stat.stx_mode) & libc::S_IFMT == libc::S_IFDIR {
+        stat.stx_nlink = then.links;
+    }
 }
 
 /// For an `lseek` from the end, or to data or a hole.

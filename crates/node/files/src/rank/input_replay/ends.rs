@@ -10,7 +10,7 @@ use super::super::kernel::borrow;
 use super::super::known::{self, Subject};
 use super::super::operation;
 use super::super::process::{page, settings};
-use super::owners::{Owner, Owners};
+use super::owners::{Owner, Owners, of_names};
 use super::{
     Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, spans, stamp, stop,
     syncing, with,
@@ -34,11 +34,12 @@ pub(in super::super) struct End {
     pub size_bytes: u64,
     pub modified_ns: u64,
     pub mode: u32,
+    pub has_name: bool,
 }
 
 impl End {
     fn of(read: &Read) -> Self {
-        Self { size_bytes: read.size_bytes, modified_ns: read.modified_ns, mode: read.mode }
+        Self { size_bytes: read.size_bytes, modified_ns: read.modified_ns, mode: read.mode, has_name: false }
     }
 }
 
@@ -112,6 +113,9 @@ pub(in super::super) fn handle_size(
         } else if let Some(end) = it.former_attributes(fd, file)? {
             mended = mend(end).unwrap_or(result);
         }
+        if let Some(end) = it.former_name(fd, file)?.filter(|it| it.size_bytes <= told_bytes) {
+            mended = mend(end).unwrap_or(mended);
+        }
         it.note_end(fd, file, told_bytes)
     };
     match if result >= 0 && known::may_be_file(fd) { with_input(fd, settle) } else { 0 } {
@@ -124,6 +128,13 @@ pub(in super::super) fn handle_size(
 fn is_own(lost: &Lost, file: FileId, now: Status) -> io::Result<bool> {
     let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
     Ok(Owners::read(lost, &so_far)?.of_bytes(file, now)? != Owner::Other)
+}
+
+/// A restored rank gets a file that has lost its name from the journal.
+fn has_name(fd: RawFd) -> io::Result<bool> {
+    let name = kernel_name(borrow(fd))?;
+    Ok(!name.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
+        && settings().layout.owner(&name).is_none())
 }
 
 fn has_grown(fd: RawFd) -> io::Error {
@@ -224,6 +235,14 @@ impl InputReplay {
         Ok((self.answers[&*read.path].2 == Answer::Hidden).then(|| End::of(read)))
     }
 
+    /// Likewise for one that somebody has removed or replaced.
+    fn former_name(&mut self, fd: RawFd, Subject { file, .. }: Subject) -> io::Result<Option<End>> {
+        let is_it = |it: &Arc<Lost>| it.entry.read.file == file && it.entry.read.links > 0;
+        let Some(lost) = self.next_sighting(fd, file)?.filter(is_it) else { return Ok(None) };
+        let is_hidden = !has_name(fd)? && of_names(&lost)? == Owner::Other;
+        Ok(is_hidden.then(|| End { has_name: true, ..End::of(&lost.entry.read) }))
+    }
+
     /// None if `file` is no input.
     pub(super) fn place_of_input(
         &mut self,
@@ -263,16 +282,16 @@ impl InputReplay {
         };
         let (key, status) = (real.join(ENDS), Status::cached(borrow(fd))?);
         // A read may have begun beyond the end.
-        let size_bytes = size_bytes.min(status.size_bytes());
+        let (size_bytes, links) = (size_bytes.min(status.size_bytes()), u32::from(has_name(fd)?));
         page().reads.syncs(domain).mark(|| syncing::logs(domain))?;
         self.note_name(
             &key,
-            (status.inode(), size_bytes, status.modified_ns(), status.mode().into()),
+            (status.inode(), size_bytes, status.modified_ns(), u64::from(status.mode() << 1 | links)),
             &[],
             || {
                 Ok(Some((
                     domain,
-                    Read { kept: Kept::End, size_bytes, ..Read::of_file(&key, &real, file, status) },
+                    Read { kept: Kept::End, size_bytes, links, ..Read::of_file(&key, &real, file, status) },
                 )))
             },
         )

@@ -5,7 +5,8 @@
 //! run in which the rank has been slow. The logs are described in [`cutline_undo::reads`].
 //!
 //! [`names`] does the same for looks, [`listed`] for listings, [`sources`] for renames, links and removals, and
-//! [`clashes`] for creations that fail. [`attributes`] compares extended attributes. [`edits`] covers the
+//! [`clashes`] for creations that fail. [`attributes`] compares extended attributes, and [`directories`] covers those and links.
+//! [`edits`] covers the
 //! time for which the redone work has a file open, and [`tasks`] the case that another rank makes the open this time.
 //! [`ends`] hides what has been appended to an open file, and [`growth`] stops if that was then replaced. [`answers`] looks out for a script that reacts to the redone work as it did to the lost.
 //!
@@ -17,6 +18,7 @@ mod answers;
 mod attributes;
 mod child_code;
 mod clashes;
+mod directories;
 mod edits;
 mod ends;
 mod gaps;
@@ -137,6 +139,8 @@ struct Place {
     is_own: bool,
     /// See [`Read::is_during_cut`].
     is_during_cut: bool,
+    /// The file's hash, and until when another version may get the same stamp.
+    unsettled: Option<(u128, u64)>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -182,11 +186,18 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let is_making = flags.contains(OFlags::TMPFILE)
         || (flags.contains(OFlags::CREATE) && flags.intersects(is_no_reading));
     let Some(name) = (!is_making).then(|| name_of(from, path)).flatten() else { return plain() };
+    let elsewhere =
+        |path: &CStr| opening::open([arguments[0], path.as_ptr() as usize, arguments[2], 0, 0, 0], path);
+    let elsewhere = (!flags.contains(OFlags::NOFOLLOW)).then_some(&elsewhere as _);
     if flags.intersects(is_no_reading) {
-        return names::counted(&name, Call::OtherOpen, plain);
+        return names::counted(&name, Call::OtherOpen, plain, elsewhere);
     }
     let open = || open_as_before(arguments, &name, plain);
-    if flags.contains(OFlags::CREATE) { open() } else { names::counted(&name, Call::Reading, open) }
+    if flags.contains(OFlags::CREATE) {
+        open()
+    } else {
+        names::counted(&name, Call::Reading, open, elsewhere)
+    }
 }
 
 /// Comes before a `rename` or a link puts a file at `path`.

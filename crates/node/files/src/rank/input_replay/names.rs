@@ -8,6 +8,7 @@
 
 use super::super::operation::{self, Stall};
 use super::super::process::{hooks, page, settings};
+use super::super::virtual_stat;
 use super::owners::{Owner, Owners, end_of, is_lost_delivery};
 use super::{
     Answer, InputReplay, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop, with,
@@ -17,7 +18,7 @@ use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
 use cutline_guest::CriticalSection;
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{FileId, Inode, Status, hash_path, real_path};
-use cutline_undo::reads::{Kept, LINKS_MAX, Limit, Lost, Own, Read, steps_to};
+use cutline_undo::reads::{Appearance, Kept, LINKS_MAX, Limit, Lost, Own, Read, steps_to};
 use cutline_undo::{Name, disk};
 use rustix::fd::RawFd;
 use rustix::fs::FileType;
@@ -34,8 +35,8 @@ const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
 
 #[derive(Clone, Copy)]
 pub(super) enum Call<'a> {
-    /// `stat` or `access`. The function makes it for another path, which stands in for what the lost work has found.
-    Look(&'a dyn Fn(&CStr) -> isize),
+    /// `stat` or `access`.
+    Look(Look<'a>),
     /// An open for reading, which has a note of its own for the file's bytes.
     Reading,
     /// An open of a directory, or for writing. Nothing can stand in for its file.
@@ -44,24 +45,38 @@ pub(super) enum Call<'a> {
     Entering,
 }
 
-/// `chdir`.
-pub(in super::super) fn enter(path: &CStr, call: impl Fn() -> isize) -> isize {
-    name_of(libc::AT_FDCWD, path).map_or_else(&call, |name| counted(&name, Call::Entering, &call))
+#[derive(Clone, Copy)]
+pub(super) struct Look<'a> {
+    /// Makes the call for another path, which stands in for what the lost work has found.
+    call_for: CallFor<'a>,
+    /// Corrects its answer.
+    show: &'a dyn Fn(Appearance),
+    follows: bool,
 }
 
-/// `stat` or `access`, which must show the file that the next open is going to find. `call` makes it for a path.
+type CallFor<'a> = &'a dyn Fn(&CStr) -> isize;
+
+/// `chdir`.
+pub(in super::super) fn enter(path: &CStr, call: impl Fn(&CStr) -> isize) -> isize {
+    let plain = || call(path);
+    name_of(libc::AT_FDCWD, path)
+        .map_or_else(plain, |name| counted(&name, Call::Entering, plain, Some(&call)))
+}
+
+/// `stat` or `access`, which must agree with the next open if that has found the same version. See [`Look`] for the functions.
 pub(in super::super) fn look(
     from: RawFd,
     path: &CStr,
     follows: bool,
     call: impl Fn(&CStr) -> isize,
+    show: impl Fn(Appearance),
 ) -> isize {
     let Some(name) = name_of(from, path) else {
         let result = call(path);
         let fd = descriptor_in(path).filter(|_| follows);
         return fd.map_or(result, |fd| super::handle_size((fd, result), None, |_| None));
     };
-    counted(&name, Call::Look(&call), || {
+    let as_next_open = || {
         loop {
             return match if follows { ask(&name).map(|it| it.1) } else { Ok(None) } {
                 Ok(Some(Answer::Instead(kept))) => match call(&c_path(&kept)) {
@@ -74,7 +89,9 @@ pub(in super::super) fn look(
                 Err(error) => error,
             };
         }
-    })
+    };
+    let look = Look { call_for: &call, show: &show, follows };
+    counted(&name, Call::Look(look), as_next_open, follows.then_some(&call))
 }
 
 /// The descriptor of this process that a path such as `/proc/self/fd/3` stands for.
@@ -91,28 +108,44 @@ fn descriptor_in(path: &CStr) -> Option<RawFd> {
     }
 }
 
-/// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there.
-pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isize {
-    let call_for = if let Call::Look(call_for) = kind { Some(call_for) } else { None };
+/// Makes a call that looks for `name`, unless this is one of the looks that have found nothing there. If it follows
+/// links, it can be made `elsewhere`.
+pub(super) fn counted(
+    name: &Path,
+    kind: Call,
+    call: impl Fn() -> isize,
+    elsewhere: Option<CallFor>,
+) -> isize {
+    let look = if let Call::Look(look) = kind { Some(look) } else { None };
+    let call_for = look.map(|it| it.call_for);
     let key = name.join(LOOKS);
     loop {
         let (mut hidden, incarnation) = (None, shielded(|| settings().incarnation));
+        let (mut directory, mut shown) = (None, None);
         if is_due(&key) {
             let work = || {
                 hidden = with(|it| it.hidden(name, &key))?;
+                directory = elsewhere.map_or(Ok(None), |_| with(|it| it.former_directory(name, &key)))?;
+                shown =
+                    look.map_or(Ok(None), |look| with(|it| it.former_appearance(name, &key, look.follows)))?;
                 Ok::<_, Stall>(0)
             };
             if let error @ ..0 = operation::change(&[], work) {
                 return error;
             }
         }
-        let (is_hidden, mut result, mut stand_in) = (hidden.is_some(), hidden.unwrap_or_else(&call), None);
+        let call =
+            || directory.as_ref().zip(elsewhere).map_or_else(&call, |(path, call)| call(&c_path(path)));
+        let (is_hidden, mut result, mut stand_in) = (hidden.is_some(), hidden.unwrap_or_else(call), None);
+        // The lost work's note is of the link's target.
+        let is_link =
+            || look.is_some_and(|it| !it.follows) && result >= 0 && is_due(&key) && was_link(name, &key);
         let may_differ = match kind {
             Call::Look(_) => is_absence(result) || result >= 0,
             Call::Reading => false,
             Call::OtherOpen | Call::Entering => is_absence(result),
         };
-        if may_differ && !is_hidden && is_due(&key) {
+        if may_differ && !is_hidden && directory.is_none() && !shielded(is_link) && is_due(&key) {
             let work = || {
                 stand_in = with(|it| it.stand_in(name, &key, kind))?;
                 Ok::<_, Stall>(0)
@@ -120,15 +153,18 @@ pub(super) fn counted(name: &Path, kind: Call, call: impl Fn() -> isize) -> isiz
             if let error @ ..0 = operation::change(&[], work) {
                 return error;
             }
-            if let Some((path, call_for)) = stand_in.as_ref().zip(call_for) {
-                result = call_for(&c_path(path));
+            if let Some(((path, then), call_for)) = stand_in.as_ref().zip(call_for) {
+                (result, shown) = (call_for(&c_path(path)), Some(*then));
                 // A commit has cleared it away.
                 if result == ABSENT && shielded(|| Status::at(path).is_err()) {
                     continue;
                 }
             }
         }
-        let is_replayed = is_hidden || stand_in.is_some();
+        if let Some((look, then)) = look.zip(shown).filter(|_| result >= 0) {
+            (look.show)(then);
+        }
+        let is_replayed = is_hidden || shown.is_some() || directory.is_some();
         let mut is_outdated = false;
         let work = || {
             // After a restore in between, the lost work may have had another answer to this very look.
@@ -220,6 +256,12 @@ fn obstacle_to(name: &Path) -> Option<FileId> {
     closed.as_deref().unwrap_or(name).ancestors().find_map(|it| Some(super::what_is_at(it).ok()??.0.id))
 }
 
+/// Whether `name` is a symbolic link, as it was for the lost work's look.
+fn was_link(name: &Path, key: &Path) -> bool {
+    name.is_symlink()
+        && with(|it| it.covering(key)).is_ok_and(|it| it.is_some_and(|it| it.entry.read.link.is_some()))
+}
+
 fn is_absence(result: isize) -> bool {
     matches!(result, ABSENT | BELOW_A_FILE)
 }
@@ -297,13 +339,23 @@ impl InputReplay {
             self.count_redone(key);
             return Ok(());
         };
-        // A directory's time moves with every file in it.
-        let version_of = |it: Status| if it.is_regular() { stamp(it) } else { (it.inode(), 0, 0, 1) };
+        let link = found.as_ref().and_then(|_| Status::at(name).ok()).filter(|it| it.kind().is_symlink());
+        let version_of = |it: Status| {
+            // The time of a pipe or a device moves with every write.
+            let time_ns = if it.is_directory() { it.modified_ns() } else { 0 };
+            let (inode, size_bytes, modified_ns, rest) =
+                if it.is_regular() { stamp(it) } else { (it.inode(), 0, time_ns, 1) };
+            (inode, size_bytes, modified_ns, rest.wrapping_add(link.map_or(0, |it| it.modified_ns())))
+        };
         let describe = |(domain, real): (_, PathBuf)| {
             let read = match &found {
-                Some((file, status)) => {
-                    Read { kept: Kept::Presence, ..Read::of_file(key, &real, file.id, *status) }
-                }
+                Some((file, status)) => Read {
+                    kept: Kept::Presence,
+                    inode: virtual_stat::shown(status.inode()).1,
+                    link: link.map(|it| Read::of_file(key, &real, FileId(0), it).appearance()),
+                    target: super::directories::target_of(name, file),
+                    ..Read::of_file(key, &real, file.id, *status)
+                },
                 None => Read { is_below_a_file, ..Read::without_file(key, &real, 0, Kept::Absence, &[]) },
             };
             (domain, Read { end: end_of(name, found.as_ref().map(|it| it.0.id)), is_during_cut, ..read })
@@ -313,24 +365,39 @@ impl InputReplay {
     }
 
     /// What to look at instead, if the lost work has found somebody else's file there, which has gone or changed since.
-    fn stand_in(&mut self, name: &Path, key: &Path, kind: Call) -> io::Result<Option<PathBuf>> {
+    fn stand_in(&mut self, name: &Path, key: &Path, kind: Call) -> io::Result<Option<(PathBuf, Appearance)>> {
         let is_wanted =
             |it: &std::sync::Arc<Lost>| it.entry.read.kept == Kept::Presence && !settings().is_begun_anew;
         let Some(lost) = self.covering(key)?.filter(is_wanted) else { return Ok(None) };
         let (read, now) = (&lost.entry.read, super::what_is_at(name)?);
         let was = FileType::from_raw_mode(read.mode);
-        if let Some((_, now)) = &now
-            && (!(now.is_regular() && was == FileType::RegularFile)
-                || (now.size_bytes(), now.modified_ns(), now.mode()) == (read.size_bytes, read.modified_ns, read.mode)
+        let version = |it: &Read| (it.file, it.size_bytes, it.modified_ns);
+        let mut is_of_next_open = false;
+        if let Some((_, now)) = &now {
+            if ((now.kind() == was || !was.is_dir()) && !was.is_file())
+                || (now.size_bytes(), now.modified_ns(), now.mode())
+                    == (read.size_bytes, read.modified_ns, read.mode)
                 || lost.own.has_written(read.file)
-                // The look has shown what the next open is going to find.
-                || (self.covering(name)?.is_some() && self.answer(name)? != Some(Answer::Grown)))
-        {
-            return Ok(None);
+            {
+                return Ok(None);
+            }
+            if self.covering(name)?.is_some_and(|it| version(&it.entry.read) == version(read)) {
+                match self.answer(name)? {
+                    Some(Answer::Grown) => {}
+                    Some(Answer::Same(_)) if !lost.is_given_up() => is_of_next_open = true,
+                    // The look has shown what the next open is going to find.
+                    _ => return Ok(None),
+                }
+            }
         }
+        // `cp` wants to open the very file that it has looked at.
+        let present = now.as_ref().filter(|_| is_of_next_open).map(|it| virtual_stat::shown(it.1.inode()).1);
+        let then = Appearance { inode: present.unwrap_or(read.inode), ..read.appearance() };
         let known = (lost.entry.numbers.start, now.as_ref().map(|it| stamp(it.1)));
         match self.answers.get(key).filter(|it| (it.0, it.1) == known).map(|it| &it.2) {
-            Some(Answer::Instead(path)) if Status::at(path).is_ok() => return Ok(Some(path.clone())),
+            Some(Answer::Instead(path)) if Status::at(path).is_ok() => {
+                return Ok(Some((path.clone(), then)));
+            }
             Some(Answer::AsItIs) => return Ok(None),
             _ => {}
         }
@@ -344,11 +411,12 @@ impl InputReplay {
         };
         let path = match (kind, was) {
             _ if (was == FileType::Symlink && name.is_symlink()) || owner()? != Owner::Other => None,
+            _ if is_of_next_open => Some(name.into()),
             (Call::Look(_), FileType::Directory) => Some(settings().working_directory.to_path_buf()),
             (Call::Look(_), FileType::RegularFile) => Some(lost.stand_in(settings().incarnation)?),
             _ => return Err(io::Error::from_raw_os_error(-stop(name, "that has been removed since") as i32)),
         };
-        if path.is_some() {
+        if path.is_some() && !is_of_next_open {
             let how = if now.is_some() { "changed" } else { "gone" };
             check_replay(&lost, name, how)?;
             self.warn(name, || {
@@ -360,7 +428,7 @@ impl InputReplay {
         }
         self.answers
             .insert(key.into(), (known.0, known.1, path.clone().map_or(Answer::AsItIs, Answer::Instead)));
-        Ok(path)
+        Ok(path.map(|it| (it, then)))
     }
 
     /// After a look that has come out otherwise than in the lost work, the numbers of the next mean nothing. Going by

@@ -3,17 +3,20 @@
 use super::super::operation;
 use super::super::process::{is_rank, owns_memory, page, settings};
 use super::{
-    AWAITS_CLOSE, InputReplay, Place, Stamp, answers, domain_of_input, edits, gaps, may_hash, stamp, tasks,
+    AWAITS_CLOSE, InputReplay, Place, Stamp, answers, domain_of_input, edits, gaps, may_hash, monotonic_ns,
+    stamp, tasks,
 };
+use crate::page::now_ns;
 use crate::places::Domain;
 use crate::read_counts::{CREATIONS, LOADS, READ_FROM, name_in_key};
 use cutline_guest::CriticalSection;
 use cutline_guest::private::Fd;
 use cutline_undo::Journal;
-use cutline_undo::identity::{Inode, Status, kernel_name};
+use cutline_undo::identity::{FileId, Inode, Status, kernel_name};
 use cutline_undo::reads::{self, Kept, Limit, Read};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use rustix::fs::OFlags;
+use rustix::time::ClockId;
 use std::ffi::CStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -29,6 +32,15 @@ const TINY_COPY_BYTES_MAX: [u64; 2] = [16 << 10, 64 << 20];
 fn reserving<T>(counter: &AtomicU64, amount: u64, work: impl FnOnce(u64) -> io::Result<T>) -> io::Result<T> {
     let first = counter.fetch_add(amount, SeqCst);
     work(first).inspect_err(|_| _ = counter.compare_exchange(first + amount, first, SeqCst, SeqCst))
+}
+
+/// When the file system's clock will have ticked, so that any further change of a file with this `status` moves its stamp. None
+/// if it has long since, by more than a file server's clock can be off.
+fn settled_ns(status: Status) -> Option<u64> {
+    const SECOND_NS: u64 = 1_000_000_000;
+    let tick_ns = if status.changed_ns().is_multiple_of(SECOND_NS) { 2 * SECOND_NS } else { SECOND_NS / 50 };
+    let age_ns = now_ns(ClockId::RealtimeCoarse).saturating_sub(status.changed_ns());
+    (age_ns < 86_400 * SECOND_NS).then(|| monotonic_ns() + tick_ns)
 }
 
 /// Comes before the job removes `path`. If it has read somebody else's file there, a rollback has to know: only then can
@@ -62,7 +74,10 @@ impl InputReplay {
         let count = &page().reads.counter(name).count;
         match self.noted.get(name).filter(|(then, _)| *then == stamp(status)).map(|(_, place)| *place) {
             Some(None) => return Ok(()),
-            Some(Some(place)) if !Self::needs_baseline(name, place, count.load(SeqCst)) => {
+            Some(Some(place))
+                if !Self::needs_baseline(name, place, count.load(SeqCst))
+                    && self.has_same_bytes(name, place, fd, status)? =>
+            {
                 return reserving(count, is_open.into(), |number| self.repeat(name, place, number));
             }
             _ => {}
@@ -74,6 +89,7 @@ impl InputReplay {
         };
         let (domain, journal) = settings().layout.nearest(domain);
         let mut read = Read { context: tasks::context(), ..Read::of_file(name, &real, file.id, status) };
+        let settled_ns = settled_ns(status);
         let copy = self.keep(&mut read, &file, &journal)?;
         if !name.ends_with(LOADS) {
             name.parent().inspect(|it| _ = page().reads.counter(&it.join(READ_FROM)));
@@ -94,12 +110,34 @@ impl InputReplay {
         page().reads.copied_bytes.fetch_add(copy.len() as u64, SeqCst);
         read.is_foreign.then(|| page().reads.note_foreign(name));
         let version = (status.inode(), read.size_bytes, read.modified_ns, read.changed_ns);
-        self.noted.insert(name.into(), (version, Some(place)));
+        self.noted
+            .insert(name.into(), (version, Some(Place { unsettled: read.hash.zip(settled_ns), ..place })));
         if is_open && is_rank() {
             self.open.insert(fd.as_raw_fd(), (stamp(status), place));
             AWAITS_CLOSE.store(true, SeqCst);
         }
         Ok(())
+    }
+
+    /// For a file that has the stamp of the entry at `place`.
+    fn has_same_bytes(
+        &mut self,
+        name: &Path,
+        place: Place,
+        fd: BorrowedFd,
+        status: Status,
+    ) -> io::Result<bool> {
+        let Some((hash, settled_ns)) = place.unsettled else { return Ok(true) };
+        if rustix::fs::fcntl_getfl(fd)?.contains(OFlags::DIRECT) || !may_hash(status.size_bytes()) {
+            return Ok(true);
+        }
+        let (is_settled, mut read) =
+            (monotonic_ns() > settled_ns, Read::of_file(name, name, FileId(0), status));
+        read.take_hash(fd)?;
+        if is_settled && read.hash == Some(hash) {
+            self.noted.insert(name.into(), (stamp(status), Some(Place { unsettled: None, ..place })));
+        }
+        Ok(read.hash == Some(hash))
     }
 
     /// Copies, hashes or pins the file, as far as its size allows. Returns the copy.

@@ -172,12 +172,19 @@ impl<'a> Owners<'a> {
 
     /// For a `path` that the lost work was refused. The note has the file or the directory whose mode was why.
     pub(super) fn of_refusal(&self, path: &Path) -> io::Result<Owner> {
+        let obstacle = self.lost.entry.read.file;
+        if self.has_recorded(obstacle) || self.has_written(obstacle)? {
+            Ok(Owner::Unknown)
+        } else {
+            self.of_way(path)
+        }
+    }
+
+    /// For a change of any name on the way to `path`.
+    pub(super) fn of_way(&self, path: &Path) -> io::Result<Owner> {
         let is_changed = |step: &PathBuf| name_at(step).is_some_and(|it| self.may_have_changed(&it));
-        let is_unknown = is_excluded(path)
-            || self.has_recorded(self.lost.entry.read.file)
-            || self.has_written(self.lost.entry.read.file)?
-            || steps_to(path).iter().any(is_changed)
-            || self.may_lack_records()?;
+        let is_unknown =
+            is_excluded(path) || steps_to(path).iter().any(is_changed) || self.may_lack_records()?;
         Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
     }
 
@@ -275,6 +282,17 @@ impl<'a> Owners<'a> {
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
         self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
     }
+}
+
+/// For a directory that has other names than the `lost` work has seen, or a file that has. The job records either first.
+pub(super) fn of_names(lost: &Lost) -> io::Result<Owner> {
+    let (read, file) = (&lost.entry.read, lost.entry.read.file);
+    let is_unknown = lost.own.has_recorded(file)
+        || read.is_during_cut
+        || !lost.journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
+        || lost.handled()?.has_file(file)
+        || lost.is_handled_incomplete();
+    Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
 }
 
 /// Whether `path` is missing because the rollback has removed a directory of the lost work, in which that had found somebody

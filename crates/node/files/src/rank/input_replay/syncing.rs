@@ -58,7 +58,8 @@ impl InputReplay {
         copy: &[u8],
     ) -> io::Result<Place> {
         let Read { first, is_own, is_during_cut, .. } = *read;
-        let place = |offset| Place { domain, offset, first, end: first + 1, is_own, is_during_cut };
+        let place =
+            |offset| Place { domain, offset, first, end: first + 1, is_own, is_during_cut, unsettled: None };
         super::second_answers::check_arrival(domain, read)?;
         // Code is loaded before anything else, so work that begins again with other code is a plain run of that.
         if read.is_own || read.path.ends_with(LOADS) {
