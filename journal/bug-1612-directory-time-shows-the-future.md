@@ -1,0 +1,16 @@
+# B1612: A look at a directory or a link, and `fstat`, show redone work the future
+
+**Who found it.** Independent testing that recorded each look and read of a model, and compared redone work with lost work.
+
+**How it showed.** A model lists its inbox only if that has another time. After a loss it did so two steps early, and returned 0. So it did with a link's own time, a file that gave way to a directory, and an open file's count of links.
+
+**Cause.** Only a regular file's size, time and mode were given again.
+
+**Fix.** A look's note has a directory's time and a link's own, and `stat` shows those again unless the job has a record of that directory or link. A change of kind is treated like a replacement.
+`fstat` shows one link for as long as the file had its name.
+
+**Left open.** The time of a directory in which the job changes names too is shown as it is, since ranks come in any order.
+
+**Cost, counted and not timed.** One more `lstat` for each look, one `readlink` for each sighting of a file's end, and a note for each look at a directory that has changed.
+
+**Tests.** `a_look_that_tells_the_model_when_to_reload_does_so_at_the_same_step`, and `fixed/b1612_directory_time_shows_the_future.py`.
