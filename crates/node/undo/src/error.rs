@@ -59,7 +59,7 @@ pub enum RollbackError {
     )]
     Lost(PathBuf),
     #[error(
-        "the undo journal's log of what a rank had read in the lost work was deleted; put it back, or if no input has \
+        "the undo journal's log of what a rank had read in the lost work was deleted or damaged; put it back, or if no input has \
          been changed since the snapshot, remove the directory {0}, and run again"
     )]
     ReadsLost(PathBuf),

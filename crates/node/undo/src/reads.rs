@@ -284,9 +284,15 @@ impl Records {
     }
 
     /// This does not set the epoch's marker, since reading changes nothing.
-    pub fn open_reads(&self, rank: Rank) -> io::Result<OwnedFd> {
+    /// The log has no witness before its first `write`.
+    pub fn open_reads(
+        &self,
+        rank: Rank,
+        write: impl FnOnce(BorrowedFd) -> io::Result<()>,
+    ) -> io::Result<OwnedFd> {
         make_directory(&self.directory)?;
         let log = open_or_create(&self.reads_path(rank))?;
+        write(log.as_fd())?;
         make_directory(&self.directory.join(format!("{LOGGED}{}", rank.0))).map(|()| log)
     }
 
@@ -295,7 +301,7 @@ impl Records {
         Ok(entries(&self.directory)?.into_iter().filter(|it| it.name().starts_with(LOGGED)).collect())
     }
 
-    /// Fails if somebody has deleted a log, which would pass for one of no reads.
+    /// Fails if somebody has deleted or damaged a log, which would pass for one of fewer reads.
     fn check_logs(&self, journal: &Journal) -> io::Result<()> {
         for witness in self.witnesses()? {
             let log = self.directory.join(witness.name().replace(LOGGED, "reads."));
@@ -304,9 +310,13 @@ impl Records {
                     Inode::open(&witness.path)?.is_some_and(|it| it.file_system.orders_metadata()),
                 )
             };
-            if unless_absent(Status::fresh(&log))?.is_none()
-                && (is_ordered()? || journal.power_cut_ns(self.incarnation)?.is_none())
-            {
+            let has_power = journal.power_cut_ns(self.incarnation)?.is_none();
+            // A dead client's cache takes parts of a log with it, as a power cut does.
+            let is_lost = match unless_absent(Status::fresh(&log))? {
+                None => is_ordered()? || has_power,
+                Some(_) => has_power && !journal.is_remote()? && self.parse_log(&log)?.1,
+            };
+            if is_lost {
                 let path = crate::identity::moved(&witness.path, &journal.entrance(), &journal.directory);
                 return Err(io::Error::other(crate::RollbackError::ReadsLost(path.unwrap_or(witness.path))));
             }
@@ -383,8 +393,14 @@ impl Records {
 
     /// Passes over the slots that a killed process or a power cut has left unwritten.
     fn parse_reads(&self, log: &Path) -> io::Result<Vec<Entry>> {
+        self.parse_log(log).map(|it| it.0)
+    }
+
+    /// Also says whether the log lacks more than a killed process or a full disk can explain.
+    fn parse_log(&self, log: &Path) -> io::Result<(Vec<Entry>, bool)> {
         let (bytes, mut at, mut found) =
             (unless_absent(std::fs::read(log))?.unwrap_or_default(), 0, Vec::new());
+        let (mut good_end, mut is_damaged) = (0, bytes.is_empty());
         while let Some(head) = bytes.get(at..).and_then(<[u8]>::first_chunk::<HEAD_BYTES>) {
             let number =
                 |range: Range<usize>| head[range].iter().rfold(0, |all, byte| all << 8 | u64::from(*byte));
@@ -397,9 +413,11 @@ impl Records {
                 at += SLOT_BYTES;
                 continue;
             };
+            is_damaged |= !may_be_torn(&bytes, good_end..at);
             at = (end
                 + if matches!(read.kept, Kept::Copy | Kept::Listing) { read.size_bytes as usize } else { 0 })
             .next_multiple_of(SLOT_BYTES);
+            good_end = at.min(bytes.len());
             let numbers = read.first..read.first.saturating_add(count);
             let copy = bytes.get(end..).and_then(|it| it.get(..read.size_bytes as usize));
             // A listing whose copy a power cut has torn tells nothing.
@@ -407,13 +425,20 @@ impl Records {
                 found.push(Entry { read, numbers, limit, is_closed, copy_offset: end as u64 });
             }
         }
-        Ok(found)
+        Ok((found, is_damaged || !may_be_torn(&bytes, good_end..bytes.len())))
     }
 
     fn logs(&self) -> io::Result<Vec<PathBuf>> {
         let logs = entries(&self.directory)?.into_iter().filter(|it| it.name().starts_with("reads."));
         Ok(logs.map(|it| it.path).collect())
     }
+}
+
+/// Whether that `part` of a log, which is no entry, may be what a write has left that was cut short. Those end with a block.
+fn may_be_torn(log: &[u8], part: Range<usize>) -> bool {
+    const BLOCK_BYTES_MIN: usize = 1024;
+    let last = part.clone().rfind(|it| log[*it] != 0);
+    last.is_none_or(|it| (it + 1).next_multiple_of(BLOCK_BYTES_MIN) <= part.end)
 }
 
 /// For the entry at `offset`. Neither can be torn by a power cut.

@@ -260,11 +260,14 @@ impl InputReplay {
         write: impl FnOnce(BorrowedFd) -> io::Result<()>,
     ) -> io::Result<()> {
         let (journal, epoch) = (|| settings().layout.nearest(domain).1, self.epoch);
-        let open = || journal().records(settings().incarnation, epoch).open_reads(settings().rank);
+        let open =
+            |write| journal().records(settings().incarnation, epoch).open_reads(settings().rank, write);
         match self.logs.get(&domain) {
             Some(log) => write(log.as_fd()),
-            None if owns_memory() => write(self.logs.entry(domain).or_insert(Fd::adopt(open()?)?).as_fd()),
-            None => write(open()?.as_fd()),
+            None if owns_memory() => {
+                Ok(Fd::adopt(open(write)?).map(|log| _ = self.logs.insert(domain, log))?)
+            }
+            None => open(write).map(drop),
         }
     }
 }
