@@ -33,7 +33,7 @@ pub(super) fn handle_look(name: &Path, is_absent: bool) {
     if is_absent {
         second_answers::handle_absent(name);
     } else {
-        second_answers::handle_found(name, || is_steering(name));
+        second_answers::handle_found(name);
     }
     let reads = &page().reads;
     let is_awaited = || reads.has_counter(&name.join(AWAITED)) || second_answers::is_watched(name);

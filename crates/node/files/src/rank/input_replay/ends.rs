@@ -80,8 +80,12 @@ pub(in super::super) fn read_within(
     let Ok(count) = u64::try_from(result) else { return result };
     let is_at_end = count < len as u64 && (count == 0 || kind != Reading::IntoPipe);
     let may_be_new = count > 0 && spans::may_need_note(fd);
-    let settle = |it: &mut InputReplay, file| {
+    let settle = |it: &mut InputReplay, file: Subject| {
         let reached = position(count)?;
+        let last = std::mem::replace(&mut it.vain_read, (count == 0).then_some(file.file));
+        if count == 0 && last == it.vain_read && it.next_sighting(fd, file.file)?.is_some() {
+            spans::handle_waiting(file.file, reached);
+        }
         if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {
             return Err(has_grown(fd));
         }

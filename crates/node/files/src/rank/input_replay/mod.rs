@@ -115,6 +115,8 @@ pub(super) struct InputReplay {
     lost_ends: Option<BTreeMap<FileId, BTreeSet<PathBuf>>>,
     /// What lost work has read of each file, beyond what its open had found. It is read with `lost`.
     lost_spans: BTreeMap<FileId, Vec<Lost>>,
+    /// The file of which the last read has got nothing, while work is being redone.
+    vain_read: Option<FileId>,
     /// The hashes of names that this process has lately made, in whichever epoch.
     made: BTreeSet<u64>,
     gaps: Option<Vec<gaps::OpenGap>>,
@@ -563,6 +565,7 @@ impl InputReplay {
             end_keys: BTreeMap::new(),
             lost_ends: None,
             lost_spans: BTreeMap::new(),
+            vain_read: None,
             made: BTreeSet::new(),
             gaps: None,
             lost: None,

@@ -78,6 +78,13 @@ pub(super) fn is_known_as_written(
         })
 }
 
+/// In this order, since a file is listed before the commit that removes its records.
+pub(super) fn may_ever_have_written(journal: &Journal, file: FileId) -> io::Result<bool> {
+    Ok(edits::is_being_written(journal, file)?
+        || Own::so_far(journal, settings().incarnation)?.has_written(file)
+        || has_handled(journal, file)?)
+}
+
 pub(super) fn has_outputs_in(journal: &Journal, path: &Path) -> io::Result<bool> {
     outputs_in(journal).map(|all| has_any_in(&all, path))
 }

@@ -1,8 +1,8 @@
 //! Under `--if-taken stop`, stops a rank that may be about to take a second answer to a request that it has repeated.
 //!
 //! A script that leaves the request where it is gives itself away only by its answers. If another program's file has come
-//! to a name for which the lost work was waiting, with no commit since the rank last put a file in place, that may have
-//! been a request. The script then meets it twice, and no file call tells which request a further file there answers.
+//! to a name for which the lost work was waiting, unconfirmed since the rank last put a file in place, that may have
+//! been a request. The same holds for bytes that come to the end of an open file. The script then meets it twice, and no file call tells which request a further file there answers.
 //!
 //! The rank need not have waited, or have made the request. So between two commits in which any rank has put a file of lost
 //! work in place again, another program's file must not come to a name that has just been emptied. That is checked when
@@ -36,9 +36,6 @@ const VAIN_LOOKS: &str = "\0vain looks";
 /// Whether a request that was lost may have been answered there, and the last file that has come.
 const STAGE: &str = "\0answered";
 const LAST_FILE: &str = "\0last answer";
-
-const HAS_COME: u64 = 1;
-const WAS_RECEIVED_BY_LOST_WORK: u64 = 2;
 
 /// None if the table is full, since a shared counter numbers the opens of other paths.
 fn counter(key: &Path) -> Option<&'static AtomicU64> {
@@ -74,6 +71,49 @@ fn true_last_commit() -> Epoch {
     last_commit()
 }
 
+/// Whether a commit has what the rank had done by that [`moment`].
+fn is_committed(then: u64) -> bool {
+    let has_it = |commit: Epoch| u64::from(then as u32) < commit.0;
+    has_it(last_commit()) || has_it(true_last_commit())
+}
+
+/// By `cutline confirm` or `cutline files --settled`. Otherwise an answer that follows a commit is only slow.
+fn has_any_script_asked() -> io::Result<bool> {
+    settings().layout.journal(Domain::Shared).map_or(Ok(true), |it| it.was_asked())
+}
+
+/// The watch on a file that the rank keeps open, and to which answers may be appended.
+#[derive(Clone, Copy)]
+pub(super) enum Appended {
+    /// The redone work has waited at its end, and had last put a file in place at this [`moment`].
+    Awaited(u64),
+    /// A lost request may have been answered, and any bytes beyond so many may be a second answer.
+    Answered(u64),
+}
+
+impl Appended {
+    /// The redone work repeats a wait at `end_bytes`. The file had `found_bytes` when the rank got it.
+    pub(super) fn at_wait(end_bytes: u64, found_bytes: u64) -> Option<Self> {
+        let put_at = Some(value(PUT_AT.as_ref())).filter(|it| is_active() && is_since_restore(*it))?;
+        Some(if found_bytes > end_bytes { Self::Answered(found_bytes) } else { Self::Awaited(put_at) })
+    }
+
+    /// A read has got new bytes up to `reached_bytes`, of the file that `read` describes.
+    pub(super) fn follow(self, domain: Domain, read: &Read, reached_bytes: u64) -> io::Result<Option<Self>> {
+        let journal = settings().layout.nearest(domain).1;
+        Ok(match self {
+            _ if !is_active() => None,
+            Self::Awaited(at) if !is_since_restore(at) || (is_committed(at) && has_any_script_asked()?) => {
+                None
+            }
+            Self::Awaited(_) => Some(Self::Answered(read.size_bytes)),
+            Self::Answered(size_bytes) if reached_bytes <= size_bytes => Some(self),
+            Self::Answered(_) if super::owners::may_ever_have_written(&journal, read.file)? => None,
+            Self::Answered(_) => stop((journal, read.real.to_path_buf())).map(|()| None)?,
+        })
+    }
+}
+
 fn is_active() -> bool {
     settings().stops_if_taken && settings().incarnation.0 > 1
 }
@@ -100,12 +140,11 @@ pub(super) fn handle_redone(name: &Path, lost: &Lost) {
     }
 }
 
-/// A look or an open has found `name`. It `is_steering` if the rank makes its output whether or not that is there.
-pub(super) fn handle_found(name: &Path, is_steering: impl Fn() -> bool) {
+/// A look or an open has found `name`.
+pub(super) fn handle_found(name: &Path) {
     if is_watched(name) {
         let is_redone = is_due(&name.join(LOOKS));
-        let may_stop = value(&name.join(STAGE)) == WAS_RECEIVED_BY_LOST_WORK || !is_steering();
-        note_file(name, is_redone, may_stop && !is_redone);
+        note_file(name, is_redone, !is_redone);
     }
 }
 
@@ -144,11 +183,10 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     let (key, asked_at) = (name.join(STAGE), value(&name.join(ASKED_AT)));
     // A script that waits for `cutline confirm` answers only after a commit, and so never a request that is lost.
     let is_awaited = is_due(&name.join(LOOKS)) || value(&name.join(VAIN_LOOKS)) > 1;
-    let is_after = |commit: Epoch| u64::from(asked_at as u32) >= commit.0;
-    let is_unconfirmed = || value(&key) == 0 && is_after(last_commit()) && is_after(true_last_commit());
-    if is_since_restore(asked_at) && (is_redone || (is_awaited && is_unconfirmed())) {
-        counter(&key)
-            .map(|it| it.fetch_max(if is_redone { WAS_RECEIVED_BY_LOST_WORK } else { HAS_COME }, SeqCst));
+    let is_unconfirmed =
+        || io::Result::Ok(!is_committed(asked_at) || (!is_steering(name) && !has_any_script_asked()?));
+    if is_since_restore(asked_at) && (is_redone || (is_awaited && value(&key) == 0 && is_unconfirmed()?)) {
+        counter(&key).inspect(|it| it.store(1, SeqCst));
     }
     // The job may have put another directory there, with the files in it.
     let last =

@@ -11,6 +11,7 @@ use super::super::readers;
 use super::edits::WATCH;
 use super::noting::COPY_BYTES_MAX;
 use super::owners::{Owner, Owners, is_known_as_written};
+use super::second_answers::Appended;
 use super::{InputReplay, ends, what_is_at};
 use crate::read_counts::ENDS;
 use cutline_guest::stack::with_room;
@@ -38,6 +39,9 @@ pub(super) struct Proof {
     /// The job is known to write it in this epoch, in which it therefore needs no proof.
     written_in: Option<Epoch>,
     mapped_in: Option<Epoch>,
+    /// Its size when it was opened or restored.
+    found_bytes: u64,
+    appended: Option<Appended>,
 }
 
 fn version(status: Status) -> (u64, u64) {
@@ -48,7 +52,13 @@ impl Proof {
     /// Of the first `size_bytes` of a file that has this `status`.
     fn new(status: Status, size_bytes: u64, opened_ns: u64) -> Self {
         let bytes = Some(0..size_bytes).into_iter().filter(|it| !it.is_empty()).collect();
-        Self { version: version(status), bytes, opened_ns, ..Self::default() }
+        Self {
+            version: version(status),
+            bytes,
+            opened_ns,
+            found_bytes: status.size_bytes(),
+            ..Self::default()
+        }
     }
 
     /// Forgets what may be outdated. A large file that has grown is taken to have been appended to.
@@ -116,6 +126,15 @@ pub(super) fn may_need_note(fd: RawFd) -> bool {
     })
 }
 
+/// The redone work repeats a second read in a row that has got nothing, at `end_bytes`.
+pub(super) fn handle_waiting(file: FileId, end_bytes: u64) {
+    if let Some(proof) =
+        WATCH.lock().proofs.get_mut(&file).filter(|it| !matches!(it.appended, Some(Appended::Answered(_))))
+    {
+        proof.appended = Appended::at_wait(end_bytes, proof.found_bytes);
+    }
+}
+
 /// Comes before a file is mapped.
 pub(in super::super) fn handle_mapping(fd: RawFd) -> isize {
     if known::may_be_file(fd) { ends::with_input(fd, |it, file| it.note_span(fd, file, None)) } else { 0 }
@@ -150,6 +169,9 @@ impl InputReplay {
             notes.push(note(Kept::ReadBack));
             proof = Proof { written_in: epoch, ..Proof::new(status, status.size_bytes(), opened_ns) };
         } else if let Some(spans) = spans {
+            if let Some((appended, range)) = proof.appended.zip(range) {
+                proof.appended = appended.follow(domain, &note(Kept::No), range.end)?;
+            }
             for span in spans {
                 let mut read =
                     Read { size_bytes: span.end, ..note(Kept::Span { start: span.start, opened_ns }) };
@@ -177,8 +199,9 @@ impl InputReplay {
     /// For a file that a restored rank has got back, and that had `cut_bytes`.
     pub(super) fn check_restored(&mut self, fd: BorrowedFd, cut_bytes: u64) -> io::Result<()> {
         let (file, status) = (identify(fd)?, Status::cached(fd)?);
-        let opened_ns = WATCH.lock().proofs.get(&file).map_or(status.modified_ns(), |it| it.opened_ns);
-        set_proof(file, Proof::new(status, cut_bytes, opened_ns));
+        let known = WATCH.lock().proofs.get(&file).map(|it| (it.opened_ns, it.appended));
+        let (opened_ns, appended) = known.unwrap_or((status.modified_ns(), None));
+        set_proof(file, Proof { appended, ..Proof::new(status, cut_bytes, opened_ns) });
         self.check_spans(fd, (file, opened_ns), page().epoch())
     }
 
