@@ -31,7 +31,19 @@ last commit, no other program's new file may come to a name that has been emptie
 answers only after that. The tests are `so_it_does_if_the_lost_work_had_not_begun_to_wait_or_another_rank_has_asked` and the three after it, in `taken_output`.
 A failed `rename` leaves a record of its source too, so the first version took that file for its own successor.
 
-**Limits.** An answer that comes only after the cut of a later commit has the calls of a script that waits for `confirm`. One that replaces a file which is always there, or that the model does not wait for, has those of a steering file.
+**Three cases that had been filed as limits.** Independent testing of the known bugs showed that each can stop. The test is `so_it_does_if_the_answers_are_slow_or_appended_or_the_model_works_while_it_waits`.
+`open/b138_request_is_answered_twice.py` still fails when its loss comes before the model's first look for the answer.
+
+| The answer | Why it passed | Now |
+|---|---|---|
+| Comes after a later commit | So does that of a script which waits for `confirm` | A commit excuses it only if some script has asked `confirm` or `--settled` |
+| Comes while the model goes on making files | So does a steering command | It counts if it comes before the next commit |
+| Is appended to an open file | So is a feed's record | Two reads in a row that get nothing are a wait, and the second growth after it stops the run |
+
+Each costs a needless stop after a loss for the sound job with the same calls: deliveries or commands under one name, or a feed for which the model waits. `--exclude` for that name, or `--if-taken redo`, declares it safe.
+No commit warns of those habits beforehand. The stop at a staged input (B1186) stays, since it has the calls of a second answer.
+
+**Still missed.** An answer that replaces a file which is always there. One that comes after a commit while the model goes on making files, or for which the lost work had not begun to wait. An appended one that the model awaits by `fstat`.
 
 **A single look.** The rule used to spare a name at which the lost work had looked exactly once, if the first answer came only after the redone look. A test of [B755](bug-755-own-removal-is-taken-for-a-scripts.md)
 made those very calls with two plain deliveries. They cannot be told from two answers, so they now stop (`a_second_answer_stops_the_run_although_the_lost_work_had_looked_only_once`).

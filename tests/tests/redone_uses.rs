@@ -261,7 +261,12 @@ fn nor_is_an_old_outputs_mode_or_what_fstat_shows() {
 fn a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs() {
     let mark = "python3 -Ic \"import os; os.setxattr('in/a', 'user.ready', b'1')\"";
     for (first, change, second, name) in [
-        ("os.rename('in', 'there'); os.link('there/a', 'kept')", "mv other/a there/a", "pass", "there/a"),
+        (
+            "os.rename('in', 'there'); os.link('there/a', 'kept')",
+            "mv other/a there/a",
+            "os.link('there/a', 'next')",
+            "there/a",
+        ),
         ("os.mkdir('new')", "touch new/a", "os.listdir('new'); os.remove('new/a'); os.rmdir('new')", "new/a"),
         ("os.listxattr('in/a')", mark, "pass", "in/a"),
     ] {

@@ -68,6 +68,38 @@ fn a_second_answer_stops_the_run_although_the_script_leaves_the_request_and_no_t
     job.wait().exits_with(65).says("work/answer");
 }
 
+/// B138.
+#[test]
+fn so_it_does_if_the_answers_are_slow_or_appended_or_the_model_works_while_it_waits() {
+    let wait = "echo waits $1; echo $((++n)) >>$TEST_CUES/waits.$1; sleep 0.02";
+    let for_file = |work| format!("until [ -e answer ]; do {work}; {wait}; done; rm answer");
+    let (put, append) = ("echo 1 >../next; mv ../next answer", "echo 1 >>answers");
+    for (take, answer, is_slow) in [
+        (for_file(":"), put, true),
+        (for_file(": >out.$1.$n"), put, false),
+        (format!("until read line <&3; do {wait}; done"), append, false),
+    ] {
+        let ask = format!("ask() {{ n=0; echo $1 >request; {take}; }}");
+        let mut job = plan(&format!("{ask}; at begun; exec 3<answers; at saved; ask 1; ask 2")).start();
+        job.prints("at begun");
+        shell(&job, "touch answers ../cues/begun");
+        job.prints("at saved");
+        job.snapshot_now();
+        job.cue("saved");
+        job.prints("waits 1");
+        shell(&job, "rm ../cues/saved");
+        job.kill_rank(0);
+        job.next("restore_finished");
+        shell(&job, "rm -f ../cues/waits.*; touch ../cues/saved");
+        for n in 1..=2 {
+            job.wait_until("the wait", |job| job.sandbox.read(format!("cues/waits.{n}")).contains('5'));
+            (is_slow && n == 1).then(|| job.snapshot_now());
+            shell(&job, answer);
+        }
+        job.wait().exits_with(65).says("second answer").says("work/answer");
+    }
+}
+
 const TAKE: &str = "await() { until [ -e $1 ]; do sleep 0.02; done; }
     take() { await answer; cat answer >>result; rm $1 answer; }";
 const LATE: &str = "at saved; echo 1 >request; at lost; take; at next; take";

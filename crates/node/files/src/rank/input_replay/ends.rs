@@ -82,8 +82,9 @@ pub(in super::super) fn read_within(
     let may_be_new = count > 0 && spans::may_need_note(fd);
     let settle = |it: &mut InputReplay, file: Subject| {
         let reached = position(count)?;
-        let last = std::mem::replace(&mut it.vain_read, (count == 0).then_some(file.file));
-        if count == 0 && last == it.vain_read && it.next_sighting(fd, file.file)?.is_some() {
+        let is_redone_in_vain = count == 0 && it.next_sighting(fd, file.file)?.is_some();
+        let last = std::mem::replace(&mut it.vain_read, is_redone_in_vain.then_some(file.file));
+        if count == 0 && last == Some(file.file) {
             spans::handle_waiting(file.file, reached);
         }
         if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {

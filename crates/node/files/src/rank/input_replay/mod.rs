@@ -115,7 +115,7 @@ pub(super) struct InputReplay {
     lost_ends: Option<BTreeMap<FileId, BTreeSet<PathBuf>>>,
     /// What lost work has read of each file, beyond what its open had found. It is read with `lost`.
     lost_spans: BTreeMap<FileId, Vec<Lost>>,
-    /// The file of which the last read has got nothing, while work is being redone.
+    /// The file of which the last read has got nothing, as it did in the lost work.
     vain_read: Option<FileId>,
     /// The hashes of names that this process has lately made, in whichever epoch.
     made: BTreeSet<u64>,

@@ -126,7 +126,7 @@ pub(super) fn may_need_note(fd: RawFd) -> bool {
     })
 }
 
-/// The redone work repeats a second read in a row that has got nothing, at `end_bytes`.
+/// The redone work has repeated a read that got nothing, and its next has got nothing either, at `end_bytes`.
 pub(super) fn handle_waiting(file: FileId, end_bytes: u64) {
     if let Some(proof) =
         WATCH.lock().proofs.get_mut(&file).filter(|it| !matches!(it.appended, Some(Appended::Answered(_))))
