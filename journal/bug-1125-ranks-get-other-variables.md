@@ -15,6 +15,4 @@ Independent testing of launching found these, by comparing with the real launche
 
 **Cost.** A coupled line of Python programs with a leading `-x NAME=VALUE` needs `--genv` or `--env` in its place.
 
-**Left as it is.** Of two `-x` for one name, Open MPI 5 takes the first and cutline the last.
-
 **Tests.** `tests/tests/launch_lines.rs` runs a table of lines under Open MPI 4 and 5, Hydra and `srun`, and under cutline. The test of B1121 looks for `DISPLAY_EVERY`.

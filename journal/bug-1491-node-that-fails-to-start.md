@@ -1,4 +1,4 @@
-# B1491: An I/O error while local nodes start leaves the command waiting (partly fixed)
+# B1491: An I/O error while local nodes start leaves the command waiting (fixed)
 
 **Found by** independent testing with a disk that fails for a moment.
 
@@ -10,5 +10,5 @@
 
 **Test.** `a_command_returns_69_if_a_disk_error_keeps_all_its_nodes_from_starting`, in `one_node_jobs.rs`.
 
-**Still open.** If only some nodes fail, and too few remain, those wait with a warning. Starting the failed ones again has not been tried.
-The case is `b1491_node_that_fails_to_start_is_waited_for.py`.
+**If only some nodes failed,** the others waited for them. Until ranks have started, the launcher now starts such a node again, after 2 s and then twice as long each time, up to a minute. With `--wait` the command gives up as before.
+A lasting error is printed at each try. The test is `tests/known-issues/fixed/b1491_node_that_fails_to_start_is_waited_for.py`.

@@ -1,4 +1,4 @@
-# B1581: While kept files wait for room, no suspension ends the job (partly fixed)
+# B1581: While kept files wait for room, no suspension ends the job (fixed)
 
 **Found by** independent testing of the fix of [B1173](bug-1173-full-disk-for-kept-files.md), which brought it.
 
@@ -6,6 +6,8 @@
 
 **Fix.** Such a snapshot is given up, and the job runs on. A suspension then ends on the last commit after a minute.
 
-**Left.** After the ranks have exited, the job still waits until there is room or it is killed. Its commit is intact.
+**After the ranks had exited,** the job's end still waited with the lock of the list of such files. The suspension's snapshot waited for that lock, and so counted as writing. The end now gives the lock back between its tries.
 
-**Test.** `tests/known-issues/fixed/b1581_suspension_waits_for_room_for_ever.py`.
+**Cost.** Such a suspension takes a minute, and gives up the work since the last commit.
+
+**Test.** `tests/known-issues/fixed/b1581_suspension_waits_for_room_for_ever.py`, and `b1581_suspension_after_the_ranks_have_exited.py` beside it.

@@ -69,6 +69,10 @@ def build_wheel(wheel_directory: str, config_settings: object = None, metadata_d
         )
         tree = Path(folder)
         output_of("strip", "--strip-debug", tree / "bin/cutline", *tree.glob("lib/cutline/build-*/*"))
+        # A wheel has no links, and pip removes the last install's MPIs in any case. Jobs of 882756b8 need this name.
+        in_use = tree / "lib/cutline/mpi-in-use"
+        in_use.with_name(in_use.read_text().strip()).rename(in_use.with_name("mpi"))
+        in_use.unlink()
         return pack(tree, Path(wheel_directory))
 
 

@@ -33,6 +33,12 @@ if [ -n "$recipes" ]; then
     fi
     echo "$mpis" >"$lib/mpi-in-use.partial"
     mv "$lib/mpi-in-use.partial" "$lib/mpi-in-use"
+    # A job of the release 882756b8 looks for lib/cutline/mpi beside the command. Where there is none, it is told of this one.
+    mkdir -p "$lib/882756b8/bin" "$lib/882756b8/lib/cutline"
+    # shellcheck disable=SC2016
+    printf '#!/bin/sh\nexec "${0%%/*}/../../../../bin/cutline" "$@"\n' >"$lib/882756b8/bin/cutline"
+    chmod 755 "$lib/882756b8/bin/cutline"
+    [ -e "$lib/882756b8/lib/cutline/mpi" ] || ln -sfn "../../../$mpis" "$lib/882756b8/lib/cutline/mpi"
 fi
 if [ -n "$bundle" ] && [ -d "$bundle/etcd" ]; then
     install -t "$lib" "$bundle/etcd/etcd"

@@ -28,3 +28,26 @@ fn the_comparison_with_a_plain_run_notices_one_changed_byte() {
     sandbox.write("work/log.1", sandbox.read("work/log.1").replacen('3', "4", 1));
     ring.assert_as_plain(&outcome.stdout, &sandbox);
 }
+
+#[test]
+fn the_cime_recipe_retries_a_failed_run_only_with_its_old_settings() {
+    let sandbox = Sandbox::default();
+    sandbox.write("cime-mpirun", std::fs::read(repository().join("examples/cime/cime-mpirun")).unwrap());
+    sandbox.make_folder("cues");
+    sandbox.write("model.sh", "until [ -s ../cues/code ]; do sleep 0.05; done; exit $(cat ../cues/code)");
+    let script = r#"PATH=$(dirname "$0"):$PATH
+        submit() {
+            echo "dt = $1" >nuopc.runconfig
+            LID=lid$2 sh ../cime-mpirun $3 --exclude ../cues -n 1 bash ../model.sh
+            echo $?
+        }
+        { until cutline snapshot; do sleep 0.1; done; echo 7 >../cues/code; } >/dev/null 2>&1 &
+        submit 900 1
+        echo 0 >../cues/code
+        submit 450 2 --retry
+        submit 900 3 --retry
+        submit 450 4"#;
+    let mut shell = sandbox.command("sh");
+    shell.args(["-c", script]).arg(sandbox.cutline().get_program());
+    assert_eq!(sandbox.run(&mut shell).stdout, "7\n2\n0\n0\n");
+}

@@ -33,7 +33,8 @@ fn agrees_with(mpi: Mpi, lines: &[&str]) {
     }
 }
 
-const OF_OPEN_MPI: [&str; 2] = [
+const OF_OPEN_MPI: [&str; 3] = [
+    "-x B=2 -n 1 P : -x B -n 1 P",
     "-x A=1 -x B=2 -n 1 P x : -x B=3 -n 1 P : -wdir sea -n 1 P -n 2",
     "-wdir sea -np 1 P : -x A=2 -x B -np 1 P : -np 1 P",
 ];

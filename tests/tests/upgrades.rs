@@ -379,4 +379,7 @@ fn an_install_with_another_bundled_mpi_leaves_the_last_ones_files_as_they_are() 
     sandbox.write(&released, "1");
     let libraries = [released, install_with("2"), install_with("3")];
     assert_eq!(libraries.map(|it| sandbox.read(it)), ["1", "2", "3"]);
+    assert_eq!(sandbox.read("prefix/lib/cutline/882756b8/lib/cutline/mpi/mpich/lib/libmpi.so.12"), "2");
+    let mut stand_in = Command::new(sandbox.path("prefix/lib/cutline/882756b8/bin/cutline"));
+    assert!(stand_in.arg("--version").output().unwrap().stdout.starts_with(b"cutline "));
 }

@@ -205,7 +205,7 @@ pub(crate) struct About {
 
 #[derive(Args)]
 pub(crate) struct Checkup {
-    /// A folder on the disk that would hold the snapshots. If a job is running there, its links are checked
+    /// The --dir that `run` would be given. If a job is running there, its links are checked
     #[arg(long, default_value = DEFAULT_DIR)]
     pub(crate) dir: PathBuf,
     /// Gigabytes of state that the ranks of one machine will hold

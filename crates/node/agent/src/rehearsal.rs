@@ -1,5 +1,6 @@
 //! This node's share of the check before the job goes back to an older commit.
 
+use crate::input_check;
 use crate::worker::JobContext;
 use cutline_protocol::{CopyPlace, Digest, PieceName, Rehearsal, RehearsalFault, Report};
 use cutline_store::Store;
@@ -20,28 +21,50 @@ fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), Rehearsa
             .map_err(|reason| RehearsalFault { block: None, reason })?;
     }
     rehearsal.pieces.iter().try_for_each(|&(piece, place)| {
-        let outcome = match place {
-            CopyPlace::OwnStore => verify(&job_context.storage.store, piece),
+        let store = match place {
+            CopyPlace::OwnStore => verify(job_context.storage.store.clone(), piece),
             CopyPlace::Archive => {
                 verify_archived(job_context, piece).map_err(|it| format!("in the archive, {it}"))
             }
         };
-        outcome.map_err(|reason| RehearsalFault { block: Some(piece.0.block), reason })
+        let store = store.map_err(|reason| RehearsalFault { block: Some(piece.0.block), reason })?;
+        check_open_inputs(job_context, &store, piece).map_err(|reason| RehearsalFault { block: None, reason })
     })
 }
 
-fn verify_archived(job_context: &JobContext, piece: (PieceName, Digest)) -> Result<(), String> {
+fn check_open_inputs(
+    job_context: &JobContext,
+    store: &Store,
+    piece: (PieceName, Digest),
+) -> Result<(), String> {
+    let config = &job_context.site.config;
+    if config.accepts_changed_inputs && config.settings.from == Some(piece.0.snapshot) {
+        return Ok(());
+    }
+    let part = store.read(piece.0, piece.1, input_check::PART).map_err(std::io::Error::other);
+    match part.and_then(|part| input_check::find_edited(&job_context.file_manager, part)) {
+        Ok(None) => Ok(()),
+        Ok(Some(path)) => Err(format!(
+            "the job had {0} open then, and that file has been edited since; put that version back, or add --exclude \
+             {0} to have it read what is there",
+            path.display()
+        )),
+        Err(error) => Err(format!("its inputs cannot be checked: {error}")),
+    }
+}
+
+fn verify_archived(job_context: &JobContext, piece: (PieceName, Digest)) -> Result<Store, String> {
     let archive = job_context.site.config.archive.as_ref().ok_or("nothing can be read without --archive")?;
     let folder = archive.store_of(job_context.job, piece.0);
     let store = Store::open_to_read(&folder, job_context.job, &job_context.secret);
-    verify(&store.map_err(|error| error.to_string())?, piece)
+    verify(store.map_err(|error| error.to_string())?, piece)
 }
 
-fn verify(store: &Store, piece @ (name, _): (PieceName, Digest)) -> Result<(), String> {
+fn verify(store: Store, piece @ (name, _): (PieceName, Digest)) -> Result<Store, String> {
     store.verify(name).map_err(|error| error.to_string())?;
     store
         .pieces()
         .contains(&piece)
-        .then_some(())
+        .then_some(store)
         .ok_or_else(|| format!("{name} is not the one that was committed"))
 }

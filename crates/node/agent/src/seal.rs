@@ -42,6 +42,12 @@ impl Layout {
         })
     }
 
+    /// What would be in the way of [`Self::seal`].
+    pub fn find_obstacle_to_seal(&self) -> Option<PathBuf> {
+        let is_ours = self.0.join(NAME).exists() || self.has_been_used();
+        self.job_files().into_iter().find(|it| !is_ours && has_files(it).is_ok_and(|has| has))
+    }
+
     /// From now on, this process reaches no other job's directory by this one's name.
     pub fn pin(&self) -> io::Result<Pin> {
         Pin::new(&self.0, cutline_private::directory(&self.0, cutline_private::Missing::Fail)?, PIN_SIGN)

@@ -20,6 +20,25 @@ const WRITABLE_BY_OTHERS: Mode = Mode::WGRP.union(Mode::WOTH);
 
 /// Returns a descriptor that is open for reading. `path` is only for messages.
 pub(crate) fn require_private(found: &Found, path: &Path) -> io::Result<OwnedFd> {
+    judge_private(found, path, take_write_permission)
+}
+
+/// Likewise, but it changes no mode.
+pub(crate) fn require_fit(found: &Found, path: &Path) -> io::Result<()> {
+    judge_private(found, path, |directory, mode, owner, path| {
+        if owner == 0 && !geteuid().is_root() {
+            return Err(writable_by_others(path, mode));
+        }
+        require_own_entries(directory, owner, path)
+    })
+    .map(drop)
+}
+
+fn judge_private(
+    found: &Found,
+    path: &Path,
+    make_private: fn(&OwnedFd, Mode, u32, &Path) -> io::Result<()>,
+) -> io::Result<OwnedFd> {
     let Found { directory: found, is_unreachable_by_others } = found;
     let status = fstat(found)?;
     let owner = status.st_uid;
@@ -30,7 +49,7 @@ pub(crate) fn require_private(found: &Found, path: &Path) -> io::Result<OwnedFd>
         return Ok(directory);
     }
     if !mode.contains(Mode::SVTX) {
-        take_write_permission(&directory, mode, owner, path)?;
+        make_private(&directory, mode, owner, path)?;
     } else if statat(&directory, "..", AtFlags::empty())?.st_dev != status.st_dev {
         // A disk that was mounted for the job, as a new tmpfs is. Others cannot replace what we put there, and it is
         // refused from the moment at which they add something.

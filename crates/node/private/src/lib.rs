@@ -61,6 +61,11 @@ pub fn check_directory(path: &Path) -> io::Result<()> {
     with_retries(|| check::require_untouched(&walk::resolve(path, Missing::Fail)?, path))
 }
 
+/// Fails if [`directory`] would refuse this one, which exists. It changes nothing.
+pub fn check_fitness(path: &Path) -> io::Result<()> {
+    with_retries(|| check::require_fit(&walk::resolve(path, Missing::Fail)?, path))
+}
+
 /// Fails unless `owner`, taken from an open descriptor of `path`, stands for this user or root.
 pub fn check_owner(owner: u32, path: &Path) -> io::Result<()> {
     if owner == 0 || owner == rustix::process::geteuid().as_raw() {

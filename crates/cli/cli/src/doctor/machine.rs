@@ -154,6 +154,22 @@ fn disk(folder: &Path, state_bytes: u64) -> Finding {
         )
 }
 
+pub(super) fn refused_dir(dir: &Path) -> Option<Finding> {
+    let reason = match cutline_private::check_fitness(dir) {
+        Err(absent) if absent.kind() == std::io::ErrorKind::NotFound => return None,
+        Err(error) => error.to_string(),
+        Ok(()) => {
+            let obstacle = cutline_agent::Layout(dir.into()).find_obstacle_to_seal()?;
+            // The links of a running job can be checked through its archive.
+            cutline_agent::Archive(dir.into()).label().is_none().then_some(())?;
+            format!("{} is in the way, and is not cutline's", obstacle.display())
+        }
+    };
+    let cure =
+        format!("`run` refuses this --dir; name a new directory, such as {}", dir.join("cutline").display());
+    Some(Finding::new("--dir", reason).fails_if(true, cure))
+}
+
 fn nfs4() -> Option<Finding> {
     Some(Finding::new("NFS", Nfs4Mount::of_working_directory()?.restore_delay()).warns_if(
         true,

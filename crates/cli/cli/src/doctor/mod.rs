@@ -66,6 +66,7 @@ pub(crate) fn run(options: &Checkup) -> anyhow::Result<i32> {
     let left_out =
         is_left_out.then(|| Finding::new("trial", "not made").fails_if(true, "it needs a working mpicc"));
     let findings = (machine::check(existing, state_bytes).into_iter())
+        .chain(machine::refused_dir(&dir))
         .chain([file_system::check(&work, options.trial), mpi])
         .chain(program)
         .chain(links::check(&dir))

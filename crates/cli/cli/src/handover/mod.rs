@@ -170,9 +170,22 @@ fn exec(command: &Path, variables: &[(String, OsString)]) -> anyhow::Error {
     command.envs(variables.iter().cloned());
     // The release would leave the variable in its ranks' environment.
     if !released::command().is_ok_and(|released| released == command.get_program()) {
-        command.env(HANDED_OVER_BY, &origin().installed_command);
+        let version =
+            || Command::new(command.get_program()).arg("--version").output().ok().map(|it| it.stdout);
+        let installed = installed_command_for(version, installed_command());
+        command.env(HANDED_OVER_BY, installed);
     }
     anyhow!(command.args(arguments).exec()).context(format!("cannot run {}", command.get_program().display()))
+}
+
+/// The release 882756b8 looks for the bundled MPIs beside that command, under a name that later installs do not use.
+fn installed_command_for(version: impl Fn() -> Option<Vec<u8>>, installed: &Path) -> PathBuf {
+    let lib = installed.ancestors().nth(2).unwrap_or("/".as_ref()).join("lib/cutline");
+    let stand_in = lib.join("882756b8/bin/cutline");
+    let is_needed = !lib.join("mpi").exists()
+        && stand_in.exists()
+        && version().is_some_and(|it| String::from_utf8_lossy(&it).contains("882756b"));
+    if is_needed { stand_in } else { installed.into() }
 }
 
 /// Rewrites what another build's finished job has left in the locked `--dir`, as far as the next job depends on it.
@@ -226,5 +239,23 @@ pub(crate) fn store_runtime(layout: &Layout) {
             "cutline: warning: cannot keep a copy of cutline in {}: {error}; keep this install until the job has ended",
             layout.0.display()
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_882756b8_is_told_of_the_stand_in_and_only_if_its_own_mpis_are_not_there() {
+        let prefix = tempfile::tempdir().unwrap();
+        let [installed, stand_in, mpis] =
+            ["bin/cutline", "lib/cutline/882756b8/bin/cutline", "lib/cutline/mpi"]
+                .map(|it| prefix.path().join(it));
+        std::fs::create_dir_all(&stand_in).unwrap();
+        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed), stand_in);
+        assert_eq!(installed_command_for(|| Some("0.1.0 (1cf96075)".into()), &installed), installed);
+        std::fs::create_dir(mpis).unwrap();
+        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed), installed);
     }
 }

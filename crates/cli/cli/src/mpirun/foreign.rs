@@ -135,17 +135,30 @@ fn pass_on(pattern: &str, part: &mut Part) {
     let matches =
         |name: &str| pattern.strip_suffix('*').map_or(name == pattern, |start| name.starts_with(start));
     for (name, value) in std::env::vars_os() {
-        if name.to_str().is_some_and(matches) && crate::run::ssh::is_private(&name) {
+        let Some(text) = name.to_str().filter(|it| matches(it)) else { continue };
+        if crate::run::ssh::is_private(&name) || part.leading.get(text).is_some_and(|it| *it != value) {
             export([name, value].join("=".as_ref()), part);
+        } else {
+            note_export(text.into(), value, part);
         }
+    }
+}
+
+fn note_export(name: String, value: OsString, part: &mut Part) {
+    if part.exported.insert(name.clone(), value.clone()).is_some_and(|earlier| earlier != value) {
+        part.objection = Some(format!(
+            "-x gives {name} two values, of which Open MPI 5 takes the first and Open MPI 4 the last; leave one out"
+        ));
     }
 }
 
 /// `-x NAME=VALUE`. Whether one before the first program is for the others too depends on their MPI.
 fn export(variable: OsString, part: &mut Part) {
+    let (name, value) = split_at_equals(&variable);
     if part.is_first {
-        part.add(super::LEADING_X, split_at_equals(&variable).0);
+        part.add(super::LEADING_X, &name);
     }
+    note_export(name, value.unwrap_or_default(), part);
     part.add("env", variable);
 }
 
@@ -190,6 +203,10 @@ fn read_app_file(values: &mut Values, part: &mut Part) -> Result<(), String> {
         part.objection = Some(unusable(&format!(
             "launchers differ on `{word}` in it; give each program a line, and put --mca before {flag}"
         )));
+    }
+    let has_tab = |line: &str| line.split('#').next().is_some_and(|it| it.trim().contains('\t'));
+    if is_for_open_mpi && text.lines().any(has_tab) {
+        part.objection = Some(unusable(&"launchers differ on whether a tab parts two words; write a space"));
     }
     if part.options.iter().any(|it| super::is_for_one_program(it)) {
         return Err(unusable(

@@ -9,7 +9,7 @@ pub(crate) use placing::Placing;
 
 use crate::arguments::Run;
 use clap::{Arg, Args};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::{OsStr, OsString};
 
 /// Our `mpirun` puts this first, so that options which `srun` has with another meaning are not in doubt.
@@ -28,6 +28,10 @@ struct Part {
     is_first: bool,
     /// Those of the options that `--mca` has given.
     own_parameters: Vec<OsString>,
+    /// The value of each variable that `-x` has named.
+    exported: BTreeMap<String, OsString>,
+    /// Likewise for the first program, if this is a later one.
+    leading: BTreeMap<String, OsString>,
     objection: Option<String>,
 }
 
@@ -59,7 +63,7 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Line, Str
     let mut rest = VecDeque::from(words[usize::from(as_mpirun)..].to_vec());
     let mut parts = Vec::<Part>::new();
     loop {
-        let mut part = read_part(&ours, &mut rest, parts.is_empty())?;
+        let mut part = read_part(&ours, &mut rest, parts.first())?;
         settle_letters(&mut part, is_in_slurm && !as_mpirun)?;
         objection = objection.or(part.objection.take());
         // Drivers repeat the job's options before each program.
@@ -97,8 +101,13 @@ fn is_for_one_program(option: &OsStr) -> bool {
 }
 
 /// Takes the words up to the next colon.
-fn read_part(ours: &clap::Command, rest: &mut VecDeque<OsString>, is_first: bool) -> Result<Part, String> {
-    let mut part = Part { is_first, ..Part::default() };
+fn read_part(
+    ours: &clap::Command,
+    rest: &mut VecDeque<OsString>,
+    first: Option<&Part>,
+) -> Result<Part, String> {
+    let leading = first.map(|it| it.exported.clone()).unwrap_or_default();
+    let mut part = Part { is_first: first.is_none(), leading, ..Part::default() };
     while let Some(word) = rest.pop_front_if(|word| word.as_encoded_bytes().starts_with(b"-") && word != "-")
     {
         if word == "--" {
@@ -248,7 +257,7 @@ mod tests {
         let refusal =
             |before| rewritten(&format!("{before} --app {}", file.path().display()), false).unwrap_err();
         assert!(["-wdir d", "-x A=1"].map(refusal).iter().all(|it| it.contains("launchers differ")));
-        for word in ["'x y'", "x\\y", "x#y", "// y", ": -np 1 b", "\n--mca k v -np 1 b"] {
+        for word in ["'x y'", "x\\y", "x#y", "x\ty", "// y", ": -np 1 b", "\n--mca k v -np 1 b"] {
             std::fs::write(&file, format!("-np 2 a {word}")).unwrap();
             assert!(refusal("-l").contains("launchers differ"), "{word}");
         }
@@ -263,6 +272,8 @@ mod tests {
             ("--export=NONE m", "whole environment"),
             ("--export=ALL,A='1,2' m", "quotes"),
             ("-n 1 a : --mca k v -n 1 b", "after a colon"),
+            ("-x A=1 -x A=2 m", "two values"),
+            ("-x PATH -x PATH=/other m", "two values"),
             ("-genvlist A m", "whole environment"),
             ("--mca mca_base_env_list A=1 m", "mca_base_env_list"),
             ("--cpu-bind=map_cpu:0,2 m", "map_cpu"),

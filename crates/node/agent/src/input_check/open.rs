@@ -149,6 +149,27 @@ impl OpenInputs {
         self.0.iter().filter(|(_, input)| !input.is_only_mapped).map(|(path, _)| &**path)
     }
 
+    /// Before a rollback to `epoch`: a file that somebody else has edited in place, at which [`Self::check`] would stop.
+    pub(super) fn find_edited(
+        &self,
+        file_manager: &FileManager,
+        epoch: Epoch,
+    ) -> io::Result<Option<PathBuf>> {
+        let put_back = file_manager.changed_since(epoch, &self.0.values().map(|it| it.id).collect())?;
+        for (path, input) in &self.0 {
+            if input.fingerprint.hash.is_some()
+                && !(input.is_only_mapped || put_back.contains(&input.id) || file_manager.is_no_input(path))
+                && !input.had_lost_its_name
+                && Fingerprint::at(path).is_some_and(|it| it.version.id == input.fingerprint.version.id)
+                && open(path).is_ok()
+                && !input.is_at(path)?
+            {
+                return Ok(Some(path.to_path_buf()));
+            }
+        }
+        Ok(None)
+    }
+
     /// After the rollback: describes a file that somebody has changed, which is for the coordinator to judge. A missing
     /// file is a [`WrongInput`]. `locate` says where each file is now, unless it is not to be compared here.
     pub(super) fn check(

@@ -2,6 +2,7 @@
 //! hangs. The copy then goes beside the undo journal, without which the job could not go on in any case.
 
 use crate::places::Places;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, TryRecvError};
 use std::sync::{Mutex, PoisonError};
@@ -11,6 +12,7 @@ use std::time::Duration;
 pub const UNWATCHED_THREAD: &str = "aside";
 pub(crate) const SECOND_PLACE: &str = ".cutline-kept-files";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const QUESTION_GAP: Duration = Duration::from_secs(1);
 
 impl Places {
     /// The job's directory for the copies that the archive cannot take. `None` if they do not go to the archive.
@@ -30,6 +32,26 @@ impl Places {
     pub(super) fn choose_kept_files(&self) -> PathBuf {
         let second = self.second_kept_files().filter(|_| !answers(&self.kept_files));
         second.unwrap_or_else(|| self.kept_files.clone())
+    }
+
+    /// Does `work` in `place`. In the archive it is left behind if that stops answering, so it must do no harm later.
+    pub(super) fn unless_it_hangs(
+        &self,
+        place: &Path,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        if place != self.kept_files || self.second_kept_files().is_none() {
+            return work();
+        }
+        let (done, outcome) = mpsc::channel();
+        std::thread::Builder::new().name(UNWATCHED_THREAD.into()).spawn(move || done.send(work()))?;
+        loop {
+            match outcome.recv_timeout(QUESTION_GAP) {
+                Ok(outcome) => return outcome,
+                Err(RecvTimeoutError::Timeout) if answers(place) => {}
+                Err(_) => return Err(io::ErrorKind::TimedOut.into()),
+            }
+        }
     }
 }
 

@@ -31,54 +31,11 @@ impl FileManager {
         (incarnation, cut): (Incarnation, Epoch),
         survey: &Survey,
     ) -> io::Result<()> {
-        if journal.read_redone()?.is_empty() {
-            return Ok(());
-        }
-        let _alone = journal.lock_directory(incarnation, LIST_LOCK)?;
-        let (before, watch) = (journal.read_redone()?, Watch::read(journal, incarnation)?);
-        let outputs =
-            BTreeMap::from_iter(survey.0.values().flat_map(|it| [(&*it.first_path, it), (&*it.path, it)]));
-        let (mut list, mut copied) = (before.clone(), BTreeSet::new());
-        // A file with several names changes under all of them.
-        let mut last_changes = BTreeMap::new();
-        for (file, epoch) in survey.0.values().filter_map(|it| it.occupant.zip(it.epochs.last().copied())) {
-            last_changes.entry(file).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
-        }
-        let place = |kept_files: PathBuf| Inode::open(parent(&kept_files)).ok().flatten().map(|it| it.id);
-        let removed = follow_renames(&mut list, &outputs);
-        for (path, redone) in list.iter_mut().filter(|(path, _)| !removed.contains(&***path)) {
-            let (output, watched) = (outputs.get(&**path).copied(), watch.state_of(path)?);
-            let path = output.map_or(&**path, |it| &it.path);
-            let last_change = (output.and_then(|it| it.epochs.last()))
-                .max(redone.file.and_then(|it| last_changes.get(&it)))
-                .copied();
-            redone.has_changed |= cut == THE_END
-                && redone.place.is_some_and(|it| Some(it) != place(self.places.choose_kept_files()));
-            if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
-                && copied.insert(path)
-            {
-                redone.place = place(self.keep_once_there_is_room((incarnation, cut), path, &source)?);
-            }
-        }
-        self.permit(incarnation)?;
-        for path in &removed {
-            let places = [self.places.choose_kept_files()].into_iter().chain(self.places.second_kept_files());
-            places.into_iter().try_for_each(|place| remove_copy(&place, path))?;
-        }
-        // At the end, a loss may yet have the job go on from the last commit.
-        if list == before || cut == THE_END { Ok(()) } else { journal.write_redone(&list) }
-    }
-
-    /// A full disk must not end the run. A snapshot is given up, since a suspension would wait for it without a limit.
-    fn keep_once_there_is_room(
-        &self,
-        (incarnation, cut): (Incarnation, Epoch),
-        path: &Path,
-        source: &Inode,
-    ) -> io::Result<PathBuf> {
-        let mut tries = 0;
+        let (mut tries, mut copied) = (0, BTreeSet::new());
+        // A full disk must not end the run. A snapshot is given up, since a suspension would wait for it without a limit.
+        // For the same reason the end waits without the list's lock.
         loop {
-            let kept = keep_copy(&self.places, path, source, &|| self.permit(incarnation));
+            let kept = self.try_to_keep_made_again(journal, (incarnation, cut), survey, &mut copied);
             match kept.as_ref().err().and_then(|it| it.get_ref()?.downcast_ref()) {
                 Some(RollbackError::CannotKeep { directory, cause, .. })
                     if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
@@ -99,6 +56,53 @@ impl FileManager {
             tries += 1;
             std::thread::sleep(ROOM_RETRY);
         }
+    }
+
+    /// `copied` has the paths that earlier tries have dealt with.
+    fn try_to_keep_made_again(
+        &self,
+        journal: &Journal,
+        (incarnation, cut): (Incarnation, Epoch),
+        survey: &Survey,
+        copied: &mut BTreeSet<PathBuf>,
+    ) -> io::Result<()> {
+        if journal.read_redone()?.is_empty() {
+            return Ok(());
+        }
+        let _alone = journal.lock_directory(incarnation, LIST_LOCK)?;
+        let (before, watch) = (journal.read_redone()?, Watch::read(journal, incarnation)?);
+        let outputs =
+            BTreeMap::from_iter(survey.0.values().flat_map(|it| [(&*it.first_path, it), (&*it.path, it)]));
+        let mut list = before.clone();
+        // A file with several names changes under all of them.
+        let mut last_changes = BTreeMap::new();
+        for (file, epoch) in survey.0.values().filter_map(|it| it.occupant.zip(it.epochs.last().copied())) {
+            last_changes.entry(file).and_modify(|it| *it = epoch.max(*it)).or_insert(epoch);
+        }
+        let place = |kept_files: PathBuf| Inode::open(parent(&kept_files)).ok().flatten().map(|it| it.id);
+        let removed = follow_renames(&mut list, &outputs);
+        for (path, redone) in list.iter_mut().filter(|(path, _)| !removed.contains(&***path)) {
+            let (output, watched) = (outputs.get(&**path).copied(), watch.state_of(path)?);
+            let path = output.map_or(&**path, |it| &it.path);
+            let last_change = (output.and_then(|it| it.epochs.last()))
+                .max(redone.file.and_then(|it| last_changes.get(&it)))
+                .copied();
+            redone.has_changed |= cut == THE_END
+                && redone.place.is_some_and(|it| Some(it) != place(self.places.choose_kept_files()));
+            if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
+                && !copied.contains(path)
+            {
+                redone.place = place(keep_copy(&self.places, path, &source, &|| self.permit(incarnation))?);
+                copied.insert(path.into());
+            }
+        }
+        self.permit(incarnation)?;
+        for path in &removed {
+            let places = [self.places.choose_kept_files()].into_iter().chain(self.places.second_kept_files());
+            places.into_iter().try_for_each(|place| remove_copy(&place, path))?;
+        }
+        // At the end, a loss may yet have the job go on from the last commit.
+        if list == before || cut == THE_END { Ok(()) } else { journal.write_redone(&list) }
     }
 }
 
@@ -182,20 +186,23 @@ pub(super) fn keep_copy(
     permit: &dyn Fn() -> io::Result<()>,
 ) -> io::Result<PathBuf> {
     let first = places.choose_kept_files();
-    let copied = copy_to(&first, path, source, permit);
+    let copied = copy_to(places, &first, path, source, permit);
     let Some(second) = places.second_kept_files().filter(|it| *it != first) else {
         return copied.map(|()| first);
     };
     let (taker, other) = match copied {
         Ok(()) => (first, second),
-        Err(_) => permit().and_then(|()| copy_to(&second, path, source, permit)).map(|()| (second, first))?,
+        Err(_) => permit()
+            .and_then(|()| copy_to(places, &second, path, source, permit))
+            .map(|()| (second, first))?,
     };
     // If this fails, a needless copy stays.
-    let _ = remove_copy(&other, path);
+    let _ = (!places.is_in_hung_archive(&other)).then(|| remove_copy(&other, path));
     Ok(taker)
 }
 
 fn copy_to(
+    places: &Places,
     kept_files: &Path,
     path: &Path,
     source: &Inode,
@@ -212,18 +219,21 @@ fn copy_to(
     }
     let target = copy_path(kept_files, path);
     let draft = target.with_file_name(format!(".{:016x}.partial", super::temporary::random()));
-    let copy = || {
-        let copy = cutline_private::create_file(&draft)?;
-        disk::copy_keeping_holes(&source, &copy, u64::MAX).and_then(|()| copy.sync_all())?;
-        permit()?;
-        fs::rename(&*Anchor::private(&draft)?, &*Anchor::private(&target)?)?;
+    let [written, renamed] = [draft.clone(), draft.clone()];
+    let write = move || {
+        let copy = cutline_private::create_file(&written)?;
+        disk::copy_keeping_holes(&source, &copy, u64::MAX).and_then(|()| copy.sync_all())
+    };
+    let rename = move || {
+        fs::rename(&*Anchor::private(&renamed)?, &*Anchor::private(&target)?)?;
         sync_path(parent(&target))
     };
-    copy().map_err(|cause| {
+    let drafted = places.unless_it_hangs(kept_files, write).and_then(|()| permit());
+    drafted.and_then(|()| places.unless_it_hangs(kept_files, rename)).map_err(|cause| {
         use io::ErrorKind::{
             NotADirectory, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull,
         };
-        let _ = fs::remove_file(&draft);
+        let _ = (!places.is_in_hung_archive(&draft)).then(|| fs::remove_file(&draft));
         match cause.kind() {
             StorageFull | QuotaExceeded | PermissionDenied | ReadOnlyFilesystem | NotADirectory => {
                 io::Error::other(RollbackError::CannotKeep {

@@ -26,12 +26,16 @@ const SEEDS: usize = 3;
 const PARTING: Duration = Duration::from_secs(10);
 const LAST_PARTING: Duration = Duration::from_millis(500);
 const CLEARING_UP_PATIENCE: Duration = Duration::from_secs(60);
+/// A node that a disk's error has kept from starting is tried again, after twice as long each time.
+const RETRY_MIN: Duration = Duration::from_secs(2);
+const RETRY_MAX: Duration = Duration::from_secs(60);
 
 enum News {
     Said(String, Word),
     /// The node's agent has closed its output.
     Gone(String, Pid),
     StartWanted(Option<String>, oneshot::Sender<Result<(String, u32), String>>),
+    RetryDue(String),
 }
 
 struct Launcher<'a> {
@@ -48,6 +52,10 @@ struct Launcher<'a> {
     announced: BTreeMap<String, u32>,
     /// Why nodes that are not yet gone have failed.
     failures: BTreeMap<String, Ending>,
+    /// Those that have left for a reason of their own which may pass, and are not yet gone.
+    to_retry: BTreeSet<String>,
+    /// `None` once ranks have started. From then on the job does without a node that fails.
+    retry_gap: Option<Duration>,
     coordinator: String,
     ending: Option<Ending>,
     deadline: Option<Instant>,
@@ -78,6 +86,8 @@ pub(crate) async fn run(
         addresses: BTreeMap::new(),
         announced: BTreeMap::new(),
         failures: BTreeMap::new(),
+        to_retry: BTreeSet::new(),
+        retry_gap: Some(RETRY_MIN),
         coordinator: String::new(),
         ending: None,
         deadline: None,
@@ -217,6 +227,15 @@ impl Launcher<'_> {
         if let News::Said(node, Word::Departure(_)) = &news {
             self.clearing_up.remove(node);
         }
+        if let News::Said(
+            node,
+            Word::Failure(ending) | Word::Departure(cutline_agent::Departure { ending, .. }),
+        ) = &news
+            && matches!(ending, Ending::TooFewMachines(_))
+            && self.config.settings.wait.is_none()
+        {
+            self.to_retry.insert(node.clone());
+        }
         match news {
             News::Said(node, Word::ClearingUp) => _ = self.clearing_up.insert(node, Instant::now()),
             News::Said(_, Word::Event(event)) => self.pass_on(event),
@@ -239,14 +258,33 @@ impl Launcher<'_> {
                 self.kill(&node, pid);
                 self.nodes.remove(&node);
                 let failure = self.failures.remove(&node);
+                if self.to_retry.remove(&node) {
+                    self.retry_later(node);
+                }
                 if self.nodes.is_empty() {
                     self.handle_last_gone(failure);
+                }
+            }
+            News::RetryDue(node) => {
+                let is_wanted =
+                    self.retry_gap.is_some() && !self.is_suspending && !self.nodes.contains_key(&node);
+                if is_wanted && self.start_another(Some(node.clone())).is_err() {
+                    self.retry_later(node);
                 }
             }
             News::StartWanted(node, reply) => {
                 _ = reply.send(self.start_another(node).map_err(|error| format!("{error:#}")))
             }
         }
+    }
+
+    fn retry_later(&mut self, node: String) {
+        let (Some(gap), news) = (self.retry_gap, self.news.clone()) else { return };
+        self.retry_gap = Some(RETRY_MAX.min(gap * 2));
+        tokio::spawn(async move {
+            tokio::time::sleep(gap).await;
+            let _ = news.send(News::RetryDue(node));
+        });
     }
 
     /// A coordinator that knew no predecessor finds the same nodes anew.
@@ -256,6 +294,7 @@ impl Launcher<'_> {
                 return;
             }
             Event::NodeLost { node } if self.announced.remove(node).is_none() => return,
+            Event::RankStarted { .. } => self.retry_gap = None,
             Event::CoordinatorElected { node } => self.coordinator.clone_from(node),
             // Told once, when the last line has been printed.
             Event::JobFinished { .. } => return,

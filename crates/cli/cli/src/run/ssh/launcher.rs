@@ -246,7 +246,15 @@ impl Launcher {
             // Told once, when the last line has been printed.
             News::Event(Event::JobFinished { .. }) => return,
             News::Event(event) => {
-                self.has_seen_ranks |= matches!(event, Event::RankStarted { .. });
+                if matches!(event, Event::RankStarted { .. })
+                    && !std::mem::replace(&mut self.has_seen_ranks, true)
+                    && let Err(error) = self.forget_failure()
+                {
+                    self.warn(format!(
+                        "cannot note in {} that the job runs: {error}",
+                        self.config.layout.0.display()
+                    ));
+                }
                 return self.reporter.announce(&event);
             }
             News::Record(record, reply) => {
@@ -328,6 +336,14 @@ impl Launcher {
             Some(known) if known.job == record.job && age(&known) >= age(record) => Ok(()),
             _ => records::write_durably(&path, record),
         }
+    }
+
+    /// A failed job is being retried. If this command is killed, the next must not believe a host that has missed that.
+    fn forget_failure(&self) -> std::io::Result<()> {
+        let path = self.config.layout.memory(MEMORY);
+        let failed = records::recall(&path)?.filter(|it| it.exit_code.is_some() && !it.is_over());
+        failed
+            .map_or(Ok(()), |it| self.remember(&Record { exit_code: None, sequence: it.sequence + 1, ..it }))
     }
 
     fn warn(&mut self, message: String) {

@@ -29,5 +29,6 @@ scene.job.wait(30) == 75 or void(f"no suspension: {scene.last_words()}")
 CONTROL or scene.script("printf 2 1<>forcing")
 scene.again(f"--from {older}")
 if scene.finish() != 0:
-    scene.again()
+    # The edit is a changed input to the newest commit too. The older one would now read 2.
+    scene.again("--resume")
 scene.goes_on("1")
