@@ -17,6 +17,6 @@ memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). The arch
 
 **A loop device** is judged by where its file lies, which sysfs names. The test is `a_store_on_a_loop_device_is_refused_if_its_file_is_in_memory`.
 
-**What remains.** In a container, an overlay's upper layer and a loop device's file are paths of the host, and cannot be looked at. They are taken for disks, since nearly all are.
+**What remains.** In a container, an overlay's upper layer and a loop device's file are paths of the host, and cannot be looked at. They are taken for disks, since nearly all are. The case is `tests/known-issues/open/b029_hidden_upper_layer_in_memory.py`.
 
 **Found by** the review of commits, at 493d1ef.
