@@ -285,6 +285,7 @@ impl Group {
             Action::Exit(ending) => {
                 note!(self, "{machine:6}  exits: {ending:?}");
                 if !(self.process(pid).is_shut_down && matches!(ending, Ending::TooFewMachines(_))) {
+                    self.judge(self.oracle.check_refusal(&ending, |name| self.is_intact_anywhere(name)));
                     let verdict = self.oracle.see_exit(&ending, &self.file);
                     self.judge(verdict);
                 } else {

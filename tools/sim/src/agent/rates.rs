@@ -44,7 +44,7 @@ impl Group {
         self.is_measuring = true;
     }
 
-    fn times(&self, machine: Machine, part: Part) -> u32 {
+    pub(crate) fn times(&self, machine: Machine, part: Part) -> u32 {
         self.hardware[machine.0].drag.0[part as usize] + 1
     }
 

@@ -10,6 +10,8 @@ use std::time::Duration;
 const COMMIT_WITHIN: Duration = secs(600);
 const LASTS_AT_LEAST: Duration = secs(40);
 const RESTORES_MAX: u64 = 8;
+/// A part that takes so many times as long cannot move a piece within [`COMMIT_WITHIN`].
+const TOO_SLOW_TO_SEND: u32 = 1000;
 
 const WALLED_IN: &str = "ranks stay on a host that reaches too few disks for their copies";
 
@@ -46,7 +48,7 @@ impl Group {
             })?;
             if restores(self) > RESTORES_MAX {
                 return Err(Violation::NotLive("it is restored again and again"));
-            } else if !is_in_time && self.is_commit_held_without(&faulty) {
+            } else if !is_in_time && !self.waits_for_piece_out_of_reach(&faulty) {
                 return Err(Violation::NotLive(if self.is_a_host_walled_in() {
                     WALLED_IN
                 } else {
@@ -67,8 +69,22 @@ impl Group {
         self.try_until(within, holds)?.then_some(()).ok_or(Violation::NotLive(complaint))
     }
 
-    fn is_commit_held_without(&self, faulty: &[Machine]) -> bool {
-        self.shape.all_blocks().all(|block| self.holders(block).iter().any(|it| !faulty.contains(it)))
+    /// The one excuse: the ranks are gone, and no healthy machine could get some piece in time from anywhere.
+    fn waits_for_piece_out_of_reach(&self, faulty: &[Machine]) -> bool {
+        let record = self.record().expect("the job has committed");
+        let is_healthy = |it: &Machine| !faulty.contains(it) && self.hardware[it.0].running.is_some();
+        let can_send = |&holder: &Machine| {
+            let hardware = &self.hardware[holder.0];
+            hardware.disk_hung_since.is_none()
+                && [Part::Disk, Part::Link].iter().all(|&it| self.times(holder, it) < TOO_SLOW_TO_SEND)
+                && self
+                    .machines()
+                    .filter(is_healthy)
+                    .any(|it| it == holder || self.network.connects(holder, it))
+        };
+        (record.halted || record.is_restoring)
+            && !record.is_archived()
+            && self.shape.all_blocks().any(|block| !self.holders(block).iter().any(can_send))
     }
 
     fn is_a_host_walled_in(&self) -> bool {

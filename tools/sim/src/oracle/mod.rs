@@ -120,6 +120,18 @@ impl Oracle {
         needed.try_for_each(|name| ensure(is_intact(name), || Violation::WentBackToNothing { name }))
     }
 
+    /// Call it before [`Self::see_exit`]. Only a lost piece, or the user's own word, is a reason not to go back.
+    pub(crate) fn check_refusal(
+        &self,
+        ending: &Ending,
+        is_intact: impl Fn(PieceName) -> bool,
+    ) -> Result<(), Violation> {
+        let (Some(snapshot), Ending::InDoubt(reason)) = (self.wanted_retreat, ending) else { return Ok(()) };
+        let is_whole = || (0..self.nodes).all(|block| is_intact(PieceName { snapshot, block: Block(block) }));
+        let is_needless = is_refusal_to_go_back(reason) && !reason.contains("has vouched") && is_whole();
+        ensure(!is_needless, || Violation::GaveUp(ending.clone()))
+    }
+
     /// The user has given up all work after this commit.
     pub(crate) fn see_retreat(&mut self, snapshot: Epoch) {
         self.committed.retain(|commit| *commit <= snapshot);
@@ -219,10 +231,7 @@ impl Oracle {
             Ending::TooFewMachines(_) if self.may_give_up => Ok(()),
             Ending::InDoubt(_) if self.are_all_copies_lost || self.is_ledger_behind => Ok(()),
             Ending::InDoubt(reason) if self.may_deadlock && reason.contains("deadlock") => Ok(()),
-            Ending::InDoubt(reason)
-                if self.wanted_retreat.is_some()
-                    && (reason.starts_with("cannot go back") || reason.contains("leave --from out")) =>
-            {
+            Ending::InDoubt(reason) if self.wanted_retreat.is_some() && is_refusal_to_go_back(reason) => {
                 Ok(())
             }
             Ending::InDoubt(reason) if self.was_signalled && reason.contains("before signal") => Ok(()),
@@ -240,4 +249,8 @@ impl Oracle {
 
 fn ensure<E>(holds: bool, otherwise: impl FnOnce() -> E) -> Result<(), E> {
     if holds { Ok(()) } else { Err(otherwise()) }
+}
+
+fn is_refusal_to_go_back(reason: &str) -> bool {
+    reason.starts_with("cannot go back") || reason.contains("leave --from out")
 }

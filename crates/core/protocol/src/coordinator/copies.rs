@@ -16,6 +16,8 @@ const SHUN_DISK: Duration = Duration::from_secs(5);
 const SHUN_ROUTE: Duration = Duration::from_secs(1);
 /// A route that has failed is the last resort for this long.
 const DISTRUST: Duration = Duration::from_secs(300);
+/// How long a snapshot waits for a slow node or a broken route before something is given up for the sake of a commit.
+pub(super) const COPY_PATIENCE: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Debug)]
 pub(super) struct Copies {
@@ -29,6 +31,8 @@ pub(super) struct Copies {
     route_failed_at: BTreeMap<(AgentInstance, AgentInstance), Time>,
     /// Those of them that have carried no copy since, and when they began to fail.
     route_failing_since: BTreeMap<(AgentInstance, AgentInstance), Time>,
+    /// Slow nodes that have kept the open snapshot waiting for a copy for too long.
+    overdue: BTreeSet<AgentInstance>,
     /// Hosts whose disk refused the piece that they are to restore.
     unfit_hosts: BTreeSet<AgentInstance>,
     /// The fetches of this restore that have failed for another reason, by host.
@@ -79,6 +83,7 @@ impl Copies {
             refusing: BTreeSet::new(),
             route_failed_at: BTreeMap::new(),
             route_failing_since: BTreeMap::new(),
+            overdue: BTreeSet::new(),
             unfit_hosts: BTreeSet::new(),
             failed_fetches: BTreeMap::new(),
         }
@@ -125,6 +130,21 @@ impl Copies {
                 .map(|transfer| transfer.order.id),
         );
         self.retain(|order| !failed.contains(&order.id));
+    }
+
+    pub(super) fn find_overdue(&mut self, now: Time, members: &Members, patience: Duration) {
+        let drafts = self.under_way.values().flatten().filter(|it| matches!(it.purpose, Purpose::Draft));
+        let old = drafts.filter(|it| now - it.ordered_at > patience).map(|it| it.order);
+        let lacks = |order: &CopyOrder| {
+            members
+                .facts_of(order.to)
+                .is_some_and(|it| it.holdings.iter().all(|(held, _)| *held != order.piece))
+        };
+        self.overdue = old.filter(|it| members.is_impaired(it.to) && lacks(it)).map(|it| it.to).collect();
+    }
+
+    pub(super) fn is_overdue(&self, life: AgentInstance) -> bool {
+        self.overdue.contains(&life)
     }
 
     fn has_failed(

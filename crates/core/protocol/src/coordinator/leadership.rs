@@ -65,6 +65,7 @@ impl Coordinator {
             phase: Phase::Inheriting { predecessor: predecessor.life },
             hangs: Default::default(),
             slowness: Default::default(),
+            partitions: Default::default(),
             leases: Leases::default(),
             snapshot: None,
             job_wait: None,

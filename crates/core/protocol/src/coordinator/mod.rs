@@ -16,6 +16,7 @@ mod leadership;
 mod leases;
 mod members;
 mod outliers;
+mod partitions;
 mod patience;
 mod phase;
 mod placement;
@@ -74,6 +75,7 @@ pub(crate) struct Coordinator {
     copies: Copies,
     hangs: hangs::Hangs,
     slowness: slowness::Slowness,
+    partitions: partitions::Partitions,
     phase: Phase,
     leases: Leases,
     snapshot: Option<OpenSnapshot>,
@@ -303,6 +305,7 @@ impl Coordinator {
         self.tend_hangs(now);
         self.tend_slow_nodes(now);
         self.copies.review(now, &self.members, &mut self.events);
+        self.copies.find_overdue(now, &self.members, self.copy_patience());
         self.record.commit.iter_mut().for_each(|commit| commit.announced = true);
         self.tend_shutdowns(now);
         self.tend_signals(now);

@@ -65,7 +65,7 @@ pub(super) fn has_spare_for(
     })
 }
 
-fn plan_avoiding(
+pub(super) fn plan_avoiding(
     settings: &Settings,
     record: &Record,
     members: &Members,

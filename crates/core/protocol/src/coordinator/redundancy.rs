@@ -13,7 +13,10 @@ impl Coordinator {
         }
         self.watch_latecomer(now);
         self.name_broken_route();
+        self.give_up_stranded_relay(now);
         let drafts = self.drafts();
+        let overdue = self.copies.orders().filter(|it| self.copies.is_overdue(it.to));
+        let (overdue, patience_max) = (Vec::from_iter(overdue.map(|it| it.piece)), self.copy_patience());
         let mut planner = Planner::new(now, &self.record, &self.members, &self.settings, &mut self.copies);
         planner.drop_finished(&drafts);
         if self.phase.stage() == Stage::Fetch {
@@ -33,7 +36,10 @@ impl Coordinator {
         self.surplus = if is_settled && self.latecomer.is_none() { planner.surplus() } else { Vec::new() };
         let homeless = self.snapshot.as_mut().and_then(|open| {
             let patience = open.copy_patience(now, planner.are_half_copied(&drafts), &self.record);
-            drafts.iter().find(|draft| !planner.copy_draft(draft, patience))
+            // If most pieces go to the slow node, there is nothing to compare it with.
+            let patience =
+                |it: &Draft| if overdue.contains(&it.name) { patience.min(patience_max) } else { patience };
+            drafts.iter().find(|draft| !planner.copy_draft(draft, patience(draft)))
         });
         planner.warnings.into_iter().for_each(|warning| self.warn(warning));
 
@@ -43,6 +49,30 @@ impl Coordinator {
         if let Some(&Draft { name, .. }) = homeless {
             self.abort_snapshot(now, format!("no other node can take a copy of block {}", name.block));
             self.copies.retain(|order| order.piece.snapshot != name.snapshot);
+        }
+    }
+
+    pub(super) fn copy_patience(&self) -> std::time::Duration {
+        super::copies::COPY_PATIENCE + self.settings.timeouts.slack()
+    }
+
+    /// A relayed piece leaves its host once. If the peer that has it cannot pass it on, the next snapshot takes another.
+    fn give_up_stranded_relay(&mut self, now: Time) {
+        if self.snapshot.as_ref().is_none_or(|open| now - open.started_at <= self.copy_patience()) {
+            return;
+        }
+        let broken = self.copies.broken_routes(self.settings.timeouts.unreachable());
+        let stranded = self.drafts().iter().filter(|it| it.is_relayed).find_map(|draft| {
+            let mut routes = self.copies.of(draft.name).iter().map(|it| (it.order.from, it.order.to));
+            let (peer, _) = routes.find(|it| it.0 != draft.host && broken.contains(it))?;
+            Some((draft.host, self.members.facts_of(peer)?.member.clone()))
+        });
+        if let Some((host, peer)) = stranded {
+            self.copies.distrust(now, host, peer.life);
+            self.abort_snapshot(
+                now,
+                format!("{} cannot pass on the piece that it has taken for a peer", peer.name),
+            );
         }
     }
 

@@ -24,9 +24,12 @@ impl Spread {
     }
 
     /// What a snapshot needs to commit. A domain in which every disk has lately refused a copy holds none up, and gets
-    /// its copies from the repair. Nor does one that some node cannot get a copy to.
+    /// its copies from the repair. Nor does one that some node cannot get a copy to, or whose nodes are too slow.
     pub(super) fn for_commit(settings: &Settings, members: &Members, copies: &Copies) -> Self {
-        let able = members.facts().map(|it| &it.member).filter(|it| !copies.has_disk_failed(it.life));
+        let able = members
+            .facts()
+            .map(|it| &it.member)
+            .filter(|it| !copies.has_disk_failed(it.life) && !copies.is_overdue(it.life));
         let (all, able) = (Self::new(settings, members), Vec::from_iter(able));
         let broken = copies.broken_routes(settings.timeouts.unreachable());
         let sources = BTreeSet::from_iter(broken.iter().map(|it| it.0).filter(|&it| members.contains(it)));

@@ -38,16 +38,22 @@ impl Coordinator {
             self.handle_run_failure(now, &host, run_failure);
             return true;
         } else if let Some((life, reason)) = self.find_hindrance(now) {
+            self.note_cut_off_pairs(now);
             self.members.pardon_peer_of(now, life);
             if self.has_spare_for(now, life) {
                 self.members.note_move(life, self.peers_cut_off_from(life));
                 self.members.avoid(life, now + AVOIDANCE);
                 self.warn(format!("{reason}; moving its ranks"));
                 self.fence(now, reason);
+            } else if self.choose_connected_hosts(now, life) {
+                self.warn(format!("{reason}; trying machines that may all reach each other"));
+                self.fence(now, reason);
             } else if !self.copies.cannot_store_own_piece(life) && now >= self.hindrance_named_until {
                 self.hindrance_named_until = now + AVOIDANCE;
                 self.warn(format!("{reason}, and there is no spare to move its ranks to"));
             }
+        } else {
+            self.leave_host_without_copies(now);
         }
         self.record.halted || self.ending.is_some()
     }
@@ -96,7 +102,7 @@ impl Coordinator {
         Some((worst.life, format!("{} and some of its peers cannot reach each other", worst.name)))
     }
 
-    fn peers_cut_off_from(&self, life: AgentInstance) -> Vec<AgentInstance> {
+    pub(super) fn peers_cut_off_from(&self, life: AgentInstance) -> Vec<AgentInstance> {
         let Some(own) = self.members.facts_of(life) else { return Vec::new() };
         let misses =
             |from: &NodeReport, to: &NodeReport| from.unreachable.contains(&to.member.channel_address);

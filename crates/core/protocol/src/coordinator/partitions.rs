@@ -1,0 +1,113 @@
+//! The last resorts under a partial cut, in which every node is heard, but some pairs do not reach each other.
+
+use super::trouble::AVOIDANCE;
+use super::{Coordinator, placement};
+use crate::{AgentInstance, Epoch, Time};
+use std::collections::{BTreeMap, BTreeSet};
+
+type Pair = (AgentInstance, AgentInstance);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Partitions {
+    /// When each pair was last seen not to reach each other.
+    cut_off_at: BTreeMap<Pair, Time>,
+    /// For a host that was left for want of copies, the commit that the job went back to. It is not left again before
+    /// the next, so a job whose copies fail everywhere still runs to its end.
+    left_at: BTreeMap<AgentInstance, Epoch>,
+}
+
+impl Coordinator {
+    pub(super) fn note_cut_off_pairs(&mut self, now: Time) {
+        let hosts = self
+            .record
+            .hosts
+            .iter()
+            .filter(|it| self.host_facts(it).is_some_and(|it| !it.unreachable.is_empty()));
+        let pairs = hosts
+            .flat_map(|host| self.peers_cut_off_from(host.life).into_iter().map(|peer| (host.life, peer)));
+        let pairs =
+            Vec::from_iter(pairs.chain(self.copies.broken_routes(self.settings.timeouts.unreachable())));
+        let known = &mut self.partitions.cut_off_at;
+        known.extend(pairs.into_iter().map(|(a, b)| ((a.min(b), a.max(b)), now)));
+        known.retain(|&(a, b), at| {
+            now - *at < AVOIDANCE && self.members.contains(a) && self.members.contains(b)
+        });
+    }
+
+    /// For when the spares have been used up, perhaps by blaming healthy hosts. Blames anew, by all that is known by now.
+    /// True if that leaves enough machines of which no two are known to be cut off, while `hindered` is from a host.
+    pub(super) fn choose_connected_hosts(&mut self, now: Time, hindered: AgentInstance) -> bool {
+        let pairs = Vec::from_iter(self.partitions.cut_off_at.keys().copied());
+        let involved = BTreeSet::from_iter(pairs.iter().flat_map(|&(a, b)| [a, b]));
+        if !involved.contains(&hindered) {
+            return false;
+        }
+        let is_out_for_good =
+            |life| self.members.is_avoided(now + AVOIDANCE, life) || self.members.hangs(life);
+        let blamed = fewest_to_blame(pairs, is_out_for_good);
+        let avoids = |life| match involved.contains(&life) {
+            true => blamed.contains(&life) || is_out_for_good(life),
+            false => self.members.is_avoided(now, life),
+        };
+        let plan = placement::plan_avoiding(&self.settings, &self.record, &self.members, None, avoids);
+        if !plan.is_ok_and(|hosts| hosts != self.record.hosts && !hosts.iter().any(|it| avoids(it.life))) {
+            return false;
+        }
+        for life in Vec::from_iter(involved.into_iter().filter(|&it| !is_out_for_good(it))) {
+            self.members.avoid(life, if blamed.contains(&life) { now + AVOIDANCE } else { now });
+        }
+        true
+    }
+
+    /// Ranks can run on a host that reaches too few disks, but nothing would commit again.
+    pub(super) fn leave_host_without_copies(&mut self, now: Time) {
+        let senders =
+            BTreeSet::from_iter(self.copies.broken_routes(self.copy_patience()).into_iter().map(|it| it.0));
+        if senders.is_empty() || self.snapshot.is_none() || self.members.is_in_turmoil(now) {
+            return;
+        }
+        let broken = self.copies.broken_routes(std::time::Duration::ZERO);
+        let lives = self.members.facts().map(|it| it.member.life);
+        let disks = Vec::from_iter(lives.filter(|&it| {
+            !self.copies.has_disk_failed(it) && !self.copies.is_overdue(it) && !self.members.hangs(it)
+        }));
+        let (replicas, holders) = (self.settings.replicas as usize, self.members.holders());
+        let others = |host| disks.iter().filter(move |&&it| it != host);
+        let reaches_too_few =
+            |host| others(host).filter(|&&to| !broken.contains(&(host, to))).count() + 1 < replicas;
+        let is_dispensable = |host| {
+            let mut pieces = self.record.shape.all_blocks().filter_map(|it| self.record.committed_piece(it));
+            others(host).count() >= replicas
+                && (self.record.is_archived()
+                    || pieces.all(|it| holders.of(it).iter().any(|it| it.life != host)))
+        };
+        let found = self.record.hosts.iter().find(|host| {
+            senders.contains(&host.life)
+                && self.partitions.left_at.get(&host.life) != Some(&self.record.restore_point())
+                && reaches_too_few(host.life)
+                && is_dispensable(host.life)
+                && self.has_spare_for(now, host.life)
+        });
+        let Some(host) = found.cloned() else { return };
+        self.note_cut_off_pairs(now);
+        self.partitions.left_at.insert(host.life, self.record.restore_point());
+        self.members.avoid(host.life, now + AVOIDANCE);
+        let reason = format!("{} reaches too few disks for the copies of its snapshots", host.name);
+        self.warn(format!("{reason}; its ranks are moved, from the last commit"));
+        self.fence(now, reason);
+    }
+}
+
+/// Few nodes, of which each pair has one. Those that are `out` anyway go first among equals.
+fn fewest_to_blame(mut pairs: Vec<Pair>, is_out: impl Fn(AgentInstance) -> bool) -> BTreeSet<AgentInstance> {
+    let mut blamed = BTreeSet::new();
+    loop {
+        let mut counts = BTreeMap::<AgentInstance, usize>::new();
+        pairs.iter().flat_map(|&(a, b)| [a, b]).for_each(|it| *counts.entry(it).or_default() += 1);
+        let Some((worst, _)) = counts.into_iter().max_by_key(|&(it, count)| (count, is_out(it))) else {
+            return blamed;
+        };
+        pairs.retain(|&(a, b)| a != worst && b != worst);
+        blamed.insert(worst);
+    }
+}
