@@ -242,6 +242,12 @@ impl DesiredState {
         }
     }
 
+    /// Whether that has lasted, so that it is no passing burst of work.
+    pub fn is_disk_slow(&self, life: AgentInstance) -> bool {
+        let mut disks = self.record.slow_nodes.iter().filter(|it| it.cause == crate::SlowCause::Disk);
+        disks.any(|it| it.life == life && it.state != crate::SlowState::Named)
+    }
+
     pub fn member(&self, life: AgentInstance) -> Option<&Member> {
         self.roster.iter().find(|member| member.life == life)
     }

@@ -316,6 +316,8 @@ impl Driver<'_> {
     /// The coordinator says whether this node is to give up its vote, and lets it go once it has.
     fn tend_vote(&mut self, now: Time) {
         let Some(etcd_supervisor) = &self.etcd_supervisor else { return };
+        etcd_supervisor
+            .set_disk_slow(self.node.desired_state().is_some_and(|it| it.is_disk_slow(self.me.life)));
         etcd_supervisor.set_tenure(match self.node.desired_state() {
             Some(it) if it.orders.leaving(self.me.life).is_some_and(|it| it.is_shut_down) => {
                 Tenure::ShuttingDown

@@ -61,6 +61,10 @@ impl<'a> ClusterView<'a> {
         self.holder(seat.id).map(|peer_state| peer_state.health)
     }
 
+    pub(super) fn is_disk_slow(&self, seat: &Seat) -> bool {
+        self.holder(seat.id).is_some_and(|peer_state| peer_state.is_disk_slow)
+    }
+
     pub(super) fn tenure(&self, seat: &Seat) -> Tenure {
         self.holder(seat.id).map_or(Tenure::Staying, |peer_state| peer_state.tenure)
     }

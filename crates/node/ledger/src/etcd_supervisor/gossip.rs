@@ -119,6 +119,7 @@ fn plan_calls(
         }
         Some(membership) if cluster_view.own.is_member() => {
             let is_whole = cluster_view.own.health == Health::Serving
+                && !membership.voters.iter().any(|it| cluster_view.is_disk_slow(it))
                 && cluster_view.staying_voters(membership).len() >= cluster_view.group.voters_wanted;
             let canvassed = match membership.is_open() && (!is_whole || cluster_view.own.is_leaving) {
                 false => Vec::new(),

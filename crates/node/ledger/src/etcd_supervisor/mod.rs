@@ -233,6 +233,13 @@ impl EtcdSupervisor {
         }
     }
 
+    /// Such a node hands its vote to a quicker one, unless that would crowd a failure domain.
+    pub fn set_disk_slow(&self, is_slow: bool) {
+        if self.shared.knowledge.lock().unwrap().own.is_disk_slow != is_slow {
+            self.shared.learn(|known| known.own.is_disk_slow = is_slow);
+        }
+    }
+
     /// Whether this node has a member that the ledger is not yet ready to lose. `fit_nodes` are those of the job that
     /// could vote. They are known before their offers are.
     pub fn has_vote(&self, fit_nodes: impl Fn() -> usize) -> bool {

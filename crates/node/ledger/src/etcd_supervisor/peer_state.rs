@@ -24,6 +24,8 @@ pub(super) struct PeerState {
     /// Its node knows how the job ended, and has no more need of the ledger.
     pub is_leaving: bool,
     pub tenure: Tenure,
+    /// After the loss of another voter, each write and each election would wait for this one.
+    pub is_disk_slow: bool,
     /// Its node could found a ledger on the archive, which nobody has written to since its command was started, or for a while.
     pub can_start_anew: bool,
     /// The last ledger that it has given up for that.

@@ -123,8 +123,8 @@ fn outlasts_leavers(cluster_view: &ClusterView, membership: &Membership) -> bool
     present >= membership.majority() || (present == 1 && membership.seats().count() == VOTERS_MIN)
 }
 
-/// Moves one member from a crowded failure domain to an emptier one, while all are well. The new one comes before the
-/// old one goes, so that as many losses are survived throughout.
+/// Moves one member from a crowded failure domain to an emptier one, or from a slow disk to a quick one, while all are
+/// well. The new one comes before the old one goes, so that as many losses are survived throughout.
 pub(super) fn spreading(cluster_view: &ClusterView, membership: &Membership) -> Verdict<Change> {
     let voters = &membership.voters;
     let is_well = |seat: &Seat| {
@@ -137,20 +137,42 @@ pub(super) fn spreading(cluster_view: &ClusterView, membership: &Membership) -> 
     }
     // The leader stays, which spares an election.
     let others = voters.iter().filter(|seat| Some(seat.id) != cluster_view.own.seat_id());
-    let crowded = others.max_by_key(|seat| (neighbours(voters, seat), seat.id))?;
+    let is_slow = |seat: &Seat| cluster_view.is_disk_slow(seat);
+    let crowded = others.clone().max_by_key(|seat| (neighbours(voters, seat), is_slow(seat), seat.id))?;
     if voters.len() > cluster_view.group.voters_wanted {
         return Some((Change::Remove(crowded.clone()), Duration::ZERO));
     }
-    let offer = best_offer(cluster_view, membership)?;
-    (neighbours(voters, offer) + 1 < neighbours(voters, crowded))
-        .then(|| (Change::Admit(offer.clone()), BACK_FOR_GOOD))
+    let spreads = |offer: &&Seat| neighbours(voters, offer) + 1 < neighbours(voters, crowded);
+    if let Some(offer) = best_offer(cluster_view, membership).filter(spreads) {
+        return Some((Change::Admit(offer.clone()), BACK_FOR_GOOD));
+    }
+    voters.iter().filter(|it| is_slow(it)).find_map(|slow| {
+        let rest = Vec::from_iter(voters.iter().filter(|it| *it != slow).cloned());
+        let quick = offers(cluster_view, membership, Tenure::Staying).filter(|it| !is_slow(it));
+        let offer = most_apart(&rest, quick).filter(|it| neighbours(&rest, it) <= neighbours(&rest, slow))?;
+        let change = match Some(slow.id) == cluster_view.own.seat_id() {
+            true => Change::Lead(others.clone().find(|it| !is_slow(it))?.clone()),
+            false => Change::Admit(offer.clone()),
+        };
+        Some((change, BACK_FOR_GOOD))
+    })
+}
+
+fn offers<'a>(
+    cluster_view: &ClusterView<'a>,
+    membership: &Membership,
+    worst: Tenure,
+) -> impl Iterator<Item = &'a Seat> {
+    let informed =
+        cluster_view.everyone().filter(move |it| it.has_recorded(membership) && it.tenure <= worst);
+    informed.flat_map(|it| &it.seat).filter(|seat| !membership.has(seat.id))
 }
 
 fn best_offer<'a>(cluster_view: &ClusterView<'a>, membership: &Membership) -> Option<&'a Seat> {
     let best = |worst: Tenure| {
-        let informed = cluster_view.everyone().filter(|it| it.has_recorded(membership) && it.tenure <= worst);
-        let seats = informed.flat_map(|it| &it.seat).filter(|seat| !membership.has(seat.id));
-        most_apart(&cluster_view.staying_voters(membership), seats)
+        let staying = cluster_view.staying_voters(membership);
+        offers(cluster_view, membership, worst)
+            .min_by_key(|it| (neighbours(&staying, it), cluster_view.is_disk_slow(it), it.id))
     };
     best(Tenure::Staying)
         .or_else(|| best(Tenure::ShuttingDown).filter(|_| membership.voters.len() < VOTERS_MIN))
@@ -195,6 +217,42 @@ mod tests {
         assert_eq!(next(&[12, 11, 21], &[22], 0), None, "two racks can do no better");
         assert_eq!(next(&[12, 11, 21], &[31], 21), None);
         assert_eq!(next(&[12, 11, 21, 31], &[], 31), None);
+    }
+
+    /// B1205 and B1591. The tens are the rack, and the first voter leads.
+    #[test]
+    fn a_slow_disk_hands_its_vote_over_unless_that_crowds_a_rack() {
+        let in_rack = |seat: Seat| Seat { domain: format!("rack {}", seat.id.0 / 10), ..seat };
+        let settle = |voters: &[u64], idlers: &[u64], slow: &[u64]| {
+            let (mut now, mut leader) = (membership(voters), voters[0]);
+            now.voters = now.voters.into_iter().map(in_rack).collect();
+            for _ in 0..20 {
+                let state = |&n| PeerState {
+                    seat: Some(in_rack(seat(n))),
+                    is_disk_slow: slow.contains(&n),
+                    ..member(n, &now)
+                };
+                let mut all = Vec::from_iter(voters.iter().chain(idlers).map(state));
+                all.sort_by_key(|it| it.seat_id() != Some(seat(leader).id));
+                let view = cluster_view(6, 0, &all);
+                match spreading(&view, &now).map(|(change, _)| change).or_else(|| growth(&view, &now)) {
+                    Some(Change::Remove(seat)) => now.voters.retain(|it| *it != seat),
+                    Some(Change::Admit(seat)) => now.learner = Some(seat),
+                    Some(Change::Promote(_)) => now.voters.extend(now.learner.take()),
+                    Some(Change::Lead(seat)) => leader = seat.id.0,
+                    None => return Vec::from_iter(now.voters.iter().map(|it| it.id.0)),
+                }
+                assert!(now.voters.len() >= 3);
+            }
+            panic!("the votes never come to rest");
+        };
+        assert_eq!(settle(&[11, 21, 31], &[12, 32], &[31]), [11, 21, 32]);
+        assert_eq!(settle(&[11, 21, 31], &[12, 41], &[31]), [11, 21, 41]);
+        assert_eq!(settle(&[11, 21, 31], &[12, 22], &[31]), [11, 21, 31]);
+        assert_eq!(settle(&[11, 12, 21], &[13], &[21]), [11, 12, 21]);
+        assert_eq!(settle(&[11, 12, 21], &[22], &[12]), [11, 21, 22]);
+        assert_eq!(settle(&[11, 12, 13], &[14, 15], &[11, 14]), [12, 13, 15]);
+        assert_eq!(settle(&[11, 12, 13], &[14], &[13, 14]), [11, 12, 13]);
     }
 
     /// The changes that follow in a group of four, in which node 1 leads and nodes 1 to 3 vote.

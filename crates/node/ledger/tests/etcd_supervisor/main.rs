@@ -355,3 +355,14 @@ async fn soak() {
         }
     }
 }
+
+/// B1205.
+#[tokio::test]
+async fn a_member_with_a_slow_disk_hands_its_vote_over() {
+    let mut group = Group::founded(3, 1).await;
+    let slow = group.voters(3).await[0];
+    group.etcd_supervisor(slow).set_disk_slow(true);
+    group.until("it has no vote", |it| !it.etcd_supervisor(slow).has_vote(|| 3)).await;
+    group.advance().await;
+    assert!(!group.voters(3).await.contains(&slow));
+}
