@@ -264,3 +264,25 @@ fn two_sides_of_a_cut_that_could_both_run_the_job_leave_it_to_one() {
     group.next_commit();
     assert!(group.rollbacks() <= 6, "{}", group.rollbacks());
 }
+
+#[test]
+fn the_waiting_side_of_a_cut_takes_over_soon_after_the_running_one_has_died() {
+    for interval in [2, 200] {
+        let mut group =
+            Setup { interval: Interval::Every(secs(interval)), steps: 20_000, ..Setup::of(1, 3) }.running();
+        let holders = group.holders(cutline_protocol::Block(0));
+        let others = Vec::from_iter(group.machines().filter(|it| !holders.contains(it)));
+        let sides = [0, 1].map(|side| [holders[side], others[side]]);
+        for (near, far) in sides[0].into_iter().flat_map(|near| sides[1].map(|far| (near, far))) {
+            group.block(near, far);
+            group.block(far, near);
+        }
+        group.pass(secs(100));
+        let (leader, term) = (group.coordinator(), group.record().unwrap().term);
+        group.pass(secs(80));
+        assert_eq!(group.record().unwrap().term, term);
+        sides.into_iter().filter(|it| it.contains(&leader)).flatten().for_each(|it| group.cut_power(it));
+        group.pass(secs(20));
+        assert!(group.record().unwrap().term > term, "with an interval of {interval} s");
+    }
+}

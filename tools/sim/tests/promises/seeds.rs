@@ -25,11 +25,40 @@ fn sieges_that_found_bugs_stay_clean() {
     }
 }
 
-/// B1543 is open.
+fn outlasts(sieges: &[u64]) {
+    for seed in sieges.iter().map(|it| campaign::WITH_SIEGE + it) {
+        assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
+    }
+}
+
+/// B1543.
 #[test]
-#[should_panic(expected = "reaches too few disks")]
 fn ranks_leave_a_host_that_reaches_too_few_disks() {
-    campaign::run(campaign::WITH_SIEGE + 1492, false).unwrap();
+    outlasts(&[1492, 2962, 3213, 3596, 4732, 6477]);
+}
+
+/// B1545 and B1690.
+#[test]
+fn a_slow_spare_holds_no_commit_up_for_long() {
+    outlasts(&[11_630, 12_484]);
+}
+
+/// B1546.
+#[test]
+fn healthy_hosts_that_were_blamed_for_a_cut_are_used_again() {
+    outlasts(&[7737]);
+}
+
+/// B1547.
+#[test]
+fn a_relayed_piece_that_gets_no_further_goes_to_another_peer() {
+    outlasts(&[7112]);
+}
+
+/// B1691.
+#[test]
+fn a_piece_reaches_its_host_through_a_third_machine() {
+    outlasts(&[1202, 12_585]);
 }
 
 /// Each of these once broke a promise. A change to the simulator or the protocol may give them other stories.
@@ -50,10 +79,10 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// B1545 to B1547 are open. A seed that passes belongs in [`sieges_that_found_bugs_stay_clean`].
+/// B1692 and B1693 are open. A seed that passes belongs in [`sieges_that_found_bugs_stay_clean`].
 #[test]
 fn sieges_of_open_bugs_still_stop_the_commits() {
-    for seed in [7112, 7737, 11_630, 12_484].map(|it| campaign::WITH_SIEGE + it) {
+    for seed in [291, 732].map(|it| campaign::WITH_SIEGE + it) {
         let stop = cutline_sim::Violation::NotLive("nothing commits");
         assert_eq!(campaign::run(seed, false).map(drop), Err(stop), "seed {seed}");
     }

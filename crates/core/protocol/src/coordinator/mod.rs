@@ -239,7 +239,7 @@ impl Coordinator {
         if *self.orders != orders {
             self.orders = Arc::new(orders);
         }
-        if self.record != **self.confirmed() {
+        if self.poll_write(now, self.record != **self.confirmed()) {
             self.cas_writer.write(self.record.clone());
         }
     }

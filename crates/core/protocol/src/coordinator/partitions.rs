@@ -1,9 +1,16 @@
 //! The last resorts under a partial cut, in which every node is heard, but some pairs do not reach each other.
 
+use super::copies::Purpose;
 use super::trouble::AVOIDANCE;
 use super::{Coordinator, placement};
-use crate::{AgentInstance, Epoch, Time};
+use crate::{AgentInstance, Epoch, NodeName, Stage, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Several fit into the time that the other side of a cut waits for one.
+const SIGN_OF_LIFE_EVERY: Duration = Duration::from_secs(5);
+/// A snapshot or a restore that takes longer gives no more of them, since the other side may do better.
+const SIGNS_WITHOUT_PROGRESS: Duration = Duration::from_secs(55);
 
 type Pair = (AgentInstance, AgentInstance);
 
@@ -14,9 +21,59 @@ pub(super) struct Partitions {
     /// For a host that was left for want of copies, the commit that the job went back to. It is not left again before
     /// the next, so a job whose copies fail everywhere still runs to its end.
     left_at: BTreeMap<AgentInstance, Epoch>,
+    /// A coordinator out of reach that was running the job when this one deposed it.
+    rival: Option<NodeName>,
+    written_at: Time,
+    changed_at: Time,
 }
 
 impl Coordinator {
+    pub(crate) fn set_rival(&mut self, rival: Option<NodeName>) {
+        self.partitions.rival = rival;
+    }
+
+    /// True if the record is to be written now. A rival sees nothing else of this coordinator.
+    pub(super) fn poll_write(&mut self, now: Time, has_changed: bool) -> bool {
+        let state = &mut self.partitions;
+        state.rival.take_if(|name| self.members.facts().any(|it| it.member.name == *name));
+        state.changed_at = if has_changed { now } else { state.changed_at };
+        let is_idle = self.phase.stage() == Stage::Run && self.snapshot.is_none();
+        let is_well = !self.record.halted && (is_idle || now - state.changed_at < SIGNS_WITHOUT_PROGRESS);
+        let is_due =
+            has_changed || (state.rival.is_some() && is_well && now - state.written_at >= SIGN_OF_LIFE_EVERY);
+        state.written_at = if is_due { now } else { state.written_at };
+        is_due
+    }
+
+    /// A host that reaches no holder of its piece may reach a third node that does.
+    pub(super) fn fetch_through_third_nodes(&mut self, now: Time) {
+        let broken = self.copies.broken_routes(self.settings.timeouts.unreachable());
+        if broken.is_empty() || self.phase.stage() != Stage::Fetch {
+            return;
+        }
+        let holders = self.members.holders();
+        for (block, host) in self.record.placement() {
+            let Some(piece) = self.record.committed_piece(block) else { return };
+            let sources = || holders.of(piece).iter().map(|it| it.life);
+            let is_cut_off = |from| {
+                self.copies.failed_at(from, host.life).is_some() && broken.iter().any(|it| it.0 == from)
+            };
+            if !sources().all(is_cut_off) || self.copies.of(piece.0).iter().any(|it| it.order.to != host.life)
+            {
+                continue;
+            }
+            let others = self.members.facts().map(|it| it.member.life);
+            let others = others.filter(|&it| {
+                it != host.life && !holders.include(piece, it) && !self.members.is_impaired(it)
+            });
+            let routes = others.flat_map(|to| sources().map(move |from| (from, to)));
+            let routes = routes.filter(|&(from, to)| self.copies.may_try(now, from, to));
+            if let Some((from, to)) = routes.min_by_key(|&(from, to)| self.copies.failed_at(from, to)) {
+                self.copies.order(now, piece.0, Purpose::Repair(piece.1), from, to);
+            }
+        }
+    }
+
     pub(super) fn note_cut_off_pairs(&mut self, now: Time) {
         let hosts = self
             .record
@@ -66,7 +123,7 @@ impl Coordinator {
         if senders.is_empty() || self.snapshot.is_none() || self.members.is_in_turmoil(now) {
             return;
         }
-        let broken = self.copies.broken_routes(std::time::Duration::ZERO);
+        let broken = self.copies.broken_routes(Duration::ZERO);
         let lives = self.members.facts().map(|it| it.member.life);
         let disks = Vec::from_iter(lives.filter(|&it| {
             !self.copies.has_disk_failed(it) && !self.copies.is_overdue(it) && !self.members.hangs(it)

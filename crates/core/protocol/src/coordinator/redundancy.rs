@@ -14,6 +14,7 @@ impl Coordinator {
         self.watch_latecomer(now);
         self.name_broken_route();
         self.give_up_stranded_relay(now);
+        self.fetch_through_third_nodes(now);
         let drafts = self.drafts();
         let overdue = self.copies.orders().filter(|it| self.copies.is_overdue(it.to));
         let (overdue, patience_max) = (Vec::from_iter(overdue.map(|it| it.piece)), self.copy_patience());

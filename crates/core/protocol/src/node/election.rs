@@ -25,6 +25,8 @@ const CROWD_JOIN_EACH: Duration = Duration::from_millis(15);
 /// than a working coordinator ever leaves the ledger unchanged.
 const LONELY_FACTOR: u32 = 16;
 const LONELY_TERMS_MAX: u32 = 2;
+/// In its place for the first [`Rival`] since a commit. One that is deposed while alive comes back, and then shows that it lives.
+const RIVAL_FACTOR: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Election {
@@ -150,17 +152,27 @@ impl Election {
         // Seizing a job that has ended disturbs nobody, and is the way to leave it.
         let has_heard = outlook.heard.is_some_and(|(term, _)| term >= found.term);
         let lonely_terms = if found.exit_code.is_some() || has_heard { 0 } else { self.lonely_terms };
-        let is_current = |it: &Rival| !has_heard && outlook.heard.is_some_and(|(term, _)| term <= it.term);
-        let rival = self.rival.filter(|it| is_current(it) && is_getting_on(found));
-        let lonely_terms = lonely_terms.max(rival.map_or(0, |it| it.times));
+        let rival = self.current_rival(outlook).filter(|_| is_getting_on(found));
+        let for_rival =
+            rival.map_or(1, |it| if it.times == 1 { RIVAL_FACTOR } else { LONELY_FACTOR.pow(it.times) });
+        let factor = LONELY_FACTOR.pow(lonely_terms).max(for_rival);
         let silent_since = match outlook.heard {
-            _ if lonely_terms > 0 => self.write_found_at,
+            _ if factor > 1 => self.write_found_at,
             Some((term, heard_at)) if term >= found.term => heard_at,
             // A coordinator that is new to this node has had no chance to be heard yet.
             _ => self.term_found_at + outlook.crowd.times(CROWD_JOIN_EACH),
         };
         let turn = TURN * outlook.place.min(EAGER_PLACES * 2) as u32 + outlook.wait_in_crowd();
-        now - silent_since >= SILENCE * LONELY_FACTOR.pow(lonely_terms) + turn + outlook.timeouts.slack()
+        now - silent_since >= SILENCE * factor + turn + outlook.timeouts.slack()
+    }
+
+    fn current_rival(&self, outlook: Outlook) -> Option<Rival> {
+        let (found, (heard, _)) = self.found.as_ref().zip(outlook.heard)?;
+        self.rival.filter(|it| heard < found.term && heard <= it.term)
+    }
+
+    pub(crate) fn has_rival(&self, outlook: Outlook) -> bool {
+        self.current_rival(outlook).is_some()
     }
 
     /// Whether the job that was just read has gone without a write for longer than any election takes.

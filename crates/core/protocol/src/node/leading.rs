@@ -13,10 +13,15 @@ impl Node {
                 .as_ref()
                 .is_none_or(|found| self.would_replace(found))
                 .then_some(JobId(self.me().life.nonce));
+            let rival = found
+                .as_ref()
+                .filter(|_| self.election.has_rival(self.outlook()))
+                .map(|it| it.coordinator.name.clone());
             let roster = self.desired_state.as_ref().map(|desired_state| desired_state.roster.as_slice());
             let mut coordinator =
                 Coordinator::stand(now, self.settings.clone(), self.me(), job, found, roster);
             self.desired_state.iter().for_each(|last| coordinator.inherit_drains(&last.orders));
+            coordinator.set_rival(rival);
             self.coordinator = Some(coordinator);
         }
     }

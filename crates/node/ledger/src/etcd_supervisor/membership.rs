@@ -48,9 +48,12 @@ impl Seat {
     }
 
     fn url(&self, port: u16) -> String {
-        let host = self.address.rsplit_once(':').map_or(&*self.address, |(host, _)| host);
-        format!("https://{host}:{port}")
+        format!("https://{}:{port}", host_of(&self.address))
     }
+}
+
+pub(super) fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 impl Membership {
