@@ -38,7 +38,9 @@ impl Coordinator {
         state.rival.take_if(|name| self.members.facts().any(|it| it.member.name == *name));
         state.changed_at = if has_changed { now } else { state.changed_at };
         let is_idle = self.phase.stage() == Stage::Run && self.snapshot.is_none();
-        let is_well = !self.record.halted && (is_idle || now - state.changed_at < SIGNS_WITHOUT_PROGRESS);
+        let can_commit = self.members.roster().len() >= self.settings.replicas as usize;
+        let is_well =
+            can_commit && !self.record.halted && (is_idle || now - state.changed_at < SIGNS_WITHOUT_PROGRESS);
         let is_due =
             has_changed || (state.rival.is_some() && is_well && now - state.written_at >= SIGN_OF_LIFE_EVERY);
         state.written_at = if is_due { now } else { state.written_at };
