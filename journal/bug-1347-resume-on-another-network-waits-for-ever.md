@@ -16,5 +16,6 @@
   But each showed a certificate for its new address alone, so every call to it failed.
 - **Fix.** The certificate also names the address of the member's seat. The ledger's old members stay on the old network, and all else moves. It costs nothing.
   Keeping the choice with the job was not needed, and would not have helped an operator who changes `--interface`.
-- **What remains.** If the old network is down, the old members still cannot meet. The job then resumes from its archive, with an empty `--dir`.
+- **What remains.** If the old network is down, the old members still cannot meet. The wait now names that network, and the cure: to mend it, or to resume from the archive with an empty `--dir`.
+  etcd changes a member's address only with a quorum, so a whole fix needs a proxy between the members, which was not built.
 - **Test.** `a_job_that_was_killed_resumes_on_another_network`, in `tests/tests/network.rs`.

@@ -1,4 +1,4 @@
-# B1543: Ranks stay on a host that reaches too few disks for their copies (open)
+# B1543: Ranks stay on a host that reaches too few disks for their copies (fixed)
 
 **Found by** the simulator's check of liveness, in seed 3000001492. It was not shown on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only the ranks' own channels, and the fetches of a restore, count as a hindrance.
 
-**Not tried.** Moving the ranks gives up the unsaved work, and the host may have the only copy in reach. A job that is running would then stand still.
+**Fix.** Once its copies have failed for 90 s, its ranks go to a spare, provided that other machines or the archive have all of the commit.
+A host is left only once for each commit, so a job whose copies fail everywhere still runs to its end.
 
-**Test.** `ranks_leave_a_host_that_reaches_too_few_disks`, which is expected to fail.
+**Cost.** The unsaved work is done again, even if the cut would have healed.
+
+**Test.** `ranks_leave_a_host_that_reaches_too_few_disks`.

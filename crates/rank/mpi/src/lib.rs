@@ -24,7 +24,7 @@ mod vain_polls;
 mod waiting;
 
 pub use pmi::barrier::stay_away;
-pub use vain_polls::{Poller, forget_thread_ids, pollers};
+pub use vain_polls::{Poller, count_polls_of, forget_thread_ids, pollers};
 
 use cutline_channel::{Endpoint, Lane};
 use cutline_protocol::{JobId, Rank};

@@ -73,6 +73,15 @@ pub fn forget_thread_ids() {
     RESTORES.fetch_add(1, Relaxed);
 }
 
+/// Runs a blocking call that is not the MPI's. `call` says after each poll whether that has found anything.
+#[inline]
+pub fn count_polls_of<T>(name: &'static &'static str, call: impl FnOnce(&dyn Fn(bool)) -> T) -> T {
+    reset();
+    let result = call(&|has_found| if has_found { reset() } else { count(Some(name)) });
+    reset();
+    result
+}
+
 /// This thread enters a blocking call, or leaves one.
 #[inline]
 pub(crate) fn reset() {

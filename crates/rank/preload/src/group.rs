@@ -42,7 +42,9 @@ extern "C" fn cutline_v1_size() -> c_int {
 unsafe extern "C" fn cutline_v1_send(to: c_int, tag: c_int, buffer: *const u8, len: usize) {
     let (to, tag) = (checked_rank(to), checked_tag(tag));
     // SAFETY: the program lends the bytes until we return, which is after the completion.
-    complete(|context| unsafe { endpoint().send(LANE, to, tag, 0, buffer, len, Some(context)) });
+    complete(&"cutline_send", |context| unsafe {
+        endpoint().send(LANE, to, tag, 0, buffer, len, Some(context))
+    });
 }
 
 #[unsafe(no_mangle)]
@@ -57,7 +59,9 @@ unsafe extern "C" fn cutline_v1_receive(
     let (tag, ignore) = if tag == ANY { (0, u64::MAX) } else { (checked_tag(tag), 0) };
     // SAFETY: as for a send.
     let post = |context| unsafe { endpoint().receive(LANE, from, tag, ignore, buffer, capacity, context) };
-    let Outcome::Received { arrival, .. } = complete(post) else { unreachable!("nobody cancels a receive") };
+    let Outcome::Received { arrival, .. } = complete(&"cutline_receive", post) else {
+        unreachable!("nobody cancels a receive")
+    };
     if arrival.len > capacity {
         misuse(&format!("{} bytes came from rank {} for a buffer of {capacity}", arrival.len, arrival.from));
     }
@@ -85,19 +89,23 @@ extern "C" fn cutline_v1_keep(start: usize, len: usize) {
 }
 
 /// Posts an operation and waits for it. Any thread that polls may be the one to find its completion.
-fn complete(post: impl FnOnce(usize)) -> Outcome {
+fn complete(name: &'static &'static str, post: impl FnOnce(usize)) -> Outcome {
     let done = OnceLock::<Completion>::new();
     post(&raw const done as usize);
-    loop {
-        if let Some(completion) = done.get() {
-            return completion.outcome;
+    cutline_mpi::count_polls_of(name, |note_poll| {
+        loop {
+            if let Some(completion) = done.get() {
+                return completion.outcome;
+            }
+            let found = endpoint().poll(LANE);
+            note_poll(found.is_some());
+            match found {
+                // SAFETY: every context on this lane is such a cell, whose owner waits here until it is set.
+                Some(found) => _ = unsafe { &*(found.context as *const OnceLock<Completion>) }.set(found),
+                None => endpoint().idle(true),
+            }
         }
-        match endpoint().poll(LANE) {
-            // SAFETY: every context on this lane is such a cell, whose owner waits here until it is set.
-            Some(found) => _ = unsafe { &*(found.context as *const OnceLock<Completion>) }.set(found),
-            None => endpoint().idle(true),
-        }
-    }
+    })
 }
 
 fn is_rank() -> bool {

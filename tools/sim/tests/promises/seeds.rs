@@ -20,7 +20,7 @@ fn a_thousand_sieges_do_not_stop_the_commits() {
 
 #[test]
 fn sieges_that_found_bugs_stay_clean() {
-    for seed in [22, 543, 865, 1198, 1507, 1791, 2275, 2405, 3465].map(|it| campaign::WITH_SIEGE + it) {
+    for seed in [22, 543, 865, 1198, 1507, 1791, 2275, 2405, 2508, 3465].map(|it| campaign::WITH_SIEGE + it) {
         assert_eq!(campaign::run(seed, false).map(drop), Ok(()), "seed {seed}");
     }
 }

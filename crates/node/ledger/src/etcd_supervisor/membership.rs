@@ -52,10 +52,6 @@ impl Seat {
     }
 }
 
-pub(super) fn host_of(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
-}
-
 impl Membership {
     /// A proposal binds nobody and is never used as a ledger. An open membership is for life.
     pub(super) fn is_open(&self) -> bool {
