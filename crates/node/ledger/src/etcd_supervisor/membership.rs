@@ -48,7 +48,8 @@ impl Seat {
     }
 
     fn url(&self, port: u16) -> String {
-        format!("https://{}:{port}", host_of(&self.address))
+        let host = self.address.rsplit_once(':').map_or(&*self.address, |(host, _)| host);
+        format!("https://{host}:{port}")
     }
 }
 
