@@ -64,7 +64,11 @@ fn redone_work_does_not_end_after_a_change_of_a_file_that_it_reads_back() {
 
 #[test]
 fn what_others_may_do_with_a_file_is_not_rolled_back_unless_the_job_has_set_it() {
-    for (lost, script, mode) in [("append out 2", "chmod 664 out", 0o664), ("chmod out 664", "true", 0o600)] {
+    for (lost, script, mode) in [
+        ("append out 2", "chmod 664 out", 0o664),
+        ("rename out old", "chmod 755 old", 0o755),
+        ("chmod out 664", "true", 0o600),
+    ] {
         let mut scene = Scene::new(Stage::sharing_node, "append out 1; chmod out 600", lost);
         scene.script(script);
         scene.restore();

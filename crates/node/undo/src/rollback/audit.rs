@@ -215,14 +215,16 @@ pub(super) fn keep_others_attributes(
     (names, ownership): (&Names, &Ownership),
     plans: &mut [Plan],
 ) -> io::Result<()> {
+    // One that an archiver has moved away and made read-only comes back as it was.
+    let in_place = BTreeSet::from_iter(names.tree.occupants.values().map(|it| it.id));
     for plan in plans.iter_mut().filter(|it| !ownership.relabellings.contains_key(&it.id)) {
         let Some(path) = plan.source_path(names) else { continue };
-        let is_in_place =
-            plan.wanted.iter().any(|name| names.tree.occupants.get(name).is_some_and(|it| it.id == plan.id));
         let inode = Inode::expect(&path, plan.id)
             .ok()
             .filter(|it| it.glance.is_regular() && it.file_system.has_fresh_status());
-        let Some((Ok(status), inode)) = inode.filter(|_| is_in_place).map(|it| (it.status(), it)) else {
+        let Some((Ok(status), inode)) =
+            inode.filter(|_| in_place.contains(&plan.id)).map(|it| (it.status(), it))
+        else {
             continue;
         };
         if ownership.power_cut_ns_of(&path, status)?.is_none()
