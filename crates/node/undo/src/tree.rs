@@ -4,7 +4,7 @@
 //! enough to start at the roots and to try, in each directory that is found, the names that the records mention.
 
 use crate::attributes::grant_to_owner;
-use crate::disk::unless_absent;
+use crate::disk::{forget_name, unless_absent};
 use crate::identity::{FileId, Inode, Status};
 use crate::past::Past;
 use crate::record::{Location, Name};
@@ -69,6 +69,14 @@ impl Tree {
             unless_absent(Status::fresh(&path))?;
             if self.opens_up && past.originals.contains_key(&directory) {
                 grant_to_owner(&self.open(directory)?)?;
+            }
+            // Another machine has changed these, and this one's client may still have them as they were.
+            if Inode::open(&path)?.is_some_and(|it| !it.file_system.has_fresh_status()) {
+                past.names
+                    .get(&directory)
+                    .into_iter()
+                    .flat_map(BTreeMap::keys)
+                    .for_each(|it| forget_name(&path.join(&**it)));
             }
             let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
             for name in

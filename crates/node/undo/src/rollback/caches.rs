@@ -1,14 +1,14 @@
 //! Other clients of a file server have the names and sizes from before a rollback in their caches.
 
 use super::names::Names;
+use crate::disk::forget_name;
 use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::record::Key;
 use cutline_protocol::Incarnation;
-use rustix::fs::{AtFlags, CWD};
 use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// `restored` are the files and directories that the rollback has changed.
 pub(super) fn list_for_other_machines(
@@ -62,11 +62,6 @@ pub fn forget_cached(journal: &Journal, incarnation: Incarnation) -> io::Result<
         }
     }
     Ok(())
-}
-
-/// The kernel asks the server about a name that is about to be made. None is, since a directory can have no second name.
-fn forget_name(path: &Path) {
-    let _ = rustix::fs::linkat(CWD, "/", CWD, path, AtFlags::empty());
 }
 
 /// The job may have changed the way to it since.
