@@ -269,3 +269,21 @@ fn what_a_client_leaves_of_a_pin_is_not_taken_for_a_hard_link() {
     scene.restore(Epoch(1));
     assert_eq!(scene.read("hist"), "1");
 }
+
+/// B1617. The rank's client is mounted over the one that rolls back.
+#[test]
+fn a_rollback_does_not_believe_the_names_that_its_client_has_cached() {
+    let client = "bindfs -o entry_timeout=3600 $0/server $0/client";
+    let script = format!("mount -t tmpfs -o mode=700 none $0 && mkdir $0/server $0/client && {client}");
+    let Some(mounted) = Mounted::by(&script) else { return };
+    let mut scene = Scene::on(Stage::within(&mounted.0.path().join("client"), 0), &["patch last 0 1"], &[]);
+    scene.ranks.clear();
+    assert_eq!(scene.read("last"), "1");
+    assert!(mounted.run(client));
+    scene.ranks = scene.node.start(1, Epoch(1));
+    scene.obey(&["patch next 0 2", "rename next last"]);
+    scene.ranks.clear();
+    assert!(mounted.run("umount -l $0/client"));
+    scene.restore(Epoch(1));
+    assert!(mounted.run("test $(cat $0/server/.tmp*/last) = 1"));
+}
