@@ -24,7 +24,7 @@ A file that was both written and read is checked again before the first commit a
 - The second check hung on the file's mark, which goes as soon as the job writes further than the lost work had.
 
 **Cost.** After a loss, an `ncatted`, a `touch` or a `chmod u+x` of unsettled output stops the run, and so does a stranger's line in a log that the model reads. A program that the job starts under `--exclude` counts as another program.
-Let scripts wait for `cutline confirm`, or give `--if-taken redo`. A rollback reads the lost work's bytes once more, and each call that sets attributes writes two notes, of which a file server is sent the first. Neither was timed.
+Let scripts wait for `cutline confirm`, or give `--if-taken redo`. A rollback reads the lost work's bytes once more, and copies each file below 32 MiB that is read back, so that an edit of it costs no more than a stop. Each call that sets attributes writes two notes, of which a file server is sent the first. None of this was timed.
 
 **Left open.**
 - An edit of mapped bytes, or of bytes that the job has overwritten since while it held the file open.

@@ -115,3 +115,13 @@ fn a_file_that_cannot_be_brought_back_may_be_excluded_and_still_loses_the_lost_w
         assert_eq!(std::fs::read_to_string(path).unwrap(), left);
     }
 }
+
+#[test]
+fn an_open_file_that_is_read_back_can_still_be_made_again_after_an_edit_in_redone_work() {
+    let work = "edit out; put 99999 2; stat out";
+    let mut scene = Scene::new(Stage::sharing_node, "patch out 0 1; patch out 99999 1", work);
+    scene.restore();
+    scene.obey(work);
+    scene.script("printf X 1<>out");
+    scene.stops_at("out");
+}

@@ -592,6 +592,7 @@ fn pin_again(
 ) -> io::Result<()> {
     let mut recorder =
         Recorder::new(journal.clone(), (incarnation, Rank(0), Block(0)), Box::new(AtSnapshot(target)))?;
+    let read_back = watch.read_back()?;
     for (path, may_be_log) in paths {
         let mut pin = || {
             recorder.mend_watched(&path)?;
@@ -612,7 +613,7 @@ fn pin_again(
                 // It is only a precaution, which must not stop the restore.
                 let _ = copyable.copy_if(is_unedited, &|| permit().map_err(io::Error::other));
                 copies::sync(journal, file.id)?;
-            } else if watch.was_seen_closed(&path)? {
+            } else if watch.was_seen_closed(&path)? || read_back.contains_key(&*path) {
                 // No pin keeps the bytes from a script that converts the file in place. This too is only a precaution.
                 let _ = pins::copy_if_small((journal, file.file_system), &file);
                 if !restored.matches(file.status()?.into()) {
