@@ -110,6 +110,14 @@ pub(super) fn forget(version: FileVersion) {
     [&mut state.known, &mut state.told].into_iter().for_each(|all| _ = all.remove(&version.id));
 }
 
+/// For a file that another machine may have written. A hash of stale pages would stop the restore.
+pub(super) fn evict_pages(path: &Path) {
+    let evict = |file: File| cutline_files::page_cache::evict(&file, 0..file.metadata()?.len());
+    if let Err(error) = open(path).and_then(evict) {
+        tracing::debug!("{} is hashed as it is cached: {error}", path.display());
+    }
+}
+
 /// Like [`complete`], and asks for the hash if it has not been taken.
 pub(super) fn complete_or_request(path: &Path, file: Fingerprint, urgency: Urgency) -> Fingerprint {
     let file = complete(file);

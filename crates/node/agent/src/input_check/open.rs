@@ -79,6 +79,11 @@ impl OpenInputs {
             let now = Fingerprint::at(path).filter(is_very_file);
             lately_changed.contains(&id).then(|| hashes::forget(version));
             now.inspect(|now| hashes::follow_pin(file_manager, path, *now));
+            let is_new =
+                |it: Fingerprint| it.version.bytes <= SMALL_BYTES && hashes::latest(it.version).is_none();
+            if lately_changed.contains(&id) || now.is_some_and(is_new) {
+                hashes::evict_pages(path);
+            }
             let fingerprint = now.map_or(version.into(), |now| match now.version.bytes <= SMALL_BYTES {
                 true if Instant::now() < deadline => hashes::take_anew(path, now).unwrap_or(now),
                 false if !is_worth_hashing(path, now.version) => now,
