@@ -279,7 +279,7 @@ fn a_rollback_does_not_believe_the_names_that_its_client_has_cached() {
     let mut scene = Scene::on(Stage::within(&mounted.0.path().join("client"), 0), &["patch last 0 1"], &[]);
     scene.ranks.clear();
     assert_eq!(scene.read("last"), "1");
-    assert!(mounted.run(client));
+    assert!(mounted.run("mkdir $0/other && bindfs $0/server $0/other && mount --bind $0/other $0/client"));
     scene.ranks = scene.node.start(1, Epoch(1));
     scene.obey(&["patch next 0 2", "rename next last"]);
     scene.ranks.clear();

@@ -12,8 +12,9 @@ pub(crate) fn observed(past: &Past) -> io::Result<BTreeMap<FileId, Vec<Read>>> {
     for records in &past.epochs {
         for log in records.logs()? {
             let reads = records.parse_reads(&log)?.into_iter().map(|it| it.read);
-            for read in reads.filter(|it| it.mode & libc::S_IFMT == libc::S_IFREG && it.kept != Kept::Source)
-            {
+            for read in reads.filter(|it| {
+                it.mode & libc::S_IFMT == libc::S_IFREG && !matches!(it.kept, Kept::Source | Kept::Redone)
+            }) {
                 all.entry(past.successors.of(read.file, records.incarnation)).or_default().push(read);
             }
         }
