@@ -11,6 +11,6 @@ Any other change between two commands stops the run when the file is used, as in
 
 **Cost.** A new command reads each such file whose size or time has changed. A script that converts the job's files in `$TMPDIR` between two commands needs `--resume` if the model uses them again.
 
-**Left as it is.** With neither an archive nor a batch system no snapshot has the file, and the copy counts as any edit in the working directory does.
+**Left as it is.** With neither an archive nor a batch system no snapshot has the file, and the copy counts as any edit in the working directory does. The case is `b1660_input_is_staged_again_without_an_archive.py`.
 
 **Test.** `an_input_that_is_staged_again_does_not_take_the_place_of_what_the_job_has_made_of_it`.

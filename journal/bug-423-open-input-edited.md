@@ -8,6 +8,8 @@
 thought through, and would trade this stop for a wrong result. A plain run sees an edit through its open descriptor, and a rank that is given a copy never would, so a steering file that it keeps open
 would go dead without a word. The restore would have to know at which read the edit came, and reads are not numbered.
 
+The notes of spans do not help: they cover only bytes that differ from the snapshot's. Going on would take a note of every range that is read, which must outlast the machine.
+
 **The test.** `limits/b423_edit_of_an_open_input_ends_the_run.py`, which is expected to fail.
 
 **Found by:** not recorded.

@@ -8,6 +8,6 @@ last rank that had it open. The power cut is not needed: a killed rank stops the
 next commit, which has a copy of the file.
 
 **Left open.** It was found at the very end, and no fix has been built. It would take a directory of pins on each file system that has inputs, where that can be written, or a copy of such an
-input in the snapshot. Keep open inputs that get replaced on the journal's file system. The case is `b741_input_on_another_file_system_has_no_pin.py`.
+input in the snapshot. A copy would lack what is appended between the cut and the replacement, and so could turn this stop into a wrong result. Keep open inputs that get replaced on the journal's file system. The case is `b741_input_on_another_file_system_has_no_pin.py`.
 
 **Found by** the check of the promises.

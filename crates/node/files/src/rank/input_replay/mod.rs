@@ -334,7 +334,16 @@ pub(super) fn handle_close(fd: RawFd) {
                 .is_ok_and(|now| (now.inode(), now.modified_ns()) == (then.0, then.2))
         {
             let _ = it.write(place.domain, |log| reads::write_closed(log, place.offset));
-            page().reads.syncs(place.domain).has_unsynced_input.fetch_or(!place.is_own, SeqCst);
+            let syncs = page().reads.syncs(place.domain);
+            syncs.has_unsynced_input.fetch_or(!place.is_own, SeqCst);
+            // Outside a burst such notes are few. The mark matters only where there is a copy to hand out.
+            if !place.is_own
+                && then.1 <= noting::COPY_BYTES_MAX[0]
+                && !syncs.is_in_burst()
+                && !page().is_snapshot_open()
+            {
+                let _ = it.sync(place.domain);
+            }
         }
         owns_memory().then(|| AWAITS_CLOSE.store(!it.open.is_empty(), SeqCst));
     });

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""B1168: a job whose `$TMPDIR` is set with `--env` does not go on without its temporary files.
+
+The model collects its terms in a file there. It is suspended, that directory is emptied, and the job is resumed.
+
+`control`: the directory is left alone.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from rig import fresh, void
+from scene import CONTROL, Scene
+
+temporary = fresh()
+scene = Scene(
+    """
+    terms = os.environ["TMPDIR"] + "/terms"
+    write(terms, "1\\n", "a"); at("saved")
+    write(terms, "2\\n", "a"); say(read(terms))
+    """,
+    options=f"--env TMPDIR={temporary}",
+)
+scene.reach("saved")
+scene.job.ask("suspend")
+scene.job.wait(30) == 75 or void(f"no suspension: {scene.last_words()}")
+CONTROL or scene.script(f"find {temporary} -mindepth 1 -delete")
+scene.again()
+scene.right_or_stopped("1,2")
