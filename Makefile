@@ -3,6 +3,7 @@
 # make test-quick  the tests that start no whole job: unit tests, the simulator, the store and the rollback
 # make test-nfs  jobs on a real NFS server, in emulated machines; ONLY=WORDS for the tests named so
 # make known-issues  the tests that show the open bugs, and are expected to fail
+# make generated  every recorded case of a script beside the job, and 500 random programs; SEEDS='FIRST LAST' for others
 # make chaos     the shorter runs under random faults that make test leaves out, in a quarter of an hour
 # make soak      84 failures and 3,024 snapshots, held against the promises; SEED=N for other faults
 # make fuzz      every decoder under libFuzzer, for a minute each; SECONDS_EACH=N for longer
@@ -81,6 +82,14 @@ known-issues: setup-tests
 	scripts/install.sh $(or $(CARGO_TARGET_DIR),target)/debug build/known-issues
 	CUTLINE="$(CURDIR)/build/known-issues/bin/cutline" tests/known-issues/run.py $(ONLY_BUGS)
 
+generated: export CUTLINE = $(CURDIR)/build/generated/bin/cutline
+generated: setup-tests
+	cargo build --locked --workspace
+	scripts/install.sh $(TARGET)/debug build/generated
+	tests/generated/product.py
+	seq $(or $(SEEDS),1 500) | xargs -n 1 -P $(TESTS_AT_ONCE) \
+	    sh -c 'said=$$(tests/generated/wander.py --seed $$0 2>&1) || { echo "$$said"; exit 1; }'
+
 chaos: setup-tests
 	cargo test --locked -p cutline-tests --test chaos --no-fail-fast -- --ignored --skip reference_run --test-threads 1
 
@@ -108,4 +117,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released portable install dist matrix test test-quick test-nfs known-issues chaos soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released portable install dist matrix test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean
