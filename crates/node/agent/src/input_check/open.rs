@@ -79,9 +79,7 @@ impl OpenInputs {
             let now = Fingerprint::at(path).filter(is_very_file);
             lately_changed.contains(&id).then(|| hashes::forget(version));
             now.inspect(|now| hashes::follow_pin(file_manager, path, *now));
-            let is_new =
-                |it: Fingerprint| it.version.bytes <= SMALL_BYTES && hashes::latest(it.version).is_none();
-            if lately_changed.contains(&id) || now.is_some_and(is_new) {
+            if lately_changed.contains(&id) || now.is_some_and(|it| it.version.bytes <= SMALL_BYTES) {
                 hashes::evict_pages(path);
             }
             let fingerprint = now.map_or(version.into(), |now| match now.version.bytes <= SMALL_BYTES {
