@@ -354,24 +354,6 @@ impl Records {
         self.path(&Key::of_file(file, Write::KIND)).is_symlink()
     }
 
-    /// The files that any rank has read, mapped or looked at in this epoch. An open alone does not count, and nor does a read
-    /// that has got only bytes which the open or the cut had found.
-    pub fn observed(&self) -> io::Result<BTreeSet<FileId>> {
-        let mut files = BTreeSet::new();
-        for log in self.logs()? {
-            let is_observed = |it: &Read| {
-                matches!(
-                    it.kept,
-                    Kept::End | Kept::Span { .. } | Kept::Mapping { .. } | Kept::ReadBack | Kept::Presence
-                )
-            };
-            files.extend(
-                self.parse_reads(&log)?.into_iter().map(|it| it.read).filter(is_observed).map(|it| it.file),
-            );
-        }
-        Ok(files)
-    }
-
     /// Whether any process has made `file` or written to it in this epoch. This reads the notes of all ranks.
     pub fn has_written(&self, file: FileId) -> io::Result<bool> {
         let mut notes = self.notes(None)?.into_iter().flat_map(|(_, notes)| notes);

@@ -1,6 +1,6 @@
 //! What lost work has seen of files, for the rollback's [audit](crate::rollback).
 
-use super::{Kept, Read};
+use super::{Entry, Kept, Read};
 use crate::identity::FileId;
 use crate::past::Past;
 use std::collections::BTreeMap;
@@ -11,10 +11,12 @@ pub(crate) fn observed(past: &Past) -> io::Result<BTreeMap<FileId, Vec<Read>>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
     for records in &past.epochs {
         for log in records.logs()? {
-            let reads = records.parse_reads(&log)?.into_iter().map(|it| it.read);
-            for read in reads.filter(|it| {
-                it.mode & libc::S_IFMT == libc::S_IFREG && !matches!(it.kept, Kept::Source | Kept::Redone)
-            }) {
+            // These repeat what earlier lost work has seen.
+            let is_copied =
+                |it: &Entry| it.read.kept == Kept::Redone || (it.read.is_file() && it.numbers.is_empty());
+            let reads = records.parse_reads(&log)?.into_iter().filter(|it| !is_copied(it)).map(|it| it.read);
+            for read in reads.filter(|it| it.mode & libc::S_IFMT == libc::S_IFREG && it.kept != Kept::Source)
+            {
                 all.entry(past.successors.of(read.file, records.incarnation)).or_default().push(read);
             }
         }
