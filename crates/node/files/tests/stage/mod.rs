@@ -454,6 +454,15 @@ impl Node {
         self.start_block(self.block, count, epoch)
     }
 
+    /// Beside a first rank that is running. No incarnation starts a rank twice, since both would write one log of reads.
+    pub(crate) fn start_second(&self, epoch: Epoch) -> Rank {
+        let number = cutline_protocol::Rank(self.block.0 * 2 + 1);
+        Rank::start(
+            self.file_manager.attach(number, self.block, self.incarnation, epoch).unwrap(),
+            &self.work,
+        )
+    }
+
     pub(crate) fn start_block(&self, block: Block, count: u32, epoch: Epoch) -> Vec<Rank> {
         if self.admitted.borrow_mut().insert(block) {
             self.file_manager.begin(block).unwrap();

@@ -28,7 +28,7 @@ fn lines_beyond_a_gap_are_missed_although_an_append_was_under_way() {
         let mut scene = Scene::new(Stage::sharing_node, "", "append out 12");
         scene.script("printf ab >>out");
         scene.obey("child append out 34");
-        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        let mut other = scene.node.start_second(Epoch(1));
         other.ask("open out");
         other.kill_at_byte("write 5");
         scene.script(script);
@@ -40,7 +40,7 @@ fn lines_beyond_a_gap_are_missed_although_an_append_was_under_way() {
 fn an_edit_is_found_in_lines_that_ranks_have_raced_to_append() {
     for offset in [None, Some(2), Some(3)] {
         let mut scene = redoing_a_log();
-        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        let mut other = scene.node.start_second(Epoch(1));
         other.ask("open out");
         scene.ranks[0].hold_before("write 3", libc::SYS_write, || {
             other.tell("write 4");
@@ -65,7 +65,7 @@ fn and_in_one_that_has_raced_with_a_colleagues() {
 fn and_in_one_that_has_taken_the_place_of_an_interrupted_one() {
     for offset in [None, Some(2)] {
         let mut scene = redoing_a_log();
-        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        let mut other = scene.node.start_second(Epoch(1));
         other.ask("open out");
         other.kill_at_byte("write 9");
         scene.obey("write 3");

@@ -68,7 +68,7 @@ fn nor_the_taking_of_a_delivery_that_the_job_has_written_into() {
 #[test]
 fn nor_do_ranks_that_have_raced_to_remove_it() {
     let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
-    let mut other = scene.node.start(2, Epoch(1)).remove(1);
+    let mut other = scene.node.start_second(Epoch(1));
     for _ in 0..200 {
         [&mut other, &mut scene.ranks[0]].into_iter().for_each(|it| it.tell("remove out"));
         [&mut other, &mut scene.ranks[0]].into_iter().for_each(|it| drop(it.answer()));
@@ -189,7 +189,7 @@ fn a_process_that_dies_in_a_call_on_a_name_excuses_no_later_taking() {
                     "",
                     "append out 1; remove out; append out 2; append draft 3",
                 );
-                let mut other = scene.node.start(2, Epoch(1)).remove(1);
+                let mut other = scene.node.start_second(Epoch(1));
                 has_died = other.stop_after_name_changes(order, calls);
                 drop(other);
                 scene.obey("remove out; append out 4");
@@ -207,7 +207,7 @@ fn a_process_that_dies_in_a_call_on_a_name_excuses_no_later_taking() {
 fn nor_does_a_later_call_hide_the_taking_of_what_it_had_renamed_there() {
     for calls in 1.. {
         let mut scene = Scene::new(Stage::sharing_node, "", "append draft 1");
-        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        let mut other = scene.node.start_second(Epoch(1));
         if !other.stop_after_name_changes("rename draft out", calls) {
             break;
         }
@@ -324,7 +324,7 @@ fn an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_lon
 fn a_call_waits_for_another_on_the_same_name_where_locks_do_not_reach() {
     for calls in 1.. {
         let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
-        let mut other = scene.node.start(2, Epoch(1)).remove(1);
+        let mut other = scene.node.start_second(Epoch(1));
         assert!(other.stop_after_name_changes("remove out", calls));
         let is_under_way = scene.stage.journal_files().iter().any(|it| it.ends_with(".changing"));
         if is_under_way {
