@@ -187,3 +187,23 @@ fn the_ranks_get_the_segments_number_also_if_sbatch_exports_only_some_variables(
     run_script(&slurm, &sandbox, sbatch, "sh ../job.sbatch -n 1 sh -c 'echo year$SEGMENT'");
     assert_eq!(sandbox.read("stdout"), "year1\n");
 }
+
+#[test]
+fn a_line_that_has_finished_on_several_nodes_is_not_repeated_on_one() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let line =
+        |dir, word| format!("cutline run --once {dir} -n 1 sh -c 'echo {word} >>log'; echo $? >>../codes\n");
+    let script = line("--dir a", "first") + &line("", "second");
+    run_script(&slurm, &sandbox, "sbatch --nodes=2", &script);
+    let later = "until cutline status | grep -q 'state     running'; do sleep 0.1; done && cutline suspend &
+        cutline run --once -n 1 sleep infinity; echo $? >>../codes; wait";
+    run_script(
+        &slurm,
+        &sandbox,
+        "sbatch --nodes=1",
+        &format!("{later}\n{script}{}", line("--dir b", "first")),
+    );
+    assert_eq!(sandbox.read("codes"), "0\n0\n75\n0\n0\n0\n");
+    assert_eq!(sandbox.read("work/log"), "first\nsecond\nfirst\n");
+}

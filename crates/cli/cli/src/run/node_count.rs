@@ -17,14 +17,23 @@ pub(super) fn with_archive_of_several(run: Run, allocation: &Allocation, dir: &P
         return Ok(run);
     }
     let archive = Archive(std::path::absolute(Allocation::archive_of_several(&run))?);
-    let Some(noted) = archive.label() else { return Ok(run) };
-    let here = Label::in_directory(&Layout(std::path::absolute(dir)?));
-    let is_its_job = match here.filter(|it| it.job.exit_code.is_none() && !run.fresh) {
-        Some(here) => here.job.id() == noted.job.id() || noted.job.exit_code_of(&here.job).is_some(),
+    let Some(noted) = archive.label().filter(|it| is_same_command(it, &run, allocation)) else {
+        return Ok(run);
+    };
+    let here =
+        Label::in_directory(&Layout(std::path::absolute(dir)?)).filter(|it| it.job.exit_code.is_none());
+    let is_its_job = match here {
+        // It may be a trial beside that job, which then only loses its claim to the files.
+        _ if run.fresh => noted.job.exit_code.is_none() && run.dir.is_none() && !has_variables(&run),
+        Some(here) if here.job.id() == noted.job.id() || noted.job.exit_code_of(&here.job).is_some() => true,
         // Another build would be given the command as it was typed.
-        None if noted.job.exit_code.is_none() => run.fresh || noted.is_own(),
-        // Each `--dir` may be another segment's.
-        None => run.once && run.dir.is_none(),
+        _ if noted.job.exit_code.is_none() => here.is_none() && noted.is_own(),
+        // Each `--dir` may be another segment's. A later line of the script may have left its job there.
+        _ => {
+            run.once
+                && (run.dir.is_none() || has_served(dir, &noted))
+                && here.is_none_or(|it| !is_same_command(&it, &run, allocation))
+        }
     };
     Ok(if is_its_job { run.with_options(["--archive".as_ref(), archive.0.as_os_str()]) } else { run })
 }
@@ -37,16 +46,12 @@ pub(super) fn check_job_of_one(
 ) -> anyhow::Result<Option<i32>> {
     let layout = Layout(std::path::absolute(dir)?);
     let is_ours = |here: &Label| {
-        let (theirs, nodes) = (here.job.shape(), allocation.nodes.saturating_sub(run.spares.unwrap_or(0)));
-        let counted = run.with_options(allocation.rank_count(run));
-        let is_same =
-            |ours: &str| ours == theirs.command || programs::find_changed(&theirs.command, ours).is_some();
-        theirs.shares_all_files
+        here.job.shape().shares_all_files
             && here
                 .job
                 .working_directory()
                 .is_none_or(|it| resume::require_directory(".".as_ref(), it).is_ok())
-            && configure::check_ranks(&counted, Some(nodes)).is_ok_and(|(_, ours, _)| is_same(&ours.command))
+            && is_same_command(here, run, allocation)
     };
     let is_default = allocation.nodes > 1 && run.archive.is_none();
     let Some(here) = is_default.then(|| Label::in_directory(&layout)).flatten().filter(is_ours) else {
@@ -72,4 +77,26 @@ pub(super) fn check_job_of_one(
         ))
         .into()),
     }
+}
+
+/// A program may have been rebuilt since.
+fn is_same_command(label: &Label, run: &Run, allocation: &Allocation) -> bool {
+    let counted = run.with_options(allocation.rank_count(run));
+    let nodes = (allocation.nodes > 1).then(|| allocation.nodes.saturating_sub(run.spares.unwrap_or(0)));
+    let theirs = label.job.shape().command;
+    configure::check_ranks(&counted, nodes).is_ok_and(|(_, ours, _)| {
+        ours.command == theirs || programs::find_changed(&theirs, &ours.command).is_some()
+    })
+}
+
+fn has_variables(run: &Run) -> bool {
+    !run.genv.is_empty() || [&run.first].into_iter().chain(&run.others).any(|it| !it.env.is_empty())
+}
+
+/// Whether that job has had this `--dir`. The tasks of a Slurm step have theirs inside it.
+fn has_served(dir: &Path, noted: &Label) -> bool {
+    let inside = std::fs::read_dir(dir).into_iter().flatten().flatten();
+    let of_tasks = inside.filter(|it| it.file_name().as_encoded_bytes().starts_with(b"cutline-"));
+    let mut all = of_tasks.map(|it| it.path()).chain([dir.into()]);
+    all.any(|it| Label::in_directory(&Layout(it)).is_some_and(|it| it.job.id() == noted.job.id()))
 }

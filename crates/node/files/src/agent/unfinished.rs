@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const SIGNATURE_PREFIX: &str = "serves.";
-/// What `--fresh` makes of the signature of a job on one machine, whose `--dir` may be out of its reach.
+/// What `--fresh` makes of a signature if either job is on one machine. The snapshots may be out of its reach.
 const GIVEN_UP: &str = "given-up-by-fresh";
 
 /// The journal that another job has left.
@@ -93,7 +93,7 @@ impl Unfinished {
     pub fn disown_all(places: &Places, is_fresh: bool) -> Vec<PathBuf> {
         let disown = |signature: &Path| {
             let hashes = signature.file_name().unwrap_or_default().to_string_lossy().matches('.').count();
-            if !(is_fresh && hashes > 1) {
+            if !(is_fresh && (hashes > 1 || places.command.contains('\0'))) {
                 return fs::remove_file(signature);
             }
             fs::rename(signature, signature.with_file_name(GIVEN_UP))?;
@@ -240,7 +240,7 @@ mod tests {
             assert_eq!(Unfinished::require_none(&second).is_err(), is_refused, "{earlier:?}, {later:?}");
             Unfinished::disown_all(&second, true);
             let is_given_up = Unfinished::find_given_up(&first).unwrap().is_some();
-            assert_eq!(is_given_up, is_refused && earlier.contains('\0'));
+            assert_eq!(is_given_up, is_refused);
             Unfinished::require_none(&second).unwrap();
             assert_eq!(Unfinished::is_claimed(&first).unwrap(), !is_refused);
         }
