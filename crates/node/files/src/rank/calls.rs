@@ -175,6 +175,7 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
 }
 
 /// Notes what the call is about to find under its names. Any result but 0 takes the place of the call's.
+#[inline(never)] // Its frame would lie on the program's stack during the call itself too.
 fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
     let is_users = || {
         matches!(number, SYS_listxattr..=SYS_flistxattr)

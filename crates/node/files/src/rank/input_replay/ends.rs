@@ -54,6 +54,7 @@ pub(in super::super) enum Reading {
 }
 
 /// Makes a `call` that reads so many bytes, of the `len` that the program wants, at `offset` or where `fd` stands.
+#[inline(never)] // Its frame would lie on the program's stack during every other call too.
 pub(in super::super) fn read_within(
     (fd, offset, len): (RawFd, Option<u64>, usize),
     kind: Reading,

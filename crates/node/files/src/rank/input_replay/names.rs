@@ -57,6 +57,7 @@ pub(super) struct Look<'a> {
 type CallFor<'a> = &'a dyn Fn(&CStr) -> isize;
 
 /// `chdir`.
+#[inline(never)] // See `look`.
 pub(in super::super) fn enter(path: &CStr, call: impl Fn(&CStr) -> isize) -> isize {
     let plain = || call(path);
     name_of(libc::AT_FDCWD, path)
@@ -64,6 +65,7 @@ pub(in super::super) fn enter(path: &CStr, call: impl Fn(&CStr) -> isize) -> isi
 }
 
 /// `stat` or `access`, which must agree with the next open if that has found the same version. See [`Look`] for the functions.
+#[inline(never)] // Its frame would lie on the program's stack during every other call too.
 pub(in super::super) fn look(
     from: RawFd,
     path: &CStr,
@@ -147,13 +149,13 @@ pub(super) fn counted(
         };
         if may_differ && !is_hidden && directory.is_none() && !shielded(is_link) && is_due(&key) {
             let work = || {
-                stand_in = with(|it| it.stand_in(name, &key, kind))?;
+                stand_in = with(|it| it.stand_in(name, &key, kind))?.map(Box::new);
                 Ok::<_, Stall>(0)
             };
             if let error @ ..0 = operation::change(&[], work) {
                 return error;
             }
-            if let Some(((path, then), call_for)) = stand_in.as_ref().zip(call_for) {
+            if let Some(((path, then), call_for)) = stand_in.as_deref().zip(call_for) {
                 (result, shown) = (call_for(&c_path(path)), Some(*then));
                 // A commit has cleared it away.
                 if result == ABSENT && shielded(|| Status::at(path).is_err()) {
