@@ -12,3 +12,5 @@ No fault is needed. A program that does not check ends with 0 and lacks bytes. 8
 **Cost.** It cannot tell whose lease it is. So on a file of 1 MiB or more it also waits for another program's, as an `open` without the flag would. The kernel ends that after 45 s.
 
 **The case** is `b1472_open_meets_cutlines_lease.py`.
+
+**What failed.** The first fix kept a whole `stat` on the program's stack, and `a_file_call_fits_the_classic_signal_stack` failed.

@@ -34,10 +34,12 @@ pub(super) fn was_replaced(fd: RawFd, from: RawFd, path: &CStr) -> bool {
 }
 
 /// Whether an `open` that must not block may have failed on the lease of a process that is replacing the file.
-/// `before` is what the name led to before that call.
-pub(super) fn may_have_held_up(before: Option<Stat>, from: RawFd, path: &CStr) -> bool {
+/// `before` has the inode and the size of what the name led to before that call.
+pub(super) fn may_have_held_up(before: Option<(u64, u64)>, from: RawFd, path: &CStr) -> bool {
     let now = rustix::fs::statat(borrow(from), path, AtFlags::empty()).ok();
-    [before, now].iter().flatten().any(is_large) || before.map(|it| it.st_ino) != now.map(|it| it.st_ino)
+    before.is_some_and(|(_, size)| size >= BYTES_MIN)
+        || now.is_some_and(|it| is_large(&it))
+        || before.map(|(inode, _)| inode) != now.map(|it| it.st_ino)
 }
 
 /// For a file that has just been opened as `fd`. False if it has to be emptied in the ordinary way.

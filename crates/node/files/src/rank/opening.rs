@@ -25,11 +25,8 @@ const LEASE_WAITS_MAX: u32 = 25_000;
 /// `openat`.
 pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     let (from, flags) = (arguments[0] as RawFd, OFlags::from_bits_retain(arguments[2] as u32));
-    let found = {
-        let _shield = cutline_guest::CriticalSection::raise();
-        rustix::fs::statat(borrow(from), path, AtFlags::empty())
-    };
-    let kind = found.map(|it| FileType::from_raw_mode(it.st_mode));
+    let found = find(from, path);
+    let kind = found.map(|(kind, ..)| kind);
     if matches!(kind, Ok(FileType::Fifo | FileType::CharacterDevice | FileType::BlockDevice)) {
         return blocking(libc::SYS_openat, arguments);
     }
@@ -58,7 +55,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
             let fd = open_with(flags - OFlags::CREATE - OFlags::TRUNC);
             if fd == -libc::EWOULDBLOCK as isize
                 && flags.contains(OFlags::NONBLOCK)
-                && emptying::may_have_held_up(found.ok(), from, path)
+                && emptying::may_have_held_up(found.ok().map(|(_, inode, size)| (inode, size)), from, path)
                 && lease_waits.next().is_some()
             {
                 return Err(Stall::GivesWay);
@@ -114,7 +111,7 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
     }
     if flags.intersects(OFlags::RWMODE) && emptying::replace(fd as RawFd) {
         let _shield = cutline_guest::CriticalSection::raise();
-        super::held_room::note(found.map_or(0, |it| it.st_size as u64), borrow(fd as RawFd));
+        super::held_room::note(found.map_or(0, |(.., size)| size), borrow(fd as RawFd));
         return fd;
     }
     match contents::change(fd as RawFd, ALL_BYTES, || empty(fd as RawFd)) {
@@ -125,6 +122,14 @@ pub(super) fn open(arguments: Arguments, path: &CStr) -> isize {
         }
         _ => fd,
     }
+}
+
+/// Its kind, inode and size. A whole `Stat` would take too much of the program's stack, which may be a signal handler's.
+#[inline(never)]
+fn find(from: RawFd, path: &CStr) -> rustix::io::Result<(FileType, u64, u64)> {
+    let _shield = cutline_guest::CriticalSection::raise();
+    let stat = rustix::fs::statat(borrow(from), path, AtFlags::empty())?;
+    Ok((FileType::from_raw_mode(stat.st_mode), stat.st_ino, stat.st_size as u64))
 }
 
 fn may_write(from: RawFd, path: &CStr, flags: OFlags) -> rustix::io::Result<()> {
