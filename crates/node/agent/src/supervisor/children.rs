@@ -60,14 +60,17 @@ pub(super) async fn find(ranks: Vec<RankProcess>) -> Vec<Child> {
     children
 }
 
-/// Those that would be in the rank's own process group under `mpirun`, oldest first. Here that group is the node's.
-pub(super) fn in_group_of(rank: &RankProcess) -> Vec<u32> {
+/// Those that would be in their rank's own process group under `mpirun`, oldest first. Here that group is the node's.
+pub(super) fn in_groups_of(ranks: &[RankProcess]) -> Vec<(Rank, u32)> {
     // SAFETY: the call only reads a number. It is zero for a group that began outside our container.
     let group_of = |pid: u32| unsafe { libc::getpgid(pid as i32) };
-    let all = candidates().into_iter().filter_map(|pid| inspect(pid, std::slice::from_ref(rank)));
-    let mut members = Vec::from_iter(all.filter(|child| group_of(child.pid) == group_of(rank.pid)));
+    let all = candidates().into_iter().filter_map(|pid| inspect(pid, ranks));
+    let is_member = |child: &Child| {
+        ranks.iter().any(|it| it.rank == child.rank && group_of(it.pid) == group_of(child.pid))
+    };
+    let mut members = Vec::from_iter(all.filter(is_member));
     members.sort_by_key(|child| (child.start_ticks, child.pid));
-    members.into_iter().map(|child| child.pid).collect()
+    members.into_iter().map(|child| (child.rank, child.pid)).collect()
 }
 
 /// The agent's descendants, or all processes where the kernel does not list children.

@@ -224,7 +224,11 @@ impl SupervisorTask {
                 self.saver = None;
                 self.tell_all(&ToRank::Abandon(epoch));
             }
-            Direction::Signal(number) => self.processes.iter().for_each(|process| process.signal(number)),
+            Direction::Signal(number) => {
+                // Listed first, so that a child which a handler starts is spared.
+                let children = children::in_groups_of(&self.rank_processes(|_| true));
+                self.processes.iter().for_each(|process| process.signal(number, &children));
+            }
             Direction::PrintRest => _ = self.have_all_exited.send_replace(true),
         }
     }

@@ -130,11 +130,10 @@ impl Process {
     }
 
     /// A rank that has finished is only kept for the snapshots of the others.
-    pub(super) fn signal(&self, number: i32) {
+    pub(super) fn signal(&self, number: i32, children: &[(Rank, u32)]) {
         let is_running = !self.is_gone && !self.has_finished;
         let Some(signal) = Signal::from_named_raw(number).filter(|_| is_running) else { return };
-        // Listed first, so that a child which a handler starts is spared.
-        let children = super::children::in_group_of(&self.identity);
+        let children = children.iter().filter(|it| it.0 == self.rank).map(|it| it.1);
         for pid in [self.pid].into_iter().chain(children).filter_map(|pid| Pid::from_raw(pid as i32)) {
             // An error means that it is dead, which its exit will report.
             let _ = rustix::process::kill_process(pid, signal);
