@@ -27,9 +27,10 @@ A file that was both written and read is checked again before the first commit a
 Let scripts wait for `cutline confirm`, or give `--if-taken redo`. A rollback reads the lost work's bytes once more, and copies each file below 32 MiB that is read back, so that an edit of it costs no more than a stop. Each call that sets attributes writes two notes, of which a file server is sent the first. None of this was timed.
 
 **Left open.**
-- An edit of mapped bytes, or of bytes that the job has overwritten since while it held the file open.
+- An edit of mapped bytes (`b1030_edit_of_mapped_bytes.py`), or of bytes that the job has overwritten since while it held the file open.
 - An edit of old bytes of an open file, more than 64 KiB from all that the lost work had written. It stays, and redone work can read it early.
 - An edit within two minutes of a power cut, or on a file server of a file that the job has open. The job's own writes may have lost their receipts there, so a stop would end runs that no script has touched.
+- After a power cut has taken the notes, redone work can read a file that a script has put in the place of its log.
 - A file that the lost work had created and never looked at loses a script's `chmod g+w` when it is made again. Stopping there would end a run for every `chmod -R g+rwX` (B984).
 
 **Tests.** `crates/node/files/tests/taken/changes.rs`, and the four forms of `b1030_script_corrects_a_file_that_is_read_back.py`.

@@ -90,7 +90,7 @@ fn a_rank_notices_that_its_open_file_has_been_emptied_before_it_fills_it_again()
 #[test]
 fn a_copy_whose_source_the_job_writes_meanwhile_is_no_such_change() {
     let mut scene = Scene::new(Stage::sharing_node, "", "patch source 0 1");
-    let mut other = scene.node.start(2, scene.commit).remove(1);
+    let mut other = scene.node.start_second(scene.commit);
     scene.ranks[0].stop_at("copy source out", libc::SYS_copy_file_range, false);
     other.ask("patch source 0 2");
     scene.ranks[0].release();
