@@ -10,6 +10,6 @@ The case is `fixed/b1031_delivery_into_a_removed_directory.py`.
 **Fix.** Every name that the job makes in a new directory is first recorded as free. One that is first recorded with a file has got that from somebody else. Redone work stops if a look, an open or a listing misses such a file.
 Stopping in the rollback, as a fix that never shipped did, would also stop a job whose excluded child makes the file again.
 
-**Cost.** A model that polls there stops too, although its script might have delivered again. `--if-taken redo` lets it go on.
+**Cost.** A model that polls by listing stops too, although its script might have delivered again. `--if-taken redo` lets it go on. One that polls the name is [spared](bug-1734-awaited-delivery-stops-the-run.md).
 
 **Test.** `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs`.

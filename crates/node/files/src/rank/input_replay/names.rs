@@ -317,6 +317,7 @@ impl InputReplay {
         if !is_hidden && is_due(key) {
             if let Some(lost) =
                 self.covering(key)?.filter(|it| is_absent && it.entry.read.kept == Kept::Presence)
+                && !self.was_awaited(key, &lost)
             {
                 lost.entry.read.end.as_ref().map(|then| check_delivery(&lost, name, then)).transpose()?;
             }
@@ -431,6 +432,14 @@ impl InputReplay {
         self.answers
             .insert(key.into(), (known.0, known.1, path.clone().map_or(Answer::AsItIs, Answer::Instead)));
         Ok(path.map(|it| (it, then)))
+    }
+
+    /// Whether the lost work had looked in vain more than once just before that `find`.
+    fn was_awaited(&self, key: &Path, find: &Lost) -> bool {
+        self.lost.iter().filter_map(|it| it.get(key)).flatten().any(|it| {
+            let numbers = &it.entry.numbers;
+            it.entry.read.kept == Kept::Absence && numbers.end == find.entry.numbers.start && numbers.end > 1
+        })
     }
 
     /// After a look that has come out otherwise than in the lost work, the numbers of the next mean nothing. Going by

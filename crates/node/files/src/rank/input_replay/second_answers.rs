@@ -33,7 +33,8 @@ const PUT_AT: &str = "\0put at";
 const ASKED_AT: &str = "\0asked at";
 /// How often it has looked there in vain since. A single look is no wait.
 const VAIN_LOOKS: &str = "\0vain looks";
-/// Whether a request that was lost may have been answered there, and the last file that has come.
+/// When a request that was lost may have been answered there, and the last file that has come. No commit ends the doubt
+/// about an answer that the lost work has received.
 const STAGE: &str = "\0answered";
 const LAST_FILE: &str = "\0last answer";
 
@@ -102,10 +103,8 @@ impl Appended {
     pub(super) fn follow(self, domain: Domain, read: &Read, reached_bytes: u64) -> io::Result<Option<Self>> {
         let journal = settings().layout.nearest(domain).1;
         Ok(match self {
-            _ if !is_active() => None,
-            Self::Awaited(at) if !is_since_restore(at) || (is_committed(at) && has_any_script_asked()?) => {
-                None
-            }
+            _ if !is_active() || has_any_script_asked()? => None,
+            Self::Awaited(at) if !is_since_restore(at) => None,
             Self::Awaited(_) => Some(Self::Answered(read.size_bytes)),
             Self::Answered(size_bytes) if reached_bytes <= size_bytes => Some(self),
             Self::Answered(_) if super::owners::may_ever_have_written(&journal, read.file)? => None,
@@ -186,12 +185,15 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     let is_unconfirmed =
         || io::Result::Ok(!is_committed(asked_at) || (!is_steering(name) && !has_any_script_asked()?));
     if is_since_restore(asked_at) && (is_redone || (is_awaited && value(&key) == 0 && is_unconfirmed()?)) {
-        counter(&key).inspect(|it| it.store(1, SeqCst));
+        counter(&key).inspect(|it| it.store(if is_redone { u64::MAX } else { moment() }, SeqCst));
     }
     // The job may have put another directory there, with the files in it.
     let last =
         (value(&key) > 0).then(|| counter(&name.join(format!("{LAST_FILE} {}", directory.id)))).flatten();
     if last.is_none_or(|it| [0, file.id.0].contains(&it.swap(file.id.0, SeqCst))) || !may_stop {
+        return Ok(());
+    }
+    if is_steering(name) && is_committed(value(&key)) {
         return Ok(());
     }
     stop_if_foreign(name, &file)

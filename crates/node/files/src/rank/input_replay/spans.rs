@@ -246,8 +246,8 @@ fn find_change(fd: BorrowedFd, lost: &Lost) -> io::Result<Option<FileId>> {
     let read = &lost.entry.read;
     if let Kept::Mapping { opened_ns } = read.kept {
         let now = what_is_at(&read.real)?.filter(|it| it.0.id == read.file);
-        let is_written =
-            read.modified_ns != opened_ns || now.is_some_and(|it| it.1.modified_ns() != read.modified_ns);
+        let is_written = (read.modified_ns != opened_ns && read.modified_ns != Status::of(fd)?.modified_ns())
+            || now.is_some_and(|it| it.1.modified_ns() != read.modified_ns);
         return Ok(is_written.then_some(read.file));
     }
     let file = identify(fd)?;

@@ -1,0 +1,11 @@
+# B1734: A delivery that the model waits for in a new directory stops the run
+
+**Who found it.** Independent testing of the fixes to the replay of reads.
+
+**How it showed.** A stager delivers whenever the model's directory appears. After a loss it was slower, and the run stopped with 65.
+
+**Cause.** The fix of [B1031](bug-1031-delivery-into-a-removed-directory.md) stopped at the first look that missed the file.
+
+**Fix.** A name for which the lost work had looked in vain more than once is waited for again. The cost is that B1031 remains for a model that polls without waiting, if its script does not deliver again.
+
+**Test.** `fixed/b1734_delivery_under_its_own_name_stops_the_run.py`.
