@@ -14,3 +14,4 @@
 **What remains.** The vote stays if the death comes sooner, or if only a fuller rack could take it.
 
 **Tests.** `a_slow_disk_hands_its_vote_over_unless_that_crowds_a_rack`, and `a_member_with_a_slow_disk_hands_its_vote_over` on real etcd.
+On real processes, in one run each, a throttled disk's vote went to its rack's other machine after 43 s, and stayed where that rack had no other. The first reproducer was not run again.

@@ -122,4 +122,8 @@ None that finished found anything.
 100,000 seeds from 3,000,000,000 on were run with the fixes of B1540 to B1544 that exist, and before those of B1490 and B1492. 99 failed the check of liveness:
 58 as [B1543](bug-1543-host-reaches-too-few-disks.md), and 41 otherwise. Seventeen of those were looked at, and gave [B1545 to B1547](bug-1545-sieges-that-stop-the-commits.md).
 
+That check excused any siege in which only faulty machines held some piece. It now does so only if the piece is not archived and out of every healthy machine's reach,
+and going back may be refused only for a piece that is really lost. With those checks and the fixes, a second run of the same seeds was stopped after 50,000, for want of time.
+59 failed, all because nothing committed. In 33 of the first 39 the commit was archived, as in [B1692](bug-1692-restore-waits-for-a-poor-holder.md). One is B1693, and the rest were not traced.
+
 The ledger's votes are not simulated, only older commits are damaged in the archive, and no bug was planted to prove the checks of a drain and of going back.
