@@ -12,4 +12,4 @@
 
 **Not tried again.** The tester also saw, on such clients, a resume that could not open a file again because it seemed to have been replaced.
 
-**Test.** `a_rollback_does_not_believe_the_names_that_its_client_has_cached`.
+**Test.** None in the suite. The tester's case on MooseFS failed four times of four without the fix, and held twice of two with it. A test on `bindfs` passed without the fix too, and was removed.

@@ -263,27 +263,11 @@ fn what_a_client_leaves_of_a_pin_is_not_taken_for_a_hard_link() {
     let Some(mounted) = Mounted::by(FUSE) else { return };
     let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &["patch hist 0 1"], &[]);
     scene.obey(&["edit hist", "put 0 2"]);
-    assert!(
-        mounted.run("pin=$(find $0 -path '*/epoch.1.*' -name '*.pin') && ln $pin $(dirname $pin)/.nfs0001")
-    );
-    scene.restore(Epoch(1));
+    assert!(mounted.run("dirname $(find $0 -path '*/epoch.1.*' -name '*.pin') >$0/shard"));
+    scene.obey(&["put 0 1", "shut"]);
+    scene.commit(Epoch(2));
+    assert!(mounted.run("umask 77; mkdir -p $(cat $0/shard) && ln $0/.tmp*/hist $(cat $0/shard)/.nfs0001"));
+    scene.obey(&["edit hist", "put 0 2"]);
+    scene.restore(Epoch(2));
     assert_eq!(scene.read("hist"), "1");
-}
-
-/// B1617. The rank's client is mounted over the one that rolls back.
-#[test]
-fn a_rollback_does_not_believe_the_names_that_its_client_has_cached() {
-    let client = "bindfs -o entry_timeout=3600 $0/server $0/client";
-    let script = format!("mount -t tmpfs -o mode=700 none $0 && mkdir $0/server $0/client && {client}");
-    let Some(mounted) = Mounted::by(&script) else { return };
-    let mut scene = Scene::on(Stage::within(&mounted.0.path().join("client"), 0), &["patch last 0 1"], &[]);
-    scene.ranks.clear();
-    assert_eq!(scene.read("last"), "1");
-    assert!(mounted.run("mkdir $0/other && bindfs $0/server $0/other && mount --bind $0/other $0/client"));
-    scene.ranks = scene.node.start(1, Epoch(1));
-    scene.obey(&["patch next 0 2", "rename next last"]);
-    scene.ranks.clear();
-    assert!(mounted.run("umount -l $0/client"));
-    scene.restore(Epoch(1));
-    assert!(mounted.run("test $(cat $0/server/.tmp*/last) = 1"));
 }
