@@ -8,6 +8,7 @@ are those of plain runs in which it acts after step 2, 3 or 4. The verdicts, bes
 
     RIGHT   exit code 0, and a legal result
     STOP    65, or 2 from a new command, and the commit is intact
+    LOST    likewise, but `cutline verify` says that the files cannot be put back
     FILES   0 and legal observations, but the files are those of no legal run
     SEEN    0, and the model has seen what no legal run sees
     FAILED  anything else
@@ -56,7 +57,7 @@ ACTS = {
 MOMENTS = ["before", "after", "committed"]
 FAULTS = ["node", "resume", "power"]
 RANKS = ["one", "two"]
-VERDICTS = ["RIGHT", "STOP", "FILES", "SEEN", "FAILED"]
+VERDICTS = ["RIGHT", "STOP", "LOST", "FILES", "SEEN", "FAILED"]
 PATIENCE_S = 120
 NEW_MOUNTS, SHUT_DOWN, WITHOUT_FLUSH = 0x20000, 0x8004587D, struct.pack("I", 2)
 
@@ -190,8 +191,9 @@ class Case:
         verified = self.job.ask("verify")
         # The job may have stopped before it had replaced the lost node's copy.
         is_intact = verified.returncode == 0 or (self.fault == "node" and "; it can be restored" in verified.stdout)
-        is_stop = code in ([65] if self.fault == "node" else [2, 65]) and is_intact
-        return "STOP" if is_stop else "FAILED", f"exit code {code}, and {verified}"
+        is_stop = code in ([65] if self.fault == "node" else [2, 65])
+        verdict = "STOP" if is_stop and is_intact else "LOST" if is_stop and verified.returncode == 65 else "FAILED"
+        return verdict, f"exit code {code}, and {verified}"
 
 
 def run(words):
