@@ -35,7 +35,7 @@ fn changes_nothing_when_it_thaws(who: &str, (call, number): (&str, libc::c_long)
     job.cue("change");
     let thread = injection.end_once_stopped(number);
     // A rollback on another machine could not see its lock there, and end it.
-    fs::remove_dir(job.first_gate()).unwrap();
+    fs::remove_dir_all(job.first_gate()).unwrap();
     job.freeze_node(&node);
     job.next("restore_finished");
     job.wait_until("the changes", has_made_its_changes);
