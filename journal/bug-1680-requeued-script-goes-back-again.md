@@ -1,8 +1,8 @@
 # B1680: A requeued script's `--from` was obeyed a second time (fixed)
 
-**Found by** reading the code, and reproduced in the simulator.
+**Found by** reading the code. Its test has not been run without the fix.
 
-**How it showed.** A script had `--from 3`, which the job had obeyed. The user later went back to 7 by hand. When the script ran again, it gave up all work since 3.
+**How it would show.** A script had `--from 3`, which the job had obeyed. The user later went back to 7 by hand. When the script ran again, it gave up all work since 3.
 
 **Cause.** The record remembered only the last `--from`.
 
