@@ -87,7 +87,8 @@ fn a_write_that_a_shell_on_a_frozen_node_had_begun_does_not_double_its_line() {
 /// Rank 0 dies in the middle of a delete, with a ticket that is made out to a machine called `far`.
 fn lose_another_machine_in_a_delete(job: &mut Job) {
     let injection = hold_in_call(job, "unlinkat", ".");
-    let ticket = fs::read_dir(job.first_gate()).unwrap().next().expect("a ticket").unwrap().path();
+    let mut entries = fs::read_dir(job.first_gate()).unwrap().map(|it| it.unwrap().path());
+    let ticket = entries.find(|it| !it.ends_with("in-use")).expect("a ticket");
     let start = Vec::from_iter(ticket.file_name().unwrap().to_str().unwrap().split('.').take(7)).join(".");
     fs::rename(&ticket, ticket.with_file_name(start + ".1.1.far")).unwrap();
     job.kill_rank(0);
