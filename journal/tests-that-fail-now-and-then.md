@@ -10,9 +10,11 @@
 | `a_machine_that_thaws_after_the_others_have_resumed_from_the_archive_joins_them` | B1602 |
 | Any that compares the working directory | B1053 |
 | Any, at its start | B1600 |
-| `mpich::a_truncated_message_is_reported_and_its_sender_goes_on` | Once the plain run failed, without cutline: the last `MPI_Ssend` got an I/O error from libfabric. 218 more plain runs passed, so the cause is not known |
+| `mpich::a_truncated_message_is_reported_and_its_sender_goes_on` | Once the plain run failed, without cutline: the last `MPI_Ssend` got an I/O error from libfabric. 218 more plain runs passed. The receiver had probably closed its socket first, so the plain run now ends with a barrier. The run under cutline is unchanged |
 | Those of Slurm | B1029, and B1513 |
-| `a_timerfd_with_an_absolute_deadline_never_fires_early` | B1601, which is open |
+| `a_timerfd_with_an_absolute_deadline_never_fires_early` | B1601 |
+| `restored_ranks_share_their_program_under_a_limit_on_the_size_of_files_too` | B1700. It has since passed 160 times of 160 |
+| `threads_write_and_start_children_all_through_the_cuts`, `the_directories_of_a_step_that_was_killed_go_once_the_job_has_gone_on` | Each ran out of time once while still committing, at a load of over 200 on 32 cores |
 | `through_power_cuts`, `an_error_that_stays_on_every_node_stops_the_run_which_resumes_once_it_is_gone` | Each ran out of time once while still making progress, with other work saturating the disk. Beside such work the first took 213 s, and 196 s on 882756b8 |
 
 The [list of bugs](README.md#bugs) has their pages.
