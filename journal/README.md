@@ -404,7 +404,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
 | [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | [a limit](../docs/limits.md) is left |
-| [B835](bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | open |
+| [B835](bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | fixed outside a burst |
 | [B840](bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
 | [B842](bug-842-matched-receive-of-rows.md) | On MPICH, a matched receive into whole rows crashed | fixed |
@@ -446,7 +446,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B915](bug-915-fresh-by-ssh-counts-twice.md) | By ssh, `--fresh` counted again for hosts that came back empty | fixed |
 | [B916](bug-916-size-of-a-stale-copy.md) | After a move, the size of a spare's stale file is not checked | fixed |
 | [B920](bug-920-twin-that-is-ending.md) | A job stopped because the same command beside it was just ending | fixed |
-| [B921](bug-921-stale-host-after-a-killed-command.md) | By ssh, a host that has missed a `--retry` can end the resumed job with the old exit code | open |
+| [B921](bug-921-stale-host-after-a-killed-command.md) | By ssh, a host that has missed a `--retry` can end the resumed job with the old exit code | fixed |
 | [B922](bug-922-link-to-another-known-directory.md) | A resumed job read another input through a link that led elsewhere | fixed |
 | [B923](bug-923-retry-without-its-dir.md) | `--retry` of a job on one machine whose `--dir` was not there started anew | fixed |
 | [B930](bug-930-ranks-give-way-one-after-the-other.md) | After a restore, ranks that appended in turn stood still for two seconds each | fixed |
@@ -460,9 +460,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B952](bug-952-answer-with-two-names.md) | A second answer with two names passed behind anybody's link | fixed |
 | [B953](bug-953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | fixed |
 | [B960](bug-960-mpich-4-0-is-no-longer-refused.md) | On MPICH 4.0 a long fetch of pairs lost its end again | fixed |
-| [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | open |
+| [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | fixed within one command |
 | [B962](bug-962-two-links-to-a-shared-input.md) | A shared input behind two links stopped a job whose first tree had gone | fixed |
-| [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | A frozen disk passes for a slow one while any program calls `sync` | open |
+| [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | A frozen disk passes for a slow one while any program calls `sync` | fixed |
 | [B971](bug-971-cluster-killed-at-its-end.md) | A cluster that dies at its very end keeps its journal | open |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | A node that is killed while it removes the journal leaves the rest | open |
 | [B973](bug-973-log-comes-after-the-last-copy.md) | After a power cut, a colleague's lines can be taken out of a log with no copy | fixed |
@@ -476,7 +476,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
-| [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | open |
+| [B984](bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | partly fixed |
 | [B985](bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
 | [B985](bug-985-append-by-a-flag-gets-a-wrong-receipt.md) | An append by `RWF_APPEND` gets a wrong receipt | fixed |
 | [B986](bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |
@@ -484,12 +484,17 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B988](bug-988-delivery-lost-in-two-rollbacks.md) | A delivery is skipped after a rollback to a newer commit and one to an older | fixed |
 | [B989](bug-989-from-finds-later-files.md) | `--from` finds files that answer the given-up work | fixed |
 | [B990](bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | fixed for looks, listings and opens |
-| [B991](bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | open |
-| [B992](bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | partly fixed |
+| [B991](bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | fixed |
+| [B992](bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | fixed |
 | [B1025](bug-1025-notice-interrupts-a-call.md) | A dropped notice failed a call with `EINTR` | fixed |
+| [B1026, B1711](bug-1026-signal-misses-children.md) | A forwarded signal missed a rank's children | fixed |
 | [B1027](bug-1027-line-during-a-rollback.md) | A colleague's line during one rollback stops the next | fixed |
 | [B1029](bug-1029-program-closes-our-descriptor.md) | A program closes or replaces a descriptor of the checkpointer's | fixed |
+| [B1030](bug-1030-correction-in-place.md) | A rollback undid a script's correction of a file of lost work | partly fixed |
 | [B1031](bug-1031-delivery-into-a-removed-directory.md) | A delivery into a directory that the lost work made and removed is lost | open |
+| [B1036](bug-1036-stale-pages-stop-a-restore.md) | On NFS, a file that one machine writes and another holds open stopped a restore | fixed |
+| [B1038](bug-1038-stale-pages-saved-as-old-bytes.md) | On NFS, the journal saved stale pages as a file's old bytes | fixed |
+| [B1039](bug-1039-placeholder-of-a-pin.md) | On NFS, what was left of a pin passed for a user's hard link | fixed |
 | [B1045](bug-1045-spoiled-cut-passes-for-an-edit.md) | A snapshot that is given up makes the job's own log pass for edited | fixed |
 | [B1050](bug-1050-own-truncation-passes-for-a-read.md) | The job's own truncation passes for a script's read | fixed |
 | [B1051](bug-1051-model-finds-cutlines-copies.md) | The model finds cutline's copies among its files | fixed |
@@ -503,7 +508,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1107, B1108](bug-1107-slurm-step-ignores-its-nodes-copies.md) | A Slurm step deletes, or ignores, the only good copies on its nodes | fixed |
 | [B1111, B1116](bug-1111-output-settles-early.md) | `--settle-after` lets output settle early | fixed |
 | [B1112, B1113](bug-1112-courier-without-a-note.md) | A node that sees no note empties its part of the archive, or archives to its own disk | fixed |
-| [B1115](bug-1115-committed-output-of-given-up-work.md) | Committed output keeps the lines of work that is given up | fixed for `--from N` |
+| [B1115](bug-1115-committed-output-of-given-up-work.md) | Committed output keeps the lines of work that is given up | fixed |
 | [B1117](bug-1117-metrics-stay-on-the-first-segment.md) | The metrics stay on a chain's first segment | fixed |
 | [B1120](bug-1120-job-submitted-from-a-step.md) | A job that is submitted from inside a step runs on one node | fixed |
 | [B1121](bug-1121-sigterm-kills-the-ssh-clients.md) | SIGTERM to a job that uses ssh says "suspended", and saves nothing | fixed |
@@ -531,7 +536,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1165](bug-1165-own-relinked-input-blocks-the-resume.md) | A job that has moved its own link to an input is not resumed | fixed |
 | [B1166](bug-1166-power-cut-changes-the-result.md) | A power cut changes the result of a job that is alone | fixed |
 | [B1167](bug-1167-mended-input-is-replayed-stale.md) | An input that was refused, and then mended, is replayed stale | fixed |
-| [B1168](bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | fixed with an archive or in a batch job |
+| [B1168](bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | fixed with an archive or in a batch job, and otherwise a stop |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | A rollback makes the oldest restart file look the newest | fixed on local disks |
 | [B1170](bug-1170-rollback-fills-holes.md) | A rollback turns holes into data | fixed |
 | [B1171](bug-1171-times-before-1970.md) | A rollback loses times before 1970 | fixed |
@@ -541,13 +546,14 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings on shared disks |
 | [B1181](bug-1181-confirm-believes-a-cache.md) | `confirm` believed its own client's stale cache | fixed |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | Calls that failed are not noted, and a missing log of reads counts as empty | partly fixed |
+| [B1184](bug-1184-rotated-log-loses-the-run.md) | After a log's rotation, a loss left only `--fresh` | fixed |
 | [B1185](bug-1185-growing-input-stops-the-restore.md) | An input that is still growing stops the restore | fixed |
 | [B1200](bug-1200-drain-restores-for-ever.md) | A drain beside a slow spare restores for ever | fixed |
 | [B1201](bug-1201-spare-cannot-fetch.md) | A restore waits in silence for a spare that cannot fetch | fixed |
 | [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed for jobs on shared disks |
 | [B1203](bug-1203-cut-off-spares-seize-the-job.md) | Two cut-off spares seize the job again and again | fixed |
 | [B1204](bug-1204-healthy-side-of-a-cut-is-moved.md) | The healthy side of a cut is moved until no spare is left | fixed |
-| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | open |
+| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | fixed once the disk is known to be slow |
 | [B1206](bug-1206-full-rack-stops-all-commits.md) | A full disk on a rack's only machine stops all commits | fixed |
 | [B1207](bug-1207-new-coordinator-forgets.md) | A new coordinator starts the interval again, and forgets a drain | fixed |
 | [B1208](bug-1208-lossy-link-is-never-left.md) | A machine that loses packets keeps its ranks | fixed |
@@ -558,17 +564,17 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1304](bug-1304-corrected-clock-stays-wrong-in-the-job.md) | A clock that was wrong when an agent started stays wrong in the job: no stale-commit alert, and `--settle-after` settles at once | fixed |
 | [B1320](bug-1320-window-sync-serves-nobody.md) | On Intel MPI, waiting for a flag with `MPI_Win_sync` hung | fixed |
 | [B1321, B1322, B1323](bug-1321-locks-are-forgotten.md) | A lock of `flock` was forgotten while it was held | fixed |
-| [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 | open |
+| [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 | fixed within one kernel |
 | [B1325, B1326](bug-1325-threads-share-an-offset.md) | Threads that shared a descriptor lost their place at a cut | fixed |
 | [B1340, B1350](bug-1340-passing-read-errors.md) | A read error that passes is taken for lasting damage | fixed |
-| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | After a restore, a hung archive stops all commits, suspensions and the job's end | fixed, unless the hang begins during a copy |
+| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | After a restore, a hung archive stops all commits, suspensions and the job's end | fixed, unless only `fsync` hangs |
 | [B1342](bug-1342-hung-archive-uses-up-the-threads.md) | A hung archive uses up the coordinator's threads | fixed |
 | [B1344](bug-1344-failed-qstat-drops-the-time-limit.md) | One failed `qstat` turns the suspension before the time limit off | fixed |
 | [B1345](bug-1345-new-bundle-refuses-a-resume.md) | An install with another bundled MPI refused a suspended job's resume | fixed |
 | [B1346](bug-1346-unreadable-index-loses-its-packs.md) | A passing read error costs archived snapshots their packs | fixed |
 | [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | A resume on another network never elects a leader, and one dead host makes cutline change the network | fixed while the old network works |
 | [B1348](bug-1348-app-files-and-later-mca.md) | App files, and an `--mca` after a colon, give ranks something else than under Open MPI | fixed |
-| [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | `doctor` passes a `--dir` that `run` refuses | open |
+| [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | `doctor` passes a `--dir` that `run` refuses | fixed |
 | [B1361](bug-1361-own-link-turns-the-replay-off.md) | Once the job has moved a link on the way, redone work is shown a script's later delivery | fixed |
 | [B1363](bug-1363-marked-input-is-read-in-a-later-version.md) | After a power cut, an input that the job has only marked is read in its later version | fixed |
 | [B1364](bug-1364-own-moves-pass-for-a-taken-file.md) | A job's own new directory makes its old file pass for another program's | fixed |
@@ -583,17 +589,17 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1430](bug-1430-snapshot-misses-a-removed-directory.md) | A snapshot is given up because a rank has just removed a directory | fixed |
 | [B1470](bug-1470-two-ranks-win-one-rename.md) | Two ranks are told that they have won one rename | fixed |
 | [B1471](bug-1471-link-revives-a-deleted-file.md) | `link` succeeds on a file that another rank has deleted | fixed |
-| [B1472](bug-1472-open-meets-cutlines-lease.md) | An `open` with `O_NONBLOCK` fails on cutline's lease | open |
-| [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | `F_SETLKW` never returns `EDEADLK` | open |
+| [B1472](bug-1472-open-meets-cutlines-lease.md) | An `open` with `O_NONBLOCK` fails on cutline's lease | fixed |
+| [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | `F_SETLKW` never returns `EDEADLK` | fixed |
 | [B1482](bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
 | [B1486](bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
 | [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | open |
 | [B1490](bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |
-| [B1491](bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | partly fixed |
+| [B1491](bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | fixed |
 | [B1492](bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | fixed |
 | [B1493](bug-1493-drain-claims-success.md) | `drain` claims success if the job stops meanwhile | fixed |
 | [B1500, B1501, B1502](bug-1500-edge-of-a-travelling-tmpdir.md) | Links, scripts and staged inputs in a `$TMPDIR` that travels | fixed |
-| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` | fixed for the four forms found |
+| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | Symbolic links, `statfs` and `listxattr` do not follow a moved `$TMPDIR` | fixed |
 | [B1504, B1505](bug-1504-proofs-of-descriptors.md) | Proving whose a descriptor is holds a rank up, or closes another thread's | fixed |
 | [B1506](bug-1506-own-scratch-file-passes-for-an-input.md) | The job's own scratch file in `$TMPDIR` passes for a changed input | fixed |
 | [B1507](bug-1507-settle-after-moves-a-tmpdir.md) | With `--settle-after`, a saved job leaves a `$TMPDIR` that is still there | fixed |
@@ -605,16 +611,57 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1540](bug-1540-both-sides-of-a-cut-run-the-job.md) | Two sides of a cut that could both run the job take it from each other for ever | fixed |
 | [B1541](bug-1541-rack-out-of-reach-stops-all-commits.md) | A host that cannot reach the only other rack stops all commits | fixed |
 | [B1542](bug-1542-restore-keeps-a-slow-source.md) | A restore keeps fetching from a slow holder after a healthy one has come back | fixed |
-| [B1543](bug-1543-host-reaches-too-few-disks.md) | Ranks stay on a host that reaches too few disks for their copies | open |
+| [B1543](bug-1543-host-reaches-too-few-disks.md) | Ranks stay on a host that reaches too few disks for their copies | fixed |
 | [B1544](bug-1544-relay-to-a-slow-disk.md) | A snapshot waits for a slow disk to which a full one has handed its piece | fixed |
-| [B1545, B1546, B1547](bug-1545-sieges-that-stop-the-commits.md) | Faults that last, and still stop all commits beside healthy machines | open |
+| [B1545, B1546, B1547](bug-1545-sieges-that-stop-the-commits.md) | Faults that last, and still stop all commits beside healthy machines | fixed |
 | [B1550](bug-1550-another-jobs-pin-passes-for-a-name.md) | An abandoned job's journal in `$TMPDIR` stops another job for good | fixed |
 | [B1551](bug-1551-file-comes-back-across-the-edge.md) | A file that is renamed into `$TMPDIR` and back is set aside | fixed |
-| [B1570, B1572](bug-1570-cure-skips-a-rollback.md) | The refusal of a hard link stops `git clone`, and its cure skips a rollback | fixed, never released |
+| [B1552](bug-1552-sparse-temporary-file.md) | A huge sparse file in a `$TMPDIR` that travels holds snapshots up | open |
+| [B1570, B1572](bug-1570-cure-skips-a-rollback.md) | The refusal of a hard link stops `git clone`, and its cure skips a rollback | fixed |
 | [B1571](bug-1571-cleaned-tmpdir-is-not-refilled.md) | Once a script has asked, a `$TMPDIR` that is cleaned around its journal is not refilled | open |
-| [B1573](bug-1573-lock-wait-goes-by-the-wrong-signal.md) | A wait for a lock goes by SIGALRM's flags, whichever signal has come | open |
-| [B1580](bug-1580-discarded-job-comes-back.md) | A job that `--fresh` has given up comes back when the number of nodes changes | open |
-| [B1581](bug-1581-suspension-waits-for-room.md) | While kept files wait for room, no suspension ends the job | partly fixed |
-| [B1582](bug-1582-finished-line-is-refused.md) | A finished `--once` line of 882756b8 is refused | open |
-| [B1590](bug-1590-mended-route-keeps-commits-in-one-rack.md) | After a cut has been mended, commits keep both copies in one rack | fixed, never released |
+| [B1573](bug-1573-lock-wait-goes-by-the-wrong-signal.md) | A wait for a lock goes by SIGALRM's flags, whichever signal has come | fixed |
+| [B1580](bug-1580-discarded-job-comes-back.md) | A job that `--fresh` has given up comes back when the number of nodes changes | fixed |
+| [B1581](bug-1581-suspension-waits-for-room.md) | While kept files wait for room, no suspension ends the job | fixed |
+| [B1582](bug-1582-finished-line-is-refused.md) | A finished `--once` line of 882756b8 is refused | fixed |
+| [B1590](bug-1590-mended-route-keeps-commits-in-one-rack.md) | After a cut has been mended, commits keep both copies in one rack | fixed |
 | [B1600](bug-1600-sealing-fails-while-a-page-is-held.md) | A command fails at its start because the kernel holds a page | fixed |
+| [B1601](bug-1601-due-timer-is-saved-as-off.md) | A `timerfd` that was just due was saved as switched off | fixed |
+| [B1602](bug-1602-thawed-node-damages-the-originals.md) | A node that thaws damages the list of originals | fixed |
+| [B1610](bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
+| [B1611](bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
+| [B1612](bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
+| [B1613](bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |
+| [B1614](bug-1614-clients-remember-absent-names.md) | On FUSE clients that cache absent names, a job is restored until it stops | open |
+| [B1615](bug-1615-link-to-a-directory-shows-the-future.md) | Redone work lists or enters the directory at which a link points now | fixed |
+| [B1616](bug-1616-child-runs-a-rebuilt-program.md) | Redone work runs a tool that has been rebuilt since the lost work ran it | fixed |
+| [B1617](bug-1617-rollback-believes-its-cache.md) | A rollback believed the names in its client's cache | fixed |
+| [B1620](bug-1620-group-deadlock-replaces-the-commit.md) | A deadlock in `cutline_receive` is never noticed, and replaces the last good commit | fixed |
+| [B1630](bug-1630-old-job-finds-no-bundled-mpi.md) | A job of 882756b8 with a swapped MPI did not resume under a clean new install | fixed |
+| [B1631](bug-1631-rose-retry-is-refused.md) | With Rose, no retry of the Cylc recipe resumed | fixed |
+| [B1632](bug-1632-cime-retry-misses-an-edit.md) | The CIME recipe retried a failed run over edited settings | fixed |
+| [B1633](bug-1633-launch-line-gives-other-values.md) | Three launch lines gave ranks other values than Open MPI 5 does | fixed |
+| [B1640](bug-1640-receipt-of-a-raced-copy.md) | A copy whose source was being written had a wrong receipt | fixed |
+| [B1650](bug-1650-extended-attribute-is-seen-early.md) | Redone work sees a script's extended attribute early | fixed |
+| [B1651](bug-1651-delivery-over-a-linked-input.md) | A rollback undoes a delivery over an input that the lost work has linked | open |
+| [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | An input that is staged again takes the place of what the job had made of it | fixed where `$TMPDIR` travels |
+| [B1661](bug-1661-twice-rebuilt-file-passes-for-an-input.md) | After two rollbacks, an input that the job had written passes for changed by somebody else | fixed |
+| [B1662](bug-1662-removed-file-passes-for-a-spares-input.md) | On a spare, the job's own file passes for an unlisted input once it is removed | fixed |
+| [B1663](bug-1663-failed-link-enters-a-second-journal.md) | A hard link that fails between two own disks makes the job's file a stranger's | fixed |
+| [B1664](bug-1664-dangling-link-passes-for-changed.md) | After a power cut, a symbolic link that leads nowhere passes for a changed input | fixed |
+| [B1665](bug-1665-link-between-two-own-directories.md) | A file that the job links between two own directories, and then writes, makes the next loss fatal | open |
+| [B1666](bug-1666-pinned-input-in-a-renamed-directory.md) | After a power cut, an open input passes for changed once the job renames its directory | fixed |
+| [B1667](bug-1667-link-to-a-written-file-passes-for-changed.md) | After a power cut, a link to a file that the job has written passes for changed | fixed |
+| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | After a commit in the middle of redone work, a script's change is seen too early | open |
+| [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | After a power cut, a script's change to a file of the job's is seen too early or undone | open |
+| [B1680](bug-1680-requeued-script-goes-back-again.md) | A requeued script's `--from` was obeyed a second time | fixed |
+| [B1681](bug-1681-drain-loses-older-commits.md) | Drained nodes took the last copy of an older commit along | fixed |
+| [B1682](bug-1682-prune-of-a-stopped-job.md) | `prune` of a stopped job said that only one snapshot was kept | fixed |
+| [B1692, B1693](bug-1692-restore-waits-for-a-poor-holder.md) | A restore waits although the piece could be had another way | open |
+| [B1700](bug-1700-sharing-depends-on-addresses.md) | Under `ulimit -f`, restored ranks now and then did not share a library | fixed |
+| [B1710, B1712, B1713](bug-1710-fresh-trial-destroys-another-run.md) | One node took the wrong job's archive, or missed its own | fixed |
+| [B1730](bug-1730-own-file-mapped-late.md) | A job that maps its own file long after opening it stops after a loss | fixed |
+| [B1731](bug-1731-confirmed-answers-stop-the-run.md) | Answers that a script has confirmed stop the run | partly fixed |
+| [B1732](bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | fixed |
+| [B1733](bug-1733-another-order-passes-for-a-farm.md) | Ranks that read two versions in another order pass for a task farm | open |
+| [B1734](bug-1734-awaited-delivery-stops-the-run.md) | A delivery that the model waits for in a new directory stops the run | fixed |
+| [B1735](bug-1735-cp-a-skips-a-replaced-input.md) | A redone `cp -a` skips an input that has been replaced | open |

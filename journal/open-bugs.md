@@ -59,10 +59,8 @@ It goes strictly by what the bug's page shows:
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
 | [B835](bug-835-closed-input-counts-as-open.md) | not reached | A sync at each close would do, and is judged too dear. It was not built. |
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
-| [B921](bug-921-stale-host-after-a-killed-command.md) | not reached | A cure is named, and has not been built. |
 | [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
 | [B961](bug-961-second-restore-doubts-a-delivery.md) | not reached | A cure is named, and has not been built. |
-| [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
@@ -70,11 +68,9 @@ It goes strictly by what the bug's page shows:
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bug-990-exchanged-directory-is-listed.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B991](bug-991-edit-under-a-duplicated-descriptor.md) | not reached | No fix has been built. |
-| [B992](bug-992-sender-of-a-signal.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1030](bug-1030-correction-in-place.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1031](bug-1031-delivery-into-a-removed-directory.md) | not reached | No fix has been built. |
 | [B1104](bug-1104-going-back-to-a-deleted-input.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1115](bug-1115-committed-output-of-given-up-work.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
@@ -87,20 +83,24 @@ It goes strictly by what the bug's page shows:
 | [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1343](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | not reached | No fix has been built. |
-| [B1472](bug-1472-open-meets-cutlines-lease.md) | not reached | No fix has been built. |
 | [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
 | [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | not reached | No fix has been built. |
-| [B1491](bug-1491-node-that-fails-to-start.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1503](bug-1503-paths-that-miss-a-moved-tmpdir.md) | not reached | No fix has been built. |
 | [B1511](bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1543](bug-1543-host-reaches-too-few-disks.md) | not reached | No fix has been built. |
-| [B1545](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
-| [B1546](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
-| [B1547](bug-1545-sieges-that-stop-the-commits.md) | not reached | No fix has been built. |
+| [B1552](bug-1552-sparse-temporary-file.md) | not reached | No fix has been built. |
 | [B1571](bug-1571-cleaned-tmpdir-is-not-refilled.md) | not reached | No fix has been built. |
-| [B1573](bug-1573-lock-wait-goes-by-the-wrong-signal.md) | not reached | No fix has been built. |
-| [B1580](bug-1580-discarded-job-comes-back.md) | not reached | No fix has been built. |
-| [B1581](bug-1581-suspension-waits-for-room.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1582](bug-1582-finished-line-is-refused.md) | not reached | No fix has been built. |
-| [B1601](bug-1601-due-timer-is-saved-as-off.md) | not reached | No fix has been built. |
+| [B1610](bug-1610-look-shows-the-next-opens-version.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1611](bug-1611-edit-within-a-second.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1612](bug-1612-directory-time-shows-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1613](bug-1613-damaged-log-of-reads.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1614](bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
+| [B1651](bug-1651-delivery-over-a-linked-input.md) | not reached | No fix has been built. |
+| [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1665](bug-1665-link-between-two-own-directories.md) | not reached | No fix has been built. |
+| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | No fix has been built. |
+| [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | not reached | No fix has been built. |
+| [B1692](bug-1692-restore-waits-for-a-poor-holder.md) | not reached | No fix has been built. |
+| [B1693](bug-1692-restore-waits-for-a-poor-holder.md) | not reached | No fix has been built. |
+| [B1712](bug-1710-fresh-trial-destroys-another-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
+| [B1735](bug-1735-cp-a-skips-a-replaced-input.md) | not reached | No fix has been built. |
