@@ -68,6 +68,9 @@ It goes strictly by what the bug's page shows:
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bug-990-exchanged-directory-is-listed.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1000](bug-1000-restore-undoes-taskset.md) | not reached | No fix has been built. |
+| [B1015](bug-1015-variable-of-a-machine.md) | not reached | No fix has been built. |
+| [B1016](bug-1016-slow-link-costs-a-restore.md) | not reached | No fix has been built. |
 | [B1030](bug-1030-correction-in-place.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1031](bug-1031-delivery-into-a-removed-directory.md) | not reached | No fix has been built. |
 | [B1104](bug-1104-going-back-to-a-deleted-input.md) | not reached | Partly fixed. Nothing was built for the rest. |
@@ -77,13 +80,17 @@ It goes strictly by what the bug's page shows:
 | [B1173](bug-1173-full-disk-for-kept-files.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1186](bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bug-1202-packing-before-the-first-commit.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1205](bug-1205-slow-disk-keeps-its-vote.md) | **tried and failed** | Taking its vote could give one rack the majority. |
+| [B1220](bug-1220-short-memory-gives-snapshots-up.md) | not reached | No fix has been built. |
 | [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1343](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1450](bug-1450-cut-overruns-a-nearly-full-stack.md) | not reached | No fix has been built. |
 | [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
+| [B1485](bug-1485-array-tasks-share-a-directory.md) | not reached | No fix has been built. |
 | [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | not reached | No fix has been built. |
 | [B1511](bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1552](bug-1552-sparse-temporary-file.md) | not reached | No fix has been built. |

@@ -11,6 +11,8 @@
 | Any that compares the working directory | B1053 |
 | Any, at its start | B1600 |
 | `mpich::a_truncated_message_is_reported_and_its_sender_goes_on` | Once the plain run failed, without cutline: the last `MPI_Ssend` got an I/O error from libfabric. 218 more plain runs passed. The receiver had probably closed its socket first, so the plain run now ends with a barrier. The run under cutline is unchanged |
+| `what_is_purged_from_an_archive_is_written_again_and_verify_agrees_with_a_resume` | The test could ask for a suspension before any rank was restored, when no snapshot is possible. It now waits for the restore |
+| Five in `io_errors.rs` | They failed within the same few minutes, at a load of over 300. Four ran out of time under `strace`, and in one the traced node was taken for lost before its error came |
 | Those of Slurm | B1029, and B1513 |
 | `a_timerfd_with_an_absolute_deadline_never_fires_early` | B1601 |
 | `restored_ranks_share_their_program_under_a_limit_on_the_size_of_files_too` | B1700. It has since passed 160 times of 160 |

@@ -231,6 +231,7 @@ fn what_is_purged_from_an_archive_is_written_again_and_verify_agrees_with_a_resu
     assert_eq!(job.next("snapshot_archived").snapshot(), suspended);
     verify_archive(&job).exits_with(0);
     assert_eq!(job.cutline("status --json").json()["older"], serde_json::json!([]));
+    job.wait_until("the restore", |job| !job.all("restore_finished").is_empty());
     job.cutline("suspend").exits_with(0);
     job.wait().exits_with(75).says("gone from the archive");
 

@@ -1,0 +1,9 @@
+# B1485: An array's tasks on one node share a directory (open)
+
+**Found by** independent testing of the connectors.
+
+**How it shows.** They all use `.cutline`, and the second stops with 2, as in B1130.
+
+**Fix.** None has been built.
+
+**Test.** See `tests/known-issues/cases.txt`.
