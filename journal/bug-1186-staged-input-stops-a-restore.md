@@ -6,4 +6,4 @@
 
 **Fix.** None has been built.
 
-**Test.** See `tests/known-issues/cases.txt`.
+**Test.** The cases of those bugs, among the known issues.

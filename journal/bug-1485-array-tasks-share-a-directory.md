@@ -6,4 +6,4 @@
 
 **Fix.** None has been built.
 
-**Test.** See `tests/known-issues/cases.txt`.
+**Test.** B1130's case, among the known issues.
