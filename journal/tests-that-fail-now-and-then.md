@@ -13,6 +13,8 @@
 | `mpich::a_truncated_message_is_reported_and_its_sender_goes_on` | Once the plain run failed, without cutline: the last `MPI_Ssend` got an I/O error from libfabric. 218 more plain runs passed. The receiver had probably closed its socket first, so the plain run now ends with a barrier. The run under cutline is unchanged |
 | `what_is_purged_from_an_archive_is_written_again_and_verify_agrees_with_a_resume` | The test could ask for a suspension before any rank was restored, when no snapshot is possible. It now waits for the restore |
 | Five in `io_errors.rs` | They failed within the same few minutes, at a load of over 300. Four ran out of time under `strace`, and in one the traced node was taken for lost before its error came |
+| `a_killed_process_is_waited_for_unless_its_agent_knows_that_it_was_in_no_call` | It took the first entry of a gate for its ticket, and since B984 a gate also holds a link. It now goes by the name, as does another test |
+| `names_and_bytes_outlive_power_cuts_of_a_disk_that_is_not_the_journals`, once more | It ran out of time while still committing, beside other work on the disk. Its program makes as many syncs as before the fixes of B1030 and B982 |
 | Those of Slurm | B1029, and B1513 |
 | `a_timerfd_with_an_absolute_deadline_never_fires_early` | B1601 |
 | `restored_ranks_share_their_program_under_a_limit_on_the_size_of_files_too` | B1700. It has since passed 160 times of 160 |

@@ -1,5 +1,4 @@
 use super::*;
-use crate::disk::entries;
 use cutline_protocol::Secret;
 use std::collections::BTreeSet;
 
@@ -112,7 +111,7 @@ fn another_machines_ticket_counts_until_that_answers_has_rebooted_or_is_said_to_
 fn the_ticket_of_a_thread_that_has_ended_on_this_kernel_holds_nobody_up() {
     let scene = Scene::new();
     let mut ticket = scene.ticket(&Machine::this(Some("b:7640")), Change::Destructive).unwrap();
-    let link = entries(&scene.journal.gate_link(OLD)).unwrap().remove(0).path;
+    let link = scene.journal.gate_link(OLD).join(ticket.to_string());
     // This thread has only been given the same id.
     ticket.started += 1;
     std::fs::rename(&link, link.with_file_name(ticket.to_string())).unwrap();
@@ -137,7 +136,7 @@ fn a_killed_process_is_waited_for_unless_its_agent_knows_that_it_was_in_no_call(
         let take =
             || scene.gate.put_ticket(&Machine { agent_pid, ..here.clone() }, role, Change::Destructive);
         let mut ticket = take().unwrap();
-        let link = entries(&journal.gate_link(OLD)).unwrap().remove(0).path;
+        let link = journal.gate_link(OLD).join(ticket.to_string());
         ticket.started += 1;
         std::fs::rename(&link, link.with_file_name(ticket.to_string())).unwrap();
 
