@@ -197,7 +197,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B43](bug-043-old-snapshot-on-a-lagging-machine.md) | `suspend` and `snapshot` on a lagging machine returned 0 with no snapshot | fixed |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | Set-ups that could not keep their promise were accepted | partly fixed |
 | [B45](bug-045-short-isend.md) | After a restore a short `MPI_Isend` sent freed memory | fixed |
-| [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | partly fixed |
+| [B46](bug-046-unreadable-pages.md) | A read error in a rebuilt library was taken for its end | fixed |
 | [B47](bug-047-huge-pages.md) | Memory on explicit huge pages came back as zeros | fixed |
 | [B48](bug-048-dev-zero.md) | A private mapping of `/dev/zero` came back as zeros | fixed |
 | [B49](bug-049-sends-among-threads.md) | Sends from several threads delivered wrong data or crashed | fixed |
@@ -206,7 +206,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B52](bug-052-restore-needs-more-memory.md) | A restore needed more memory than the run | partly fixed |
 | [B53](bug-053-bsend-init.md) | On Open MPI 5 a restarted `MPI_Bsend_init` sent too much | fixed |
 | [B54](bug-054-message-outlives-communicator.md) | An unreceived message was delivered on the next communicator | fixed |
-| [B55](bug-055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | partly fixed |
+| [B55](bug-055-matched-receive-by-hand.md) | `MPI_Mrecv` taken by `dlsym` received nothing | fixed |
 | [B56](bug-056-leaks.md) | Memory was lost with each message | fixed |
 | [B57](bug-057-own-window.md) | A rank that polled its own window hung | fixed |
 | [B58](bug-058-bsend-buffer.md) | `MPI_Bsend` never got its buffer back | fixed |
@@ -335,7 +335,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B540](bug-540-scripts-bytes-are-saved.md) | A rollback took a script's edit for the snapshot's bytes | fixed |
 | [B541](bug-541-finished-file-is-edited.md) | A short conversion was written over a file that had been finished again | fixed |
 | [B600](bug-600-spare-left-out-for-a-flag.md) | A spare was left out because its ranks waited for a flag that no machine had | partly fixed |
-| [B601](bug-601-rank-memory-in-the-soak.md) | A rank's memory grew in the soak | open |
+| [B601](bug-601-rank-memory-in-the-soak.md) | A rank's memory grew in the soak | fixed |
 | [B640](bug-640-ousted-run-stops-its-successor.md) | An ousted coordinator stopped machines of the run that had taken over | fixed |
 | [B641](bug-641-input-replaced-before-its-pin.md) | An open input that was replaced just after the cut was read on in its new version | fixed |
 | [B642](bug-642-kept-copies-are-not-named.md) | After a power cut, no warning led to the copy of a colleague's lines | fixed |
@@ -486,6 +486,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B990](bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | fixed for looks, listings and opens |
 | [B991](bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | fixed |
 | [B992](bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | fixed |
+| [B1000](bug-1000-restore-undoes-taskset.md) | A restore undoes a wrapper's `taskset` | fixed |
+| [B1015](bug-1015-variable-of-a-machine.md) | A variable that differs between machines stops a resume | open |
+| [B1016](bug-1016-slow-link-costs-a-restore.md) | A link with 3 s of delay costs a restore | open |
 | [B1025](bug-1025-notice-interrupts-a-call.md) | A dropped notice failed a call with `EINTR` | fixed |
 | [B1026, B1711](bug-1026-signal-misses-children.md) | A forwarded signal missed a rank's children | fixed |
 | [B1027](bug-1027-line-during-a-rollback.md) | A colleague's line during one rollback stops the next | fixed |
@@ -548,6 +551,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | Calls that failed are not noted, and a missing log of reads counts as empty | partly fixed |
 | [B1184](bug-1184-rotated-log-loses-the-run.md) | After a log's rotation, a loss left only `--fresh` | fixed |
 | [B1185](bug-1185-growing-input-stops-the-restore.md) | An input that is still growing stops the restore | fixed |
+| [B1186](bug-1186-staged-input-stops-a-restore.md) | A staged input, or a stranger's file in a listed `/tmp`, stops a restore | open |
 | [B1200](bug-1200-drain-restores-for-ever.md) | A drain beside a slow spare restores for ever | fixed |
 | [B1201](bug-1201-spare-cannot-fetch.md) | A restore waits in silence for a spare that cannot fetch | fixed |
 | [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed for jobs on shared disks |
@@ -557,6 +561,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1206](bug-1206-full-rack-stops-all-commits.md) | A full disk on a rack's only machine stops all commits | fixed |
 | [B1207](bug-1207-new-coordinator-forgets.md) | A new coordinator starts the interval again, and forgets a drain | fixed |
 | [B1208](bug-1208-lossy-link-is-never-left.md) | A machine that loses packets keeps its ranks | fixed |
+| [B1220](bug-1220-short-memory-gives-snapshots-up.md) | With memory nearly full, snapshots are given up | open |
 | [B1300](bug-1300-slow-ledger-hides-a-death.md) | A slow ledger hides a death | fixed |
 | [B1301](bug-1301-far-machine-is-never-named.md) | A machine whose round trip exceeds 1 s is never called slow, and keeps its ranks | fixed |
 | [B1302](bug-1302-wrong-clock-gives-up-the-newer-job.md) | After `--fresh` under a wrong clock, machines give up the newer job for the discarded one | fixed |
@@ -587,11 +592,13 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1390 and B1391](bug-1391-own-change-is-hidden-after-a-commit.md) | After a loss and a commit, the job's own change is hidden from it | fixed |
 | [B1393](bug-1393-retry-after-mkdir-has-no-safe-way-on.md) | After making a missing output directory, the advice of `--retry` leads to doubled records | fixed |
 | [B1430](bug-1430-snapshot-misses-a-removed-directory.md) | A snapshot is given up because a rank has just removed a directory | fixed |
+| [B1450](bug-1450-cut-overruns-a-nearly-full-stack.md) | A cut overruns a nearly full stack | open |
 | [B1470](bug-1470-two-ranks-win-one-rename.md) | Two ranks are told that they have won one rename | fixed |
 | [B1471](bug-1471-link-revives-a-deleted-file.md) | `link` succeeds on a file that another rank has deleted | fixed |
 | [B1472](bug-1472-open-meets-cutlines-lease.md) | An `open` with `O_NONBLOCK` fails on cutline's lease | fixed |
 | [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | `F_SETLKW` never returns `EDEADLK` | fixed |
 | [B1482](bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
+| [B1485](bug-1485-array-tasks-share-a-directory.md) | An array's tasks on one node share a directory | open |
 | [B1486](bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
 | [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | open |
 | [B1490](bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |

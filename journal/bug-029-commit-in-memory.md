@@ -16,6 +16,8 @@ the loss of a machine but no power cut, whichever node's store it is. Where cutl
 memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). The archive is not checked, since a commit does not depend on it.
 
 **A loop device** is judged by where its file lies, which sysfs names. The test is `a_store_on_a_loop_device_is_refused_if_its_file_is_in_memory`.
+That first refused trials which have all their disks as images in memory, such as the first reproducers of B1160 to B1165, and which 882756b8 ran. No `--dir` could carry those through a power cut, so such a `--dir`
+is let in if the working directory is on such an image too. `status` still says that its commits survive no power cut.
 
 **What remains.** In a container, an overlay's upper layer and a loop device's file are paths of the host, and cannot be looked at. They are taken for disks, since nearly all are. The case is `tests/known-issues/open/b029_hidden_upper_layer_in_memory.py`.
 

@@ -28,7 +28,9 @@ until the next restore.
 
 A program that comes to need a lost page dies of `SIGBUS` after every restore, as it would once in a plain run.
 
-**Left open.** If cutline's own library or the C library is replaced on a file server, snapshots are given up until the next restore, each with its reason. The pages are gone
-from the server, and no image could be woken without them. `limits/b046_c_library_is_replaced_on_a_file_server.py` in `tests/known-issues` shows it.
+**The C library and cutline's own.** No image can be woken without all of their pages, so a replacement of either on a file server ended all commits until the next restore.
+A rank now makes those pages its own at its start if the file is on a server (`image/src/memory/own_code.rs`), which costs it about 2 MB for the C library. The first version failed its test:
+`MADV_DONTNEED` dropped the copy. They now count among the copies that are never dropped. A kernel with `proc_mem.force_override=never` forbids the copy, and snapshots are then given up as before.
+The test is `tests/known-issues/fixed/b046_c_library_is_replaced_on_a_file_server.py`.
 
 **Found by** the review of the ranks, at 493d1ef.

@@ -15,7 +15,8 @@ for sends, communicators and windows.
 **The rank's own window.** Such a caller also bypassed the poll of [B57](bug-057-own-window.md), and hung where that did. On Open MPI the flushes, the unlocks and `MPI_Win_sync` now poll
 through each window's table too, which costs other callers a second poll. The test is `on_open_mpi_calls_that_are_taken_from_the_library_by_hand_serve_the_window_too`.
 
-**Left open.** By reading, such a caller still hangs there on MPICH, which has no such table, and in a loop of `MPI_Rget`. It also
-bypasses the refusals of `calls/guarded.rs`. With `MPI_Win_allocate_shared` Open MPI then ends the job with an error of its own. Mending these takes replacing `dlsym`, whose answer depends on its caller.
+**The other calls.** Such a caller still hung there on MPICH, which has no such table, and bypassed the refusals of `calls/guarded.rs`. The library now exports `dlsym` (`mpi/src/by_hand.rs`), and gives
+its own function wherever that goes on to the very one that was asked for. It only exchanges the handle and jumps to the loader, so `RTLD_NEXT` and `dlerror` are as before. Each lookup of such a call costs three more.
+The tests are the two `b055` cases in `tests/known-issues/fixed`. One has a layer that looks up the real call behind its own, which must not be led back to itself.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them reproduced it.

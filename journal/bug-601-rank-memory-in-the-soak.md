@@ -1,4 +1,4 @@
-# B601: A rank's memory grew in the soak (open)
+# B601: A rank's memory grew in the soak
 
 **How it showed.** `make soak` failed P17, and nothing else: "rank memory KiB throughout grew from 12404 to 16948", over 84 restores and 3,024 commits. It had passed
 with the same seed before the third batch of fixes. The code that failed had a few of those, among them most of B13, B96, B100 and B600. The machine was heavily loaded both times.
@@ -19,7 +19,9 @@ one at the end. The readings at rest, taken by themselves, passed as flat.
 the stops it stayed at 13 MB. The channel's buffers and the record of messages in flight come from the library's own heap (`guest/src/heap.rs`), which gives memory back only from
 its end. So a rank would keep the most that it has ever needed, and the soak fail if that moment first comes late. The allocations themselves were not traced.
 
-**Left open.** No fix has been tried. Giving the heap's free pages back after each snapshot should do. The soak has not been run again.
-`limits/b601_rank_keeps_the_memory_of_a_burst.py` in `tests/known-issues` shows such a step: after a burst of 16 MB, of which one message is still waiting, a rank of 3 MB stays at 21 MB.
+**Fix.** As a snapshot is prepared, the heap gives the kernel the pages of its free stretches of 256 KiB or more. A rank that needs them again takes a fault for each page, once in a snapshot.
+The soak has not been run again, so that this was its cause is not shown.
+
+**Test.** `tests/known-issues/fixed/b601_rank_keeps_the_memory_of_a_burst.py`. After a burst of 16 MB, of which one message is still waiting, a rank of 3 MB stayed at 21 MB, and now has 4.7.
 
 **Found by** `make soak`.

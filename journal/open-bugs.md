@@ -18,9 +18,7 @@ It goes strictly by what the bug's page shows:
 | [B29](bug-029-commit-in-memory.md) | not reached | Nothing was tried for loop devices and hidden overlays. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
-| [B46](bug-046-unreadable-pages.md) | not reached | The pages are gone by then, but keeping a copy beforehand was not tried. |
 | [B52](bug-052-restore-needs-more-memory.md) | not reached | Nothing was tried. |
-| [B55](bug-055-matched-receive-by-hand.md) | not reached | It takes replacing `dlsym`, which was not built. |
 | [B67](bug-067-forged-record-in-site-etcd.md) | **shown impossible** | Whoever can delete the ledger's record again and again lets no commit through, whatever the nodes do. |
 | [B70](bug-070-cheap-denials.md) | not reached | Argued only, and not for every place in which the link could lie. |
 | [B72](bug-072-moved-directory-false-alarm.md) | not reached | Found by reading. Nothing was tried. |
@@ -46,7 +44,6 @@ It goes strictly by what the bug's page shows:
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | not reached | Argued only: it takes a process that outlives the command. |
 | [B499](bug-499-full-disk-names-no-path.md) | not reached | No fix has been tried. |
 | [B600](bug-600-spare-left-out-for-a-flag.md) | not reached | Its case shows two ways to it. Nothing was tried for either. |
-| [B601](bug-601-rank-memory-in-the-soak.md) | not reached | A cure is named, and has not been tried. |
 | [B665](bug-665-rank-waits-for-others-notes.md) | not reached | Nothing was tried. |
 | [B668](bug-668-line-inside-another-on-a-full-disk.md) | not reached | Nothing was tried for excluded files, or for appends of over 2 GiB. |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
@@ -68,7 +65,6 @@ It goes strictly by what the bug's page shows:
 | [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bug-990-exchanged-directory-is-listed.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1000](bug-1000-restore-undoes-taskset.md) | not reached | No fix has been built. |
 | [B1015](bug-1015-variable-of-a-machine.md) | not reached | No fix has been built. |
 | [B1016](bug-1016-slow-link-costs-a-restore.md) | not reached | No fix has been built. |
 | [B1030](bug-1030-correction-in-place.md) | not reached | Partly fixed. Nothing was built for the rest. |

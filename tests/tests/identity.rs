@@ -458,7 +458,9 @@ fn a_store_on_a_loop_device_is_refused_if_its_file_is_in_memory() {
     if !(as_root() && mounts::go_private()) {
         return;
     }
-    for (kind, code) in [("-t tmpfs none", 2), ("--bind images", 0)] {
+    for (kind, work, code) in
+        [("-t tmpfs none", "here", 2), ("--bind images", "here", 0), ("-t tmpfs none", "disk/here", 0)]
+    {
         let sandbox = Sandbox::default();
         let shell = |script: &str| {
             let mut shell = std::process::Command::new("sh");
@@ -471,7 +473,8 @@ fn a_store_on_a_loop_device_is_refused_if_its_file_is_in_memory() {
         command
             .env("CUTLINE_ALLOW_MEMORY_STORE", "0")
             .args(["run", "--dir"])
-            .arg(sandbox.make_folder("disk/state"));
+            .arg(sandbox.make_folder("disk/state"))
+            .current_dir(sandbox.make_folder(work));
         let outcome = sandbox.run(command.args(["-n", "1", "true"]));
         shell("umount -l disk images");
         assert_eq!(outcome.exits_with(code).stderr.contains("--allow-memory-store"), code == 2);

@@ -26,7 +26,7 @@ pub enum ToRank {
     Hurry,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Welcome {
     pub job: JobId,
     pub rank: Rank,
@@ -34,6 +34,8 @@ pub struct Welcome {
     /// Which of the command's programs this rank runs.
     pub program_index: u32,
     pub epoch: Epoch,
+    /// Those that the rank was started on. A wrapper may have narrowed the process's own since.
+    pub processors: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

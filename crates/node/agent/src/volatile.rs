@@ -8,15 +8,21 @@ const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
 const OVERLAY: u32 = 0x794c_7630;
 /// A loop device may be mounted over its own file, whose path then leads back to it.
-const LAYERS_MAX: u32 = 8;
+const LOOPS_MAX: u32 = 8;
 
 /// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
 pub fn is_in_memory(directory: &Path) -> bool {
-    rests_on_memory(directory, LAYERS_MAX)
+    rests_on_memory(directory, LOOPS_MAX)
 }
 
-fn rests_on_memory(directory: &Path, layers: u32) -> bool {
-    let is_in_memory = |below: &Path| layers > 0 && rests_on_memory(below, layers - 1);
+/// Whether a directory lies on a loop device whose file is in memory.
+pub fn is_on_an_image_in_memory(directory: &Path) -> bool {
+    is_in_memory(directory) && !rests_on_memory(directory, 0)
+}
+
+/// Follows so many loop devices to their files.
+fn rests_on_memory(directory: &Path, loops: u32) -> bool {
+    let is_in_memory = |image: &Path| loops > 0 && rests_on_memory(image, loops - 1);
     let look =
         |path: &Path| Ok((path.canonicalize()?, rustix::fs::statfs(path)?.f_type, path.metadata()?.dev()));
     let nearest = directory.ancestors().find_map(|it| cutline_private::with_retries(|| look(it)).ok());
@@ -28,7 +34,7 @@ fn rests_on_memory(directory: &Path, layers: u32) -> bool {
             // In a container, that path is the host's. An overlay cannot be another's upper layer.
             let is_visible =
                 |upper: &&Path| rustix::fs::statfs(*upper).is_ok_and(|it| it.f_type as u32 != OVERLAY);
-            upper_layer(&mounts, &path).filter(is_visible).is_some_and(is_in_memory)
+            upper_layer(&mounts, &path).filter(is_visible).is_some_and(|it| rests_on_memory(it, loops))
         }
         _ => {
             let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));

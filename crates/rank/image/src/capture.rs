@@ -125,7 +125,7 @@ impl Frozen {
         change_signal_mask(libc::SIG_SETMASK, keepers_mask);
         // This includes the waking thread, whose stack is about to be freed.
         threads::await_all().unwrap_or_else(|error| give_up("count the threads", error));
-        notes.checkpointer.bind_again(park::parked());
+        Thread::bind_again(park::parked());
         self.stopped_timers = Some(timers);
         Ok(Captured::Restored(notes.memory.into_backings()))
     }

@@ -19,12 +19,12 @@ mod threads;
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
 pub use memory::{
-    Backings, Packing, Pressure, Reserve, WriteError, Writer, madvise, memory_limit_bytes, note_mapping,
-    scratch,
+    Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, madvise, memory_limit_bytes,
+    note_mapping, scratch,
 };
 pub use threads::{
-    FreezeError, Frozen, freeze, lease_stop, lease_timer, on_thread_restored, rseq, sched_setaffinity,
-    spawn_checkpointer,
+    FreezeError, Frozen, freeze, lease_stop, lease_timer, note_processors, on_thread_restored, rseq,
+    sched_setaffinity, spawn_checkpointer,
 };
 
 #[derive(Debug, thiserror::Error)]

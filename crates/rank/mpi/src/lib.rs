@@ -4,6 +4,7 @@
 //! - `pmi` tells the MPI who it is and passes its addresses round.
 //! - `settings` steer the MPI to those two and away from everything else.
 //! - `calls` looks in on a few MPI calls, to learn when a rank may sleep and to refuse what cannot work.
+//! - `by_hand` leads a program to those calls if it takes them from the library itself.
 //! - `errata` cures the bugs that Open MPI has only over libfabric.
 //! - `swapped` sees to a bundled MPI that has taken the place of the program's own.
 //! - `phantom` gives MPICH descriptors that the kernel knows nothing of.
@@ -11,6 +12,7 @@
 //! All of this is plain private memory, used only by the program's own threads. So a snapshot may fall
 //! anywhere, even inside `MPI_Init`, and nothing here takes part in a cut or a restore.
 
+mod by_hand;
 mod calls;
 mod errata;
 mod fabric;

@@ -51,7 +51,8 @@ impl Foreign {
 pub(crate) fn find(name: &CStr) -> Option<*mut c_void> {
     let in_library = |library| {
         // SAFETY: the name is terminated, and the handle is one that the loader gave or reserves.
-        Some(unsafe { libc::dlsym(library, name.as_ptr()) }).filter(|&found| is_foreign(found))
+        Some(unsafe { crate::by_hand::loaders_dlsym()(library, name.as_ptr()) })
+            .filter(|&found| is_foreign(found))
     };
     // Python and other hosts load their MPI privately, where `RTLD_NEXT` does not look.
     in_library(RTLD_NEXT).or_else(|| {
@@ -70,20 +71,24 @@ pub(crate) fn variable(name: &CStr) -> *mut c_void {
     (!global.is_null()).then_some(global).or_else(|| find(name)).expect("the MPI is the one that it seemed")
 }
 
-fn own_path() -> &'static OsStr {
-    path_of(own_path as *const c_void).expect("our own code is in a loaded file")
+pub(crate) fn own_name() -> &'static CStr {
+    name_of(own_name as *const c_void).expect("our own code is in a loaded file")
 }
 
 fn is_foreign(address: *mut c_void) -> bool {
-    path_of(address).is_some_and(|path| path != own_path())
+    name_of(address).is_some_and(|name| name != own_name())
 }
 
 pub(crate) fn path_of(address: *const c_void) -> Option<&'static OsStr> {
+    name_of(address).map(|name| OsStr::from_bytes(name.to_bytes()))
+}
+
+fn name_of(address: *const c_void) -> Option<&'static CStr> {
     // SAFETY: zeros are a valid `Dl_info`, and on success it names a file that we never unload.
     unsafe {
         let mut place: libc::Dl_info = std::mem::zeroed();
         let found = libc::dladdr(address, &mut place) != 0;
-        found.then(|| OsStr::from_bytes(CStr::from_ptr(place.dli_fname).to_bytes()))
+        found.then(|| CStr::from_ptr(place.dli_fname))
     }
 }
 

@@ -219,6 +219,7 @@ impl Checkpointer {
             descriptors.try_into().map_err(|_| "it has run out of descriptors; raise `ulimit -n`")?;
         let record = RecordPipe::new(record).map_err(|error| error.to_string())?;
         fence::lift(0..usize::MAX);
+        crate::HEAP.give_back_free_pages();
         delays::begin();
         files::prepare(epoch);
         self.unsupported_since = None;

@@ -110,10 +110,13 @@ fn start_descendant() -> Result<(), Box<dyn Error>> {
 }
 
 fn start_rank() -> Result<(), Box<dyn Error>> {
-    let (Welcome { job, rank, size, program_index, epoch }, parcel) = agent::greet()?;
+    let (Welcome { job, rank, size, program_index, epoch, processors }, parcel) = agent::greet()?;
     // `mpirun` gives a rank a terminal, and programs count on the line buffering that follows from that.
     streams::buffer_by_line();
     image::install()?;
+    image::note_processors(processors);
+    // A kernel may forbid this. Only a replaced library then costs snapshots, each with its reason.
+    let _ = image::copy_own_code(|file| files::Inode::new(file).is_ok_and(|it| it.file_system.is_remote()));
     if !image::lease_timer::reserve() {
         return Err(
             "needs a timer in order to change files safely, and you have none left; raise `ulimit -i`".into(),

@@ -1,15 +1,16 @@
 //! A commit is called saved, so it has to lie on a disk unless the user knows better.
 
 use anyhow::ensure;
-use cutline_agent::is_in_memory;
+use cutline_agent::{is_in_memory, is_on_an_image_in_memory};
 use std::path::{Path, PathBuf};
 
 /// Unlike `/tmp`, it outlasts a reboot.
 pub(super) const LASTING: &str = "/var/tmp";
 
+/// Where the job works on a disk image in memory too, no `--dir` could carry it through a power cut.
 pub(super) fn check(dir: &Path, is_allowed: bool) -> anyhow::Result<()> {
     ensure!(
-        is_allowed || !is_in_memory(dir),
+        is_allowed || !is_in_memory(dir) || [dir, ".".as_ref()].into_iter().all(is_on_an_image_in_memory),
         "{} is in memory, so a power cut would lose every commit; choose a --dir on a disk, or accept that with \
          --allow-memory-store",
         dir.display()

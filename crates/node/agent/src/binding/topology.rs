@@ -27,11 +27,11 @@ pub struct Topology(Vec<[usize; LEVELS.len()]>);
 pub struct Processors(pub(super) BTreeSet<usize>);
 
 impl Topology {
-    /// Only the processors that this process may use, which a batch system may have limited.
+    /// Only the processors that this process may use.
     pub fn here() -> Self {
-        let allowed = sched_getaffinity(None).unwrap_or_default();
-        let cpus = (0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu));
-        Self::from_fn(cpus, |cpu, level| read_group("/sys/devices/system/cpu".as_ref(), cpu, level))
+        Self::from_fn(Processors::allowed().numbers(), |cpu, level| {
+            read_group("/sys/devices/system/cpu".as_ref(), cpu, level)
+        })
     }
 
     pub fn from_fn(cpus: impl Iterator<Item = usize>, group: impl Fn(usize, Level) -> usize) -> Self {
@@ -86,6 +86,16 @@ fn read_group(cpus: &Path, cpu: usize, level: Level) -> usize {
 }
 
 impl Processors {
+    /// Those that this process may use, which a batch system may have limited.
+    pub(crate) fn allowed() -> Self {
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        Self((0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect())
+    }
+
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().copied()
+    }
+
     pub(crate) fn to_set(&self) -> CpuSet {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|&cpu| set.set(cpu));

@@ -331,6 +331,7 @@ impl SupervisorTask {
             size,
             program_index: site.config.program_of(rank).0,
             epoch: self.epoch,
+            processors: process.processors(),
         };
         let (link_broker, record) = (site.link_broker.connect(rank)?, process.record.take());
         let mut descriptors = vec![link_broker.as_fd()];

@@ -38,7 +38,7 @@ pub(super) struct Process {
     lifeline: Option<oneshot::Sender<()>>,
     watcher: JoinHandle<()>,
     _helpers: JoinSet<()>,
-    _processors: Option<Arc<Processors>>,
+    processors: Option<Arc<Processors>>,
 }
 
 /// What a rank is started with.
@@ -125,8 +125,12 @@ impl Process {
             lifeline,
             watcher,
             _helpers: helpers,
-            _processors: processors,
+            processors,
         })
+    }
+
+    pub(super) fn processors(&self) -> Vec<usize> {
+        self.processors.as_deref().unwrap_or(&Processors::allowed()).numbers().collect()
     }
 
     /// A rank that has finished is only kept for the snapshots of the others.

@@ -11,6 +11,7 @@ mod image_pipe;
 mod locked;
 mod maps;
 mod oversized;
+mod own_code;
 mod packing;
 mod pagemap;
 mod programs;
@@ -46,6 +47,7 @@ use writer::Plan;
 pub use backing::Backings;
 pub use headroom::Pressure;
 pub use headroom::memory_limit_bytes;
+pub use own_code::copy_own_code;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
 pub use programs::note_mapping;
@@ -54,7 +56,7 @@ pub use unforked::madvise;
 pub use writer::{WriteError, Writer};
 
 pub(crate) fn install() {
-    writer::install();
+    own_code::install();
 }
 
 pub(crate) struct Memory {

@@ -53,7 +53,7 @@ impl Programs {
         self.parts.push(Part { range, is_writable, path, offset, header, is_gone: false.into() });
     }
 
-    /// For a restored process.
+    /// For a restored process, or one that has copied these pages itself.
     pub(super) fn remember_as_copies(self) {
         if !self.parts.is_empty() {
             copies().last().map_or(&COPIES, |last| &last.next).get_or_init(|| self.into());

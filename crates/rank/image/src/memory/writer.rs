@@ -22,16 +22,12 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::slice::{from_raw_parts, from_raw_parts_mut};
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
 const STACK_BYTES: usize = 1 << 20;
 /// The clone's exit code is zero, one of these, or an error number.
 const EXIT_INCOMPLETE: i32 = 200;
 const EXIT_HUGE_PAGES: i32 = 201;
-
-/// This library and the C library, which the clone runs on and so must not release.
-static OWN_CODE: OnceLock<[Range<usize>; 2]> = OnceLock::new();
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -49,10 +45,6 @@ pub enum WriteError {
     Killed(i32),
     #[error("cannot write the image: {0}")]
     System(#[from] io::Error),
-}
-
-pub(super) fn install() {
-    OWN_CODE.get_or_init(|| [run as *const (), libc::memcpy as *const ()].map(crate::loader::object_around));
 }
 
 /// All that the clone needs, made ready so that cloning allocates nothing.
@@ -145,7 +137,7 @@ fn write_image(&Orders { plan, parent, original }: &Orders) -> Result<i32, Errno
     // The one change to what is saved: a restored process needs to know, and the pause has no time to look.
     let pagemap = kernel::open(c"/proc/self/pagemap")?;
     plan.memory.backings.iter().try_for_each(|backing| backing.note_own_pages(&pagemap))?;
-    let own_code = OWN_CODE.get().ok_or(Errno::INVAL)?.clone();
+    let own_code = super::own_code::OBJECTS.get().ok_or(Errno::INVAL)?.clone();
     let mut image_pipe = ImagePipe::new(sink, plan.memory.headroom)?;
     while !plan.memory.copied.iter().all(Copied::is_complete) {
         if plan.memory.copied.iter().any(Copied::is_spoilt) {

@@ -3,10 +3,10 @@
 use crate::continuity::addressed::about_thread;
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::Arguments;
-use rustix::thread::CpuSet;
+use rustix::thread::{CpuSet, Pid, sched_getaffinity};
 use std::sync::RwLock;
 
-/// Written only in a restore, and read behind a shield, so nobody ever waits for it.
+/// Written only at the start and in a restore, and read behind a shield, so nobody ever waits for it.
 static MOVES: RwLock<Option<Moves>> = RwLock::new(None);
 
 /// The rank's processors.
@@ -33,7 +33,7 @@ fn lies_in(part: CpuSet, whole: CpuSet) -> bool {
 
 /// What takes the place of `own` in a rank that had `before` and has `now`. On as many processors, threads keep their
 /// order. Otherwise one gets its old ones if the rank still has those, or else all.
-pub(super) fn after_move(own: CpuSet, before: CpuSet, now: CpuSet) -> CpuSet {
+fn after_move(own: CpuSet, before: CpuSet, now: CpuSet) -> CpuSet {
     if before.count() == now.count() && lies_in(own, before) {
         set_of(members(before).zip(members(now)).filter(|&(old, _)| own.is_set(old)).map(|(_, new)| new))
     } else if lies_in(own, now) {
@@ -43,13 +43,28 @@ pub(super) fn after_move(own: CpuSet, before: CpuSet, now: CpuSet) -> CpuSet {
     }
 }
 
-pub(super) fn note_move(before: CpuSet, now: CpuSet) {
+/// Those that the rank was started on, before any wrapper ran.
+pub fn note_processors(numbers: Vec<usize>) {
+    MOVES.write().unwrap().get_or_insert_default().now = set_of(numbers.into_iter());
+}
+
+/// Returns those that the rank had until now.
+pub(super) fn note_move(now: CpuSet) -> CpuSet {
     let mut moves = MOVES.write().unwrap();
     let moves = moves.get_or_insert_default();
+    let before = std::mem::replace(&mut moves.now, now);
     if !moves.earlier.contains(&before) {
         moves.earlier.push(before);
     }
-    moves.now = now;
+    before
+}
+
+/// A thread that had gone beyond the rank's processors gets the very same, if this machine grants them all.
+pub(super) fn bind_again(thread: Option<Pid>, own: CpuSet, before: CpuSet, now: CpuSet) {
+    let bind = |set| rustix::thread::sched_setaffinity(thread, &set).and_then(|()| sched_getaffinity(thread));
+    if lies_in(own, before) || bind(own) != Ok(own) {
+        let _ = bind(after_move(own, before, now));
+    }
 }
 
 /// The program's `sched_setaffinity`. Processors that the rank has had, and has no more, stand for its present ones.

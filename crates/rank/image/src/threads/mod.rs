@@ -11,7 +11,7 @@ pub(crate) mod park;
 pub(crate) mod thread;
 pub(crate) mod vectors;
 
-pub use affinity::sched_setaffinity;
+pub use affinity::{note_processors, sched_setaffinity};
 pub use checkpointer::spawn_checkpointer;
 pub use freeze::{FreezeError, Frozen, freeze};
 pub(crate) use freeze::{await_all, note_pending_signals};

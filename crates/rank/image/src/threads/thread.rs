@@ -10,7 +10,7 @@ use crate::process::pending;
 use cutline_guest::{c_library, detour};
 use rustix::io::Errno;
 use rustix::process::{Pid, getpid};
-use rustix::thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, gettid, sched_getaffinity};
 use std::cell::Cell;
 use std::sync::OnceLock;
 
@@ -179,13 +179,14 @@ impl Thread {
         self.pending.take().iter().for_each(pending::queue_for_this_thread);
     }
 
-    /// For the checkpointer, which has all of the rank's processors. Binds again the threads that the program had bound.
-    pub(crate) fn bind_again<'a>(&self, threads: impl Iterator<Item = &'a Self>) {
-        let (before, now) = (self.processors, sched_getaffinity(None).unwrap_or_default());
-        affinity::note_move(before, now);
+    /// For a restored checkpointer, which has all of the rank's processors. Binds again the threads that the program
+    /// or its wrapper had bound.
+    pub(crate) fn bind_again<'a>(threads: impl Iterator<Item = &'a Self>) {
+        let now = sched_getaffinity(None).unwrap_or_default();
+        let before = affinity::note_move(now);
         for thread in threads.filter(|it| it.processors != before) {
-            let processors = affinity::after_move(thread.processors, before, now);
-            let _ = sched_setaffinity(Pid::from_raw(ids::look_up(thread.known_id).real), &processors);
+            let id = Pid::from_raw(ids::look_up(thread.known_id).real);
+            affinity::bind_again(id, thread.processors, before, now);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Has Open MPI's windows poll as in [`super::serve_windows`] for a caller that bypasses our exported functions.
 //!
-//! Julia and `ctypes` take theirs from the library by hand, and reach only the entries of the window's own table.
+//! One that is bound to the library itself, as by `RTLD_DEEPBIND`, reaches only the entries of the window's own table.
 
 use super::progress;
 use super::tables::{Original, WindowCalls};
