@@ -17,7 +17,10 @@ a cut are done without.
 deleted, replaced or emptied a file of 16 MiB or more, and larger than the room that is left, asks for a snapshot and waits for the commit (`rank/held_room.rs`). It gives up for good if that does not come in ten seconds,
 not counting the writing. The test is `a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_deleted_one` in `hangs.rs`.
 
-**Left open.** That does not help under `--interval off` (B712), if many smaller files fill the disk together, or if a child deletes the file, since a rank with a child cannot be saved (`limits/b081_snapshots_share_the_full_disk.py`).
+**Many small files, and those that a child deletes,** count too. A rank and its descendants add up what they have deleted since the cut, and look at the disk at each 16 MiB. A rank with a child cannot be saved, so it asks when it has waited for the last.
+The same test has both. That costs an early snapshot whenever the journal holds more for one rank than is free.
+
+**Left open.** That does not help under `--interval off` (B712, `b081_full_disk_without_snapshots.py`), if many ranks each delete less than 16 MiB, or if the child itself writes the successor.
 Kept room does not help on a file system that never overwrites in place, such as ZFS or Btrfs, or if one interval's new paths exceed it. On an own disk, an input that the job has deleted needs room for its copy.
 
 **Found by** the review of the rollback, at 493d1ef.

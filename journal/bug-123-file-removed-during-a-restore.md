@@ -13,10 +13,8 @@
 
 **Cost.** One more link for each file that is rolled back.
 
-**What remains.** A file of which the journal has neither pin nor copy cannot come back, and the run stops with 65, as [files.md](../docs/files.md#when-cutline-stops-waits-or-refuses) says.
-That is so if it is removed before the rollback has decided, and the power was cut in the instant between its close and the sync of its copy.
-The run then goes on without that file under `--exclude` ([B1184](bug-1184-rotated-log-loses-the-run.md)). A sync in each such `close` would end this, but would make ranks wait for a disk that is busy with images.
+**Before the rollback.** A power cut could also keep the removal of the pin and take the copy's bytes, and a script could then remove the file before the resume. Now `close` hands the copy to the disk first.
+On ext4 and XFS that needs no commit of the file system's own journal. While a snapshot is being written, a file that was closed in the interval before too does not wait, since its earlier copy serves every commit.
+That costs one wait for the disk for each older file that the job changes and closes, once in an interval. It was not timed. The case is `b123_file_is_removed_after_a_power_cut.py`, which now gives `--if-taken redo`, as any taken file needs.
 
 **Found by** the check of the promises.
-
-The case that shows what is left is `b123_file_is_removed_after_a_power_cut.py`.

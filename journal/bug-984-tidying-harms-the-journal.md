@@ -8,9 +8,11 @@
 **Fix.** The only empty directory that mattered was the gate, which now holds a link. A rollback first takes others' right to write from each of the journal's directories in which all is the user's own.
 The general check had refused them for their pins, which are hard links. The tests are the forms `empty` and `chmod` of `b984_tidying_loses_the_run.py`.
 
-**Cost.** A rollback lists the journal once more. A colleague who may write to the job's files can also change the journal's copies of them until then.
+`find . -empty -delete` took the empty files that say which blocks have run, and the lock files. Each now has a length of one byte, which is a hole and takes no block. The test is the form `files`.
 
-**Left open.** `find -xtype l -delete` still removes the records, and `find -empty -delete` some notes, so the next loss stops the run. A record is a symbolic link because that alone is made whole, and in order with the job's next change,
+**Cost.** Each such file takes two more calls. A rollback lists the journal once more. A colleague who may write to the job's files can also change the journal's copies of them until then.
+
+**Left open.** `find -xtype l -delete` still removes the records, so the next loss stops the run. A record is a symbolic link because that alone is made whole, and in order with the job's next change,
 without a sync or a free block. In a file it would need a sync for each. A target that leads somewhere has room for one bit in two or three bytes, which is too little.
 
 **Found by** independent testing of the files.

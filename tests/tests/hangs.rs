@@ -202,14 +202,18 @@ fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_
     if !mounts::go_private() {
         return;
     }
-    for how in ["delete", "empty"] {
+    for how in ["delete", "empty", "script", "parts"] {
         let workload = Workload::new(1, program("files/replaces_restart")).arg(how);
         let sandbox = workload.sandbox();
         let work = sandbox.path("work");
-        rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=199m")
-            .unwrap();
+        let size = if how == "parts" { c"size=190m" } else { c"size=199m" };
+        rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), size).unwrap();
         std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
-        sandbox.write("work/restart", "x".repeat(100 << 20));
+        if how == "parts" {
+            (0..100).for_each(|it| sandbox.write(format!("work/part{it}"), "x".repeat(1 << 20)));
+        } else {
+            sandbox.write("work/restart", "x".repeat(100 << 20));
+        }
         let mut job = workload.protected().interval("1h").options("--allow-memory-store").start_in(sandbox);
         job.prints("ready");
         job.cue("go");

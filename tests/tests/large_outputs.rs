@@ -47,11 +47,14 @@ fn lose_rank_0_and_finish(job: &mut Job) -> Outcome {
 /// Together they are more than a node copies before the close.
 #[test]
 fn large_files_lose_their_second_link_after_the_close_and_may_then_be_compressed_touched_and_edited() {
-    let names = ["zipped", "touched", "edited"];
+    let names = ["zipped", "touched", "edited", "reopened"];
     let (mut job, workload) = with_open_files(&format!("70 {}", names.join(" ")));
     close(&mut job);
     job.wait_until("the links to go", |job| names.iter().all(|name| links(job, name) == 1));
-    shell(&job, "gzip -1 zipped; touch touched; printf EDIT | dd of=edited bs=1 seek=9000000 conv=notrunc");
+    shell(
+        &job,
+        "gzip -1 zipped; touch touched reopened; printf EDIT | dd of=edited bs=1 seek=9000000 conv=notrunc",
+    );
     lose_rank_0_and_finish(&mut job).says("zipped was moved, compressed or removed");
 
     let plain = workload.plain().1;
@@ -74,15 +77,15 @@ fn a_file_that_was_copied_after_the_cut_has_one_link_when_its_close_returns() {
     job.ends_as_a_plain_run();
 }
 
-/// The file is too large to be copied before the close, and the agent is stopped until the edit has been made.
+/// The file was not open at the cut, so its copy is left to the agent, which is stopped until the edit has been made.
 #[test]
 fn an_edit_that_comes_before_the_copy_never_gets_into_the_jobs_file() {
-    let (mut job, _) = with_open_files("400 large");
+    let (mut job, _) = with_open_files("400 reopened");
     let agent = job.agent_of(&job.node_of(0));
     rustix::process::kill_process(agent, rustix::process::Signal::STOP).unwrap();
     job.cue("close");
     job.wait_until("the close", |job| job.sandbox.path("work/month").exists());
-    shell(&job, "sleep 0.02; printf EDIT | dd of=large bs=1 seek=9000000 conv=notrunc");
+    shell(&job, "sleep 0.02; printf EDIT | dd of=reopened bs=1 seek=9000000 conv=notrunc");
     rustix::process::kill_process(agent, rustix::process::Signal::CONT).unwrap();
     job.wait_until("the agent to give its copy up", |job| {
         let find =
@@ -90,5 +93,5 @@ fn an_edit_that_comes_before_the_copy_never_gets_into_the_jobs_file() {
         !find("*.copier").unwrap().stdout.is_empty() && find("*.draft").unwrap().stdout.is_empty()
     });
     job.destroy_node(&job.node_of(0));
-    job.wait().exits_with(65).says("large was edited in place");
+    job.wait().exits_with(65).says("reopened was edited in place");
 }

@@ -6,6 +6,7 @@ The model appends to its output. After a commit, the user runs one command in th
 `chmod`: `chmod -R g+rwX .`
 `links`: `find . -xtype l -delete`
 `empty`: `find . -type d -empty -delete`, which comes after the loss. A snapshot must then still commit.
+`files`: `find . -empty -delete`
 `control`: there is no such command.
 """
 
@@ -16,10 +17,14 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from rig import broken
 from scene import CONTROL, Scene, form
 
-FORM = form("chmod", "links", "empty")
-COMMAND = {"chmod": "chmod -R g+rwX .", "links": "find . -xtype l -delete", "empty": "find . -type d -empty -delete"}[
-    FORM
-]
+COMMANDS = {
+    "chmod": "chmod -R g+rwX .",
+    "links": "find . -xtype l -delete",
+    "empty": "find . -type d -empty -delete",
+    "files": "find . -empty -delete",
+}
+FORM = form(*COMMANDS)
+COMMAND = COMMANDS[FORM]
 scene = Scene('say(1); at("saved"); say(2); write("draft", "1"); os.rename("draft", "restart"); at("two"); say(3)')
 scene.save()
 scene.step("saved", "two")

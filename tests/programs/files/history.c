@@ -1,5 +1,6 @@
 /* history MEBIBYTES NAME...: history files with a count of records at their start, as netCDF has it. They are open
- * until the cue "close". Then one more file, "month/later", is made from start to end, and the program waits for "end". */
+ * until the cue "close". Then one more file, "month/later", is made from start to end, and the program waits for "end".
+ * A file called "reopened" is closed while the program waits for that first cue. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -32,8 +33,11 @@ int main(int count, char **arguments) {
     for (int file = 2; file < count; file++) {
         files[file] = open(arguments[file], O_RDWR | O_CREAT | O_EXCL, 0644);
         add_record(files[file], 1000 + ((size_t)atoi(arguments[1]) << 20));
+        if (!strcmp(arguments[file], "reopened")) close(files[file]);
     }
     announce("open", "close");
+    for (int file = 2; file < count; file++)
+        if (!strcmp(arguments[file], "reopened")) files[file] = open(arguments[file], O_RDWR);
     for (int file = 2; file < count; file++) add_record(files[file], 5000), close(files[file]);
     if (mkdir("month", 0755) != 0) return 1;
     int later = open("month/later", O_RDWR | O_CREAT | O_EXCL, 0644);

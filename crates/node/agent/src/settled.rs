@@ -61,7 +61,26 @@ pub fn clear_up(config: &Config, record: &Record) -> io::Result<()> {
             kept.and_then(|()| file_manager.remove_journal(&hosted_by(node)))?;
         }
     }
-    Ok(())
+    finish_removal(config, record)
+}
+
+/// Likewise for a command whose nodes have just left. They may have been killed, or only have learnt of the end.
+pub fn clear_up_remains(config: &Config, record: &Record) -> io::Result<()> {
+    let places = config.places_with_key(record.job, &record.secret, "");
+    let is_due = match record.exit_code {
+        Some(_) => places.journals_among_files().iter().any(|it| it.exists()),
+        // Only a journal that all machines see proves that the job has ended on the hosts of this record.
+        None => {
+            places.find_shared_journal().is_some_and(|it| it.exists())
+                && places.newest_incarnation()? == Some(record.incarnation)
+        }
+    };
+    if is_due { clear_up(config, record) } else { finish_removal(config, record) }
+}
+
+fn finish_removal(config: &Config, record: &Record) -> io::Result<()> {
+    let places = |node: &String| config.places_with_key(record.job, &record.secret, node);
+    config.layout.node_names()?.iter().try_for_each(|node| FileManager::finish_removal(&places(node)))
 }
 
 /// Keeps the list beside the logs, because the journal is about to be removed. A zero byte ends each path.

@@ -77,6 +77,11 @@ pub(crate) struct Page {
     pub open_outputs: FileQueue,
     /// Files that have been closed, whose copies the agent has to make or to sync.
     pub closed_outputs: FileQueue,
+    /// How much room the files that the rank and its descendants have deleted keep until a commit, and in which epoch.
+    pub held_bytes: AtomicU64,
+    pub held_epoch: AtomicU64,
+    /// A descendant has found that as much again would not fit.
+    pub is_short_of_room: AtomicBool,
     pub reads: Reads,
 }
 

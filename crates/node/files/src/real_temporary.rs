@@ -150,7 +150,7 @@ pub(crate) fn note_commit(shared: &Journal) -> io::Result<()> {
     if note.try_exists()? {
         return Ok(());
     }
-    cutline_undo::disk::open_or_create(&note).and_then(|_| sync(parent(&note)))
+    cutline_undo::disk::open_mark(&note).and_then(|_| sync(parent(&note)))
 }
 
 fn has_commit(shared: &Journal) -> io::Result<bool> {

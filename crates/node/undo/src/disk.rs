@@ -4,7 +4,7 @@
 use crate::identity::Status;
 use cutline_private::Anchor;
 use cutline_protocol::SyncFailed;
-use rustix::fd::{AsFd, OwnedFd};
+use rustix::fd::{AsFd, AsRawFd, OwnedFd};
 use rustix::fs::{Dir, DirEntry, FileType, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
@@ -212,6 +212,19 @@ pub fn open_or_create(path: &Path) -> io::Result<OwnedFd> {
     Ok(fd)
 }
 
+/// Likewise for a file whose name says it all, or that is only locked.
+pub fn open_mark(path: &Path) -> io::Result<OwnedFd> {
+    open_or_create(path).inspect(|mark| give_length(mark))
+}
+
+/// Keeps `find -empty -delete` away from such a file. A hole takes no block of a full disk.
+pub fn give_length(mark: impl AsFd) {
+    if Status::cached(mark.as_fd()).is_ok_and(|it| it.size_bytes() == 0) {
+        // The mark serves without it.
+        let _ = rustix::fs::ftruncate(mark, 1);
+    }
+}
+
 /// Fills `buffer` from `offset`, with zeros for what lies beyond the end.
 pub fn read_or_zeros(file: impl AsFd, mut buffer: &mut [u8], mut offset: u64) -> io::Result<()> {
     while let count @ 1.. = rustix::io::retry_on_intr(|| rustix::io::pread(&file, &mut *buffer, offset))? {
@@ -276,6 +289,21 @@ pub fn sync(path: &Path) -> io::Result<()> {
             WholeDisks::default().sync_around(path)
         }
         opened => opened?.map_or(Ok(()), |file| file.sync_all().map_err(|error| SyncFailed(error).into())),
+    }
+}
+
+/// Hands a file's bytes to its disk, if it is still there. On ext4 and XFS they are then durable no later than the next
+/// change of a name, and nobody has waited for the file system's own journal.
+pub(crate) fn write_out(path: &Path) -> io::Result<()> {
+    let Some(file) = unless_absent(File::open(path))? else { return Ok(()) };
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: this call takes numbers, and touches no memory.
+    let result = unsafe { libc::syscall(libc::SYS_sync_file_range, file.as_raw_fd(), 0i64, 0i64, flags) };
+    match (result, io::Error::last_os_error()) {
+        (0, _) => Ok(()),
+        (_, error) if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => file.sync_data(),
+        (_, error) => Err(error),
     }
 }
 

@@ -157,6 +157,10 @@ impl FileSystem {
         [EXT4, XFS, OVERLAY].contains(&self.magic)
     }
 
+    pub(crate) fn is_overlay(self) -> bool {
+        self.magic == OVERLAY
+    }
+
     /// Whether zeros that have been written stay data. Others may store them as a hole.
     pub(crate) fn stores_zeros(self) -> bool {
         self.orders_metadata() || self.magic == libc::TMPFS_MAGIC as u32

@@ -22,7 +22,7 @@
 //!
 //! A new kind of name also belongs in `removal`.
 
-use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent};
+use crate::disk::{self, entries, is_first, make_directory, open_mark, unless_absent};
 use crate::identity::{FileId, Inode, Status, kernel_name, magic_link, read_link};
 use crate::mounts::{self, Mounts};
 use crate::record::Key;
@@ -150,12 +150,14 @@ impl Journal {
         let own = self.incarnation_directory(incarnation);
         make_directory(&own)?;
         if mounts::is_unordered(&own)? && !self.unsynced_mark()?.try_exists()? {
-            rustix::fs::fsync(open_or_create(&self.unsynced_mark()?)?)?;
+            rustix::fs::fsync(open_mark(&self.unsynced_mark()?)?)?;
             disk::sync(&self.directory)?;
         }
         if is_first(rustix::fs::symlink(self.cache_identity()?, own.join("cache")))? {
             is_first(rustix::fs::symlink(Mounts::now()?.0, own.join("mounts")))?;
-            open_or_create(&self.directory.join("job-is-alive"))?;
+            // The time of one that is there tells when the power was cut.
+            let alive = self.directory.join("job-is-alive");
+            (!alive.try_exists()?).then(|| open_mark(&alive)).transpose()?;
             disk::sync(&self.directory)?;
         }
         self.create_gate(incarnation)
@@ -542,7 +544,7 @@ impl Journal {
         command: i32,
         offset: i64,
     ) -> io::Result<Option<DirectoryLock>> {
-        let file = open_or_create(&self.incarnation_directory(incarnation).join(name))?;
+        let file = open_mark(&self.incarnation_directory(incarnation).join(name))?;
         let Err(error) = DirectoryLock::set(&file, (command, libc::F_WRLCK), offset) else {
             return Ok(Some(DirectoryLock(file)));
         };

@@ -161,6 +161,11 @@ impl Records {
         Ok(notes)
     }
 
+    /// Before the process's cut, so nothing is written to them meanwhile.
+    pub(crate) fn prepare_notes(&self, block: Block, writer: u64) -> io::Result<()> {
+        self.create_notes(block, writer).map(crate::disk::give_length)
+    }
+
     /// Whether the notes of every process that has made some are still there.
     pub(crate) fn has_all_notes(&self) -> io::Result<bool> {
         let noted = entries(&self.noted_directory())?;

@@ -70,7 +70,7 @@ impl Records {
             let made = directories.into_iter().try_for_each(|it| make_directory(it));
             match made.and_then(|()| {
                 writer
-                    .map(|it| self.create_notes(block, it).and_then(|_| self.create_receipts(block, it)))
+                    .map(|it| self.prepare_notes(block, it).and_then(|()| self.create_receipts(block, it)))
                     .transpose()
             }) {
                 // They only save time, and the snapshot may be what makes room.

@@ -27,6 +27,13 @@ pub(super) fn finish(config: &Config, job: Option<JobId>, exit_code: i32) -> any
         // The caller has had its answer. If other machines finish the job, its 0 is theirs to return.
         let _ = remove_durably(layout, std::slice::from_ref(&pending));
     }
+    if let Some(record) = record.as_ref().filter(|it| Some(it.job) == job)
+        && exit_code == 0
+        && pending.exists()
+        && let Err(error) = settled::clear_up_remains(config, record)
+    {
+        say!("cutline: warning: cannot clear up {}: {error}", layout.0.display());
+    }
     let is_over =
         record.is_some_and(|it| Some(it.job) == job && it.is_over() && it.exit_code == Some(exit_code));
     if exit_code != 0 && !is_over {

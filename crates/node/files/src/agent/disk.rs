@@ -17,7 +17,7 @@
 //! originals/        see `originals`
 //! ```
 //!
-//! The notes are empty files, because a disk without a free block can still take a name.
+//! The notes have no data, because a disk without a free block can still take a name.
 
 use super::placing::Permit;
 use super::undo_log::{Journal, numbered, sync_path, unless_absent};
@@ -71,7 +71,8 @@ impl Disk {
 
     /// Likewise, without waiting, and without making a journal that is not there.
     pub(super) fn try_lock(&self, incarnation: Incarnation) -> Option<DiskLock> {
-        let file = super::undo_log::create_private(&self.path.join(format!("lock.{incarnation}"))).ok()?;
+        let file =
+            File::from(cutline_undo::disk::open_mark(&self.path.join(format!("lock.{incarnation}"))).ok()?);
         file.try_lock().ok().map(|()| DiskLock(file))
     }
 
@@ -245,7 +246,7 @@ impl Disk {
         if self.path.join(name).try_exists()? {
             return Ok(());
         }
-        cutline_private::append_to_file(&self.path.join(name))?;
+        cutline_undo::disk::give_length(cutline_private::append_to_file(&self.path.join(name))?);
         sync_path(&self.path)
     }
 

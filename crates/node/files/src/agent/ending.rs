@@ -120,6 +120,13 @@ impl FileManager {
         remove_all(&self.places, &self.layout).and(cleaned)
     }
 
+    /// When the job is over for good: removes what the node has left of the journals, if it was killed as it emptied them.
+    pub fn finish_removal(places: &Places) -> io::Result<()> {
+        let layout = Layout::find(places);
+        let doomed = layout.journals().map(|(_, it)| it.directory.with_added_extension(places.signature()));
+        doomed.filter(|it| is_own_directory(it)).try_for_each(|it| remove_journal(&it).map(drop))
+    }
+
     /// When the ranks have stopped, however the run has ended. A resumed job gets these files from its snapshot.
     pub fn remove_temporary_files(&self) -> io::Result<()> {
         let _alone = self.lock_disks();

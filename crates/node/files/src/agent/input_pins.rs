@@ -14,11 +14,11 @@
 //! ```
 
 use super::file_manager::FileManager;
-use super::undo_log::{create_private, parent, sync_path, unless_absent};
+use super::undo_log::{parent, sync_path, unless_absent};
 use crate::places::Domain;
 use cutline_private::{Anchor, Missing, is_numbered};
 use cutline_protocol::{Block, Epoch};
-use cutline_undo::disk::{entries, make_directory};
+use cutline_undo::disk::{entries, make_directory, open_mark};
 use cutline_undo::identity::{FileId, Inode, RawPath, Status};
 use cutline_undo::{Journal, times};
 use rustix::fd::AsFd;
@@ -49,7 +49,7 @@ impl FileManager {
         let pin = journal.input_pin_path(inode.id);
         let directory = cutline_private::directory(pin.parent()?, Missing::Create).ok()?;
         // First, so that a commit which comes in between leaves the link alone.
-        create_private(&pin.with_extension(epoch.to_string())).ok()?;
+        open_mark(&pin.with_extension(epoch.to_string())).ok()?;
         journal.announce_input_pin(&inode).ok()?;
         let name = pin.file_name()?;
         let link =
@@ -150,7 +150,7 @@ fn mark_path(journal: &Journal, file: FileId, kind: u8, epoch: Epoch) -> PathBuf
 /// Returns the directory that has to be synced.
 fn mark(journal: &Journal, file: FileId, kind: u8, epoch: Epoch) -> Option<PathBuf> {
     let directory = journal.input_pins_directory();
-    make_directory(&directory).and_then(|()| create_private(&mark_path(journal, file, kind, epoch))).ok()?;
+    make_directory(&directory).and_then(|()| open_mark(&mark_path(journal, file, kind, epoch))).ok()?;
     Some(directory)
 }
 

@@ -3,7 +3,7 @@
 //! A start then looks like a first one, and would append to what is there. Only the journal that lies among
 //! the files is left to tell, so each is signed with the command that it serves.
 
-use super::undo_log::{Journal, create_private, sync_path};
+use super::undo_log::{Journal, sync_path};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
 use cutline_protocol::is_io_failure;
 use std::collections::BTreeSet;
@@ -148,7 +148,11 @@ impl CommandMarker {
 
     pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
         let mark = self.on(&journal.directory);
-        if mark.exists() { Ok(()) } else { create_private(&mark).and_then(|_| sync_path(&journal.directory)) }
+        if mark.exists() {
+            Ok(())
+        } else {
+            cutline_undo::disk::open_mark(&mark).and_then(|_| sync_path(&journal.directory))
+        }
     }
 
     fn on(&self, journal: &Path) -> PathBuf {

@@ -79,6 +79,7 @@ pub(super) fn note_vain_look() {
 /// `code` is as a shell gives it.
 fn handle_end(pid: i32, code: c_int) {
     let _shield = CriticalSection::raise();
+    super::held_room::take_over_from_children();
     if forget(pid) {
         page().unguarded_end_ns.store(now_ns(ClockId::Boottime), SeqCst);
         let looks = if [libc::SIGTERM, libc::SIGUSR1].contains(&(code - 128)) { LOOKS } else { 0 };

@@ -8,11 +8,15 @@ use super::readers::{self, Reason};
 use super::{contents, locks, recorders};
 use cutline_guest::stack::with_room;
 use cutline_guest::{CriticalSection, fd_owner, private};
+use cutline_undo::Progress;
 use cutline_undo::identity::Inode;
 use rustix::fd::{AsRawFd, RawFd};
 use rustix::fs::OFlags;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
+
+/// In place of a result: the call has not been made yet. No system call returns this.
+const STILL_COPYING: isize = isize::MIN;
 
 /// Programs that close every descriptor are told that ours were not open.
 pub(super) fn close(fd: RawFd) -> isize {
@@ -41,9 +45,12 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         return call();
     }
     // A network client sends its writes now, and a cut must not come before they have arrived.
-    operation::change(&[], || {
+    let attempt = || {
         if !owns_memory() {
             return Ok(call());
+        }
+        if is_writable && has_more_to_copy(fd)? {
+            return Ok(STILL_COPYING);
         }
         let lockable = if locks::may_hold_any() { locks::subject(fd)? } else { None };
         // A lock of `fcntl` goes with any descriptor for its file, and the other kinds with their own.
@@ -72,7 +79,40 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
             readers::release(subject.file, Reason::Locked);
         }
         Ok(result)
-    })
+    };
+    // Each part of a copy is an operation of its own, so that no cut waits for more than one.
+    loop {
+        match operation::change(&[], attempt) {
+            STILL_COPYING => {}
+            result => return result,
+        }
+    }
+}
+
+/// Copies the next part of a large output. No script takes a temporary file.
+fn has_more_to_copy(fd: RawFd) -> io::Result<bool> {
+    let is_output = |it: &Subject| {
+        is_rank()
+            && !settings()
+                .layout
+                .travelling()
+                .any(|(domain, top)| domain == it.domain && top.role.is_temporary())
+            && recorders::open_output(it.domain, it.file).is_some()
+            && !readers::is_kept(it.file, Reason::Mapped)
+    };
+    let (Some(subject), fd) = (known::subject(fd)?.filter(is_output), borrow(fd)) else { return Ok(false) };
+    let progress = recorders::with(subject.domain, |recorder| {
+        if !recorder.was_open_at_cut(subject.file) {
+            return Ok(Progress::Done);
+        }
+        contents::record(recorder, fd, subject)?;
+        recorder.copy_before_close(&Inode::new(fd)?, || readers::lend(subject.file, fd))
+    });
+    match progress {
+        Err(error) if !page().is_leased() => Err(error),
+        // The program's close must succeed whatever becomes of this.
+        progress => Ok(progress.is_ok_and(|it| it == Progress::MoreToSave)),
+    }
 }
 
 /// Fails if what the process has written has gone to a file that cannot be given its name back.

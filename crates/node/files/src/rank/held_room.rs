@@ -1,6 +1,6 @@
-//! A file that the job has deleted or emptied keeps its room until the next commit.
+//! Files that the job has deleted or emptied keep their room until the next commit.
 //!
-//! If its successor will not fit, the job is going to wait for that commit in any case. But by then the disk is full, and
+//! If their successors will not fit, the job is going to wait for that commit in any case. But by then the disk is full, and
 //! if `--dir` is on it too, no snapshot can be stored. So the rank asks for the snapshot now, and waits while there is room.
 
 use super::kernel::nap_ns;
@@ -10,8 +10,8 @@ use cutline_guest::CriticalSection;
 use rustix::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// Smaller files are not worth a question to the file server.
-const BYTES_MIN: u64 = 16 << 20;
+/// Less is not worth a question to the file server.
+const STEP_BYTES: u64 = 16 << 20;
 const LOOK_EVERY_NS: u64 = 10_000_000;
 /// Ten seconds: for the snapshot to begin, and again for it to commit once it is sealed.
 const LOOKS: u32 = 1000;
@@ -22,11 +22,28 @@ static HAS_GIVEN_UP: AtomicBool = AtomicBool::new(false);
 
 /// For a file that the journal has just come to keep. `disk` is anything on its file system.
 pub(super) fn note(size_bytes: u64, disk: BorrowedFd) {
-    let is_short = || rustix::fs::fstatvfs(disk).is_ok_and(|it| it.f_bavail * it.f_frsize < size_bytes);
-    // The file may get no successor, so this is no reason for a snapshot that the user has turned off.
-    let may_ask = || is_rank() && !settings().is_unprotected && !HAS_GIVEN_UP.load(SeqCst);
-    if size_bytes >= BYTES_MIN && may_ask() && is_short() {
-        IS_SHORT.store(true, SeqCst);
+    let epoch = page().epoch().0;
+    if page().held_epoch.swap(epoch, SeqCst) != epoch {
+        page().held_bytes.store(0, SeqCst);
+    }
+    let before = page().held_bytes.fetch_add(size_bytes, SeqCst);
+    let held_bytes = before.saturating_add(size_bytes);
+    let is_short = || rustix::fs::fstatvfs(disk).is_ok_and(|it| it.f_bavail * it.f_frsize < held_bytes);
+    if held_bytes / STEP_BYTES > before / STEP_BYTES && may_ask() && is_short() {
+        if is_rank() { &IS_SHORT } else { &page().is_short_of_room }.store(true, SeqCst);
+    }
+}
+
+/// The files may get no successors, so they are no reason for a snapshot that the user has turned off.
+fn may_ask() -> bool {
+    !settings().is_unprotected && !HAS_GIVEN_UP.load(SeqCst)
+}
+
+/// A child has ended. The rank can be saved once it has none.
+pub(super) fn take_over_from_children() {
+    if page().is_short_of_room.load(SeqCst) && is_rank() && !has_descendants() {
+        page().is_short_of_room.store(false, SeqCst);
+        IS_SHORT.store(may_ask(), SeqCst);
     }
 }
 

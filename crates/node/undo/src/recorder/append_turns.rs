@@ -4,7 +4,7 @@
 //! process, so a child does not inherit it, and a death ends it. Threads take turns by holding the recorder.
 
 use super::Recorder;
-use crate::disk::open_or_create;
+use crate::disk::open_mark;
 use crate::identity::FileId;
 use rustix::fd::{AsFd, AsRawFd};
 use std::io;
@@ -27,7 +27,7 @@ impl Recorder {
             none => {
                 output.mark()?;
                 let directory = output.journal.incarnation_directory(output.records.incarnation);
-                none.insert(output.writer.keep(open_or_create(&directory.join("append-locks"))?)?)
+                none.insert(output.writer.keep(open_mark(&directory.join("append-locks"))?)?)
             }
         };
         let l_start = (file.0 >> 2) as i64;

@@ -2,6 +2,7 @@
 //! otherwise. An error of the kind `Interrupted` means that the method should be called again, once there is a lease.
 
 mod append_turns;
+mod large_copy;
 mod name_events;
 mod old_bytes;
 mod output;
@@ -23,6 +24,7 @@ use crate::record::{Entry, Key, Location, Name, Original, Record, Write};
 use crate::search;
 use crate::watch::Watch;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank};
+use large_copy::LargeCopies;
 use old_bytes::OldBytes;
 use output::{Due, Output};
 pub use output::{Writer, WriterState};
@@ -69,6 +71,7 @@ pub struct Recorder {
     /// Those of them that it has only had open for writing at a cut.
     unwritten: BTreeSet<FileId>,
     receipts: Receipts,
+    large_copies: LargeCopies,
 }
 
 struct FileState {
@@ -132,6 +135,7 @@ impl Recorder {
             open_outputs: BTreeMap::new(),
             unwritten: BTreeSet::new(),
             receipts: Receipts::new(block),
+            large_copies: LargeCopies::default(),
         })
     }
 
@@ -151,6 +155,7 @@ impl Recorder {
             self.names.clear();
             self.located.clear();
             self.name_events.clear();
+            self.open_outputs.keys().for_each(|it| self.large_copies.note_open_at_cut(*it, Epoch(own.0 + 1)));
         }
     }
 
@@ -573,6 +578,9 @@ impl Recorder {
 
     /// For a recorded file that the process has written to before its cut, and still has open.
     pub fn hold_open(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
+        if !self.open_outputs.contains_key(&file) {
+            self.large_copies.note_open_at_cut(file, self.output.records.epoch);
+        }
         self.open_session(file, fd, is_append)?;
         self.sessions.begin_final(&mut self.output, file)
     }
@@ -690,6 +698,7 @@ impl Recorder {
     pub fn end_change(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         // Without this, a later edit by somebody else only counts as one of an open file.
         let _ = self.log_close(file);
+        self.large_copies.forget(file);
         let Some(is_append) = self.open_outputs.remove(&file) else { return Ok(()) };
         self.sessions.open(&mut self.output, (file, fd), is_append, (false, self.unwritten.remove(&file)))?;
         self.sessions.close(&mut self.output, (file, fd))?;
@@ -775,11 +784,47 @@ impl Recorder {
             let _ = self.watch.release(&Inode::new(fd)?, &|| self.output.check_lease());
         }
         match self.files.get_mut(&file).map(|it| std::mem::replace(&mut it.is_released, true)) {
-            Some(false) => {
-                pins::replace_by_copy((&self.output.journal, self.output.file_system), &Inode::new(fd)?)
-                    .map(|()| true)
-            }
+            Some(false) => self.replace_pins_by_copy(&Inode::new(fd)?).map(|()| true),
             _ => Ok(self.is_large(file)),
+        }
+    }
+
+    /// If the copy is small, or has been made already. No power cut may keep the removal of a pin, and take its copy.
+    fn replace_pins_by_copy(&mut self, file: &Inode<BorrowedFd>) -> io::Result<()> {
+        let journal = (&self.output.journal, self.output.file_system);
+        let Some((pinned, new)) = pins::copy_if_small(journal, file)? else { return Ok(()) };
+        let is_repeat = self.may_defer(file.id, &(0..0));
+        for records in new {
+            let copy = records.copy_path(file.id);
+            if is_repeat && records.epoch == self.output.records.epoch {
+                self.output.sync_entry(&Key::of_file(file.id, "copy"), Due::BeforeCommit);
+                self.output.before_commit.insert(copy);
+            } else if self.output.due_for(file) == Due::Never && !self.output.file_system.is_overlay() {
+                crate::disk::write_out(&copy)?;
+            } else if self.output.file_system.is_remote() {
+                crate::disk::sync(&copy)?;
+            } else {
+                [&copy, parent(&copy)].into_iter().try_for_each(crate::disk::sync)?;
+            }
+        }
+        pinned.unpin()
+    }
+
+    /// Whether [`copy_before_close`](Self::copy_before_close) may have anything to do.
+    pub fn was_open_at_cut(&self, file: FileId) -> bool {
+        self.large_copies.is_due(file) && !self.unwritten.contains(&file)
+    }
+
+    /// Copies the next part of a large recorded file that is about to be closed. `reader` lends a descriptor to read it.
+    pub fn copy_before_close<R: AsFd>(
+        &mut self,
+        file: &Inode<BorrowedFd>,
+        reader: impl FnOnce() -> io::Result<R>,
+    ) -> io::Result<Progress> {
+        let is_large = |bytes| pins::is_large(bytes, file.file_system) || self.is_large(file.id);
+        match self.size_at_cut(file.id).is_some_and(is_large) {
+            true => self.large_copies.go_on(&self.output, file, reader),
+            false => Ok(Progress::Done),
         }
     }
 

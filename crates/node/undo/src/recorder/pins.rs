@@ -2,7 +2,7 @@
 //!
 //! A hard link does that for nothing. But `gzip`, `bzip2` and `xz` refuse a file that has a second link, and they are
 //! run on history files as soon as the model closes them. So at the close, a copy takes the place of the link.
-//! The rank makes a small copy itself, and its agent a large one (see [`crate::copies`]).
+//! The rank makes a small copy at once. For large ones, see `large_copy` and [`crate::copies`].
 
 use crate::disk::{
     is_first, open_or_create, open_uncached, parent, read_or_zeros, unless_absent, write_all_at,
@@ -97,30 +97,25 @@ impl Pinned {
     }
 }
 
-/// Replaces the file's pins of all epochs by one copy, if that is small or has been made already.
+/// Makes one copy for all of the file's epochs, if that is small. Also returns those that have just got it.
 ///
 /// The copy may be taken at any moment, since the saved bytes undo whatever has changed by then, and a rank that is still
-/// writing from before its cut looks for the claim. The agent syncs it a moment later, and its checksum tells if a power
-/// cut has come first.
-pub(super) fn replace_by_copy(journal: (&Journal, FileSystem), file: &Inode<impl AsFd>) -> io::Result<()> {
-    copy_if_small(journal, file)?.map_or(Ok(()), |pinned| pinned.unpin())
-}
-
-/// Likewise, but the pins stay.
+/// writing from before its cut looks for the claim. Its checksum tells if a power cut has come before its sync.
 pub(crate) fn copy_if_small(
     (journal, journals): (&Journal, FileSystem),
     file: &Inode<impl AsFd>,
-) -> io::Result<Option<Pinned>> {
+) -> io::Result<Option<(Pinned, Vec<Records>)>> {
     let Some(pinned) = Pinned::find(journal, file)? else { return Ok(None) };
-    let lacking = pinned.without_copy();
+    let (lacking, mut new) = (pinned.without_copy(), Vec::new());
     let is_small = !is_large(pinned.len_bytes, file.file_system) && !is_large(pinned.len_bytes, journals);
     if let Some(newest) = lacking.last().filter(|_| is_small)
         && let Some(draft) = pinned.claim_draft(newest)?
     {
         write_copy(&open_uncached(&file.magic_link())?, pinned.len_bytes, &draft)?;
         pinned.publish(&draft, &lacking)?;
+        new.extend(lacking.into_iter().cloned());
     }
-    Ok(Some(pinned))
+    Ok(Some((pinned, new)))
 }
 
 /// Stands in the checksum's place in a copy that was synced before it got its name.

@@ -100,7 +100,7 @@ impl Journal {
     /// Returns all the blocks that have said so.
     pub fn note_block_ended(&self, incarnation: Incarnation, block: Block) -> io::Result<BTreeSet<Block>> {
         let prefix = format!("{:016x}.", incarnation.0);
-        open_or_create(&self.redone_directory().join(format!("{prefix}{}", block.0)))?;
+        disk::open_mark(&self.redone_directory().join(format!("{prefix}{}", block.0)))?;
         let parse = |it: disk::Entry| it.name().strip_prefix(&prefix)?.parse().ok().map(Block);
         Ok(entries(&self.redone_directory())?.into_iter().filter_map(parse).collect())
     }

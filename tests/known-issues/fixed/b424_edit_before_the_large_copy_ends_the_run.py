@@ -81,7 +81,7 @@ static void model(void) {
     close(history);
     stage(2);
 }""", flags="-w")
-job = start()
+job = start("--if-taken redo")
 reach(1)
 snapshot()
 # Its agent makes the copy, and is held up so that the script comes first.

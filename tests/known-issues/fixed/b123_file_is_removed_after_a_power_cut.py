@@ -18,7 +18,7 @@ image = fresh() / "disk"
 subprocess.run(["mkfs.ext4", "-q", image, "64M"], check=True, capture_output=True)
 cwd = mount(f"-o loop {image}")
 command = model('int file = creat("history", 0644); write(file, "1\\n", 2); stage(1); write(file, "2\\n", 2); close(file); stage(2);')
-options = f"--interval off --exclude {CUES} --archive {fresh()}"
+options = f"--if-taken redo --interval off --exclude {CUES} --archive {fresh()}"
 job = Job(options, command, cwd)
 reach(job, 1)
 snapshot(job)

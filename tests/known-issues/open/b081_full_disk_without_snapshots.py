@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+"""B81: a job that fits its disk in a plain run must get to its end, also under `--interval off`.
+
+The model deletes a restart file that takes most of the disk, and writes the next. The journal keeps the old one until a commit, and none comes.
+
+`control`: snapshots are not turned off.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from rig import broken
+from scene import CONTROL, Disk, Scene
+
+MODEL = 'os.unlink("restart"); write("restart", "2" * (50 << 20)); say(1)'
+scene = Scene(MODEL, "head -c 50M /dev/zero >restart", cwd=Disk().run, interval="1h" if CONTROL else "off")
+scene.job.until(lambda: "waits for room" in scene.job.said() or (scene.cues / "at.end").exists())
+if not CONTROL and not scene.comes_to("end", 5):
+    broken(f"the job waits: {scene.last_words()}")
+scene.goes_on("1")
