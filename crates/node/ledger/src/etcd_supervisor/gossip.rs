@@ -4,6 +4,8 @@
 //! no node's load grows with the group. News of the membership spreads as a rumour does.
 
 use super::cluster_view::ClusterView;
+use super::knowledge::Knowledge;
+use super::membership::SeatId;
 use super::peer_sample::PeerSample;
 use super::peer_state::{Health, PeerState};
 use super::{ROUND, Shared};
@@ -31,6 +33,7 @@ struct Greeting {
     peer_state: PeerState,
     seeds: Vec<String>,
     acquaintances: Vec<String>,
+    moved: BTreeMap<SeatId, String>,
     /// Ledgers whose jobs have ended.
     endings: BTreeMap<u64, EndedJob>,
     ended_jobs: Vec<EndedJob>,
@@ -110,7 +113,7 @@ fn plan_calls(
     let is_worried = knowledge.poll_worry(now);
     let cluster_view = knowledge.cluster_view(now);
     let at = |pace, addresses: Vec<String>| addresses.into_iter().map(move |address| (address, pace));
-    let (seeds, members) = (shared.settings.seeds.clone(), member_addresses(&cluster_view));
+    let (seeds, members) = (shared.settings.seeds.clone(), member_addresses(&knowledge, &cluster_view));
     let crowd_pace = cluster_view.group.crowd_pace();
     let mut plan: Vec<_> = match &cluster_view.own.membership {
         None => {
@@ -141,11 +144,13 @@ fn plan_calls(
 }
 
 /// Where each member was last heard from, which after a restart need not be where it took its seat.
-fn member_addresses(cluster_view: &ClusterView) -> Vec<String> {
+fn member_addresses(knowledge: &Knowledge, cluster_view: &ClusterView) -> Vec<String> {
     let seats = cluster_view.own.membership.iter().flat_map(|membership| membership.seats());
     seats
         .map(|seat| {
-            cluster_view.holder(seat.id).map_or(&seat.address, |peer_state| &peer_state.address).clone()
+            cluster_view
+                .holder(seat.id)
+                .map_or_else(|| knowledge.locate(seat).address, |it| it.address.clone())
         })
         .collect()
 }
@@ -217,6 +222,7 @@ fn greeting(shared: &Shared) -> Greeting {
         peer_state: knowledge.peer_state(Instant::now()),
         seeds: shared.settings.seeds.clone(),
         acquaintances: knowledge.sample_addresses(ACQUAINTANCES_TOLD),
+        moved: knowledge.moved.clone(),
         endings: knowledge.endings_to_tell.clone(),
         ended_jobs: shared.settings.ended_jobs.clone(),
     }
@@ -231,5 +237,6 @@ fn take_in(shared: &Shared, greeting: Greeting) {
         }
         knowledge.hear_endings(&greeting.endings);
         knowledge.hear(greeting.peer_state, greeting.acquaintances, Instant::now());
+        knowledge.hear_of_moves(greeting.moved);
     });
 }

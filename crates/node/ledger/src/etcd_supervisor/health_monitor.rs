@@ -83,8 +83,8 @@ async fn probe(
     let mut client = match kept {
         Some((kept_for, client)) if kept_for == *seat => client,
         _ => {
-            Client::connect([seat.client_url()], Some(ConnectOptions::new().with_tls(shared.tls.clone())))
-                .await?
+            let url = shared.learn(|known| known.locate(seat)).client_url();
+            Client::connect([url], Some(ConnectOptions::new().with_tls(shared.tls.clone()))).await?
         }
     };
     let read = client.get(FOUNDED, Some(GetOptions::new().with_count_only())).await;
@@ -130,7 +130,8 @@ async fn find_removed(shared: &Shared, pems: &Certificates, seat: &Seat) -> Opti
             }
         });
     }
-    let listed = timeout(PROBE_PATIENCE, roll_call::call(pems, seat)).await.ok()?.ok()?;
+    let here = shared.learn(|known| known.locate(seat));
+    let listed = timeout(PROBE_PATIENCE, roll_call::call(pems, &here)).await.ok()?.ok()?;
     Some(membership.voters.iter().filter(|it| !listed.contains(&it.peer_url())).map(|it| it.id).collect())
 }
 

@@ -1,6 +1,7 @@
 //! What an etcd supervisor has been told, and when.
 
 use super::cluster_view::{ClusterView, Group};
+use super::membership::{Seat, SeatId, host_of};
 use super::memory::Memory;
 use super::peer_state::{Health, PeerState};
 use super::{Settings, founding};
@@ -20,6 +21,8 @@ pub(super) struct Knowledge {
     heard: BTreeMap<String, (PeerState, Instant)>,
     /// Every address at which a node of the group has been. A lost one's replacement may appear there.
     pub addresses: BTreeSet<String>,
+    /// The members whose nodes have had another host in this run than their seats name, and their addresses now.
+    pub moved: BTreeMap<SeatId, String>,
     /// Why this node cannot run a member, or cannot call another.
     pub trouble: Option<String>,
     pub is_relied_on: bool,
@@ -48,8 +51,10 @@ impl Knowledge {
         let addresses = memory.addresses.iter().chain(&settings.seeds).cloned().collect();
         let group = settings.group();
         let composure = Duration::from_millis(fastrand::u64(COMPOSURE_EACH_MS)) * group.crowd();
+        let moved = own.seat.iter().filter(|seat| host_of(&seat.address) != host_of(&own.address));
         Self {
             group,
+            moved: moved.map(|seat| (seat.id, own.address.clone())).collect(),
             own,
             heard: BTreeMap::new(),
             addresses,
@@ -113,9 +118,29 @@ impl Knowledge {
         if self.own.defers_to(&peer_state) {
             self.own.membership.clone_from(&peer_state.membership);
         }
+        if let Some(seat) = peer_state.seat.as_ref().filter(|_| peer_state.is_member())
+            && (host_of(&seat.address) != host_of(&peer_state.address) || self.moved.contains_key(&seat.id))
+        {
+            self.moved.insert(seat.id, peer_state.address.clone());
+        }
         self.addresses.extend(acquaintances);
         self.addresses.insert(peer_state.address.clone());
         self.heard.insert(peer_state.address.clone(), (peer_state, now));
+    }
+
+    /// In a crowd, a node may never hear the members themselves. Their own word outranks this.
+    pub(super) fn hear_of_moves(&mut self, moved: BTreeMap<SeatId, String>) {
+        for (seat, address) in moved {
+            if self.own.membership.as_ref().is_some_and(|it| it.has(seat)) && self.own.seat_id() != Some(seat)
+            {
+                self.moved.entry(seat).or_insert(address);
+            }
+        }
+    }
+
+    /// The seat, with the address at which it is to be called.
+    pub(super) fn locate(&self, seat: &Seat) -> Seat {
+        Seat { address: self.moved.get(&seat.id).unwrap_or(&seat.address).clone(), ..seat.clone() }
     }
 
     pub(super) fn hear_endings(&mut self, endings: &BTreeMap<u64, EndedJob>) {

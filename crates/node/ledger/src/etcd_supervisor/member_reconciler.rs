@@ -6,6 +6,7 @@ use super::membership::{Membership, Seat, SeatId, list_nodes};
 use super::memory::Memory;
 use super::peer_state::Health;
 use super::process::Process;
+use super::proxy::Proxy;
 use super::rejoin::{self, Return};
 use super::release::Release;
 use super::{ROUND, Shared, data, next_round};
@@ -150,13 +151,14 @@ impl MemberReconciler {
         }
     }
 
-    /// A seat is used once: it is given up with the membership, and when its data is gone.
+    /// A seat is used once: it is given up with the membership, and when its data is gone. One that is unused
+    /// does not outlast its address.
     fn is_spent(&self, membership: &Membership, seat: &Seat) -> io::Result<bool> {
         let has_data = data::exists(&self.shared.settings.folder, membership, seat)?;
         Ok(if membership.has(seat.id) {
             membership.has_voter(seat.id) && !has_data
         } else {
-            has_data || self.last_start.is_some()
+            has_data || self.last_start.is_some() || seat.address != self.shared.settings.address
         })
     }
 
@@ -228,6 +230,13 @@ impl MemberReconciler {
 
     async fn keep_etcd_running(&mut self, membership: &Membership, seat: &Seat) -> io::Result<()> {
         let folder = self.shared.settings.folder.clone();
+        let (needs_proxy, is_serving) = self.shared.learn(|known| {
+            let has_moved = |other: &Seat| known.locate(other).peer_url() != other.peer_url();
+            (membership.seats().any(has_moved), known.own.health == Health::Serving)
+        });
+        if needs_proxy && !is_serving && self.process.as_ref().is_some_and(|it| !it.has_proxy()) {
+            self.stop_etcd().await;
+        }
         if let Some(process) = &mut self.process {
             if !process.has_exited() {
                 return Ok(());
@@ -255,9 +264,10 @@ impl MemberReconciler {
             Some(Start { ledger: membership.ledger, generation: membership.version.generation, at: now });
         let kept = data::path(&folder, membership, seat);
         self.on_disk(move |folder| data::keep_only(folder, Some(&kept))).await?;
+        let proxy = if needs_proxy { Some(Proxy::start(self.shared.clone()).await?) } else { None };
         self.reserved.clear();
         self.process =
-            Some(Process::start(&self.release, &self.shared.settings, &self.pems, membership, seat)?);
+            Some(Process::start(&self.release, &self.shared.settings, &self.pems, membership, seat, proxy)?);
         self.set_health(Health::Running);
         Ok(())
     }

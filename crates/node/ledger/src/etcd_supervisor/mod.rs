@@ -22,6 +22,7 @@ mod memory;
 mod peer_sample;
 mod peer_state;
 mod process;
+mod proxy;
 mod reconfiguration;
 mod rejoin;
 mod release;
@@ -308,9 +309,9 @@ impl Shared {
 
     fn learn<T>(&self, change: impl FnOnce(&mut Knowledge) -> T) -> T {
         let mut knowledge = self.knowledge.lock().unwrap();
-        let before = knowledge.own.clone();
+        let before = (knowledge.own.clone(), knowledge.moved.clone());
         let outcome = change(&mut knowledge);
-        let changed = knowledge.own != before;
+        let changed = knowledge.own != before.0 || knowledge.moved != before.1;
         drop(knowledge);
         if changed {
             self.announce();
@@ -320,16 +321,18 @@ impl Shared {
 
     fn announce(&self) {
         // What one disk alone holds is not saved, so a lone voter gets no clients unless it is the group.
-        let urls: Vec<String> = self.judge(|cluster_view| {
+        let urls: Vec<String> = {
+            let known = self.knowledge.lock().unwrap();
+            let cluster_view = known.cluster_view(Instant::now());
             let membership = cluster_view
                 .open_membership()
                 .filter(|it| it.voters.len() > 1 || cluster_view.group.nodes == 1);
             membership
                 .iter()
                 .flat_map(|membership| &membership.voters)
-                .map(membership::Seat::client_url)
+                .map(|seat| known.locate(seat).client_url())
                 .collect()
-        });
+        };
         self.etcd.endpoints.set(&urls);
         self.news.send_replace(());
     }

@@ -1,6 +1,7 @@
 //! The etcd process: its files, its flags, and its death with the agent.
 
 use super::membership::{Membership, Seat};
+use super::proxy::Proxy;
 use super::release::{Release, complaint_in};
 use super::{Settings, data};
 use cutline_net::Certificates;
@@ -53,6 +54,7 @@ pub(super) struct Process {
     log_path: PathBuf,
     /// Where this process's lines begin.
     log_start: usize,
+    proxy: Option<Proxy>,
 }
 
 impl Process {
@@ -62,6 +64,7 @@ impl Process {
         pems: &Certificates,
         membership: &Membership,
         seat: &Seat,
+        proxy: Option<Proxy>,
     ) -> io::Result<Self> {
         let folder = &settings.folder;
         let log_path = folder.join("etcd.log");
@@ -73,6 +76,7 @@ impl Process {
         command.env_clear().env("GOMAXPROCS", "2").args(TUNING).args(place_flags(settings, membership, seat));
         // It holds its last 5,000 writes, and by default as much again in garbage.
         command.env("GOGC", "25");
+        command.envs(proxy.iter().map(|it| ("HTTPS_PROXY", &it.url)));
         for (flag, file, pem) in [
             ("trusted-ca-file", "authority.pem", &pems.authority_pem),
             ("cert-file", "certificate.pem", &pems.certificate_pem),
@@ -84,7 +88,11 @@ impl Process {
         }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
         die_with_parent(&mut command);
-        Ok(Self { child: command.spawn()?, log, log_path, log_start })
+        Ok(Self { child: command.spawn()?, log, log_path, log_start, proxy })
+    }
+
+    pub(super) fn has_proxy(&self) -> bool {
+        self.proxy.is_some()
     }
 
     pub(super) fn has_exited(&mut self) -> bool {

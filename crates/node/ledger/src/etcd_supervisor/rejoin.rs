@@ -4,7 +4,7 @@
 //! needs it. Otherwise it stands aside and is replaced, keeping its data until its removal has committed.
 
 use super::cluster_view::{ClusterView, Verdict};
-use super::membership::{Membership, Seat, host_of, list_nodes};
+use super::membership::{Membership, Seat, list_nodes};
 use super::peer_state::{Health, PeerState};
 use crate::LAST_RESORT;
 use std::time::Duration;
@@ -87,18 +87,8 @@ pub(super) fn explain(cluster_view: &ClusterView, membership: &Membership) -> St
     if membership.voters.iter().any(|seat| cluster_view.is_serving(seat)) {
         return format!("etcd runs on {voters}");
     }
-    let has_moved = |seat: &&Seat| {
-        cluster_view.holder(seat.id).is_some_and(|it| host_of(&it.address) != host_of(&seat.address))
-    };
-    let advice = membership.voters.iter().find(has_moved).map_or(String::new(), |seat| {
-        format!(
-            "; its members still use the job's last network, as at {}, so if that is down, mend it, or resume from the \
-             archive with an empty --dir",
-            host_of(&seat.address)
-        )
-    });
     shortage(cluster_view, membership)
-        .unwrap_or_else(|| format!("waiting for etcd on {voters} to elect a leader{advice}"))
+        .unwrap_or_else(|| format!("waiting for etcd on {voters} to elect a leader"))
 }
 
 pub(super) fn shortage(cluster_view: &ClusterView, membership: &Membership) -> Option<String> {
