@@ -96,6 +96,7 @@ pub(crate) struct Process {
     pub(crate) agent: Agent,
     /// It has had SIGTERM, and so may leave by itself.
     pub(crate) is_shut_down: bool,
+    is_introduced: bool,
     /// While it is frozen: what it will do when it thaws.
     pub(crate) backlog: Option<Vec<Job>>,
 }
@@ -203,6 +204,7 @@ impl Group {
             links: BTreeMap::new(),
             agent: Agent::default(),
             is_shut_down: false,
+            is_introduced: false,
             backlog: None,
         };
         self.processes.push(Some(Box::new(process)));
@@ -249,8 +251,21 @@ impl Group {
         if self.processes[pid.0].is_some() {
             self.look_for_hangs(pid);
             self.measure(pid);
+            self.introduce_others(pid);
         }
         self.drive(pid, Node::handle_tick);
+    }
+
+    /// As the ledger's supervisors pass addresses round. It is done whenever a node loses its way.
+    fn introduce_others(&mut self, pid: Pid) {
+        const TOLD: usize = 64;
+        let (now, process) = (self.now, self.process(pid));
+        if process.node.is_led(process.clock.read(now)) {
+            process.is_introduced = false;
+        } else if !std::mem::replace(&mut process.is_introduced, true) {
+            let others = self.machines().take(TOLD).map(|it| it.to_string()).collect();
+            self.process(pid).node.set_acquaintances(others);
+        }
     }
 
     /// Gives the node an input, and carries out all that it asks for.

@@ -66,6 +66,8 @@ pub struct Orders {
     /// Every block has exited, and some still have output to print. See [`crate::BlockState::Exited`].
     pub prints_rest: bool,
     pub copies: Vec<CopyOrder>,
+    /// Blocks whose holders are all slow or out of reach. Their hosts read the archive too, and use what comes first.
+    pub poorly_held: Vec<crate::Block>,
     /// Copies that the newest commit can do without. Their holders drop them if they need the room.
     pub surplus: Vec<(PieceName, AgentInstance)>,
     pub archive: Option<ArchiveOrder>,

@@ -37,6 +37,8 @@ pub struct NodeReport {
     pub has_listed_holdings: bool,
     /// The group's own ledger has a member on it, and is not yet ready to lose that.
     pub has_vote: bool,
+    /// Its parent in the tree does not answer it, though the heartbeat comes another way. So it may miss other nodes too.
+    pub is_on_detour: bool,
     /// Its working directory, or one that `--local` names, is on its own disk.
     pub has_own_directories: bool,
     /// Its store has given something up for an error that may pass, so a piece that it lacks may come back.

@@ -29,13 +29,15 @@ pub enum Task {
         order: CopyOrder,
         address: String,
     },
-    /// The fetch of this piece is no longer wanted. It may succeed all the same.
+    /// The fetch of this piece from a peer is no longer wanted. It may succeed all the same.
     CallOff(PieceName),
     /// Look in the archive for all that the record has there of these pieces' blocks. Then write the pieces, unless
     /// they are among that. Answer [`Report::Archived`].
     Archive(Stamp, Vec<(PieceName, Digest)>, std::sync::Arc<crate::Record>),
     /// Fetch this piece from the archive, waiting for room if need be, or answer [`Report::NotUnarchived`].
     Unarchive(Incarnation, (PieceName, Digest)),
+    /// Likewise, beside a fetch from a peer. A failure is only warned of.
+    TryArchive((PieceName, Digest)),
     /// Answer [`Report::Rehearsed`].
     Rehearse(crate::Rehearsal),
     Collect(Keep),

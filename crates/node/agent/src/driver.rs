@@ -298,6 +298,9 @@ impl Driver<'_> {
             self.node.stay_for_others(now);
         }
         self.tend_vote(now);
+        if let Some(rejoin) = self.rejoin.as_ref().filter(|_| !self.node.is_led(now)) {
+            self.node.set_acquaintances(rejoin.acquaintances());
+        }
         self.node.handle_tick(now);
         crate::orphans::reap();
         self.route_output();

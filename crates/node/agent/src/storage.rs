@@ -222,6 +222,18 @@ pub(crate) fn unarchive(job_context: &JobContext, incarnation: Incarnation, piec
     }
 }
 
+pub(crate) fn try_archive(job_context: &JobContext, piece: (PieceName, Digest)) {
+    let (Some(archive), storage) = (&job_context.site.config.archive, &job_context.storage) else { return };
+    match archive.get(job_context.job, &job_context.secret, piece, &storage.store) {
+        Ok(()) => storage.report_holdings(),
+        Err(ArchiveError::Store(StoreError::Cancelled { .. })) => {}
+        Err(error) => job_context.site.inputs.send(Input::Warning(format!(
+            "{} has to come from a peer, since the archive does not give it: {error}",
+            piece.0
+        ))),
+    }
+}
+
 fn get_once_there_is_room(
     job_context: &JobContext,
     archive: &Archive,

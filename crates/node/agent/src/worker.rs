@@ -362,6 +362,9 @@ impl ActiveWork {
             Task::Unarchive(incarnation, piece) => {
                 drop(spawn_blocking(move || crate::storage::unarchive(&job_context, incarnation, piece)))
             }
+            Task::TryArchive(piece) => {
+                drop(spawn_blocking(move || crate::storage::try_archive(&job_context, piece)))
+            }
             Task::Rehearse(rehearsal) => {
                 drop(spawn_blocking(move || crate::rehearsal::carry_out(&job_context, &rehearsal)))
             }

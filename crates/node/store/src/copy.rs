@@ -91,12 +91,15 @@ impl Store {
     /// Never a fetch: two stores that lack a piece could wait for each other for ever.
     fn followable_draft(&self, name: PieceName) -> Option<Arc<OpenPiece>> {
         let mut drafts = self.drafts().into_iter().filter(|draft| draft.require_wanted().is_ok());
-        drafts.rfind(|draft| draft.name == name && !matches!(draft.origin, Origin::Fetched))
+        drafts.rfind(|draft| draft.name == name && !matches!(draft.origin, Origin::Fetched { .. }))
     }
 
     /// Makes any [`Store::fetch`] of this piece that is under way fail.
     pub fn call_off(&self, name: PieceName) {
-        let fetches = self.drafts().into_iter().filter(|draft| matches!(draft.origin, Origin::Fetched));
+        let fetches = self
+            .drafts()
+            .into_iter()
+            .filter(|it| matches!(it.origin, Origin::Fetched { may_be_called_off: true }));
         fetches.filter(|fetch| fetch.name == name).for_each(|fetch| fetch.abandon_unless_complete());
     }
 
@@ -110,8 +113,28 @@ impl Store {
         expected: Option<Digest>,
         peer: impl Read + Write + Send,
     ) -> Result<Digest> {
+        self.fetch_as(Origin::Fetched { may_be_called_off: true }, name, expected, peer)
+    }
+
+    /// A [`Store::fetch`] that goes on when another of the same piece is called off.
+    pub fn fetch_to_the_end(
+        &self,
+        name: PieceName,
+        expected: Digest,
+        peer: impl Read + Write + Send,
+    ) -> Result<Digest> {
+        self.fetch_as(Origin::Fetched { may_be_called_off: false }, name, Some(expected), peer)
+    }
+
+    fn fetch_as(
+        &self,
+        origin: Origin,
+        name: PieceName,
+        expected: Option<Digest>,
+        peer: impl Read + Write + Send,
+    ) -> Result<Digest> {
         let request = Request { job: self.folder().job, name, expected };
-        let open_piece = OpenPiece::begin(self, name, Origin::Fetched);
+        let open_piece = OpenPiece::begin(self, name, origin);
         let mut batcher = Batcher::new(open_piece.clone(), Age::Fresh, WRITES_MAX);
         let contents = Wire::hold(peer, |wire| {
             wire.send(&request)?;

@@ -29,7 +29,7 @@ pub(crate) enum Age {
 pub(crate) enum Origin {
     Written,
     Relayed(Relay),
-    Fetched,
+    Fetched { may_be_called_off: bool },
 }
 
 #[derive(Clone, Default)]

@@ -91,6 +91,15 @@ impl Group {
         Ok(())
     }
 
+    pub(super) fn read_archive(
+        &mut self,
+        pid: Pid,
+        (name, digest): (PieceName, Digest),
+    ) -> Result<(), String> {
+        let content = self.archive.pieces.get(&name).filter(|content| content.digest == digest).cloned();
+        self.store_piece(pid, content.ok_or("it is not there")?)
+    }
+
     pub(super) fn get_from_archive(
         &mut self,
         pid: Pid,
@@ -101,10 +110,7 @@ impl Group {
             return self
                 .later(pid, secs(10), move |group| group.get_from_archive(pid, incarnation, (name, digest)));
         }
-        let content = self.archive.pieces.get(&name).filter(|content| content.digest == digest).cloned();
-        let outcome =
-            content.ok_or("it is not there".into()).and_then(|content| self.store_piece(pid, content));
-        if let Err(reason) = outcome {
+        if let Err(reason) = self.read_archive(pid, (name, digest)) {
             self.report(
                 pid,
                 Report::NotUnarchived(

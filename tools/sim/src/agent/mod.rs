@@ -110,6 +110,9 @@ impl Group {
             Task::Unarchive(incarnation, piece) => {
                 self.later(pid, disk_work, move |group| group.get_from_archive(pid, incarnation, piece));
             }
+            Task::TryArchive(piece) => {
+                self.later_with(Needs::Disk, pid, disk_work, move |group| _ = group.read_archive(pid, piece));
+            }
             Task::Rehearse(rehearsal) => {
                 self.later_with(Needs::Disk, pid, disk_work, move |group| group.rehearse(pid, &rehearsal))
             }

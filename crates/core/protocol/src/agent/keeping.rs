@@ -38,6 +38,19 @@ impl Agent {
         }
     }
 
+    /// See [`crate::Orders::poorly_held`].
+    pub(super) fn try_archive(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
+        for &block in &desired_state.orders.poorly_held {
+            if self.blocks(desired_state).any(|own| own == block)
+                && !self.tried_in_archive.contains(&block)
+                && let Some(piece) = desired_state.record.committed_piece(block)
+            {
+                self.tried_in_archive.push(block);
+                work(Task::TryArchive(piece));
+            }
+        }
+    }
+
     /// Gets the pieces of this node's blocks that no node holds.
     pub(super) fn unarchive(&self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
         let Some(commit) = &desired_state.record.commit else { return };

@@ -28,6 +28,8 @@ pub(crate) struct Agent {
     /// That of the last [`Task::Print`].
     lasting: Epoch,
     archiving: Option<Stamp>,
+    /// The blocks of this incarnation that have had their [`Task::TryArchive`].
+    tried_in_archive: Vec<Block>,
     rehearsing: Option<Stamp>,
     witnessing: Option<Vec<String>>,
     /// The newest of [`crate::Orders::printed`].
@@ -59,6 +61,7 @@ impl Agent {
             has_listed_holdings: false,
             has_had_read_errors: false,
             has_vote: false,
+            is_on_detour: false,
             has_own_directories: false,
             failed_copies: Vec::new(),
             unreachable: Vec::new(),
@@ -78,6 +81,7 @@ impl Agent {
             keep: None,
             lasting: Epoch(0),
             archiving: None,
+            tried_in_archive: Vec::new(),
             rehearsing: None,
             witnessing: None,
             printed: Epoch(0),
@@ -173,6 +177,12 @@ impl Agent {
         ReportPriority::WhenSettled
     }
 
+    pub(crate) fn set_on_detour(&mut self, is_on_detour: bool) {
+        if self.facts.is_on_detour != is_on_detour {
+            Arc::make_mut(&mut self.facts).is_on_detour = is_on_detour;
+        }
+    }
+
     /// The group has surely given this node up. Its ranks must not outlive that for long.
     pub(crate) fn handle_abandonment(&mut self, actions: &mut VecDeque<Action>) {
         if !self.facts.blocks.is_empty() && !std::mem::replace(&mut self.is_abandoned, true) {
@@ -206,6 +216,7 @@ impl Agent {
         self.printed = self.printed.max(desired_state.orders.printed);
         if self.facts.run_failure.is_none() {
             self.advance_stage(desired_state, &mut work);
+            self.try_archive(desired_state, &mut work);
             if desired_state.orders.prints_rest && !std::mem::replace(&mut self.prints_rest, true) {
                 work(Task::Direct(Direction::PrintRest));
             }
@@ -293,6 +304,7 @@ impl Agent {
         (facts.incarnation, facts.progress, facts.run_failure) = (incarnation, Progress::Stopping, None);
         facts.blocks.clear();
         facts.unreachable.clear();
+        self.tried_in_archive.clear();
         (self.begun, self.snapshot) = (Stage::Wait, None);
         (self.prints_rest, self.is_abandoned) = (false, false);
     }

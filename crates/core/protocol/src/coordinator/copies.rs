@@ -219,6 +219,14 @@ impl Copies {
         self.refusing.contains(&life)
     }
 
+    pub(super) fn has_any_route_failed(&self) -> bool {
+        !self.route_failed_at.is_empty()
+    }
+
+    pub(super) fn has_route_failed(&self, from: AgentInstance, to: AgentInstance) -> bool {
+        self.route_failed_at.contains_key(&(from, to))
+    }
+
     /// They may have been mended, and nothing else would show that.
     pub(super) fn try_broken_routes_again(&mut self) {
         self.route_failing_since.clear();

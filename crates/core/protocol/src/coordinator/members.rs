@@ -224,6 +224,11 @@ impl Members {
         hang.is_some_and(|hang| matches!(hang.kind, HangKind::Disk | HangKind::Stuck))
     }
 
+    /// See [`NodeReport::is_on_detour`].
+    pub(super) fn is_on_detour(&self, life: AgentInstance) -> bool {
+        self.facts_of(life).is_some_and(|facts| facts.is_on_detour)
+    }
+
     pub(super) fn set_slow(&mut self, nodes: &[SlowNode]) {
         let machines = nodes.iter().filter(|it| it.cause != SlowCause::Imbalance);
         self.slow = machines.map(|it| (it.life, it.is_replaced())).collect();

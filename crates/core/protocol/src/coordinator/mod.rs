@@ -223,6 +223,7 @@ impl Coordinator {
             printed: self.orders.printed.max(self.printed_by_all()),
             prints_rest: self.is_rest_to_be_printed(),
             copies: self.copies.orders().collect(),
+            poorly_held: self.poorly_held_blocks(),
             surplus: self.surplus.clone(),
             archive: self.archivist.order.clone(),
             rehearsal: self.rehearsals.order.clone(),

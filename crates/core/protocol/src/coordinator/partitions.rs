@@ -47,18 +47,23 @@ impl Coordinator {
         is_due
     }
 
-    /// A host that reaches no holder of its piece may reach a third node that does.
+    /// A host that reaches no holder of its piece, or only slow ones, may reach a third node that does better.
     pub(super) fn fetch_through_third_nodes(&mut self, now: Time) {
         let broken = self.copies.broken_routes(self.settings.timeouts.unreachable());
-        if broken.is_empty() || self.phase.stage() != Stage::Fetch {
+        if !self.copies.has_any_route_failed() || self.phase.stage() != Stage::Fetch {
             return;
         }
         let holders = self.members.holders();
         for (block, host) in self.record.placement() {
             let Some(piece) = self.record.committed_piece(block) else { return };
-            let sources = || holders.of(piece).iter().map(|it| it.life);
+            let all = || holders.of(piece).iter().map(|it| it.life);
+            let is_slow = |life| self.members.is_impaired(life);
+            // The way that has failed is not tried again while a slow holder is sending.
+            let has_slow_fallback = all().any(is_slow) && !all().all(is_slow);
+            let sources = || all().filter(|&it| it == host.life || !(has_slow_fallback && is_slow(it)));
             let is_cut_off = |from| {
-                self.copies.failed_at(from, host.life).is_some() && broken.iter().any(|it| it.0 == from)
+                self.copies.failed_at(from, host.life).is_some()
+                    && (has_slow_fallback || broken.iter().any(|it| it.0 == from))
             };
             if !sources().all(is_cut_off) || self.copies.of(piece.0).iter().any(|it| it.order.to != host.life)
             {
@@ -103,7 +108,7 @@ impl Coordinator {
         }
         let is_out_for_good =
             |life| self.members.is_avoided(now + AVOIDANCE, life) || self.members.hangs(life);
-        let blamed = fewest_to_blame(pairs, is_out_for_good);
+        let blamed = fewest_to_blame(pairs, |it| (is_out_for_good(it), self.members.is_on_detour(it)));
         let avoids = |life| match involved.contains(&life) {
             true => blamed.contains(&life) || is_out_for_good(life),
             false => self.members.is_avoided(now, life),
@@ -157,13 +162,16 @@ impl Coordinator {
     }
 }
 
-/// Few nodes, of which each pair has one. Those that are `out` anyway go first among equals.
-fn fewest_to_blame(mut pairs: Vec<Pair>, is_out: impl Fn(AgentInstance) -> bool) -> BTreeSet<AgentInstance> {
+/// Few nodes, of which each pair has one. Among equals, those under most `suspicion` go first.
+fn fewest_to_blame<T: Ord>(
+    mut pairs: Vec<Pair>,
+    suspicion: impl Fn(AgentInstance) -> T,
+) -> BTreeSet<AgentInstance> {
     let mut blamed = BTreeSet::new();
     loop {
         let mut counts = BTreeMap::<AgentInstance, usize>::new();
         pairs.iter().flat_map(|&(a, b)| [a, b]).for_each(|it| *counts.entry(it).or_default() += 1);
-        let Some((worst, _)) = counts.into_iter().max_by_key(|&(it, count)| (count, is_out(it))) else {
+        let Some((worst, _)) = counts.into_iter().max_by_key(|&(it, count)| (count, suspicion(it))) else {
             return blamed;
         };
         pairs.retain(|&(a, b)| a != worst && b != worst);

@@ -136,7 +136,10 @@ pub(super) fn plan_avoiding(
             continue;
         }
         let is_fit = |member: &&Member| {
-            suits(member, block) && !is_avoided(member) && !members.is_impaired(member.life)
+            suits(member, block)
+                && !is_avoided(member)
+                && !members.is_impaired(member.life)
+                && !members.is_on_detour(member.life)
         };
         let holders =
             record.committed_piece(block).map_or(&[][..], |piece| holders.of(piece)).iter().copied();

@@ -161,6 +161,21 @@ impl Coordinator {
         }
     }
 
+    /// See [`crate::Orders::poorly_held`].
+    pub(super) fn poorly_held_blocks(&self) -> Vec<crate::Block> {
+        if self.phase.stage() != Stage::Fetch || !self.record.is_archived() {
+            return Vec::new();
+        }
+        let holders = self.members.holders();
+        let poor = self.record.placement().filter(|&(block, host)| {
+            let sources = self.record.committed_piece(block).map_or(&[][..], |piece| holders.of(piece));
+            let is_poor =
+                |from| self.members.is_impaired(from) || self.copies.has_route_failed(from, host.life);
+            !sources.is_empty() && sources.iter().all(|it| it.life != host.life && is_poor(it.life))
+        });
+        poor.map(|(block, _)| block).collect()
+    }
+
     pub(super) fn refuse(&mut self, now: Time, since: Time, shortage: Shortage) {
         let kept = self.record.all_offered().map(|commit| commit.snapshot);
         let reason = match (&shortage, kept.filter(|&kept| kept < self.record.restore_point()).last()) {

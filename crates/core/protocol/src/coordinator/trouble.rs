@@ -98,7 +98,9 @@ impl Coordinator {
         }
         let quarrelling =
             hosts().filter_map(|facts| Some((quarrels.get(&*facts.member.channel_address)?, &facts.member)));
-        let (_, worst) = quarrelling.max_by_key(|(count, it)| (**count, self.members.has_stayed(it.life)))?;
+        let (_, worst) = quarrelling.max_by_key(|(count, it)| {
+            (**count, self.members.has_stayed(it.life), self.members.is_on_detour(it.life))
+        })?;
         Some((worst.life, format!("{} and some of its peers cannot reach each other", worst.name)))
     }
 

@@ -21,6 +21,7 @@ impl Node {
         if heard_at.is_some_and(|heard_at| now - heard_at.max(self.awake_since) > patience) {
             self.agent.handle_abandonment(&mut self.actions);
         }
+        self.agent.set_on_detour(self.branch.uplink.is_on_detour());
         self.branch.report(now, self.agent.facts(), self.settled(), &mut self.actions);
     }
 

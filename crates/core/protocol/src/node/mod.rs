@@ -144,6 +144,14 @@ impl Node {
         Arc::make_mut(&mut self.settings).replace = false;
     }
 
+    /// Addresses at which nodes of the group have been. A node that was cut off or has restarted has no roster to tell
+    /// it that. One of them may serve another job by now, so they are of use only to a node that knows its own.
+    pub fn set_acquaintances(&mut self, mut addresses: Vec<String>) {
+        addresses.retain(|it| self.knowledge().is_some() && *it != self.me().address);
+        addresses.sort();
+        self.branch.uplink.others.acquaintances = addresses;
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

@@ -101,8 +101,10 @@ impl Branch {
         if earlier.is_some_and(|(term, _)| term != record.term) && !self.crowd.is_empty() {
             self.uplink.search_anew();
         }
+        self.uplink.others.roster = roster.cloned().unwrap_or_default();
         let roster = roster.map_or(&[][..], |roster| roster);
         self.place = roster.iter().position(|member| member.life == me);
+        self.uplink.others.place = self.place;
         let has_tree = desired_state.is_some_and(|desired_state| desired_state.record.term == record.term);
         let parent = self.place.and_then(|place| Some(place.checked_sub(1)? / FANOUT));
         let home = parent.filter(|_| has_tree).map(|parent| &roster[parent].address);

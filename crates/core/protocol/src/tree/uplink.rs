@@ -11,8 +11,9 @@
 use super::abridged::Crossed;
 use super::{Down, LinkId, ReportPriority, Up};
 use crate::time::{LOYALTY, SILENCE, STALE_AFTER};
-use crate::{Action, DesiredState, Stamp, Status, Time};
+use crate::{Action, DesiredState, Member, Stamp, Status, Time};
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 const SEARCH_EVERY: Duration = Duration::from_millis(300);
@@ -21,6 +22,8 @@ const MOVE_EVERY: Duration = Duration::from_secs(3);
 const TRIAL: Duration = Duration::from_secs(3);
 /// A longer way down the tree may deliver a heartbeat this much later and still count as working.
 const HEARTBEATS_BEHIND_MAX: u64 = 2;
+/// So many dials try each of the likely ways once. After that, every other one goes to one of the [`Others`].
+const NEAR_SEARCHES: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Uplink {
@@ -43,6 +46,30 @@ pub(crate) struct Uplink {
     anywhere: Vec<String>,
     /// Where a node with too many children has sent this one.
     tip: Option<String>,
+    pub(crate) others: Others,
+    /// The last of the likeliest addresses that has left a call unanswered, until the parent answers.
+    unanswered: Option<String>,
+}
+
+/// All nodes that this one knows of. Under a partial cut, any of them may be its only way into the tree.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Others {
+    pub(super) roster: Arc<Vec<Member>>,
+    /// This node's own. Its search begins after that, so that a whole group's does not fall on the same few.
+    pub(super) place: Option<usize>,
+    /// See [`crate::Node::set_acquaintances`].
+    pub(crate) acquaintances: Vec<String>,
+}
+
+impl Others {
+    fn address(&self, turn: usize) -> Option<&String> {
+        let members = self.roster.len() - usize::from(self.place.is_some());
+        let turn = turn.checked_rem(members + self.acquaintances.len())?;
+        Some(match turn.checked_sub(members) {
+            Some(turn) => &self.acquaintances[turn],
+            None => &self.roster[(self.place.map_or(0, |it| it + 1) + turn) % self.roster.len()].address,
+        })
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +97,11 @@ impl Uplink {
         self.heard_at
     }
 
+    /// See [`crate::NodeReport::is_on_detour`].
+    pub(crate) fn is_on_detour(&self) -> bool {
+        self.unanswered.as_deref().is_some_and(|it| self.chosen_address() != Some(it))
+    }
+
     pub(super) fn aim(&mut self, home: Option<String>, anywhere: Vec<String>, leisure: Duration) {
         if self.home != home || self.anywhere.first() != anywhere.first() {
             self.search_anew();
@@ -84,7 +116,12 @@ impl Uplink {
     /// Returns the link that was dialled, if it is time to try another.
     pub(super) fn search(&mut self, now: Time, actions: &mut VecDeque<Action>) -> Option<LinkId> {
         let (chosen, trial) = (self.chosen, TRIAL + self.leisure);
-        self.close_if(actions, |id, link| Some(id) != chosen && now - link.dialled_at > trial);
+        let has_failed = |id, link: &Link| Some(id) != chosen && now - link.dialled_at > trial;
+        let likeliest = self.home.as_ref().or(self.anywhere.first());
+        if self.links.iter().any(|(&id, link)| has_failed(id, link) && Some(&link.address) == likeliest) {
+            self.unanswered = likeliest.cloned();
+        }
+        self.close_if(actions, has_failed);
         let address = self.tip.take().or_else(|| self.next_address(now).cloned())?;
         (self.dialled_at, self.dials, self.searches) = (Some(now), self.dials + 1, self.searches + 1);
         let id = LinkId::Up(self.dials);
@@ -103,7 +140,9 @@ impl Uplink {
                 .as_ref()
                 .filter(|_| is_due(MOVE_EVERY + self.leisure) && !self.is_home(working));
         }
-        let next = self.anywhere.get(self.searches.checked_rem(self.anywhere.len())?)?;
+        let later = self.searches.saturating_sub(NEAR_SEARCHES);
+        let near = self.anywhere.get((self.searches - later / 2).checked_rem(self.anywhere.len())?)?;
+        let next = self.others.address(later / 2).filter(|_| later % 2 == 1).unwrap_or(near);
         // A call that is given up has cost the other end as much as one that is answered.
         let rest = match self.heard_at {
             None => self.leisure * 2,
@@ -171,7 +210,7 @@ impl Uplink {
             self.close_if(actions, |other, _| other != id);
         }
         if self.chosen == Some(id) && self.is_home(id) {
-            self.answered_at = now;
+            (self.answered_at, self.unanswered) = (now, None);
         }
         if is_new {
             (self.heartbeat, self.heard_at, self.searches) = (heartbeat, Some(now), 0);

@@ -184,7 +184,7 @@ fn copy((name, digest): (PieceName, Digest), from: &Store, to: &Store) -> Result
     let (near, far) = UnixStream::pair()?;
     std::thread::scope(|scope| {
         let server = std::thread::Builder::new().spawn_scoped(scope, || from.serve(far))?;
-        let fetched = to.fetch(name, Some(digest), near);
+        let fetched = to.fetch_to_the_end(name, digest, near);
         match (fetched, server.join().expect("a panic ends the process")) {
             (Err(_), Err(error @ StoreError::Damaged { may_pass: true, .. })) => {
                 Err(io::Error::other(error.to_string()).into())

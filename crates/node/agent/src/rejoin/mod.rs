@@ -123,6 +123,15 @@ impl Rejoin {
         self.roster.iter().for_each(|member| _ = self.missing.remove(&member.address));
     }
 
+    /// See [`Node::set_acquaintances`]. On a cluster, a node also listens at its name.
+    pub(crate) fn acquaintances(&self) -> Vec<String> {
+        if let Some(etcd_supervisor) = &self.etcd_supervisor {
+            return etcd_supervisor.acquaintances(ACQUAINTANCES_TOLD);
+        }
+        let hosts = self.known.iter().flat_map(|record| &record.hosts).map(|host| &host.name);
+        self.missing.keys().chain(hosts).take(ACQUAINTANCES_TOLD).cloned().collect()
+    }
+
     /// Looks for news. What it finds comes as an [`Input`].
     pub(crate) fn handle_tick(&mut self, now: Time, node: &Node, unled_for: Duration) {
         if now >= self.look_at_archive_at && (node.desired_state().is_none() || unled_for > SILENCE) {

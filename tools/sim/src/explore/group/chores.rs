@@ -44,7 +44,11 @@ impl World {
                 works.report(Report::Left);
             }
             // Ranks find each other by their incarnation, and there is no archive.
-            Task::Route(..) | Task::Rehearse(_) | Task::Archive(..) | Task::Unarchive(..) => {}
+            Task::Route(..)
+            | Task::Rehearse(_)
+            | Task::Archive(..)
+            | Task::Unarchive(..)
+            | Task::TryArchive(_) => {}
         }
         Ok(())
     }
