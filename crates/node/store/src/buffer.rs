@@ -6,7 +6,7 @@
 use crate::{CHUNK_BYTES_MAX, lock};
 use memmap2::{Advice, MmapMut};
 use std::ops::{Deref, DerefMut};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 pub(crate) const BLOCK_BYTES: usize = 4096;
 pub(crate) const LARGE_BYTES: usize = 2 << 20;
@@ -15,6 +15,13 @@ pub(crate) const SMALL_BYTES: usize = 256 << 10;
 const LARGE_BUFFERS_MAX: usize = 20;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool { idle: Vec::new(), lent: 0 });
+
+static IS_MEMORY_SHORT: OnceLock<fn() -> bool> = OnceLock::new();
+
+/// While `is_short` holds, this process's stores make no more large buffers. Only the first call counts.
+pub fn heed_memory(is_short: fn() -> bool) {
+    IS_MEMORY_SHORT.get_or_init(|| is_short);
+}
 
 struct Pool {
     idle: Vec<MmapMut>,
@@ -31,7 +38,9 @@ impl Buffer {
 
     pub(crate) fn large() -> Option<Buffer> {
         let mut pool = lock(&POOL);
-        if pool.lent == LARGE_BUFFERS_MAX {
+        if pool.lent == LARGE_BUFFERS_MAX
+            || (pool.idle.is_empty() && IS_MEMORY_SHORT.get().is_some_and(|it| it()))
+        {
             return None;
         }
         let new =

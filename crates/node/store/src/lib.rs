@@ -26,6 +26,7 @@ mod open_piece;
 mod pack;
 mod packer;
 mod patch;
+mod queue;
 mod read;
 mod reader;
 mod relay;
@@ -33,10 +34,12 @@ mod sender;
 mod store;
 mod wire;
 
+pub use buffer::heed_memory;
 pub use draft::{Draft, PartWriter};
 pub use error::StoreError;
 pub use index::Summary;
 pub use inspect::{Found, inspect, is_present};
+pub use queue::keep_queue_short;
 pub use read::PartReader;
 pub use store::Store;
 

@@ -64,7 +64,8 @@ impl PackWriter {
     pub(crate) fn append(&self, blocks: &[u8]) -> Result<u64> {
         let offset = self.length.fetch_add(blocks.len() as u64, Relaxed);
         self.allocate(offset + blocks.len() as u64)?;
-        self.file.write_all_at(blocks, offset).map_err(|cause| StoreError::writing(&self.path, cause))?;
+        let write = |part: &[u8], at| self.file.write_all_at(part, offset + at);
+        crate::queue::QUEUE.pass(blocks, write).map_err(|cause| StoreError::writing(&self.path, cause))?;
         if !self.direct {
             forget_cached(&self.file);
         }

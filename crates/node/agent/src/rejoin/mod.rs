@@ -46,6 +46,8 @@ const ACQUAINTANCES_TOLD: usize = 64;
 /// A machine that is out of reach is waited for until it has been gone this long. The longer it has been away,
 /// the less likely it is to be back in the next few seconds, and the allocation is paid for meanwhile.
 const LINGERING: Duration = Duration::from_secs(20);
+/// Once a stalled ledger answers again, this is time for it to admit another voter, and for a slow disk to be named.
+const LEDGER_FIRST_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) struct Rejoin {
     config: Arc<Config>,
@@ -134,6 +136,11 @@ impl Rejoin {
 
     /// Looks for news. What it finds comes as an [`Input`].
     pub(crate) fn handle_tick(&mut self, now: Time, node: &Node, unled_for: Duration) {
+        if self.known.is_some()
+            && self.etcd_supervisor.as_ref().is_some_and(EtcdSupervisor::may_hold_up_ledger)
+        {
+            cutline_store::keep_queue_short(LEDGER_FIRST_FOR);
+        }
         if now >= self.look_at_archive_at && (node.desired_state().is_none() || unled_for > SILENCE) {
             self.look_at_archive_at = now + ARCHIVE_LOOK_EVERY;
             self.look_at_archive(node, unled_for);

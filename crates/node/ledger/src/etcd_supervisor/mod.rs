@@ -43,7 +43,7 @@ use cutline_net::{Connection, Key, Network, Ports};
 use cutline_protocol::EndedJob;
 use etcd_client::{Certificate, Identity, TlsOptions};
 use knowledge::Knowledge;
-use peer_state::PeerState;
+use peer_state::{Health, PeerState};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -209,6 +209,19 @@ impl EtcdSupervisor {
         self.shared.judge(|cluster_view| {
             rejoin::shortage(cluster_view, cluster_view.open_membership().filter(|_| has_inquired)?)
         })
+    }
+
+    /// Whether the ledger does not answer although enough of its voters are running, and this node's is among them.
+    pub fn may_hold_up_ledger(&self) -> bool {
+        let known = self.shared.knowledge.lock().unwrap();
+        known.own.health == Health::Running && {
+            let cluster_view = known.cluster_view(Instant::now());
+            cluster_view.open_membership().is_some_and(|membership| {
+                let healths = || membership.voters.iter().filter_map(|seat| cluster_view.health(seat));
+                healths().all(|it| it != Health::Serving)
+                    && healths().filter(|it| *it == Health::Running).count() >= membership.majority()
+            })
+        }
     }
 
     /// The names of the nodes whose etcd members vote, as far as this node knows.
