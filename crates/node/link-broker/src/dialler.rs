@@ -2,6 +2,7 @@
 
 use crate::handshake::{self, Call};
 use crate::lock;
+use cutline_protocol::time::SILENCE;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
@@ -18,8 +19,9 @@ const CALLS_PER_CALLEE: usize = 8;
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(20);
 
 /// TCP would wait ever longer between its own tries, and be slow to see that a cut has healed.
-const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
-const CALL_PATIENCE: Duration = Duration::from_secs(5);
+const CONNECT_EVERY: Duration = Duration::from_millis(1500);
+/// On top of the handshake's two round trips.
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Dialler {
     secret: [u8; 32],
@@ -46,12 +48,13 @@ impl Dialler {
         let lines = self.with_callee(address, |callee| callee.lines.clone());
         let _line = lines.acquire().await;
         let began = Instant::now();
-        let outcome = timeout(CALL_PATIENCE, async {
-            let mut stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
-            let number = handshake::call(&mut stream, &self.secret, call, is_padded).await?;
+        let calling = async {
+            let mut stream = connect(address).await?;
+            let handshake = handshake::call(&mut stream, &self.secret, call, is_padded);
+            let number = timeout(HANDSHAKE_PATIENCE + began.elapsed() * 2, handshake).await??;
             io::Result::Ok(number.map(|number| (stream, number)))
-        });
-        let outcome = outcome.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+        };
+        let outcome = calling.await;
         match outcome {
             Ok(_) => self.heard_from(address),
             Err(ref error) => {
@@ -81,5 +84,21 @@ impl Dialler {
     fn with_callee<T>(&self, address: SocketAddr, work: impl FnOnce(&mut Callee) -> T) -> T {
         let fresh = || Callee { lines: Arc::new(Semaphore::new(CALLS_PER_CALLEE)), silent_since: None };
         work(lock(&self.callees).entry(address).or_insert_with(fresh))
+    }
+}
+
+/// An earlier try goes on beside the later ones. A node whose answers take less than [`SILENCE`] counts as alive, and
+/// must be reached.
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let later = async |tries| {
+        sleep(CONNECT_EVERY * tries).await;
+        TcpStream::connect(address).await
+    };
+    tokio::select! {
+        biased;
+        first = TcpStream::connect(address) => first,
+        second = later(1) => second,
+        third = later(2) => third,
+        () = sleep(SILENCE) => Err(io::ErrorKind::TimedOut.into()),
     }
 }
