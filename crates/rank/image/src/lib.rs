@@ -19,8 +19,8 @@ mod threads;
 pub use capture::{CaptureError, Captured};
 pub use machine::{Lacking, Machine};
 pub use memory::{
-    Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, madvise, memory_limit_bytes,
-    note_mapping, scratch,
+    Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, is_memory_short, madvise,
+    memory_limit_bytes, note_mapping, scratch,
 };
 pub use threads::{
     FreezeError, Frozen, freeze, lease_stop, lease_timer, note_processors, on_thread_restored, rseq,

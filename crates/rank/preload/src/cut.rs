@@ -89,6 +89,7 @@ impl Program {
     ) -> Result<Outcome, Miss> {
         files::find_names();
         let staged_bytes = reserve.len_bytes() as u64;
+        let is_memory_short = image::is_memory_short();
         let paused_at = Instant::now();
         let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let mut hold = files::hold().map_err(|busy| match busy {
@@ -101,13 +102,10 @@ impl Program {
             self.missed += Some(stopped_at.elapsed()).filter(|it| *it >= GAP_MIN).unwrap_or_default();
             miss
         };
-        let mut for_now;
+        let mut for_now = None;
         let frozen = match &mut self.lingering {
             Some(frozen) => frozen,
-            None => {
-                for_now = image::freeze(FREEZE_PATIENCE).map_err(|error| miss(error.into()))?;
-                &mut for_now
-            }
+            None => for_now.insert(image::freeze(FREEZE_PATIENCE).map_err(|error| miss(error.into()))?),
         };
         let stream_bytes = self.streams.positions().map_err(|error| miss(Miss::Busy(error.to_string())))?;
         let leave_out = hold.capture(epoch).map_err(|error| miss(error.into()))?;
@@ -119,6 +117,8 @@ impl Program {
             Captured::Original(writer) => {
                 let pause_us = (paused_at.elapsed() + missed_before + held_back).as_micros() as u64;
                 self.missed = Duration::ZERO;
+                // Let go for just a moment, it could use up the rest before this thread has a core again.
+                self.held = for_now.filter(|_| is_memory_short).map(|frozen| (frozen, Instant::now()));
                 Ok(Outcome::Taken(
                     writer,
                     CutFacts { unix_us, pause_us, staged_bytes, wait: None, stream_bytes },

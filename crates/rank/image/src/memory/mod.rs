@@ -46,7 +46,7 @@ use writer::Plan;
 
 pub use backing::Backings;
 pub use headroom::Pressure;
-pub use headroom::memory_limit_bytes;
+pub use headroom::{is_memory_short, memory_limit_bytes};
 pub use own_code::copy_own_code;
 pub use packing::Packing;
 pub(crate) use packing::huge_pages_disabled;
