@@ -14,8 +14,8 @@ queues in a shortage. The progress line and the archive's copier take a refused 
 
 **What it cost.** Idle threads stay, as many as were ever busy at once.
 
-**What is left.** A node that is refused a thread while it starts still aborts. It has done nothing by then.
+**A node that was starting still aborted,** in `std::thread::spawn` or at a pool's first thread. All of those now go through `start_thread`, which tries for ten seconds, and then leaves with 69 and names the cure.
+Tokio cannot be asked twice, so a pool waits until a thread can be had. If that is taken from it in the instant between, its panic becomes the same exit.
+The case is `b087_node_is_refused_a_thread_as_it_starts.py`.
 
 **Found by** the review of hangs, at 493d1ef.
-
-The case that shows what is left is `b087_node_is_refused_a_thread_as_it_starts.py`.

@@ -1,4 +1,4 @@
-# B1347: A resume on another network never elects a leader, and one dead host makes cutline change the network (fixed while the old network works)
+# B1347: A resume on another network never elects a leader, and one dead host makes cutline change the network (fixed)
 
 **Found by** independent testing of the operator's tools.
 
@@ -14,8 +14,9 @@
 - **Cause.** The choice is made anew by each command, and needs an answer from every host (`crates/cli/cli/src/run/network.rs:115`).
   A node keeps its name and so its etcd data, while its address changes (`run/meeting.rs:64`). etcd's members keep their old URLs, and listen on every address.
   But each showed a certificate for its new address alone, so every call to it failed.
-- **Fix.** The certificate also names the address of the member's seat. The ledger's old members stay on the old network, and all else moves. It costs nothing.
-  Keeping the choice with the job was not needed, and would not have helped an operator who changes `--interface`.
-- **What remains.** If the old network is down, the old members still cannot meet. The wait now names that network, and the cure: to mend it, or to resume from the archive with an empty `--dir`.
-  etcd changes a member's address only with a quorum, so a whole fix needs a proxy between the members, which was not built.
-- **Test.** `a_job_that_was_killed_resumes_on_another_network`, in `tests/tests/network.rs`.
+- **First fix.** The certificate also names the address of the member's seat. That left the old members on the old network, so they could not meet if it was down.
+  Keeping the choice with the job would not have helped an operator who changes `--interface`.
+- **Fix.** etcd changes a member's address only with a quorum, but it honours `HTTPS_PROXY`. If any member has moved, each node gives its etcd a proxy on loopback, which leads to where the members are now.
+  It asks for a password, and connects to nothing else. TLS still runs from etcd to etcd. Clients call the new addresses, which the supervisors pass round.
+- **Cost.** After such a resume, the members' traffic passes through their nodes. Other jobs have no proxy.
+- **Tests.** `a_job_that_was_killed_resumes_on_another_network`, in `tests/tests/network.rs`, and `b1347_resume_without_the_old_network_waits.py`. Only etcd 3.4 was run.

@@ -110,7 +110,7 @@ impl Contact {
         };
         for address in self.addresses.iter().cloned() {
             let (network, sender) = (network.clone(), sender.clone());
-            std::thread::spawn(move || {
+            cutline_files::start_thread(move || {
                 let outcome = ControlClient::dial(&network, &address).and_then(look);
                 // Nobody listens once another node has answered.
                 drop(sender.send((address, outcome)));

@@ -44,6 +44,7 @@ impl Storage {
         secret: &Secret,
         inputs: Inputs,
     ) -> Result<Arc<Self>, StoreError> {
+        cutline_store::heed_memory(cutline_image::is_memory_short);
         let (keeps, orders) = mpsc::channel();
         let store = Store::open(&config.layout.pieces(node), job, secret)?;
         for earlier in &config.earlier_dirs {
@@ -64,8 +65,8 @@ impl Storage {
         });
         storage.report_holdings();
         let (collector, scrubber) = (storage.clone(), storage.clone());
-        thread::spawn(move || collector.collect_for_ever(&orders));
-        thread::spawn(move || scrubber.scrub_for_ever());
+        cutline_files::start_thread(move || collector.collect_for_ever(&orders));
+        cutline_files::start_thread(move || scrubber.scrub_for_ever());
         Ok(storage)
     }
 

@@ -19,7 +19,8 @@ mod reserved;
 
 pub use agent::{
     ChangedPaths, ChildPolls, ChunkHash, DELIVERED, DiskError, FileManager, InputPin, Sink, UNWATCHED_THREAD,
-    Unfinished, find_stale_shared_journal, read_earlier_runs, settled_files,
+    Unfinished, find_stale_shared_journal, leave_for_want_of_threads, read_earlier_runs, settled_files,
+    start_thread,
 };
 pub use cutline_undo::RollbackError;
 pub use cutline_undo::changes::Handling;

@@ -14,9 +14,7 @@ fn ten_thousand_storms_break_no_promise() {
 fn a_thousand_sieges_do_not_stop_the_commits() {
     let threads = std::thread::available_parallelism().map_or(2, usize::from);
     let (tale, failures) = campaign::run_many(campaign::WITH_SIEGE..campaign::WITH_SIEGE + 1000, threads);
-    // B1692 and B1693 are open.
-    let stops = |it| (campaign::WITH_SIEGE + it, cutline_sim::Violation::NotLive("nothing commits"));
-    assert_eq!(std::collections::BTreeMap::from_iter(failures), [291, 732, 819].map(stops).into());
+    assert_eq!(failures, []);
     assert!(tale.retreats > 100 && tale.given_up > 100 && tale.left_behind > 50, "too tame: {tale:?}");
 }
 
@@ -81,11 +79,14 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// B1692 and B1693 are open. A seed that passes belongs in [`sieges_that_found_bugs_stay_clean`].
+/// B1692.
 #[test]
-fn sieges_of_open_bugs_still_stop_the_commits() {
-    for seed in [291, 732].map(|it| campaign::WITH_SIEGE + it) {
-        let stop = cutline_sim::Violation::NotLive("nothing commits");
-        assert_eq!(campaign::run(seed, false).map(drop), Err(stop), "seed {seed}");
-    }
+fn a_restore_takes_a_piece_from_the_archive_or_a_third_machine_rather_than_wait_for_a_poor_holder() {
+    outlasts(&[291, 819, 1586, 2334, 3522]);
+}
+
+/// B1693.
+#[test]
+fn a_last_holder_that_reaches_one_machine_is_found() {
+    outlasts(&[732]);
 }

@@ -205,7 +205,7 @@ async fn attend(
     // It fails only if `srun` has ended, which is found out below.
     let tell = |signal| _ = kill_process(pid, signal);
     let (sender, mut news) = mpsc::unbounded_channel();
-    let reader = std::thread::spawn(move || pass_on_messages(messages, &token, &sender));
+    let reader = cutline_files::start_thread(move || pass_on_messages(messages, &token, &sender));
 
     let (mut verdicts, mut ticks) = (Vec::<Verdict>::new(), tokio::time::interval(Duration::from_secs(1)));
     let (mut last_progress, mut has_given_up, mut asked_for) = (Instant::now(), false, None);

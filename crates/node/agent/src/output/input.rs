@@ -74,7 +74,7 @@ pub fn spool_input(spool: &Path) -> io::Result<()> {
         unsafe { libc::signal(libc::SIGTTIN, libc::SIG_IGN) };
     }
     let limit = if is_file { u64::MAX } else { PIPED_BYTES_MAX };
-    std::thread::spawn(move || {
+    cutline_files::start_thread(move || {
         let (mut input, mut bytes) = (io::stdin().take(limit), vec![0; 64 << 10]);
         loop {
             match until_done("read standard input", || read_input(&mut input, &mut bytes)) {

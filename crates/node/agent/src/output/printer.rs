@@ -72,7 +72,7 @@ impl Printer {
             initial_sizes,
         });
         let ticking = Arc::downgrade(&shared);
-        std::thread::spawn(move || tick(&ticking));
+        cutline_files::start_thread(move || tick(&ticking));
         Self::to(Destination::Here(shared))
     }
 

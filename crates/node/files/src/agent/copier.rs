@@ -38,7 +38,7 @@ pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
         files: BTreeMap::new(),
         allowance_bytes: ALLOWANCE_FIRST_BYTES,
     };
-    std::thread::spawn(move || {
+    super::start_thread(move || {
         let mut last = Instant::now();
         while copier.take_requests().is_some() {
             let earned =

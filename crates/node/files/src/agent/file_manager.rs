@@ -61,7 +61,7 @@ impl FileManager {
         let layout = Layout::find(&places).with_temporary(places.job, cutline_private::claim);
         let (command_marker, roster) = (CommandMarker::of(&places), Arc::default());
         let (watched, journals) = (Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
-        std::thread::spawn(|| send_heartbeats(watched, journals));
+        super::start_thread(|| send_heartbeats(watched, journals));
         if places.stops_if_taken {
             let journals = super::outputs::journals(&layout).map(|(_, it)| it);
             super::output_syncer::start(Arc::downgrade(&roster), journals.collect());

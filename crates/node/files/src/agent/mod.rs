@@ -56,6 +56,7 @@ mod sharing;
 mod stale_journal;
 mod taken;
 mod temporary;
+mod threads;
 mod tree;
 mod undo_log;
 mod unfinished;
@@ -75,4 +76,5 @@ pub(crate) use outputs::{
 };
 pub use queries::ChangedPaths;
 pub use stale_journal::find_stale_shared_journal;
+pub use threads::{leave_for_want_of_threads, start_thread};
 pub use unfinished::Unfinished;

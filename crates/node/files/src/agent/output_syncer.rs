@@ -13,7 +13,7 @@ const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 
 pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
-    std::thread::spawn(move || {
+    super::start_thread(move || {
         let with_roster = |work: &mut dyn FnMut(&mut Roster) -> bool| {
             roster.upgrade().map(|it| work(&mut it.lock().unwrap_or_else(PoisonError::into_inner)))
         };

@@ -22,7 +22,7 @@ impl ReadLogs {
     pub(super) fn start(layout: &Layout) -> Arc<Self> {
         let this = Arc::new(Self(Mutex::default()));
         let (watched, journals) = (Arc::downgrade(&this), Vec::from_iter(layout.journals()));
-        std::thread::spawn(move || {
+        super::start_thread(move || {
             while watched.upgrade().map(|it| it.catch_up(&journals)).is_some() {
                 std::thread::sleep(ROUND);
             }
