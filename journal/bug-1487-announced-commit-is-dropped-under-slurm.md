@@ -1,4 +1,4 @@
-# B1487: Under Slurm, a commit that is announced just before all nodes die is dropped (open)
+# B1487: Under Slurm, a commit that is announced just before all nodes die is dropped (fixed)
 
 **Found by** independent testing of the connectors, under real Slurm.
 
@@ -8,6 +8,13 @@ One interval is computed again, and the output was right. Whether `cutline snaps
 **Cause,** from reading. A commit is announced once etcd has it. The nodes' records, the archive's note and the journal's mark follow in the background.
 A new step never opens the old etcd, and goes by those three alone.
 
-**No fix has been tried.** The announcement could wait until the mark, or two nodes' records, are durable.
+**Fix.** In a Slurm step the journal's mark carries the whole record, less its keys, and the coordinator announces a commit only once that is durable. So does `cutline snapshot` return.
+Each node of the next step takes the marked record in the place of an older one of the same run, so it does not matter which of them founds the ledger.
 
-**The case** is `b1487_announced_commit_is_dropped_under_slurm.py`. It imitates Slurm by its variables, and slows renames to widen the window.
+**Options.** A mark with only the snapshot's number would have turned the loss into a stop with 65. Holding back the ledger's answer would cost the ranks their lease on a slow file server.
+
+**Cost.** The coordinator decides nothing for two syncs after each commit, and the mark is as large as the record.
+
+**Left.** If the journal takes no mark, or needs over 4 s for it, the commit is announced all the same. The nodes' own records then have to do.
+
+**Test.** `tests/known-issues/fixed/b1487_announced_commit_is_dropped_under_slurm.py`. It imitates Slurm by its variables, and slows renames to widen the window.

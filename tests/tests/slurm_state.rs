@@ -207,3 +207,17 @@ fn a_line_that_has_finished_on_several_nodes_is_not_repeated_on_one() {
     assert_eq!(sandbox.read("codes"), "0\n0\n75\n0\n0\n0\n");
     assert_eq!(sandbox.read("work/log"), "first\nsecond\nfirst\n");
 }
+
+#[test]
+fn once_knows_its_segment_though_the_nodes_have_taken_their_directories_with_them() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let line = |dir| {
+        format!(
+            "cutline run --once --dir {dir} -n 1 sh -c 'echo ran >>log'; echo $? >>../codes; rm -rf {dir}\n"
+        )
+    };
+    run_script(&slurm, &sandbox, "sbatch --nodes=2", &(line("a") + &line("b")));
+    run_script(&slurm, &sandbox, "sbatch --nodes=1", &line("a"));
+    assert_eq!([sandbox.read("codes"), sandbox.read("work/log")], ["0\n2\n0\n", "ran\n"]);
+}

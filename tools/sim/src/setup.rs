@@ -137,6 +137,7 @@ impl Setup {
             last_claim: note.map(|note| note.claim).unwrap_or_default(),
             heritage: note.cloned().map(Ok),
             resumes_from_disks: false,
+            awaits_marks: false,
             falls_back_on_archive: false,
             shape: self.shape(),
             spares,

@@ -49,6 +49,9 @@ pub struct Settings {
     /// The job goes on from the newest commit of its heritage, which is on the machines' disks and not in the archive.
     #[serde(default)]
     pub resumes_from_disks: bool,
+    /// The next run will not open this ledger, so a commit is announced only after [`crate::Node::handle_mark`].
+    #[serde(default)]
+    pub awaits_marks: bool,
     /// If those disks turn out to lack a piece of it, the job goes back to the archive's commit.
     #[serde(default)]
     pub falls_back_on_archive: bool,

@@ -8,12 +8,12 @@ use cutline_private::{Missing, OFlags, with_retries};
 use cutline_protocol::{Claim, Epoch, JobId, Record, Term};
 use rustix::fd::OwnedFd;
 use rustix::io::Errno;
-use std::io::{self, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const SIGN_OF_LIFE: &str = "coordinator-is-alive";
-/// Holds `TERM SEQUENCE SNAPSHOT`.
+/// Holds `TERM SEQUENCE SNAPSHOT`. A line break and that record, without its keys, may follow.
 const NEWEST_COMMIT: &str = "newest-commit";
 
 pub struct Fence(Places);
@@ -55,13 +55,19 @@ impl Fence {
         self.journals(job).filter_map(|(_, journal)| time(journal).ok()).collect()
     }
 
-    fn mark_commit(&self, record: &Record) -> io::Result<()> {
-        let text = format!("{} {} {}", record.term.0, record.sequence, record.restore_point().0);
+    fn mark_commit(&self, record: &Record, is_whole: bool) -> io::Result<()> {
+        let mut bytes =
+            format!("{} {} {}", record.term.0, record.sequence, record.restore_point().0).into_bytes();
+        if is_whole {
+            let (secret, operator_key) = Default::default();
+            bytes.push(b'\n');
+            bytes.extend(crate::records::encode(&Record { secret, operator_key, ..record.clone() }));
+        }
         let draft = format!("{NEWEST_COMMIT}.new");
         let write = |journal: &OwnedFd| {
             let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC;
             let mut file = cutline_private::file_in(journal, draft.as_ref(), flags)?;
-            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
+            file.write_all(&bytes).and_then(|()| file.sync_all())?;
             rustix::fs::renameat(journal, &draft, journal, NEWEST_COMMIT)?;
             Ok(rustix::fs::fsync(journal)?)
         };
@@ -70,15 +76,43 @@ impl Fence {
 
     /// A newer commit than that of `note`, if one has been marked since.
     pub fn commit_after(&self, note: &Record) -> Option<Epoch> {
-        let read = |journal: OwnedFd| {
-            let open = || cutline_private::file_in(&journal, NEWEST_COMMIT.as_ref(), OFlags::RDONLY);
-            let text = with_retries(|| io::read_to_string(open()?)).ok()?;
+        let read = |(text, _): (String, _)| {
             let numbers: Option<Vec<u64>> = text.split(' ').map(|it| it.parse().ok()).collect();
             let [term, sequence, snapshot] = numbers?[..] else { return None };
             Some(((Term(term), sequence), Epoch(snapshot)))
         };
-        let (position, snapshot) = self.journals(note.job).filter_map(|(_, journal)| read(journal)).max()?;
+        let (position, snapshot) = self.commit_marks(note.job).filter_map(read).max()?;
         (position > note.position() && snapshot > note.restore_point()).then_some(snapshot)
+    }
+
+    /// The record of a commit that the run of `known` has made since. Its pieces are where that run has kept them.
+    pub fn record_after(&self, known: &Record) -> Option<Record> {
+        let marked =
+            self.commit_marks(known.job).filter_map(|(_, bytes)| crate::records::decode(&bytes).ok());
+        let newest = marked.max_by_key(Record::position)?;
+        let is_later = (newest.job, newest.claim) == (known.job, known.claim)
+            && newest.position() > known.position()
+            && newest.restore_point() > known.restore_point();
+        (is_later && !known.is_over()).then_some(Record {
+            secret: known.secret,
+            operator_key: known.operator_key,
+            ..newest
+        })
+    }
+
+    /// The line and the rest of each.
+    fn commit_marks(&self, job: JobId) -> impl Iterator<Item = (String, Vec<u8>)> {
+        let read = |journal: &OwnedFd| {
+            let mut file = io::BufReader::new(cutline_private::file_in(
+                journal,
+                NEWEST_COMMIT.as_ref(),
+                OFlags::RDONLY,
+            )?);
+            let (mut line, mut rest) = (String::new(), Vec::new());
+            file.read_line(&mut line)?;
+            file.read_to_end(&mut rest).map(|_| (line.trim_end().to_owned(), rest))
+        };
+        self.journals(job).filter_map(move |(_, journal)| with_retries(|| read(&journal)).ok())
     }
 
     /// Gives `question` to the first `candidate` that asks, for good. Any other is told why it has to wait, and so is one
@@ -126,10 +160,11 @@ impl CommitMark {
         Self { fence, last: Default::default() }
     }
 
-    pub(crate) fn update(&mut self, record: &Record) -> io::Result<()> {
+    /// If the mark `is_whole`, the next run can go on from it.
+    pub(crate) fn update(&mut self, record: &Record, is_whole: bool) -> io::Result<()> {
         let (position, commit) = self.last;
         if record.position() > position && record.restore_point() != commit && !record.is_over() {
-            self.fence.mark_commit(record)?;
+            self.fence.mark_commit(record, is_whole)?;
             self.last = (record.position(), record.restore_point());
         }
         Ok(())

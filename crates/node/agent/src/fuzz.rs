@@ -41,6 +41,7 @@ impl Obedient {
             has_archive: ledger.as_ref().is_some_and(|record| record.archive.is_some()),
             heritage: None,
             resumes_from_disks: false,
+            awaits_marks: false,
             falls_back_on_archive: false,
             last_claim: Default::default(),
             unix_origin: Duration::ZERO,

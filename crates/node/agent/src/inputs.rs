@@ -12,6 +12,8 @@ pub(crate) enum Input {
     Closed(LinkId),
     Answer(Ticket, Result<LedgerAnswer, Unreadable>),
     Report(Report),
+    /// See [`cutline_protocol::Node::handle_mark`].
+    Marked(cutline_protocol::Epoch),
     /// An answer, and the news that somebody is running the job in it.
     JobIsAlive(Ticket, LedgerAnswer),
     Visit(Request, oneshot::Sender<View>),

@@ -186,11 +186,15 @@ impl Memory {
 
     pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
         let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
-        let storing = Once::new();
+        let (storing, is_awaited) = (Once::new(), config.settings.awaits_marks);
         let mark = Arc::new(Mutex::new(CommitMark::new(config.fence())));
         let beside = Some(Box::new(Self::keep(false, {
-            let mark = mark.clone();
-            move |record| mark.lock().unwrap().update(record)
+            let (mark, inputs) = (mark.clone(), is_awaited.then(|| inputs.clone()));
+            move |record| {
+                let marked = mark.lock().unwrap().update(record, is_awaited);
+                inputs.iter().for_each(|it| it.send(Input::Marked(record.restore_point())));
+                marked
+            }
         })));
         let notes = Self::keep(true, move |record| {
             let noted = match owner.lock().unwrap().note(record) {

@@ -113,15 +113,18 @@ fn lasting_directories(config: &Config) -> Directories {
 
 /// This machine's whole paths, in which those same parts may differ.
 pub fn known_paths(config: &Config) -> KnownPaths {
+    let literal = config.directories();
+    KnownPaths::of_machine(&literal, &Directories(literal.0.iter().map(|it| mask_allocation(it)).collect()))
+}
+
+/// `path` with a placeholder for each part that changes from one allocation to the next.
+pub fn mask_allocation(path: &str) -> String {
     let temporary = std::env::temp_dir();
     let temporary = temporary.canonicalize().unwrap_or(temporary);
-    let (literal, mut identifiers) = (config.directories(), crate::input_check::allocation_identifiers());
+    let mut identifiers = crate::input_check::allocation_identifiers();
     // A machine's full name begins with its short one.
     identifiers.sort_by_key(|it| std::cmp::Reverse(it.len()));
-    let mask = |path: &String| {
-        let below = Path::new(path).strip_prefix(&temporary);
-        let path = below.map_or(path.clone(), |it| format!("$TMPDIR/{}", it.display()));
-        identifiers.iter().fold(path, |path, identifier| path.replace(identifier, "*"))
-    };
-    KnownPaths::of_machine(&literal, &Directories(literal.0.iter().map(mask).collect()))
+    let below = Path::new(path).strip_prefix(&temporary);
+    let path = below.map_or(path.into(), |it| format!("$TMPDIR/{}", it.display()));
+    identifiers.iter().fold(path, |path, identifier| path.replace(identifier, "*"))
 }

@@ -110,6 +110,12 @@ impl Allocation {
             words.extend((run.spares.is_none() && !run.pack).then(|| "--pack".into()));
             if let Some(archive) = self.default_archive(&run).filter(|_| run.archive.is_none()) {
                 let new = mark.insert(SharedMark::create(&archive)?);
+                // A `--once` that runs nothing does not make that job its own.
+                let is_idle = run.once && !run.fresh && super::has_ended(None, Some(&archive));
+                run.dir
+                    .iter()
+                    .filter(|_| !is_idle)
+                    .try_for_each(|dir| super::segments::note(&archive, dir))?;
                 words.extend([
                     "--archive".into(),
                     archive.into(),

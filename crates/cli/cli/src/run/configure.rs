@@ -118,6 +118,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
             has_archive: run.archive.is_some(),
             heritage: None,
             resumes_from_disks: false,
+            awaits_marks: false,
             falls_back_on_archive: false,
             last_claim: Default::default(),
             new_secret: Default::default(),

@@ -23,6 +23,7 @@ mod requeue;
 mod rerun;
 mod resume;
 pub(crate) mod retention;
+mod segments;
 mod signals;
 mod slurm;
 mod slurm_directories;
@@ -59,6 +60,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         if let Some(code) = node_count::check_job_of_one(&run, allocation, &dir)? {
             return Ok(exit::has_finished(code, None));
         }
+        node_count::check_segment(&run, allocation)?;
         run = node_count::with_archive_of_several(run, allocation, &dir)?;
     }
     let archive = run.archive.clone().or_else(|| allocation.as_ref()?.default_archive(&run));
@@ -140,6 +142,7 @@ fn run_here(
 ) -> anyhow::Result<i32> {
     let mut config = configure::job(run)?;
     config.is_started_together = is_step;
+    config.settings.awaits_marks = directories.is_some() && config.archive.is_some() && !config.is_local();
     directories.inspect(|it| it.offer_earlier(&mut config, run));
     configure::warn_of_lone_spare(&config, run);
     crate::site_mpi::announce(&config);

@@ -4,7 +4,7 @@
 //! looks in the other's place too, and `--fresh` and `--once` apply to what it finds there.
 
 use super::allocation::Allocation;
-use super::{configure, folder, programs, requeue, resume, slurm_queries};
+use super::{configure, folder, programs, requeue, resume, segments, slurm_queries};
 use crate::arguments::Run;
 use crate::exit::NotIntact;
 use cutline_agent::runtime::Label;
@@ -20,20 +20,21 @@ pub(super) fn with_archive_of_several(run: Run, allocation: &Allocation, dir: &P
     let Some(noted) = archive.label().filter(|it| is_same_command(it, &run, allocation)) else {
         return Ok(run);
     };
-    let here =
-        Label::in_directory(&Layout(std::path::absolute(dir)?)).filter(|it| it.job.exit_code.is_none());
+    let held = Label::in_directory(&Layout(std::path::absolute(dir)?));
+    let here = held.clone().filter(|it| it.job.exit_code.is_none());
     let is_its_job = match here {
         // It may be a trial beside that job, which then only loses its claim to the files.
         _ if run.fresh => noted.job.exit_code.is_none() && run.dir.is_none() && !has_variables(&run),
         Some(here) if here.job.id() == noted.job.id() || noted.job.exit_code_of(&here.job).is_some() => true,
         // Another build would be given the command as it was typed.
         _ if noted.job.exit_code.is_none() => here.is_none() && noted.is_own(),
-        // Each `--dir` may be another segment's. A later line of the script may have left its job there.
-        _ => {
-            run.once
-                && (run.dir.is_none() || has_served(dir, &noted))
-                && here.is_none_or(|it| !is_same_command(&it, &run, allocation))
-        }
+        // A later line of the script may have left its job there.
+        _ if !run.once || here.as_ref().is_some_and(|it| is_same_command(it, &run, allocation)) => false,
+        _ if run.dir.is_none() => true,
+        _ => match segments::has_served(dir, &archive, &noted)? {
+            None if held.is_none() => return Err(segments::doubt(dir, &archive)),
+            answer => answer == Some(true),
+        },
     };
     Ok(if is_its_job { run.with_options(["--archive".as_ref(), archive.0.as_os_str()]) } else { run })
 }
@@ -79,6 +80,20 @@ pub(super) fn check_job_of_one(
     }
 }
 
+/// On several nodes, refuses a `--once` that would take another segment's end in the default archive for its own.
+pub(super) fn check_segment(run: &Run, allocation: &Allocation) -> anyhow::Result<()> {
+    let archive = allocation.default_archive(run).filter(|_| run.archive.is_none() && run.once && !run.fresh);
+    let Some((archive, dir)) = archive.map(Archive).zip(run.dir.as_deref()) else { return Ok(()) };
+    let has_finished = |it: &Label| it.job.exit_code.is_some() && is_same_command(it, run, allocation);
+    match archive.label().filter(has_finished) {
+        Some(_) if Label::in_directory(&Layout(dir.into())).as_ref().is_some_and(has_finished) => Ok(()),
+        Some(noted) if segments::has_served(dir, &archive, &noted)? == Some(false) => {
+            Err(segments::doubt(dir, &archive))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// A program may have been rebuilt since.
 fn is_same_command(label: &Label, run: &Run, allocation: &Allocation) -> bool {
     let counted = run.with_options(allocation.rank_count(run));
@@ -91,12 +106,4 @@ fn is_same_command(label: &Label, run: &Run, allocation: &Allocation) -> bool {
 
 fn has_variables(run: &Run) -> bool {
     !run.genv.is_empty() || [&run.first].into_iter().chain(&run.others).any(|it| !it.env.is_empty())
-}
-
-/// Whether that job has had this `--dir`. The tasks of a Slurm step have theirs inside it.
-fn has_served(dir: &Path, noted: &Label) -> bool {
-    let inside = std::fs::read_dir(dir).into_iter().flatten().flatten();
-    let of_tasks = inside.filter(|it| it.file_name().as_encoded_bytes().starts_with(b"cutline-"));
-    let mut all = of_tasks.map(|it| it.path()).chain([dir.into()]);
-    all.any(|it| Label::in_directory(&Layout(it)).is_some_and(|it| it.job.id() == noted.job.id()))
 }

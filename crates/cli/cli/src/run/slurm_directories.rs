@@ -35,6 +35,8 @@ impl Directories {
             let is_alike = earlier.archive == config.archive
                 && record.shape.command == config.settings.shape.command
                 && earlier.is_local() == config.is_local();
+            // The node may have died before it could write down the last commit.
+            let record = is_alike.then(|| config.fence().record_after(&record)).flatten().unwrap_or(record);
             (is_alike && record.commit.is_some() && !record.is_over()).then_some((layout, record))
         };
         let is_wanted = config.archive.is_some() && !run.fresh;

@@ -89,6 +89,7 @@ impl Coordinator {
             hindrance_named_until: now,
             ending: None,
             events,
+            marked: Epoch(0),
             orders: Arc::default(),
             published: None,
             published_at: now,

@@ -40,8 +40,8 @@ use crate::cas_writer::CasWriter;
 use crate::crowd::Crowd;
 use crate::time::{HEARTBEAT, SILENCE};
 use crate::{
-    AgentInstance, DesiredState, Ending, Event, Incarnation, Knowledge, LedgerRequest, Orders, Progress,
-    Record,
+    AgentInstance, DesiredState, Ending, Epoch, Event, Incarnation, Knowledge, LedgerRequest, Orders,
+    Progress, Record,
 };
 use crate::{NodeName, PieceName, Settings, Stamp, Status, Time};
 use copies::Copies;
@@ -113,6 +113,8 @@ pub(crate) struct Coordinator {
     hindrance_named_until: Time,
     ending: Option<Ending>,
     events: Vec<Event>,
+    /// The newest commit that this node has marked among the job's files, or has failed to.
+    marked: Epoch,
     /// As of the last decision.
     orders: Arc<Orders>,
     published: Option<DesiredState>,
@@ -144,7 +146,19 @@ impl Coordinator {
     }
 
     pub(crate) fn poll_events(&mut self, now: Time) -> impl Iterator<Item = Event> + use<> {
-        if self.may_speak(now) { std::mem::take(&mut self.events) } else { Vec::new() }.into_iter()
+        let is_due = self.may_speak(now) && !self.awaits_mark(now);
+        if is_due { std::mem::take(&mut self.events) } else { Vec::new() }.into_iter()
+    }
+
+    pub(crate) fn handle_mark(&mut self, snapshot: Epoch) {
+        self.marked = snapshot;
+    }
+
+    /// See [`Settings::awaits_marks`]. Nothing is decided meanwhile, so a journal that hangs is not waited for.
+    fn awaits_mark(&self, now: Time) -> bool {
+        self.settings.awaits_marks
+            && self.record.commit.as_ref().is_some_and(|it| !it.announced && it.snapshot != self.marked)
+            && now - self.reviewed_at.max(self.published_at) < SILENCE
     }
 
     /// The next heartbeat, and the lease that goes with it.
@@ -207,6 +221,7 @@ impl Coordinator {
         // What the last write decided goes out before anything is built on it.
         let is_told =
             self.published.as_ref().is_some_and(|last| last.record.sequence == self.record.sequence);
+        let is_told = is_told && !self.awaits_mark(now);
         if !self.may_speak(now) || !is_told || self.ending.is_some() || !self.is_review_due(now, dead) {
             return;
         }

@@ -164,6 +164,18 @@ impl Node {
         self.handle(now, |node| _ = node.dead.insert(life));
     }
 
+    /// The record with this commit has been marked among the job's files, or cannot be.
+    pub fn handle_mark(&mut self, now: Time, snapshot: crate::Epoch) {
+        self.handle(now, |node| {
+            let Some(coordinator) = &mut node.coordinator else { return };
+            coordinator.handle_mark(snapshot);
+            // Before the ledger hears that it has been announced.
+            if coordinator.is_in_leadership() && !coordinator.is_deposed() {
+                node.actions.extend(coordinator.poll_events(now).map(Action::Announce));
+            }
+        });
+    }
+
     pub fn handle_report(&mut self, now: Time, report: Report) {
         // A command may repeat its request just after that was granted.
         if matches!((&report, &self.desired_state), (Report::UserRequest(user_request), Some(it)) if !it.is_pending(user_request))
