@@ -1,4 +1,4 @@
-# B1651: A rollback undoes a delivery over an input that the lost work has linked (open)
+# B1651: A rollback undoes a delivery over an input that the lost work has linked
 
 **Who found it.** A new test of the project's for [B990](bug-990-exchanged-directory-is-listed.md), which failed for this reason.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A link records its source. The rollback gives every recorded file its name back, and set the delivery aside for that.
 
-**Not fixed.** The rollback could stop if another file has that name, and the job has no record of the name and has written neither file. That was built, and passed its own test and two of `files_at_random`, but not in time for the whole suite.
+**Fix.** The rollback stops if another file has that name, and the job has no record of the name and has written neither file. Leaving the delivery in place would only stop the redone link.
 
-The case is `open/b1651_delivery_over_a_linked_input_is_undone.py`.
+**Cost.** That stop. With `--if-taken redo` the delivery is set aside as before, and has to be made again.
+
+**Test.** `a_delivery_over_an_input_that_the_lost_work_has_linked_is_not_undone`.

@@ -276,6 +276,15 @@ fn a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs() {
     }
 }
 
+/// B1651.
+#[test]
+fn a_delivery_over_an_input_that_the_lost_work_has_linked_is_not_undone() {
+    let script = "at('saved'); os.link('in/a', 'kept'); at('two'); at('lost')";
+    let mut job = lose_after_two_changes(script, ["mv other/a in/a", "true"]);
+    finish(&mut job).exits_with(65).says("work/in/a");
+    assert_eq!(job.sandbox.read("work/in/a"), "3\n");
+}
+
 /// B1390 and B1391. The lost work has only looked, so each of its notes is still due when the changes have been committed.
 #[test]
 fn the_jobs_own_changes_are_seen_after_the_commits_that_have_dropped_their_records() {

@@ -20,6 +20,7 @@ use crate::past::Past;
 use crate::reads::Read;
 use crate::reads::observed::observed;
 use crate::receipts::{Account, Bytes, log, made_again};
+use crate::records::Records;
 use rustix::fd::AsFd;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -60,7 +61,27 @@ pub(super) fn changed_by_others(
             is_changed => changed.extend(is_changed?.then_some(path)),
         }
     }
+    changed.extend(replaced_sources(names, ownership).filter(|it| !journal.excludes(it)));
     Ok(changed)
+}
+
+/// Where somebody has replaced a file to which the job has only given another name. The rollback would put that back, and the
+/// job would never get the new one.
+fn replaced_sources<'a>(names: &'a Names, ownership: &'a Ownership) -> impl Iterator<Item = PathBuf> + 'a {
+    let Names { past, tree, .. } = names;
+    past.originals.iter().filter_map(|(file, original)| {
+        let home = original.as_ref().filter(|it| it.attributes.kind().is_file())?.home.as_ref()?;
+        let now = tree.occupants.get(home).filter(|it| it.id != *file && it.status.is_regular())?;
+        let is_recorded = past.entry(home).is_some()
+            || past.originals.contains_key(&now.id)
+            || [*file, now.id].into_iter().any(|it| ownership.was_changed(it));
+        // In a copy of the whole directory, every file is another.
+        let is_pinned =
+            |it: &Records| Inode::open(&it.pin_path(*file)).ok().flatten().is_some_and(|it| it.id == *file);
+        let is_there =
+            || past.epochs.iter().any(is_pinned) || tree.occupants.values().any(|it| it.id == *file);
+        (!is_recorded && is_there()).then(|| tree.path_of(home))
+    })
 }
 
 /// Those since the cut, and those before it.
