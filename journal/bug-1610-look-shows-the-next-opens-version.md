@@ -8,7 +8,10 @@
 
 **Fix.** That holds only for a look that had found that very version. Any other gets its own size, times and inode number again.
 
-**Left open.** A copy of an old version has an inode number and a time of change of its own. A model that compares those can reload too early if the file was replaced twice in the lost work.
+**A file that was replaced twice.** The copy of the version in between has an inode number and a time of change of its own. The look before its open showed those, and the next look the original's, so a model that compares them reloaded too early.
+Now the later looks show the copy's too (`a_version_that_has_come_and_gone_is_one_file_to_all_its_looks_and_opens`). Showing the original's number for the copy was not taken: the file system has often given it to another file, which `cp` then calls the same.
+
+**Left open.** Those two change once, if the model opens a version that it had already seen at the snapshot, and a script has replaced it since.
 
 **Cost, counted and not timed.** None without a loss.
 

@@ -423,6 +423,18 @@ fn a_look_that_tells_the_model_when_to_reload_does_so_at_the_same_step() {
     );
 }
 
+/// B1610 and B1735.
+#[test]
+fn a_version_that_has_come_and_gone_is_one_file_to_all_its_looks_and_opens() {
+    let look = "(lambda it: (it.st_ino, it.st_ctime_ns))(os.stat('in/a'))";
+    let copies = "say(os.system('cp -a in/a a && cp -a in/b b && cp in/b c'), *map(read, 'abc'))";
+    let script = format!("at('saved'); at('two'); seen = {look}; {copies}; say({look} == seen); at('lost')");
+    let mut job =
+        lose_after_two_changes(&script, ["mv other/a in/a", "echo 44 >in/c; mv in/c in/a; rm in/b"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "0 3 2 2\nTrue\n");
+}
+
 /// B982 and B991.
 #[test]
 fn an_open_input_that_no_longer_has_the_bytes_that_were_read_stops_the_run() {

@@ -30,6 +30,7 @@ mod owners;
 mod second_answers;
 mod sources;
 mod spans;
+mod substitutes;
 mod syncing;
 mod tasks;
 

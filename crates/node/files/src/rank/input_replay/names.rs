@@ -11,7 +11,8 @@ use super::super::process::{hooks, page, settings};
 use super::super::virtual_stat;
 use super::owners::{Owner, Owners, end_of, is_lost_delivery};
 use super::{
-    Answer, InputReplay, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop, with,
+    Answer, InputReplay, ask, c_path, check_replay, domain_of_input, is_due, name_of, stamp, stop,
+    substitutes, with,
 };
 use crate::places::{Domain, medium_at};
 use crate::read_counts::{CREATIONS, LOOKS, READ_FROM};
@@ -80,7 +81,8 @@ pub(in super::super) fn look(
     };
     let as_next_open = || {
         loop {
-            return match if follows { ask(&name).map(|it| it.1) } else { Ok(None) } {
+            let is_like_open = follows || has_found_next_opens_version(&name);
+            return match if is_like_open { ask(&name).map(|it| it.1) } else { Ok(None) } {
                 Ok(Some(Answer::Instead(kept))) => match call(&c_path(&kept)) {
                     // A commit has cleared it away.
                     ABSENT => continue,
@@ -94,6 +96,16 @@ pub(in super::super) fn look(
     };
     let look = Look { call_for: &call, show: &show, follows };
     counted(&name, Call::Look(look), as_next_open, follows.then_some(&call))
+}
+
+/// Whether the lost work's look has found no link at `name`, but the very version that its next open has.
+fn has_found_next_opens_version(name: &Path) -> bool {
+    let compare = |it: &mut InputReplay| {
+        let look = it.covering(&name.join(LOOKS))?.filter(|it| it.entry.read.link.is_none());
+        look.map_or(Ok(false), |look| it.is_of_next_open(name, &look.entry.read))
+    };
+    // An error has come up before, for the look itself.
+    is_due(name) && shielded(|| with(compare)).unwrap_or(false)
 }
 
 /// The descriptor of this process that a path such as `/proc/self/fd/3` stands for.
@@ -374,7 +386,6 @@ impl InputReplay {
         let Some(lost) = self.covering(key)?.filter(is_wanted) else { return Ok(None) };
         let (read, now) = (&lost.entry.read, super::what_is_at(name)?);
         let was = FileType::from_raw_mode(read.mode);
-        let version = |it: &Read| (it.file, it.size_bytes, it.modified_ns);
         let mut is_of_next_open = false;
         if let Some((_, now)) = &now {
             if ((now.kind() == was || !was.is_dir()) && !was.is_file())
@@ -384,18 +395,25 @@ impl InputReplay {
             {
                 return Ok(None);
             }
-            if self.covering(name)?.is_some_and(|it| version(&it.entry.read) == version(read)) {
+            if self.is_of_next_open(name, read)? {
                 match self.answer(name)? {
                     Some(Answer::Grown) => {}
                     Some(Answer::Same(_)) if !lost.is_given_up() => is_of_next_open = true,
                     // The look has shown what the next open is going to find.
+                    Some(Answer::Instead(kept)) => return substitutes::note(read, &kept).map(|()| None),
                     _ => return Ok(None),
                 }
             }
+        } else if matches!(kind, Call::Look(look) if look.follows || read.link.is_none())
+            && self.is_of_next_open(name, read)?
+            && let Some(Answer::Instead(kept)) = self.answer(name)?
+        {
+            return substitutes::note(read, &kept).map(|()| None);
         }
         // `cp` wants to open the very file that it has looked at.
         let present = now.as_ref().filter(|_| is_of_next_open).map(|it| virtual_stat::shown(it.1.inode()).1);
-        let then = Appearance { inode: present.unwrap_or(read.inode), ..read.appearance() };
+        let then = substitutes::appearance(read);
+        let then = Appearance { inode: present.unwrap_or(then.inode), ..then };
         let known = (lost.entry.numbers.start, now.as_ref().map(|it| stamp(it.1)));
         match self.answers.get(key).filter(|it| (it.0, it.1) == known).map(|it| &it.2) {
             Some(Answer::Instead(path)) if Status::at(path).is_ok() => {
@@ -432,6 +450,11 @@ impl InputReplay {
         self.answers
             .insert(key.into(), (known.0, known.1, path.clone().map_or(Answer::AsItIs, Answer::Instead)));
         Ok(path.map(|it| (it, then)))
+    }
+
+    fn is_of_next_open(&mut self, name: &Path, look: &Read) -> io::Result<bool> {
+        let version = |it: &Read| (it.file, it.size_bytes, it.modified_ns);
+        Ok(self.covering(name)?.is_some_and(|it| version(&it.entry.read) == version(look)))
     }
 
     /// Whether the lost work had looked in vain more than once just before that `find`.
