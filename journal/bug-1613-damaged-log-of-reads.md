@@ -1,4 +1,4 @@
-# B1613: A damaged log of reads passes for a shorter one (partly fixed)
+# B1613: A damaged log of reads passes for a shorter one
 
 **Who found it.** Independent testing that damaged each kind of file in the journal.
 
@@ -6,12 +6,15 @@
 
 **Cause.** An entry that did not decode was skipped as if a failure had torn it.
 
-**Fix.** A killed process or a full disk tears a write only at the end of a block. Any other bytes that are no entry stop the rollback. So does an empty log, whose witness is now made after its first write.
+**Fix.** A log begins with two counts: of the entries that have been written, and of those that have been synced. Each is written after it has become true. A rollback wants to find the first, and on a file server or
+after a power cut the second. An entry's count of uses has a checksum too. A second empty directory says that the log has been synced, so one without its counts does not pass for new.
+
+The first fix took any bytes that were no entry for damage, unless they ended with a block. That missed entries which were cut off or zeroed whole, and could not be used where a cache may be lost.
 
 **What failed on the way.** Two tests of the rollback stopped. To get a rank 1 they started rank 0 a second time, which wrote over the first one's log. They now start only rank 1.
 
-**Left open.** A journal on a file server, and one that has had a power cut, since either may lack any part. Damage to an entry's count, to one that ends just at a block's end, and entries that are cut off or zeroed whole.
+**Left open.** The count of the last sync can be lost with the cache, and damage to just those entries is then missed. So is damage that comes after the log's rollback.
 
-**Cost, not timed.** A rollback reads each log of the lost work once.
+**Cost, counted and not timed.** One read and one write more for each entry, and for each sync. On a file server the latter is one more request. A rollback reads each log of the lost work once.
 
-**Test.** `fixed/b1613_damaged_log_of_reads_passes_for_short.py`.
+**Tests.** `a_log_may_lack_only_what_a_power_cut_can_take`, and `fixed/b1613_damaged_log_of_reads_passes_for_short.py`.

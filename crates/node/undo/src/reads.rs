@@ -6,8 +6,9 @@
 //! redone and committed.
 //!
 //! ```text
-//! epoch.7.3/reads.RANK   entries: count: u64 | [`Limit`] | is_closed: u32 | length: u64 | [`Read`] | copy | padding
+//! epoch.7.3/reads.RANK   a `tally`, and entries: count: u64 | [`Limit`] | their checksum: u32 | is_closed: u32 | length: u32 | [`Read`] | copy | padding
 //! epoch.7.3/logged.RANK/ an empty directory, which says that this log exists
+//! epoch.7.3/lasting.RANK/ likewise, that it has been synced
 //! lost/7.3/reads.RANK    the same log, once it has been rolled back
 //! lost/7.3/00/….own      what the job itself had changed in the work that was lost with it
 //! lost/7.3/00/….own-before.7  the same, once the job has gone further back than snapshot 7
@@ -27,11 +28,13 @@ pub(crate) mod observed;
 mod older;
 mod pin_times;
 mod rehearsal;
+mod tally;
 
 pub use baselines::Baseline;
 pub use doubts::Doubts;
 pub use gaps::{Burst, Gap, RankLogs};
 pub use handled::Handled;
+pub use tally::count_entry;
 
 use crate::codec::{decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
@@ -52,9 +55,12 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed, xxh3_128};
+use tally::Tally;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 const LOGGED: &str = "logged.";
+const LASTING: &str = "lasting.";
+const CLOSED: [u8; 4] = *b"shut";
 const SLOT_BYTES: usize = 64;
 const HEAD_BYTES: usize = 32;
 /// Two paths, and some numbers.
@@ -292,8 +298,30 @@ impl Records {
     ) -> io::Result<OwnedFd> {
         make_directory(&self.directory)?;
         let log = open_or_create(&self.reads_path(rank))?;
+        let witness = self.directory.join(format!("{LOGGED}{}", rank.0));
+        if Tally::read(&log)?.written.is_none() && !witness.try_exists()? {
+            Tally::begin(&log)?;
+        }
         write(log.as_fd())?;
-        make_directory(&self.directory.join(format!("{LOGGED}{}", rank.0))).map(|()| log)
+        make_directory(&witness).map(|()| log)
+    }
+
+    fn sync_reads(&self, rank: Rank) -> io::Result<()> {
+        let (path, flags) = (self.reads_path(rank), OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC);
+        let log =
+            rustix::fs::open(&path, flags, Mode::empty()).map(File::from).or_else(|_| File::open(&path));
+        let Some(log) = unless_absent(log)? else { return Ok(()) };
+        let Tally { written, synced } = Tally::read(&log)?;
+        log.sync_data()?;
+        // Without these, only damage to the log would go unnoticed.
+        if let Some((written, synced)) = written.zip(synced).filter(|it| it.0 != it.1) {
+            let _ = Tally::set_synced(&log, written);
+            if synced.entries == 0 {
+                let witness = Anchor::private(&self.directory.join(format!("{LASTING}{}", rank.0)));
+                let _ = witness.map(|it| rustix::fs::mkdir(&*it, Mode::RWXU));
+            }
+        }
+        Ok(())
     }
 
     /// The directories that say which logs exist. A purge deletes files, and leaves those.
@@ -312,11 +340,21 @@ impl Records {
             };
             let has_power = journal.power_cut_ns(self.incarnation)?.is_none();
             // A dead client's cache takes parts of a log with it, as a power cut does.
-            let is_lost = match unless_absent(Status::fresh(&log))? {
-                None => is_ordered()? || has_power,
-                Some(_) => has_power && !journal.is_remote()? && self.parse_log(&log)?.1,
+            let needed = match () {
+                () if has_power && !journal.is_remote()? => Wholeness::Whole,
+                () if self.directory.join(witness.name().replace(LOGGED, LASTING)).exists() => {
+                    Wholeness::AsSynced
+                }
+                () => Wholeness::NoTally,
             };
-            if is_lost {
+            let is_lost = || {
+                io::Result::Ok(match unless_absent(Status::fresh(&log))? {
+                    None => is_ordered()? || has_power,
+                    Some(_) => self.parse_log(&log)?.1 < needed,
+                })
+            };
+            // The rank's agent may just have been syncing it.
+            if is_lost()? && is_lost()? {
                 let path = crate::identity::moved(&witness.path, &journal.entrance(), &journal.directory);
                 return Err(io::Error::other(crate::RollbackError::ReadsLost(path.unwrap_or(witness.path))));
             }
@@ -367,7 +405,7 @@ impl Records {
         copy: &[u8],
     ) -> Vec<u8> {
         let body = encode(&self.key, &self.place("read"), read);
-        let (is_closed, len) = (u32::from(is_closed).to_le_bytes(), (body.len() as u64).to_le_bytes());
+        let (is_closed, len) = (if is_closed { CLOSED } else { [0; 4] }, (body.len() as u32).to_le_bytes());
         let mut entry = [&encode_count(count, limit)[..], &is_closed, &len, &body, copy].concat();
         entry.resize(entry.len().next_multiple_of(SLOT_BYTES), 0);
         entry
@@ -378,16 +416,15 @@ impl Records {
         self.parse_log(log).map(|it| it.0)
     }
 
-    /// Also says whether the log lacks more than a killed process or a full disk can explain.
-    fn parse_log(&self, log: &Path) -> io::Result<(Vec<Entry>, bool)> {
+    fn parse_log(&self, log: &Path) -> io::Result<(Vec<Entry>, Wholeness)> {
         let (bytes, mut at, mut found) =
-            (unless_absent(std::fs::read(log))?.unwrap_or_default(), 0, Vec::new());
-        let (mut good_end, mut is_damaged) = (0, bytes.is_empty());
+            (unless_absent(std::fs::read(log))?.unwrap_or_default(), SLOT_BYTES, Vec::new());
+        let mut whole = Vec::new();
         while let Some(head) = bytes.get(at..).and_then(<[u8]>::first_chunk::<HEAD_BYTES>) {
             let number =
                 |range: Range<usize>| head[range].iter().rfold(0, |all, byte| all << 8 | u64::from(*byte));
             let (count, limit) = (number(0..8), Limit { end: number(8..16), slack: number(16..20) as u32 });
-            let (is_closed, len) = (number(20..24) != 0, (number(24..32) as usize).min(BODY_BYTES_MAX));
+            let (is_closed, len) = (head[24..28] == CLOSED, (number(28..32) as usize).min(BODY_BYTES_MAX));
             let end = at + HEAD_BYTES + len;
             let body = bytes.get(at + HEAD_BYTES..end).filter(|it| !it.is_empty());
             let Some(read) = body.and_then(|it| decode::<Read>(&self.key, &self.place("read"), it).ok())
@@ -395,19 +432,26 @@ impl Records {
                 at += SLOT_BYTES;
                 continue;
             };
-            is_damaged |= !may_be_torn(&bytes, good_end..at);
+            let offset = (at - SLOT_BYTES) as u64;
             at = (end
                 + if matches!(read.kept, Kept::Copy | Kept::Listing) { read.size_bytes as usize } else { 0 })
             .next_multiple_of(SLOT_BYTES);
-            good_end = at.min(bytes.len());
             let numbers = read.first..read.first.saturating_add(count);
             let copy = bytes.get(end..).and_then(|it| it.get(..read.size_bytes as usize));
             // A listing whose copy a power cut has torn tells nothing.
             if read.kept != Kept::Listing || copy.map(xxh3_128) == read.hash {
+                whole.extend(head.starts_with(&encode_count(count, limit)).then_some(offset));
                 found.push(Entry { read, numbers, limit, is_closed, copy_offset: end as u64 });
             }
         }
-        Ok((found, is_damaged || !may_be_torn(&bytes, good_end..bytes.len())))
+        let Tally { written, synced } = Tally::in_log(&bytes);
+        let wholeness = match [written, synced].map(|count| count.map(|it| it.is_met_by(&whole))) {
+            [Some(true), _] => Wholeness::Whole,
+            [_, Some(true)] => Wholeness::AsSynced,
+            [_, Some(false)] => Wholeness::Damaged,
+            [_, None] => Wholeness::NoTally,
+        };
+        Ok((found, wholeness))
     }
 
     fn logs(&self) -> io::Result<Vec<PathBuf>> {
@@ -416,28 +460,32 @@ impl Records {
     }
 }
 
-/// Whether that `part` of a log, which is no entry, may be what a write has left that was cut short. Those end with a block.
-fn may_be_torn(log: &[u8], part: Range<usize>) -> bool {
-    const BLOCK_BYTES_MIN: usize = 1024;
-    let last = part.clone().rfind(|it| log[*it] != 0);
-    last.is_none_or(|it| (it + 1).next_multiple_of(BLOCK_BYTES_MIN) <= part.end)
+/// How much a log has of what its tally has counted.
+#[derive(PartialEq, PartialOrd)]
+enum Wholeness {
+    Damaged,
+    NoTally,
+    AsSynced,
+    Whole,
 }
 
 /// For the entry at `offset`. Neither can be torn by a power cut.
 pub fn write_count(log: impl AsFd, offset: u64, count: u64, limit: Limit) -> io::Result<()> {
-    write_all_at(log, &encode_count(count, limit), offset)
+    write_entry(log, offset, &encode_count(count, limit))
 }
 
 fn encode_count(count: u64, limit: Limit) -> Vec<u8> {
-    [&count.to_le_bytes()[..], &limit.end.to_le_bytes(), &limit.slack.to_le_bytes()].concat()
+    let numbers = [&count.to_le_bytes()[..], &limit.end.to_le_bytes(), &limit.slack.to_le_bytes()].concat();
+    [&numbers[..], &xxh3_64(&numbers).to_le_bytes()[..4]].concat()
 }
 
 pub fn write_closed(log: impl AsFd, offset: u64) -> io::Result<()> {
-    write_all_at(log, &1u32.to_le_bytes(), offset + 20)
+    write_entry(log, offset + 24, &CLOSED)
 }
 
+/// Offsets begin after the tally.
 pub fn write_entry(log: impl AsFd, offset: u64, entry: &[u8]) -> io::Result<()> {
-    write_all_at(log, entry, offset)
+    write_all_at(log, entry, SLOT_BYTES as u64 + offset)
 }
 
 /// How far a path's count may go before the disk has to hear of it.

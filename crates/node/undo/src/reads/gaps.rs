@@ -68,11 +68,10 @@ impl RankLogs {
             true => vec![self.journal.records(self.incarnation, last)],
             false => self.journal.epochs_from(first)?,
         };
-        for records in epochs.iter().filter(|it| it.incarnation == self.incarnation) {
-            let log = unless_absent(std::fs::File::open(records.reads_path(self.rank)))?;
-            log.map_or(Ok(()), |it| it.sync_data())?;
-        }
-        Ok(())
+        epochs
+            .iter()
+            .filter(|it| it.incarnation == self.incarnation)
+            .try_for_each(|it| it.sync_reads(self.rank))
     }
 }
 

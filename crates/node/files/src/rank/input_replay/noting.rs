@@ -249,9 +249,12 @@ impl InputReplay {
     ) -> io::Result<u64> {
         let records = settings().layout.nearest(domain).1.records(settings().incarnation, self.epoch);
         let entry = records.read_entry(read, (count, is_closed || !is_rank(), limit), copy);
-        reserving(page().reads.log_bytes(domain), entry.len() as u64, |offset| {
+        let offset = reserving(page().reads.log_bytes(domain), entry.len() as u64, |offset| {
             self.write(domain, |log| reads::write_entry(log, offset, &entry)).map(|()| offset)
-        })
+        })?;
+        // Without this, only damage to the entry would go unnoticed.
+        let _ = self.write(domain, |log| reads::count_entry(log, offset));
+        Ok(offset)
     }
 
     pub(super) fn write(
