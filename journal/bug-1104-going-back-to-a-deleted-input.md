@@ -1,4 +1,4 @@
-# B1104: Going back to an input that is gone loses the newest commit too (fixed for files that are read)
+# B1104: Going back to an input that is gone loses the newest commit too (fixed)
 
 **Found by** independent testing of the operator's tools.
 
@@ -12,7 +12,9 @@ The reader of each piece also compares the inputs that were open at its cut, and
 
 **Tried.** The rollback's search for files that a script has taken was to be part of the check, but it writes down what it finds.
 
-**Left.** These still stop the run only after it has gone back: a taken file, which `--if-taken redo` gets past; a changed link or source of a rename;
-and an input that was open at the older cut, could not be linked, and is gone. The check errs towards going back, since its only cure for a wrong refusal would be `--exclude`.
+The same check covers a link that the job has read, the source of a link or a rename, and an open input with no pin that is gone or replaced.
 
-**Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.
+**Left.** A taken file still stops the run only after it has gone back, and `--if-taken redo` gets past that. The check errs towards going back, since its only cure for a wrong refusal would be `--exclude`:
+it passes over open inputs on machines' own disks, and replacements that have no hash to compare.
+
+**Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, `so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.

@@ -10,7 +10,9 @@ emptied before it is written, since it tells the next command where the job has 
 
 **Test.** `a_resume_on_a_disk_without_a_free_inode_names_its_dir`, in `storage/disks.rs`. The seed was not run again.
 
-**Left open.** The command does not wait for room, which the check wants: seed 60011 broke on that. No fix for it has been tried.
-`limits/b499_start_on_a_full_disk_does_not_wait.py` in `tests/known-issues` shows it.
+**Waiting.** Seed 60011 broke because the command did not wait for room. It now waits until `--dir` takes eight small files, for `--wait` at most, and says so (`run/room.rs`).
+The test has both ends, and so has `tests/known-issues/fixed/b499_start_on_a_full_disk_does_not_wait.py`. A script that wants the 69 needs `--wait`.
+
+**Left.** A new `--dir` that cannot even be made is refused at once.
 
 **Found by** the check of the promises.

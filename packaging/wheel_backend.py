@@ -34,7 +34,10 @@ def entries(tree: Path, name: str, version: str, tag: str) -> Iterator[tuple[str
     """The path, the contents and the mode of each file. A wheel has no links, so those are followed."""
     for path in sorted(path for path in tree.rglob("*") if path.is_file()):
         place = f"scripts/{path.name}" if path.parent == tree / "bin" else f"data/{path.relative_to(tree)}"
-        yield f"{name}.data/{place}", path.read_bytes(), path.stat().st_mode
+        # pip removes the last install's MPIs, so the jobs that use them must find these at the same path.
+        place = re.sub(r"^data/lib/cutline/mpi-\d+/", "data/lib/cutline/mpi/", place)
+        if not place.startswith(("data/lib/cutline/mpi-in-use", "data/lib/cutline/882756b8/")):
+            yield f"{name}.data/{place}", path.read_bytes(), path.stat().st_mode
     summary = "Carries an unmodified MPI run to its correct end, output files included, while machines die"
     texts = {
         "METADATA": f"Metadata-Version: 2.1\nName: cutline\nVersion: {version}\nSummary: {summary}\nLicense: MIT\n",
@@ -69,10 +72,6 @@ def build_wheel(wheel_directory: str, config_settings: object = None, metadata_d
         )
         tree = Path(folder)
         output_of("strip", "--strip-debug", tree / "bin/cutline", *tree.glob("lib/cutline/build-*/*"))
-        # A wheel has no links, and pip removes the last install's MPIs in any case. Jobs of 882756b8 need this name.
-        in_use = tree / "lib/cutline/mpi-in-use"
-        in_use.with_name(in_use.read_text().strip()).rename(in_use.with_name("mpi"))
-        in_use.unlink()
         return pack(tree, Path(wheel_directory))
 
 

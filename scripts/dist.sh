@@ -42,6 +42,12 @@ make_spack_repository() {
 make_deb() {
     mkdir -p "$scratch/deb/DEBIAN"
     mv "$tree" "$scratch/deb/usr"
+    # dpkg removes the last install's MPIs, so the jobs that use them must find these at the same path.
+    lib=$scratch/deb/usr/lib/cutline
+    if [ -e "$lib/mpi-in-use" ]; then
+        mv "$lib/$(cat "$lib/mpi-in-use")" "$lib/mpi"
+        rm -r "$lib/mpi-in-use" "${lib:?}/882756b8"
+    fi
     gzip -n "$scratch"/deb/usr/share/man/man1/*
     cp "$scripts/../LICENSE" "$scratch/deb/usr/share/doc/cutline/copyright"
     glibc=$(objdump -T "$scratch"/deb/usr/bin/* "$scratch"/deb/usr/lib/cutline/*/*.so |

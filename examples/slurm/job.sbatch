@@ -142,6 +142,12 @@ is_private() {
     [ -d "$1" ] && [ -O "$1" ] && [ $((0$(stat -L -c %a "$1") & 022)) = 0 ]
 }
 
+# A file that is empty may be tidied away. On a full disk its name has to do.
+make_note() {
+    true >>"$notes/$1" || return
+    [ -s "$notes/$1" ] || echo 2>/dev/null >>"$notes/$1" || true
+}
+
 # Sets $owner, and $claims to the number of jobs so far.
 find_owner() {
     owner='' claims=0
@@ -263,7 +269,7 @@ if [ "$owner" != "$job" ]; then
     ln -sT "$job" "$notes/job.$((claims + 1))" || refuse "another job has just taken the chain in $state"
 fi
 [ -s $notes/submission ] || echo "$programs $submission" >$notes/submission || exit
-[ "$owner" = "$job" ] || grep -q " $submission\$" $notes/submission || true >$notes/varied || exit
+[ "$owner" = "$job" ] || grep -q " $submission\$" $notes/submission || make_note varied || exit
 
 # A batch script of your own may call this one several times. Each call goes on with the next numbers.
 allocation=$job-${SLURM_RESTART_COUNT:-0}
@@ -273,7 +279,7 @@ SEGMENT=0
 is_number "$SEGMENT" || refuse "$state/${counter##*/} is damaged"
 last=$((SEGMENT + ${SEGMENTS:-1}))
 export SEGMENT
-true >"$notes/planned-$last" && sync $notes/submission $notes . || exit
+make_note "planned-$last" && sync $notes/submission $notes . || exit
 
 # ---- Requeueing ----
 
@@ -321,14 +327,27 @@ watch() {
     done
 }
 
+# A purge takes the oldest notes first, so any trace of a later part of the chain counts too.
+is_done() {
+    [ ! -e "$notes/$1.done" ] || return 0
+    for trace in "$notes"/before-*.done "$notes"/segment-*[0-9] "$notes"/after-*.done; do
+        part=${trace##*/}
+        part=${part%.done}
+        is_number "${part#*-}" || continue
+        [ "${part#*-}" -le "$SEGMENT" ] || return 0
+        case $1:$part in "before-$SEGMENT:segment-$SEGMENT" | *":after-$SEGMENT") return 0 ;; esac
+    done
+    return 1
+}
+
 # once NAME COMMAND...: runs the command, unless it has succeeded before.
 once() {
     name=$1
     shift
-    [ ! -e "$notes/$name.done" ] || return 0
+    ! is_done "$name" || return 0
     watch "$name" >/dev/null &
     watcher=$!
-    "$@" && true >"$notes/$name.done" && sync "$notes/$name.done" $notes
+    "$@" && make_note "$name.done" && sync "$notes/$name.done" $notes
     code=$?
     kill $watcher 2>/dev/null
     return $code

@@ -44,10 +44,20 @@ fn the_cime_recipe_retries_a_failed_run_only_with_its_old_settings() {
         { until cutline snapshot; do sleep 0.1; done; echo 7 >../cues/code; } >/dev/null 2>&1 &
         submit 900 1
         echo 0 >../cues/code
+        submit 450 2 "--fresh --interval wrong"
         submit 450 2 --retry
         submit 900 3 --retry
         submit 450 4"#;
     let mut shell = sandbox.command("sh");
     shell.args(["-c", script]).arg(sandbox.cutline().get_program());
-    assert_eq!(sandbox.run(&mut shell).stdout, "7\n2\n0\n0\n");
+    assert_eq!(sandbox.run(&mut shell).stdout, "7\n2\n2\n0\n0\n");
+}
+
+/// The recipes take that for a new run.
+#[test]
+fn status_does_not_say_that_no_job_has_started_if_it_cannot_read_the_archive() {
+    let sandbox = Sandbox::default();
+    sandbox.make_folder("work/archive/note-000000000001-000000000001");
+    let status = sandbox.run(sandbox.cutline().args(["status", "--dir", "archive"]));
+    assert!(status.code != 0 && status.stderr.contains("cannot read archive"), "{}", status.stderr);
 }

@@ -59,6 +59,46 @@ fn from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone() {
 }
 
 #[test]
+fn so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin() {
+    let body = "file = open('../far/open'); at('older')
+os.link('source', 'linked'); text = os.readlink('link') + file.read(); file.close(); at('newest')
+with open('result', 'w') as file: file.write(text)";
+    let model = Workload::new(1, "python3")
+        .arg("-Ic")
+        .arg(&(MODEL.split("at('older')").next().unwrap().to_owned() + body));
+    let (sandbox, far) = (model.sandbox(), tempfile::tempdir_in("/dev/shm").unwrap());
+    std::fs::set_permissions(&far, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+    shell(
+        &sandbox,
+        &format!("ln -s {} ../far; echo 2 >../far/open; echo 3 >source; ln -s 1 link", far.path().display()),
+    );
+    let plan = model.protected().interval("off").options("--keep 2");
+    let mut job = plan.clone().start_in(sandbox);
+    job.prints("at older");
+    job.snapshot_now();
+    job.cue("older");
+    job.prints("at newest");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    let plan = plan.options("--from 1");
+    for name in ["link", "source", "../far/open"] {
+        shell(&job.sandbox, &format!("mv {name} {name}.away; ln -s other {name}"));
+        job.run_instead(&plan);
+        job.wait()
+            .exits_with(65)
+            .says("cannot go back")
+            .says(&format!("/{}", name.rsplit('/').next().unwrap()));
+        assert_eq!(job.cutline("status --json").json()["snapshot"], 2, "{name}");
+        shell(&job.sandbox, &format!("mv -T {name}.away {name}"));
+    }
+    job.run_instead(&plan);
+    assert_eq!(job.next("restore_finished").snapshot(), Some(1));
+    job.cue("newest");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "12\n");
+}
+
+#[test]
 fn a_crash_that_repeats_keeps_the_newest_commit_if_the_archive_has_lost_the_older() {
     let (plan, mut job, [older, newest]) = saved_twice("--step-back");
     shell(&job.sandbox, &format!("rm ../archive/block-0/*/{older}-0.piece"));

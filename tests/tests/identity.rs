@@ -873,6 +873,32 @@ fn fresh_on_a_machine_that_is_cut_off_does_not_replace_the_job_that_runs_on_a_si
 }
 
 #[test]
+fn nor_does_it_if_the_job_is_cut_off_from_that_etcd_too() {
+    if !(in_namespaces() && Lan::can_fail()) {
+        return;
+    }
+    let cluster = Cluster::new(&model(), 2, 0);
+    let site = Site::start(&cluster);
+    let mut cluster = cluster.options(&format!("--etcd {} --interval off", site.url));
+    (0..2).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the start", |cluster| cluster.all("rank_started").len() == 2);
+    cluster.cutline(0, "snapshot").exits_with(0);
+    cluster.lan.cut(&[2, Site::MACHINE], &[0, 1]);
+    let mut cluster = cluster.options("--fresh");
+    cluster.start(2);
+    cluster.wait_until("its verdict", |cluster| {
+        assert_ne!(cluster.cutline(2, "status").code, 0, "the commit has been discarded");
+        cluster.stderr(2).contains("--fresh waits")
+    });
+    cluster.lan.heal();
+    cluster.wait_until("its record", |cluster| cluster.cutline(2, "status").code == 0);
+    assert_eq!(cluster.cutline(2, "status --json").json()["snapshot"], 1, "the commit has been discarded");
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    site.stop();
+}
+
+#[test]
 fn a_waiting_job_on_own_disks_does_not_take_a_siblings_end_for_its_own() {
     let mut cluster = Cluster::new(&model(), 2, 0).running();
     cluster.cut_power();

@@ -142,8 +142,9 @@ fn the_job_script_runs_each_of_three_segments_once_through_requeues_and_leaves_n
     sandbox.write("model.sh", MODEL);
     sandbox.write("before.sh", "echo $SEGMENT >input.nml; echo before $SEGMENT >>runs");
     // The allocation is lost after the last segment's model has ended, and before the script has noted that.
+    // A purge has taken the earlier notes.
     let after = r#"[ $SEGMENT != 3 ] || [ -e ../requeued ] || {
-        touch ../requeued; rm cutline-archive-*/segment-3.done; scontrol requeue $SLURM_JOB_ID; sleep 100; }
+        touch ../requeued; rm cutline-archive-*/*.done; scontrol requeue $SLURM_JOB_ID; sleep 100; }
         cat history >>years"#;
     sandbox.write("after.sh", after);
     let submit = "SEGMENTS=3 BEFORE='. ../before.sh' AFTER='. ../after.sh' sbatch --parsable --nodes=3 \

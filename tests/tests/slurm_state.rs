@@ -221,3 +221,14 @@ fn once_knows_its_segment_though_the_nodes_have_taken_their_directories_with_the
     run_script(&slurm, &sandbox, "sbatch --nodes=1", &line("a"));
     assert_eq!([sandbox.read("codes"), sandbox.read("work/log")], ["0\n2\n0\n", "ran\n"]);
 }
+
+#[test]
+fn suspend_succeeds_though_the_step_removes_the_directory_that_it_was_given() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    let script = "cutline run -n 2 sleep infinity &
+        until set -- $TMPDIR/cutline-$SLURM_JOB_ID-*; cutline status --dir $1 | grep -q 'state     running'; do sleep 0.1; done
+        cutline suspend --dir $1; echo $? >../codes; wait";
+    run_script(&slurm, &sandbox, "sbatch --nodes=2", script);
+    assert_eq!(sandbox.read("codes"), "0\n");
+}

@@ -173,6 +173,11 @@ fn a_runtime_on_a_noexec_mount_is_run_from_a_copy() {
     suspend(&mut job);
     upgrade(&job.sandbox);
     job.run_again();
+    job.next("restore_finished");
+    // Every build looks for programs in `../lib`.
+    let copy = fs::read_link(format!("/proc/{}/exe", job.command_pid())).unwrap();
+    let prefix = copy.ancestors().nth(2).and_then(Path::file_name).unwrap();
+    assert!(prefix.to_str().unwrap().starts_with("cutline-runtime-"), "{copy:?}");
     job.ends_as_a_plain_run();
     unmount(job.sandbox.path("state"), UnmountFlags::DETACH).unwrap();
 }
@@ -382,4 +387,38 @@ fn an_install_with_another_bundled_mpi_leaves_the_last_ones_files_as_they_are() 
     assert_eq!(sandbox.read("prefix/lib/cutline/882756b8/lib/cutline/mpi/mpich/lib/libmpi.so.12"), "2");
     let mut stand_in = Command::new(sandbox.path("prefix/lib/cutline/882756b8/bin/cutline"));
     assert!(stand_in.arg("--version").output().unwrap().stdout.starts_with(b"cutline "));
+}
+
+/// pip removes the last install's.
+#[test]
+fn a_wheel_has_its_mpis_under_one_name_in_every_version() {
+    let sandbox = Sandbox::default();
+    ["mpi-123/mpich/recipe", "mpi-in-use", "882756b8/bin/cutline"]
+        .iter()
+        .for_each(|it| sandbox.write(format!("work/lib/cutline/{it}"), ""));
+    let list = "from wheel_backend import *; print(*(it[0] for it in entries(Path(), 'c', '', '') if '/lib/' in it[0]))";
+    let mut python = sandbox.command("python3");
+    python.env("PYTHONPATH", repository().join("packaging")).args(["-Bc", list]);
+    assert_eq!(sandbox.run(&mut python).stdout, "c.data/data/lib/cutline/mpi/mpich/recipe\n");
+}
+
+#[test]
+fn metrics_are_served_for_a_job_that_a_later_build_has_started() {
+    use std::io::{Read, Write};
+    let sandbox = with_old_install(child_log().sandbox());
+    let mut serving = sandbox.cutline();
+    serving.args(["metrics", "--listen", "127.0.0.1:0", "--dir", "../state"]);
+    let mut server = sandbox.spawn(serving.stderr(fs::File::create(sandbox.path("said")).unwrap()));
+    let address = patiently("the server", || {
+        Some(sandbox.read("said").strip_suffix("/metrics\n")?.rsplit('/').next()?.to_owned())
+    });
+    fs::rename(sandbox.path("old"), sandbox.path("replaced")).unwrap();
+    install(&sandbox, "new");
+    fs::rename(sandbox.path("new"), sandbox.path("old")).unwrap();
+    let mut job = local().start_in(sandbox);
+    suspend(&mut job);
+    let (mut call, mut answer) = (std::net::TcpStream::connect(address).unwrap(), String::new());
+    call.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").and_then(|()| call.read_to_string(&mut answer)).unwrap();
+    server.kill().and_then(|()| server.wait()).unwrap();
+    assert!(answer.contains("cutline_finished 0"), "{answer}");
 }

@@ -379,3 +379,17 @@ fn a_command_that_finds_its_job_finished_tells_an_archive_that_has_missed_the_en
     job.wait().exits_with(0).says("already finished");
     assert_eq!(shell(&job, "find ../archive -name '*.piece'").stdout, "");
 }
+
+#[test]
+fn prune_does_not_wait_for_an_archive_that_hangs() {
+    let sandbox = ring().sandbox();
+    let Some(disk) = cutline_tests::Disk::forgetful(sandbox.make_folder("archive")) else { return };
+    let mut job = archived(ring()).options("--rank-timeout 3s").start_in(sandbox);
+    job.prints("step 10:");
+    let frozen = disk.freeze();
+    for command in ["snapshot", "snapshot", "prune"] {
+        job.cutline(command).exits_with(0);
+    }
+    drop(frozen);
+    job.ends_as_a_plain_run();
+}

@@ -327,17 +327,20 @@ fn a_resume_on_a_disk_without_a_free_inode_names_its_dir() {
     let workload = Workload::new(2, program("ring"));
     let sandbox = workload.sandbox();
     let disk = Disk::at(sandbox.make_folder("state"));
-    let mut job = workload.protected().interval("off").start_in(sandbox);
+    let plan = workload.protected().interval("off");
+    let mut job = plan.clone().start_in(sandbox);
     job.prints("step 10:");
     job.cutline("suspend").exits_with(0);
     job.wait().exits_with(75);
     fs::create_dir(disk.0.join("hog")).and_then(|()| fs::remove_dir_all(disk.0.join("logs"))).unwrap();
     job.sandbox.make_folder("state/logs");
     disk.use_up_names();
-    job.run_again();
+    job.run_instead(&plan.clone().options("--wait 1s"));
     job.wait().exits_with(69).says(&format!("cannot write in {}", disk.0.display()));
+    let notices = |job: &Job| job.stderr().matches("waiting for room").count();
+    job.run_instead(&plan);
+    job.wait_until("its notice", |job| notices(job) == 2);
     disk.free();
-    job.run_again();
     job.wait_until("the resume", |job| !job.all("restore_finished").is_empty());
     job.finish().exits_with(0);
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, bail};
 use cutline_agent::control_socket::{Request, View};
 use cutline_agent::{Archive, ArchiveError, Layout, records};
 use cutline_protocol::{Archived, DesiredState, Epoch, Record, SnapshotProgress};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -173,6 +174,11 @@ fn noted(layout: &Layout, about: &About) -> anyhow::Result<Record> {
             bail!(
                 "the `cutline run` in {dir} is waiting for the job's other nodes; its standard error says which"
             )
+        }
+        Err(ArchiveError::Io(error))
+            if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
+        {
+            Err(error).context(format!("cannot read {dir}"))
         }
         _ => bail!("no job has started in {dir}; give the --dir of its `cutline run`"),
     }

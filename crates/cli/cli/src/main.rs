@@ -3,6 +3,7 @@
 mod answer;
 mod arguments;
 mod confirm;
+mod default_dir;
 mod doctor;
 mod exit;
 mod handover;

@@ -86,6 +86,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let mut user_request =
         (then == Then::Prune).then_some(UserRequest { after: Epoch(0), then: Then::Prune });
     let (mut last, mut is_deadlocked) = (job.record.clone(), false);
+    let archive = job.layout.read_config().ok().and_then(|it| it.archive);
     // A request dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some(mut visit) = job.nodes.visit().ok().filter(|visit| addressee.is_behind(&job, visit)) {
@@ -116,7 +117,11 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                 sleep(look_gap(desired_state));
             }
         }
-        match addressee.find_end(about, &mut job, &last)? {
+        // A Slurm step removes its directory once the archive has the job.
+        let noted =
+            || archive.as_ref()?.newest_note().ok()?.filter(|it| it.job == last.job && !it.may_be_running());
+        let end = addressee.find_end(about, &mut job, &last);
+        match end.or_else(|error| noted().map(|it| Some(Arc::new(it))).ok_or(error))? {
             None => sleep(LOOK_EVERY),
             // A commit alone does not grant these.
             Some(_) if matches!(then, Then::Drain(_) | Then::Prune) => {

@@ -52,6 +52,8 @@ pub(crate) fn vouch_in_archive(layout: &Layout, job: JobId, point: Epoch) -> any
     }
     let directory = archive.logs_of(job);
     let mark = || {
+        // It is not to be made below the point of a lost mount.
+        archive.0.metadata()?;
         cutline_private::create_file(&directory.join(format!("{MARK}{point}")))?;
         File::open(&directory)?.sync_all()?;
         // One that stays does no harm.

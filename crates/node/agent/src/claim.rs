@@ -12,6 +12,7 @@ use cutline_private::with_retries;
 use cutline_protocol::{Claim, Ending, Record, Time};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -21,6 +22,11 @@ impl Archive {
     /// The default if there is none.
     pub fn newest_claim(&self) -> io::Result<Claim> {
         Ok(self.claims()?.pop().unwrap_or_default())
+    }
+
+    /// Its file system, and the directory above it. They differ for one that is made below the point of a lost mount.
+    pub fn location(&self) -> io::Result<(u64, u64)> {
+        with_retries(|| Ok((self.0.metadata()?.dev(), self.0.join("..").metadata()?.ino())))
     }
 
     /// Oldest first.
@@ -82,6 +88,8 @@ pub(crate) enum Outcome {
 pub(crate) struct Owner {
     archive: Archive,
     fence: Fence,
+    /// See [`crate::Config::archive_location`].
+    location: Option<(u64, u64)>,
     /// When this node first saw that the claim was its run's.
     since: Option<Time>,
     /// No earlier owner can be at work any more.
@@ -89,8 +97,8 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
-    pub(crate) fn new(archive: Archive, fence: Fence) -> Self {
-        Self { archive, fence, since: None, is_alone: false }
+    pub(crate) fn new(archive: Archive, fence: Fence, location: Option<(u64, u64)>) -> Self {
+        Self { archive, fence, location, since: None, is_alone: false }
     }
 
     pub(crate) fn note(&mut self, record: &Record) -> io::Result<Outcome> {
@@ -102,6 +110,14 @@ impl Owner {
         if newest != claim {
             if self.newest_note()?.is_some_and(|note| has_gone_on(&note, record)) {
                 return Ok(Outcome::Ousted);
+            }
+            let was_claimed = self.since.is_some() || record.commit.is_some();
+            if let Some(first) = self.location.filter(|_| was_claimed && newest == Claim::default())
+                && archive.location()? != first
+            {
+                return Err(io::Error::other(
+                    "it is not the directory that this run began with; mount that again",
+                ));
             }
             archive.try_to_claim(claim)?;
             if archive.newest_claim()? != claim {
@@ -183,11 +199,28 @@ mod tests {
     }
 
     fn first_note(archive: &Archive, record: &Record) -> Outcome {
-        Owner::new(archive.clone(), fence_beside(archive, record)).note(record).unwrap()
+        Owner::new(archive.clone(), fence_beside(archive, record), None).note(record).unwrap()
     }
 
     fn fence_beside(archive: &Archive, record: &Record) -> Fence {
         crate::fence::tests::fence_in(archive.0.parent().unwrap(), record.job)
+    }
+
+    #[test]
+    fn an_emptied_archive_is_claimed_again_but_not_one_below_a_lost_mount() {
+        let (directory, note) = (cutline_fuzz::scratch_folder(), noted(false).2);
+        let mount = directory.path().join("mount");
+        let archive = Archive(mount.join("archive"));
+        let make = || crate::Layout::create_private(&archive.0).unwrap();
+        make();
+        let fence = crate::fence::tests::fence_in(directory.path(), note.job);
+        let mut owner = Owner::new(archive.clone(), fence, archive.location().ok());
+        for _ in 0..2 {
+            assert_eq!(owner.note(&note).unwrap(), Outcome::Noted);
+            fs::remove_dir_all(&archive.0).map(|()| make()).unwrap();
+        }
+        fs::rename(&mount, directory.path().join("away")).map(|()| make()).unwrap();
+        assert!(owner.note(&note).is_err());
     }
 
     #[tokio::test]

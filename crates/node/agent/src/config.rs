@@ -56,6 +56,9 @@ pub struct Config {
     /// Where earlier Slurm steps with this archive have left pieces on this machine, the latest first.
     #[serde(default)]
     pub earlier_dirs: Vec<Layout>,
+    /// [`Archive::location`] when this command started.
+    #[serde(default)]
+    pub archive_location: Option<(u64, u64)>,
     /// The last record in those, if the nodes of this step may go on from its commit.
     #[serde(skip)]
     pub earlier_record: Option<cutline_protocol::Record>,

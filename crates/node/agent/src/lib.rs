@@ -37,6 +37,7 @@ mod rates;
 pub mod records;
 mod rehearsal;
 mod rejoin;
+mod roll_call;
 mod room;
 pub mod runtime;
 mod say;

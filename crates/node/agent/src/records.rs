@@ -185,7 +185,8 @@ impl Memory {
     }
 
     pub(crate) fn of_archive(archive: Archive, config: Arc<Config>, inputs: Inputs) -> Self {
-        let (removal, owner) = (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence())));
+        let (removal, owner) =
+            (Once::new(), Mutex::new(Owner::new(archive.clone(), config.fence(), config.archive_location)));
         let (storing, is_awaited) = (Once::new(), config.settings.awaits_marks);
         let mark = Arc::new(Mutex::new(CommitMark::new(config.fence())));
         let beside = Some(Box::new(Self::keep(false, {

@@ -45,8 +45,8 @@ fn check_open_inputs(
     match part.and_then(|part| input_check::find_edited(&job_context.file_manager, part)) {
         Ok(None) => Ok(()),
         Ok(Some(path)) => Err(format!(
-            "the job had {0} open then, and that file has been edited since; put that version back, or add --exclude \
-             {0} to have it read what is there",
+            "the job had {0} open then, and that file has been changed or removed since; put that version back, or add \
+             --exclude {0} to have it read what is there",
             path.display()
         )),
         Err(error) => Err(format!("its inputs cannot be checked: {error}")),

@@ -27,7 +27,13 @@ pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<Pat
         match cutline_private::read_file(&list_path(layout, job, &node)) {
             Ok(bytes) => {
                 let paths = bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
-                all.get_or_insert_default().extend(paths.filter(|path| path.is_file()));
+                let all = all.get_or_insert_default();
+                for path in paths {
+                    match cutline_private::with_retries(|| path.metadata()) {
+                        Err(error) if cutline_protocol::is_io_failure(&error) => return Err(error),
+                        status => all.extend(status.is_ok_and(|it| it.is_file()).then_some(path)),
+                    }
+                }
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),

@@ -86,6 +86,15 @@ impl Places {
     /// Fails if the undo records that take the shared files back to `snapshot` are not all there, or if that rollback
     /// would be refused. `last` is the newest incarnation that is known to have run.
     pub fn check_undo_records(&self, snapshot: Epoch, last: Incarnation) -> Result<(), RollbackError> {
+        let check = || self.check_undo_records_once(snapshot, last);
+        let verdict = cutline_private::with_retries(|| match check() {
+            Err(RollbackError::Io { source, .. }) => Err(source),
+            verdict => Ok(verdict),
+        });
+        verdict.unwrap_or_else(|_| check())
+    }
+
+    fn check_undo_records_once(&self, snapshot: Epoch, last: Incarnation) -> Result<(), RollbackError> {
         let layout = Layout::find(self);
         let journal = layout.journal(Domain::Shared).filter(|it| it.directory.exists());
         journal.map(|it| it.excluding(layout.excluded())).map_or(Ok(()), |journal| {

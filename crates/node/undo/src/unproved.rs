@@ -14,15 +14,20 @@ use crate::receipts::{Account, Bytes, log};
 use cutline_private::Anchor;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
 use xxhash_rust::xxh3::Xxh3;
 
 const STEP_BYTES: u64 = 256 << 10;
+/// The name for a thread that nothing waits for, so that its hanging is no failure of the node.
+pub const UNWATCHED_THREAD: &str = "aside";
 
 /// Where a journal's rollbacks put such copies.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +36,8 @@ pub enum Keeping {
     #[default]
     Inside,
     In(PathBuf),
+    /// Likewise, but a step there that takes this long fails like one that finds no room.
+    UnlessItHangs(PathBuf, Duration),
     /// Its files are the job's private, temporary ones.
     Nowhere,
 }
@@ -49,13 +56,14 @@ pub(crate) struct Copier {
     directory: PathBuf,
     pub made: RefCell<BTreeSet<PathBuf>>,
     unsynced: RefCell<BTreeSet<PathBuf>>,
+    has_hung: Cell<bool>,
 }
 
 impl Copier {
     pub(crate) fn of(journal: &Journal) -> Option<Self> {
         let directory = match &journal.keeping {
             Keeping::Inside => journal.doubtful_directory(),
-            Keeping::In(directory) => directory.clone(),
+            Keeping::In(directory) | Keeping::UnlessItHangs(directory, _) => directory.clone(),
             Keeping::Nowhere => return None,
         };
         Some(Self {
@@ -63,6 +71,7 @@ impl Copier {
             directory,
             made: RefCell::default(),
             unsynced: RefCell::default(),
+            has_hung: Cell::default(),
         })
     }
 
@@ -77,24 +86,28 @@ impl Copier {
         let stem = String::from_iter(path.file_name().unwrap_or_default().to_string_lossy().chars().take(50));
         let stem = if is_log { stem } else { format!("{stem}.at-{}", first.start) };
         let draft = self.directory.join(format!("{:016x}.draft", crate::records::random()?));
+        let [created, renamed] = [draft.clone(), draft.clone()];
         let write = || {
-            let (mut target, mut hash) =
-                (cutline_private::create_file(&draft)?, Xxh3::with_seed(hash_path(path) ^ first.start));
+            let target = Arc::new(self.there(move || cutline_private::create_file(&created))?);
+            let mut hash = Xxh3::with_seed(hash_path(path) ^ first.start);
             for step in steps(parts) {
-                let mut bytes = vec![0; (step.end - step.start) as usize];
+                let (mut bytes, mut target) = (vec![0; (step.end - step.start) as usize], target.clone());
                 read(&mut bytes, step.start)?;
                 hash.update(&bytes);
-                io::Write::write_all(&mut target, &bytes)?;
+                self.there(move || io::Write::write_all(&mut target, &bytes))?;
             }
-            let (draft, name) = (Anchor::private(&draft)?, format!("{stem}.{:016x}", hash.digest()));
-            // An earlier rollback's copy must not give way to one that a power cut would empty.
-            if draft.with_file_name(&name).exists() {
-                target.sync_all()?;
-            }
-            fs::rename(&*draft, draft.with_file_name(&name)).map(|()| self.directory.join(name))
+            let name = format!("{stem}.{:016x}", hash.digest());
+            self.there(move || {
+                let draft = Anchor::private(&renamed)?;
+                // An earlier rollback's copy must not give way to one that a power cut would empty.
+                if draft.with_file_name(&name).exists() {
+                    target.sync_all()?;
+                }
+                fs::rename(&*draft, draft.with_file_name(&name)).map(|()| renamed.with_file_name(name))
+            })
         };
-        let copy = write().inspect_err(|_| drop(fs::remove_file(&draft))).map_err(|it| self.explain(it))?;
-        if matches!(self.journal.keeping, Keeping::In(_)) {
+        let copy = write().inspect_err(|_| drop(self.there(move || fs::remove_file(draft))))?;
+        if !matches!(self.journal.keeping, Keeping::Inside) {
             let entry = Entry { copy: (&copy).into(), source: path.into(), parts: parts.to_vec(), is_log };
             let at = self.entry_path(&copy);
             // Only the rollback may make room there. Without its entry, a needless copy stays.
@@ -109,7 +122,12 @@ impl Copier {
 
     pub(crate) fn remove_all_but(&self, staying: BTreeSet<PathBuf>) -> io::Result<()> {
         let made = self.made.replace(staying);
-        made.difference(&self.made.borrow()).try_for_each(|copy| remove(&[copy, &self.entry_path(copy)]))
+        made.difference(&self.made.borrow()).cloned().try_for_each(|copy| {
+            let entry = self.entry_path(&copy);
+            // After a hang, a needless copy stays.
+            self.there(move || remove(&[&copy, &entry]))
+                .or_else(|it| if self.has_hung.get() { Ok(()) } else { Err(it) })
+        })
     }
 
     fn entry_path(&self, copy: &Path) -> PathBuf {
@@ -117,17 +135,57 @@ impl Copier {
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
-        disk::sync_all(&self.unsynced.take(), &mut Default::default()).map_err(|it| self.explain(it))
+        let paths = self.unsynced.take();
+        if paths.is_empty() {
+            return Ok(());
+        }
+        self.there(move || disk::sync_all(&paths, &mut Default::default()))
     }
 
-    fn explain(&self, error: io::Error) -> io::Error {
-        match error.raw_os_error() {
-            Some(libc::ENOSPC | libc::EDQUOT | libc::EFBIG) => {
-                io::Error::other(RollbackError::NoRoom(self.directory.clone()))
-            }
-            _ => error,
-        }
+    /// Does one step in the directory of the copies.
+    fn there<T: Send + 'static>(
+        &self,
+        step: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let outcome = match self.journal.keeping {
+            _ if self.has_hung.get() => None,
+            Keeping::UnlessItHangs(_, patience) => within(patience, step),
+            _ => Some(step()),
+        };
+        self.has_hung.set(outcome.is_none());
+        let is_full =
+            |it: &io::Error| matches!(it.raw_os_error(), Some(libc::ENOSPC | libc::EDQUOT | libc::EFBIG));
+        let no_room = || Err(io::Error::other(RollbackError::NoRoom(self.directory.clone())));
+        outcome.filter(|it| !it.as_ref().is_err_and(is_full)).unwrap_or_else(no_room)
     }
+}
+
+/// `None` if `work` has been left behind, so it must do no harm later.
+pub fn within<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> Option<io::Result<T>> {
+    let (done, outcome) = mpsc::channel();
+    match std::thread::Builder::new().name(UNWATCHED_THREAD.into()).spawn(move || _ = done.send(work())) {
+        Ok(thread) => {
+            let outcome = outcome.recv_timeout(patience).ok();
+            left_behind().extend(outcome.is_none().then_some(thread));
+            outcome
+        }
+        Err(error) => Some(Err(error)),
+    }
+}
+
+/// Whether work that [`within`] has left behind is still not done.
+pub fn is_stuck() -> bool {
+    !left_behind().is_empty()
+}
+
+fn left_behind() -> MutexGuard<'static, Vec<JoinHandle<()>>> {
+    static THREADS: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
+    let mut threads = THREADS.lock().unwrap_or_else(PoisonError::into_inner);
+    threads.retain(|it| !it.is_finished());
+    threads
 }
 
 fn remove(paths: &[&Path]) -> io::Result<()> {
@@ -207,5 +265,23 @@ impl Entry {
             &mut Bytes::of(&file, 0),
         )?;
         Ok(parts.iter().all(|it| proved.gaps(it).next().is_none()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sync_that_hangs_fails_like_a_full_disk_so_that_the_copy_goes_elsewhere() {
+        let top = cutline_fuzz::scratch_folder();
+        let keeping = Keeping::UnlessItHangs(top.path().into(), Duration::from_millis(50));
+        let copier = Copier::of(&Journal::at(top.path(), Default::default()).keeping(keeping)).unwrap();
+        // Opening it waits for a writer.
+        let pipe = top.path().join("copy");
+        rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+        copier.unsynced.borrow_mut().insert(pipe);
+        let error = RollbackError::at::<io::Error>(top.path())(copier.sync().unwrap_err());
+        assert!(matches!(error, RollbackError::NoRoom(_)) && is_stuck());
     }
 }

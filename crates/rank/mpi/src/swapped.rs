@@ -7,6 +7,7 @@ use std::env;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// Where Open MPI looks for its parts. The site's module may have set any of these for its own.
 const FOLDERS: [(&str, &str); 8] = [
@@ -19,6 +20,21 @@ const FOLDERS: [(&str, &str); 8] = [
     ("PMIX_PREFIX", ""),
     ("PMIX_INSTALL_PREFIX", ""),
 ];
+
+/// The bundled Open MPI's directory of plug-ins.
+static PLUG_INS: OnceLock<PathBuf> = OnceLock::new();
+
+/// Open MPI loads some only at their first use. Without them MPI-IO returns errors, which few programs look at.
+pub(crate) fn require_plug_ins() {
+    if let Some(gone) =
+        PLUG_INS.get().filter(|it| matches!(rustix::fs::stat(*it), Err(rustix::io::Errno::NOENT)))
+    {
+        refuse(&format!(
+            "its MPI needs {}, which is gone; put that install of cutline back, or a link to it, and run the same command again",
+            gone.display()
+        ));
+    }
+}
 
 /// Call it just before `MPI_Init`, when no wrapper can change the program or its environment any more.
 pub(crate) fn prepare() {
@@ -39,6 +55,8 @@ pub(crate) fn prepare() {
              program that it runs",
         );
     }
+    let plug_ins = bundle.join("lib/openmpi");
+    rustix::fs::stat(&plug_ins).is_ok().then(|| PLUG_INS.set(plug_ins));
     FOLDERS.iter().for_each(|(name, folder)| set(name, bundle.join(folder)));
     ["OPAL_DESTDIR", "OMPI_MCA_mca_base_component_path", "PMIX_MCA_mca_base_component_path"]
         .into_iter()

@@ -73,6 +73,7 @@ impl Trial {
 
     fn lose_a_node(&self, work: &Path) -> anyhow::Result<()> {
         let mut run = Command::new(std::env::current_exe()?);
+        run.env(crate::handover::HANDED_OVER_BY, crate::handover::installed_command());
         run.args("run --allow-memory-store --local-nodes 2 --spares 1 --interval 200ms -n 2".split(' '));
         run.arg("--dir")
             .arg(self.path("state"))

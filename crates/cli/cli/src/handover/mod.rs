@@ -19,7 +19,7 @@ use std::sync::OnceLock;
 
 pub(crate) const VERSION: &str = env!("VERSION_AND_COMMIT");
 /// The path of the installed command that has handed over. Builds tell each other this, so the name is frozen.
-const HANDED_OVER_BY: &str = "CUTLINE_HANDED_OVER_BY";
+pub(crate) const HANDED_OVER_BY: &str = "CUTLINE_HANDED_OVER_BY";
 
 static ORIGIN: OnceLock<Origin> = OnceLock::new();
 

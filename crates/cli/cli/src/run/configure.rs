@@ -146,6 +146,7 @@ fn check_and_configure(run: &Run) -> anyhow::Result<Config> {
         earlier_end: Default::default(),
         awaited_job: None,
         earlier_dirs: Vec::new(),
+        archive_location: None,
         earlier_record: None,
         is_started_together: false,
         accepts_changed_inputs: run.resume,

@@ -25,6 +25,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         config.settings.rerun.may_find_earlier_run = matches!(config.ledger, LedgerChoice::Site { .. });
     }
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
+    config.archive_location = config.archive.as_ref().and_then(|it| it.location().ok());
     let is_being_claimed = look_at_claims(config, run, note.as_ref())?;
     let (note, objection) = match earlier_step::judge(config, note.as_ref(), run.from)? {
         Verdict::Ignore => (note, None),

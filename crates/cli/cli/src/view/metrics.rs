@@ -5,7 +5,8 @@ use crate::arguments::About;
 use crate::job::Job;
 use crate::slurm_jobs::resolved;
 use anyhow::anyhow;
-use cutline_agent::say;
+use cutline_agent::runtime::Label;
+use cutline_agent::{Archive, Layout, say};
 use cutline_protocol::PAUSE_CLASSES_MS;
 use std::collections::VecDeque;
 use std::fmt::Write;
@@ -51,6 +52,16 @@ async fn serve(about: &About, address: &str) -> anyhow::Result<()> {
     }
 }
 
+/// A later job in the same place may be another build's, to which the installed command hands over.
+fn ask_its_build(about: &About) -> Option<String> {
+    let label =
+        Label::in_directory(&Layout(about.dir.clone())).or_else(|| Archive(about.dir.clone()).label());
+    label.filter(|it| !it.is_own())?;
+    let mut command = std::process::Command::new(crate::handover::installed_command());
+    let output = command.args(["metrics", "--dir"]).arg(&about.dir).output().ok()?;
+    String::from_utf8(output.stdout).ok().filter(|_| output.status.success())
+}
+
 /// Whatever the request is.
 async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()> {
     let mut lines = BufReader::new((&mut caller).take(REQUEST_BYTES_MAX)).lines();
@@ -61,7 +72,10 @@ async fn answer(about: Arc<About>, mut caller: TcpStream) -> std::io::Result<()>
     let turn = TURN.lock().await;
     let rendering = tokio::task::spawn_blocking(move || {
         let _turn = turn;
-        Job::find_with_progress(&resolved(&about)?).map(|job| render(&job))
+        let about = resolved(&about)?;
+        Job::find_with_progress(&about)
+            .map(|job| render(&job))
+            .or_else(|error| ask_its_build(&about).ok_or(error))
     });
     let (status, body) = match rendering.await? {
         Ok(text) => ("200 OK", text),

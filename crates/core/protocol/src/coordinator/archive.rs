@@ -93,6 +93,15 @@ impl Coordinator {
         writers.any(|&life| self.members.facts_of(life).is_some_and(|facts| facts.is_hang_overdue()))
     }
 
+    /// An older commit is kept while it is on its way to the archive, which may be for ever.
+    pub(super) fn give_up_hung_order(&mut self, now: Time) {
+        let is_older =
+            self.archivist.order.as_ref().is_some_and(|it| it.snapshot < self.record.restore_point());
+        if is_older && self.is_archiving_hung() {
+            self.archive_failed(now, "it hangs".into());
+        }
+    }
+
     /// Files are about to be undone past a commit that the archive, or an earlier allocation's disks, still
     /// offer. The archive must have heard of that first.
     pub(super) fn awaits_note(&self) -> bool {

@@ -78,6 +78,7 @@ impl Coordinator {
                 Then::Prune => {
                     self.record.stalls.fallback = None;
                     self.record.archive.iter_mut().for_each(|it| it.older.clear());
+                    self.give_up_hung_order(now);
                     self.drop_old_commits(1)
                 }
                 Then::ShutDown if !self.are_most_shutting_down() => {}

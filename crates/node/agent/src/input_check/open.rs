@@ -152,7 +152,8 @@ impl OpenInputs {
         self.0.iter().filter(|(_, input)| !input.is_only_mapped).map(|(path, _)| &**path)
     }
 
-    /// Before a rollback to `epoch`: a file that somebody else has edited in place, at which [`Self::check`] would stop.
+    /// Before a rollback to `epoch`: a file at which [`Self::check`] would stop. Somebody else has edited it in place, or
+    /// has replaced or removed one that has no pin.
     pub(super) fn find_edited(
         &self,
         file_manager: &FileManager,
@@ -160,13 +161,30 @@ impl OpenInputs {
     ) -> io::Result<Option<PathBuf>> {
         let put_back = file_manager.changed_since(epoch, &self.0.values().map(|it| it.id).collect())?;
         for (path, input) in &self.0 {
-            if input.fingerprint.hash.is_some()
-                && !(input.is_only_mapped || put_back.contains(&input.id) || file_manager.is_no_input(path))
-                && !input.had_lost_its_name
-                && Fingerprint::at(path).is_some_and(|it| it.version.id == input.fingerprint.version.id)
-                && open(path).is_ok()
-                && !input.is_at(path)?
+            if input.is_only_mapped
+                || input.had_lost_its_name
+                || put_back.contains(&input.id)
+                || file_manager.is_no_input(path)
             {
+                continue;
+            }
+            let (then, now) = (input.fingerprint, Fingerprint::at(path));
+            // This machine need not be the block's.
+            let is_needed_there = now.is_some_and(|it| it.version.id == then.version.id)
+                || (input.pin.is_none()
+                    && !file_manager.is_on_own_disk(path)
+                    && !file_manager.has_rerouted(path, epoch..Epoch(u64::MAX))
+                    && !file_manager.may_be_rolled_back_to(path, input.id, epoch));
+            let differs = || match open(path) {
+                Ok(_) => Ok::<_, io::Error>(
+                    (then.hash.is_some() || now.is_some_and(|it| it.version.bytes < then.version.bytes))
+                        && !input.is_at(path)?,
+                ),
+                Err(error) => {
+                    Ok(matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory))
+                }
+            };
+            if is_needed_there && differs()? {
                 return Ok(Some(path.to_path_buf()));
             }
         }

@@ -56,7 +56,9 @@ pub(super) fn open_jobs_file(stream: Stream) -> Option<File> {
     // Not all versions expand this.
     let path = PathBuf::from(path.replace("%j", &job));
     path.metadata().ok().filter(|it| it.is_file() && is_own(it))?;
-    File::options().append(true).open(path).ok()
+    // Another user may have exchanged it since that look.
+    let file = cutline_private::open_output(&path, cutline_private::OFlags::APPEND).ok()?;
+    file.metadata().is_ok_and(|it| it.is_file() && is_own(&it)).then_some(file)
 }
 
 /// Its directory in `/proc`, if it runs on this machine.

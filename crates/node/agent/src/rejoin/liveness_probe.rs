@@ -4,10 +4,12 @@
 //! in the ledger's margin, and the job's coordinator answers there.
 
 use crate::records::LedgerClient;
+use crate::roll_call::{Presence, RollCall};
 use cutline_ledger::{Ledger, Swap};
-use cutline_protocol::JobId;
+use cutline_protocol::{JobId, Record};
 use serde::{Deserialize, Serialize};
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 const MARGIN: &str = "knock";
 
@@ -17,17 +19,36 @@ enum Word {
     Answer(JobId),
 }
 
-/// The number of a knock that this command has seen unanswered, and the job that it was for.
 #[derive(Default)]
-pub(super) struct LivenessProber(Mutex<Option<(JobId, u64)>>);
+pub(super) struct LivenessProber {
+    /// The number of a knock that this command has seen unanswered, and the job that it was for.
+    knock: Mutex<Option<(JobId, u64)>>,
+    roll_call: RollCall,
+    has_warned: AtomicBool,
+}
 
 impl LivenessProber {
+    /// For a job that has not answered the knock. Silence gives up no commit, and is explained once it `is_long`.
+    pub(super) fn ask_machines(&self, found: &Arc<Record>, is_long: bool) -> Presence {
+        if !found.may_be_running() || found.commit.is_none() {
+            return Presence::Stopped;
+        }
+        let presence = self.roll_call.poll(found);
+        if presence == Some(Presence::Silent) && is_long && !self.has_warned.swap(true, Relaxed) {
+            crate::say!(
+                "cutline: warning: --fresh waits, because the site's etcd has an unfinished job under this key, and too \
+                 few of its machines answer to show that it has stopped; if they are gone for good, use a new --key"
+            );
+        }
+        presence.unwrap_or(Presence::Silent)
+    }
+
     /// Call it again and again. It is true once the job has answered.
     pub(super) async fn is_answered(&self, ledger_client: &LedgerClient, job: JobId) -> bool {
         let Some((margin, sequence, word)) = read(ledger_client).await else { return false };
         // Nothing but its answer follows a knock, though another machine may have knocked again since.
         if self
-            .0
+            .knock
             .lock()
             .unwrap()
             .is_some_and(|liveness_probe| liveness_probe.0 == job && liveness_probe.1 < sequence)
@@ -35,9 +56,9 @@ impl LivenessProber {
             return matches!(word, Some(Word::LivenessProbe(it) | Word::Answer(it)) if it == job);
         }
         if word == Some(Word::LivenessProbe(job)) {
-            *self.0.lock().unwrap() = Some((job, sequence));
+            *self.knock.lock().unwrap() = Some((job, sequence));
         } else if write(ledger_client, &margin, sequence + 1, Word::LivenessProbe(job)).await {
-            *self.0.lock().unwrap() = Some((job, sequence + 1));
+            *self.knock.lock().unwrap() = Some((job, sequence + 1));
         }
         false
     }

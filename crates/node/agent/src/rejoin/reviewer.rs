@@ -7,6 +7,7 @@ use super::successor::{Verdict, has_run};
 use crate::clock;
 use crate::inputs::Input;
 use crate::records::LedgerClient;
+use crate::roll_call::Presence;
 use cutline_ledger::EtcdSupervisor;
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{EndedJob, Ending, LedgerAnswer, Record, Ticket, Time};
@@ -51,6 +52,12 @@ impl Reviewer {
             let is_in_doubt = self.me.would_replace() && found.ended().is_none();
             if is_in_doubt && self.liveness_prober.is_answered(&self.ledger_client, found.job).await {
                 return Input::JobIsAlive(ticket, answer);
+            }
+            let is_long = self.me.unled_for > self.me.config.settings.timeouts.election();
+            match is_in_doubt.then(|| self.liveness_prober.ask_machines(found, is_long)) {
+                Some(Presence::Running) => return Input::JobIsAlive(ticket, answer),
+                Some(Presence::Silent) => return unsure,
+                Some(Presence::Stopped) | None => {}
             }
             stale_ledger_report::give(&self.ledger_client, &self.me, found).await;
             if self.hears_stale_ledger_report {

@@ -13,7 +13,12 @@ pub const NAME: &str = "4b149fb3";
 const RECORD_HEADERS: [&[u8]; 2] = [b"cutlrcrd\x03\0\0\0", b"cutlrcrz\x03\0\0\0"];
 
 pub fn command() -> io::Result<PathBuf> {
-    let directory = std::env::current_exe()?.with_file_name("../lib/cutline");
+    let own = std::env::current_exe()?;
+    // 882756b8 puts a job's runtime straight below a directory in which anybody can write.
+    if own.with_file_name(super::manifest::NAME).exists() {
+        return Err(io::Error::other("a job's own copy of cutline has no other version"));
+    }
+    let directory = own.with_file_name("../lib/cutline");
     let (shipped, replaced) = (directory.join(NAME).join(super::COMMAND), directory.join(super::COMMAND));
     if cutline_private::exists(&shipped)? {
         return shipped.canonicalize();

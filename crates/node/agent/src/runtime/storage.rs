@@ -19,6 +19,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 pub(crate) const DIRECTORY: &str = "cutline-runtime";
+/// Of a copy that can be run. Every build looks for programs in `../lib`, which must not be in a directory like `/tmp`.
+const RUNNABLE: &str = "bin";
 /// A runtime leaves this much of a disk to the job's records.
 const RESERVE_BYTES: u64 = 8 << 20;
 const MANIFEST_BYTES_MAX: u64 = 64 << 10;
@@ -74,7 +76,11 @@ pub fn unpack(mut packed: impl BufRead, digest: &str) -> io::Result<PathBuf> {
 
 /// The command of a runtime that has been made runnable on this machine before.
 pub fn find_runnable(digest: &str) -> Option<PathBuf> {
-    places(digest).find(|directory| holds(directory, digest)).map(|directory| directory.join(COMMAND))
+    places(digest)
+        .filter(|it| cutline_private::is_own_directory(it))
+        .map(|it| it.join(RUNNABLE))
+        .find(|directory| holds(directory, digest))
+        .map(|directory| directory.join(COMMAND))
 }
 
 /// The directories in which a `--dir` or an archive may hold a runtime.
@@ -104,9 +110,11 @@ fn places(digest: &str) -> impl Iterator<Item = PathBuf> {
 fn in_any_place(digest: &str, store: impl Fn(&Path) -> io::Result<()>) -> io::Result<PathBuf> {
     let mut failure =
         io::Error::other("there is no place for a copy; set TMPDIR to one that allows programs");
-    for directory in places(digest).map(|it| cutline_private::claim(&it)) {
-        let Err(error) = store(&directory) else { return Ok(directory.join(COMMAND)) };
-        let _ = fs::remove_dir(&directory);
+    for top in places(digest).map(|it| cutline_private::claim(&it)) {
+        let directory = top.join(RUNNABLE);
+        let stored = cutline_private::directory(&top, Missing::Create).and_then(|_| store(&directory));
+        let Err(error) = stored else { return Ok(directory.join(COMMAND)) };
+        [&directory, &top].iter().for_each(|it| _ = fs::remove_dir(it));
         if error.kind() == io::ErrorKind::InvalidData {
             return Err(error);
         }

@@ -319,7 +319,7 @@ impl FileManager {
         if outputs::journals(&self.layout).all(|(_, it)| it.directory != journal.directory) {
             return attempt(Keeping::Nowhere);
         }
-        match (attempt(Keeping::In(self.places.choose_kept_files())), self.places.second_kept_files()) {
+        match (attempt(self.places.choose_keeping()), self.places.second_kept_files()) {
             (Err(RollbackError::NoRoom(full)), Some(second)) if full != second => {
                 attempt(Keeping::In(second))
             }
@@ -335,7 +335,7 @@ impl FileManager {
         missing: Missing,
     ) -> Result<(), RollbackError> {
         let list = || outputs::written_by(journal, epoch);
-        let has_outputs = matches!(keeping, Keeping::In(_));
+        let has_outputs = !matches!(keeping, Keeping::Nowhere);
         let journal = &journal.keeping(keeping).excluding(self.layout.excluded());
         self.fence(journal, incarnation)?;
         let rolled_back = self.under_lease(incarnation, [journal.clone()], || {

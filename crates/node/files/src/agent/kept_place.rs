@@ -2,16 +2,18 @@
 //! hangs. The copy then goes beside the undo journal, without which the job could not go on in any case.
 
 use crate::places::Places;
+pub use cutline_undo::unproved::UNWATCHED_THREAD;
+use cutline_undo::unproved::{Keeping, within};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, TryRecvError};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
-/// The name for a thread that nothing waits for, so that its hanging is no failure of the node.
-pub const UNWATCHED_THREAD: &str = "aside";
 pub(crate) const SECOND_PLACE: &str = ".cutline-kept-files";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// For one write or sync. An archive may answer, and yet never finish those.
+const STEP_TIMEOUT: Duration = Duration::from_secs(30);
 const QUESTION_GAP: Duration = Duration::from_secs(1);
 
 impl Places {
@@ -30,8 +32,35 @@ impl Places {
 
     /// Where the next copy is tried first.
     pub(super) fn choose_kept_files(&self) -> PathBuf {
-        let second = self.second_kept_files().filter(|_| !answers(&self.kept_files));
+        let is_unmounted = || self.state.get(1).is_some_and(|(archive, _)| !archive.exists());
+        let second = self.second_kept_files().filter(|_| !answers(&self.kept_files) || is_unmounted());
         second.unwrap_or_else(|| self.kept_files.clone())
+    }
+
+    /// Where a rollback's copies are tried first.
+    pub(super) fn choose_keeping(&self) -> Keeping {
+        match self.choose_kept_files() {
+            place if self.is_in_archive(&place) => Keeping::UnlessItHangs(place, STEP_TIMEOUT),
+            place => Keeping::In(place),
+        }
+    }
+
+    fn is_in_archive(&self, place: &Path) -> bool {
+        place == self.kept_files && self.second_kept_files().is_some()
+    }
+
+    /// Like [`Self::unless_it_hangs`], for `work` that syncs.
+    pub(super) fn sync_unless_it_hangs(
+        &self,
+        place: &Path,
+        work: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        if !self.is_in_archive(place) {
+            return work();
+        }
+        self.unless_it_hangs(place, || {
+            within(STEP_TIMEOUT, work).unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+        })
     }
 
     /// Does `work` in `place`. In the archive it is left behind if that stops answering, so it must do no harm later.
@@ -40,7 +69,7 @@ impl Places {
         place: &Path,
         work: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        if place != self.kept_files || self.second_kept_files().is_none() {
+        if !self.is_in_archive(place) {
             return work();
         }
         let (done, outcome) = mpsc::channel();
@@ -70,5 +99,5 @@ fn answers(directory: &Path) -> bool {
         });
         *stuck = (answer.recv_timeout(ANSWER_TIMEOUT) == Err(RecvTimeoutError::Timeout)).then_some(answer);
     }
-    stuck.is_none()
+    stuck.is_none() && !cutline_undo::unproved::is_stuck()
 }

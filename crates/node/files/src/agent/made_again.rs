@@ -220,16 +220,21 @@ fn copy_to(
     let target = copy_path(kept_files, path);
     let draft = target.with_file_name(format!(".{:016x}.partial", super::temporary::random()));
     let [written, renamed] = [draft.clone(), draft.clone()];
+    let (done, whole) = std::sync::mpsc::channel();
     let write = move || {
         let copy = cutline_private::create_file(&written)?;
-        disk::copy_keeping_holes(&source, &copy, u64::MAX).and_then(|()| copy.sync_all())
+        disk::copy_keeping_holes(&source, &copy, u64::MAX).map(|()| _ = done.send(copy))
     };
+    let sync = move || whole.recv().map_err(io::Error::other)?.sync_all();
     let rename = move || {
         fs::rename(&*Anchor::private(&renamed)?, &*Anchor::private(&target)?)?;
         sync_path(parent(&target))
     };
-    let drafted = places.unless_it_hangs(kept_files, write).and_then(|()| permit());
-    drafted.and_then(|()| places.unless_it_hangs(kept_files, rename)).map_err(|cause| {
+    let drafted = places
+        .unless_it_hangs(kept_files, write)
+        .and_then(|()| places.sync_unless_it_hangs(kept_files, sync))
+        .and_then(|()| permit());
+    drafted.and_then(|()| places.sync_unless_it_hangs(kept_files, rename)).map_err(|cause| {
         use io::ErrorKind::{
             NotADirectory, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull,
         };

@@ -2,18 +2,20 @@
 
 use super::{Entry, Kept, Own, Read};
 use crate::disk::{open_unseen, unless_absent};
-use crate::identity::Status;
+use crate::identity::{Inode, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
+use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::xxh3_128;
 
 impl Journal {
-    /// The first file that the work of these `epochs` has read, and whose bytes can no longer be had: no rollback puts
+    /// The first file that the work of these `epochs` has read or linked, and whose bytes can no longer be had: no rollback puts
     /// it back, and the log has neither a copy nor a link. Redone work would stop there, unless it `is_exempt`.
     /// `is_output` tells whether the job has left a file like that.
     pub fn find_spent_input(
@@ -32,13 +34,13 @@ impl Journal {
             for log in records.logs()? {
                 for Entry { read, numbers, .. } in records.parse_reads(&log)? {
                     let is_put_back = |own: &Own| {
-                        own.has_written(read.file) || own.has_moved(&read.path) || own.has_moved(&read.real)
+                        own.has_written(read.file) || own.has_moved(read.name()) || own.has_moved(&read.real)
                     };
-                    if matches!(read.kept, Kept::No | Kept::Pin)
+                    if matches!(read.kept, Kept::No | Kept::Pin | Kept::Source)
                         && !(numbers.is_empty() || read.is_own)
                         && seen.insert((read.path.clone(), read.file, read.size_bytes, read.modified_ns))
                         && !(is_put_back(&own) || is_put_back(&own_then) || is_exempt(&read)?)
-                        && !self.has_bytes_of(&read, &own, is_output)?
+                        && !self.can_repeat(&read, &own, is_output)?
                     {
                         return Ok(Some(read.real.to_path_buf()));
                     }
@@ -48,14 +50,46 @@ impl Journal {
         Ok(None)
     }
 
-    fn has_bytes_of(
+    fn can_repeat(
         &self,
         read: &Read,
         own: &Own,
         is_output: &dyn Fn(Status) -> io::Result<bool>,
     ) -> io::Result<bool> {
-        let pin = self.input_pin_path(read.file);
-        for path in [&*read.path, &*read.real, &*pin] {
+        if read.kept != Kept::Source {
+            return self.has_bytes_of(
+                read,
+                &[&read.path, &read.real, &self.input_pin_path(read.file)],
+                own,
+                is_output,
+            );
+        }
+        // No copy or pin stands in for a source. Its bytes are compared if it is read.
+        let name = read.name();
+        let is_placed_by_job = read.directory.is_none();
+        Ok(is_placed_by_job
+            || match FileType::from_raw_mode(read.mode) {
+                FileType::Symlink => {
+                    name.read_link().ok().map(|it| xxh3_128(it.as_os_str().as_encoded_bytes())) == read.hash
+                }
+                FileType::RegularFile => {
+                    let now = name.canonicalize().ok().map(|it| Inode::open(&it)).transpose()?.flatten();
+                    let successor = self.successor_of(read.file)?;
+                    now.is_some_and(|it| [read.file, successor].contains(&it.id) || own.has_written(it.id))
+                        || self.has_bytes_of(read, &[name], own, is_output)?
+                }
+                _ => name.exists(),
+            })
+    }
+
+    fn has_bytes_of(
+        &self,
+        read: &Read,
+        paths: &[&Path],
+        own: &Own,
+        is_output: &dyn Fn(Status) -> io::Result<bool>,
+    ) -> io::Result<bool> {
+        for path in paths {
             let is_regular = |path: &Path| Status::at(path).is_ok_and(|it| it.is_regular());
             let Some(real) = path.canonicalize().ok().filter(|it| is_regular(it)) else { continue };
             let Some(file) = unless_absent(open_unseen(&real))? else { continue };
@@ -71,5 +105,12 @@ impl Journal {
             }
         }
         Ok(false)
+    }
+}
+
+impl Read {
+    /// A source is counted under a key below its name.
+    fn name(&self) -> &Path {
+        self.path.parent().filter(|_| self.kept == Kept::Source).unwrap_or(&self.path)
     }
 }

@@ -43,6 +43,7 @@ fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
 /// Open MPI would go on to end the process, with a message that blames a component which we have asked for.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mca_base_framework_open(framework: *const [*const c_char; 2], flags: c_int) -> c_int {
+    crate::swapped::require_plug_ins();
     // SAFETY: Open MPI's own call. A framework begins with the names of its project and of itself.
     unsafe {
         let result = call!(mca_base_framework_open(framework, flags));
