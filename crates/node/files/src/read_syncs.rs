@@ -60,6 +60,9 @@ pub(crate) struct Syncs {
     is_marked: AtomicBool,
     /// The note of an open or a close of somebody else's file is not synced.
     pub has_unsynced_input: AtomicBool,
+    /// The job's own files of which a use has been synced since the cut, and `forgiven_seconds` for those syncs.
+    own: [AtomicU64; 32],
+    own_forgiven_seconds: AtomicU32,
 }
 
 impl Syncs {
@@ -68,7 +71,9 @@ impl Syncs {
         let (now, last) = (now_seconds(), self.cut_seconds.load(SeqCst));
         if last == 0 || now >= last + SLACK_SECONDS[0] {
             self.forgiven_seconds.store(0, SeqCst);
+            self.own_forgiven_seconds.store(0, SeqCst);
         }
+        self.own.iter().filter(|it| it.load(SeqCst) != 0).for_each(|it| it.store(0, SeqCst));
         self.cut_seconds.store(now, SeqCst);
     }
 
@@ -87,12 +92,19 @@ impl Syncs {
 
     /// Whether the rank can afford one more single sync, which then counts as made.
     pub(crate) fn may_sync_singly(&self) -> bool {
-        let now = now_seconds();
-        let add = |forgiven: u32| {
-            Some(forgiven.max(now) + SECONDS_FOR_A_SYNC)
-                .filter(|it| it - now <= SINGLE_SYNCS * SECONDS_FOR_A_SYNC)
-        };
-        self.forgiven_seconds.fetch_update(SeqCst, SeqCst, add).is_ok()
+        take_sync(&self.forgiven_seconds)
+    }
+
+    /// Whether a use of the job's own file with this `hash` has been synced.
+    pub(crate) fn has_own(&self, hash: u64) -> bool {
+        self.own.iter().any(|it| it.load(SeqCst) == hash)
+    }
+
+    /// Like [`Self::may_sync_singly`], for such a use.
+    pub(crate) fn may_sync_own(&self, hash: u64) -> bool {
+        let free = self.own.iter().find(|it| it.load(SeqCst) == 0);
+        let slot = free.unwrap_or(&self.own[hash as usize % self.own.len()]);
+        take_sync(&self.own_forgiven_seconds).then(|| slot.store(hash, SeqCst)).is_some()
     }
 
     /// Comes after a raised limit has been written, and says whether the burst covers it. `awaited` is the number of the
@@ -168,6 +180,15 @@ impl Syncs {
         self.replace_burst(0, logs, || epoch)?;
         logs.unmark(Burst::default()).and_then(|()| logs.sync_marks())
     }
+}
+
+fn take_sync(forgiven_seconds: &AtomicU32) -> bool {
+    let now = now_seconds();
+    let add = |forgiven: u32| {
+        Some(forgiven.max(now) + SECONDS_FOR_A_SYNC)
+            .filter(|it| it - now <= SINGLE_SYNCS * SECONDS_FOR_A_SYNC)
+    };
+    forgiven_seconds.fetch_update(SeqCst, SeqCst, add).is_ok()
 }
 
 fn unpack(burst: u64) -> Burst {

@@ -34,6 +34,7 @@ mod mending;
 mod mounts;
 mod new_names;
 mod notes;
+mod ordered;
 pub mod page_cache;
 mod past;
 pub mod reads;
@@ -67,4 +68,4 @@ pub use taken::{
     Output, Redone, RedoneList, Survey, TakenFiles, events::RefillLock, turns::Intent, turns::Turn,
 };
 pub use view::{Contents, View};
-pub use watch::{Lease, Taken, Watch, Watched};
+pub use watch::{Held, Lease, Taken, Watch, Watched};

@@ -116,9 +116,11 @@ fn change_now(
         let result = if range.is_empty() {
             recorder.note_access_to_watched(fd, false)?;
             let is_regular = Status::glance(fd)?.is_regular();
+            is_regular.then(|| recorder.expect_labels(file)).transpose()?;
             is_regular.then(|| recorder.begin_relabelling(file, fd)).transpose()?;
             let result = super::gates::change_inode(fd, subject, call);
             let _ = is_regular.then(|| recorder.end_relabelling(file, fd));
+            let _ = is_regular.then(|| recorder.note_labels(file, fd));
             // If this fails, a spare copy of the file may be left needlessly.
             result.inspect(|_| drop(recorder.note_access_to_watched(fd, true)))?
         } else {

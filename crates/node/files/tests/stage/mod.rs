@@ -44,6 +44,10 @@ impl Stage {
     pub(crate) fn within(folder: &Path, seed: u64) -> Self {
         // FUSE is refused unless it has the journal too.
         let journal = if is_fuse(folder) { folder } else { Path::new("/dev/shm") };
+        Self::with_journal_in(folder, journal, seed)
+    }
+
+    pub(crate) fn with_journal_in(folder: &Path, journal: &Path, seed: u64) -> Self {
         let [work, journal] = [folder, journal].map(|it| tempfile::tempdir_in(it).unwrap());
         let stage = Self { work, journal, precedent: Precedent { has_run: false }, stops_if_taken: true };
         stage.replace_disk(seed);

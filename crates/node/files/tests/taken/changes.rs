@@ -4,6 +4,7 @@ use super::Scene;
 use crate::stage::Stage;
 use cutline_protocol::Block;
 use std::os::unix::fs::MetadataExt;
+use std::time::Duration;
 
 /// Waits for the next tick of the clock that stamps files.
 const LATER: &str = "touch t; until touch u; [ u -nt t ]; do :; done; rm t u";
@@ -124,4 +125,89 @@ fn an_open_file_that_is_read_back_can_still_be_made_again_after_an_edit_in_redon
     scene.obey(work);
     scene.script("printf X 1<>out");
     scene.stops_at("out");
+}
+
+/// What redone work does before a commit, and what it has still to repeat then.
+const HALVES: [(&str, &str); 5] = [
+    ("append out 2; stat out", "append out 3; stat out"),
+    ("patch out 0 2; stat out", "stat out"),
+    ("patch out 0 2", "consult out; read; shut"),
+    ("patch out 0 2; consult out; read", "read"),
+    ("edit out; put 0 2; read", "put 0 3; read"),
+];
+
+/// B1668.
+#[test]
+fn commits_in_the_middle_of_redone_work_do_not_end_that_watch() {
+    for (first, second) in HALVES {
+        for script in ["true", "printf X >>out", "chmod u+x out"] {
+            let mut scene = Scene::new(Stage::sharing_node, "append out 1", &format!("{first}; {second}"));
+            scene.restore();
+            scene.obey(first);
+            scene.commit();
+            scene.commit();
+            scene.script(script);
+            scene.obey(second);
+            let ending = scene.node.file_manager.finish(Block(0));
+            assert_eq!(ending.is_ok(), script == "true", "{first} | {script} | {second}");
+        }
+    }
+}
+
+#[test]
+fn a_commit_after_it_does() {
+    for (first, second) in HALVES {
+        let work = format!("{first}; {second}; shut");
+        let mut scene = Scene::new(Stage::sharing_node, "append out 1", &work);
+        scene.restore();
+        scene.obey(&work);
+        scene.commit();
+        scene.script("chmod u+x out");
+        scene.obey("stat out; consult out; read");
+        scene.node.file_manager.finish(Block(0)).expect(&work);
+    }
+}
+
+/// B1669.
+#[test]
+fn nor_does_a_power_cut_that_takes_the_notes_of_the_writes() {
+    for work in ["append out 2; stat out", "chmod out 600; stat out", "rename a out; stat out"] {
+        for script in ["true", "printf X >>out", "chmod u+x out", "rm out"] {
+            let mut scene = Scene::new(Stage::sharing_node, "append out 1", work);
+            scene.ranks.clear();
+            scene.stage.lose_power(Duration::ZERO, true);
+            scene.restore();
+            scene.obey(work);
+            scene.commit();
+            scene.script(script);
+            scene.obey("stat out");
+            let ending = scene.node.file_manager.finish(Block(0));
+            assert_eq!(ending.is_ok(), script == "true", "{work} | {script}");
+        }
+    }
+}
+
+/// B1669.
+#[test]
+fn a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut() {
+    let disk = std::env::temp_dir();
+    let ordered = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC, libc::OVERLAYFS_SUPER_MAGIC];
+    if !ordered.contains(&rustix::fs::statfs(&disk).unwrap().f_type) {
+        return println!("skipped: {} is not known to write in order", disk.display());
+    }
+    for (lost, script) in [
+        ("patch out 0 3", "printf X >>out"),
+        ("append out 3", "truncate -s 1 out"),
+        ("edit out; shorten 1", "chmod u+x out"),
+        ("chmod out 600; stat out", "chmod g+w out"),
+    ] {
+        for is_alone in [true, false] {
+            let stage = Stage::with_journal_in(&disk, &disk, 0);
+            let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", lost);
+            scene.ranks.clear();
+            scene.script(if is_alone { "true" } else { script });
+            scene.stage.lose_power(Duration::ZERO, true);
+            if is_alone { scene.restore() } else { scene.stops_at("out") }
+        }
+    }
 }

@@ -20,7 +20,10 @@ struct Scene {
 impl Scene {
     /// The job has obeyed `saved` before snapshot 1, and `lost` after it.
     fn new(node_of: fn(&Stage) -> Node, saved: &str, lost: &str) -> Self {
-        let stage = Stage::with_inputs(0);
+        Self::on(Stage::with_inputs(0), node_of, saved, lost)
+    }
+
+    fn on(stage: Stage, node_of: fn(&Stage) -> Node, saved: &str, lost: &str) -> Self {
         let node = node_of(&stage);
         let mut scene =
             Self { ranks: node.start(1, Epoch(0)), node, stage, piece: Vec::new(), commit: Epoch(0) };

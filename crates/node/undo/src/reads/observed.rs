@@ -1,23 +1,80 @@
-//! What lost work has seen of files, for the rollback's [audit](crate::rollback).
+//! What lost work has seen of files, for the rollback's [audit](crate::rollback) and its watch.
 
 use super::{Entry, Kept, Read};
-use crate::identity::FileId;
+use crate::identity::{FileId, RawPath};
+use crate::journal::Journal;
 use crate::past::Past;
-use std::collections::BTreeMap;
+use cutline_protocol::{Epoch, Rank};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+
+/// How far one rank had come with one file.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Uses {
+    /// By the keys under which they are numbered.
+    pub counts: BTreeMap<RawPath, u64>,
+    /// It has read or mapped the file, and nothing numbers that.
+    pub has_read: bool,
+}
+
+impl Uses {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.has_read |= other.has_read;
+        for (key, end) in other.counts {
+            self.counts.entry(key).and_modify(|it| *it = end.max(*it)).or_insert(end);
+        }
+    }
+}
+
+/// Hands `take` each noted open, read or look that has found a regular file, with that file.
+fn each(past: &Past, mut take: impl FnMut(FileId, Rank, Entry)) -> io::Result<()> {
+    for records in &past.epochs {
+        for log in records.logs()? {
+            let Some(rank) = log.extension().and_then(|it| it.to_str()?.parse().ok()) else { continue };
+            // These repeat what earlier lost work has seen.
+            let is_copied =
+                |it: &Entry| it.read.kept == Kept::Redone || (it.read.is_file() && it.numbers.is_empty());
+            let is_use = |it: &Read| it.mode & libc::S_IFMT == libc::S_IFREG && it.kept != Kept::Source;
+            for entry in
+                records.parse_reads(&log)?.into_iter().filter(|it| !is_copied(it) && is_use(&it.read))
+            {
+                take(past.successors.of(entry.read.file, records.incarnation), Rank(rank), entry);
+            }
+        }
+    }
+    Ok(())
+}
 
 /// Each noted open, read or look, by the regular file that it has found.
 pub(crate) fn observed(past: &Past) -> io::Result<BTreeMap<FileId, Vec<Read>>> {
     let mut all = BTreeMap::<_, Vec<_>>::new();
-    for records in &past.epochs {
+    each(past, |file, _, entry| all.entry(file).or_default().push(entry.read)).map(|()| all)
+}
+
+/// Likewise, how many there have been.
+pub(crate) fn uses(past: &Past) -> io::Result<BTreeMap<FileId, BTreeMap<Rank, Uses>>> {
+    let mut all = BTreeMap::<_, BTreeMap<_, Uses>>::new();
+    each(past, |file, rank, Entry { read, numbers, .. }| {
+        let has_read = matches!(read.kept, Kept::ReadBack | Kept::Span { .. } | Kept::Mapping { .. });
+        let counts = BTreeMap::from_iter((!numbers.is_empty()).then_some((read.path, numbers.end)));
+        all.entry(file).or_default().entry(rank).or_default().add(Uses { counts, has_read });
+    })?;
+    Ok(all)
+}
+
+/// The files that the work from snapshot `first` on has found at each path that it has used. `FileId(0)` stands for none.
+pub(crate) fn found_since(
+    journal: &Journal,
+    first: Epoch,
+) -> io::Result<BTreeMap<RawPath, BTreeSet<FileId>>> {
+    let mut all = BTreeMap::<_, BTreeSet<_>>::new();
+    for records in journal.epochs_from(first)? {
         for log in records.logs()? {
-            // These repeat what earlier lost work has seen.
-            let is_copied =
-                |it: &Entry| it.read.kept == Kept::Redone || (it.read.is_file() && it.numbers.is_empty());
-            let reads = records.parse_reads(&log)?.into_iter().filter(|it| !is_copied(it)).map(|it| it.read);
-            for read in reads.filter(|it| it.mode & libc::S_IFMT == libc::S_IFREG && it.kept != Kept::Source)
-            {
-                all.entry(past.successors.of(read.file, records.incarnation)).or_default().push(read);
+            for Entry { read, .. } in records.parse_reads(&log)? {
+                if !matches!(read.kept, Kept::Source | Kept::Creation) {
+                    all.entry(read.real).or_default().insert(read.file);
+                }
             }
         }
     }

@@ -120,7 +120,7 @@ pub(super) fn last_restored(journal: &Journal) -> io::Result<Incarnation> {
 }
 
 /// The entries of the incarnation's directory that are called `prefix` and a snapshot's number, the newest first.
-pub(super) fn numbered(
+pub(crate) fn numbered(
     journal: &Journal,
     incarnation: Incarnation,
     prefix: &str,

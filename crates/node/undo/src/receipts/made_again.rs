@@ -176,6 +176,7 @@ fn edited_at(journal: &Journal, cut: Epoch, checked: Vec<Checked>) -> io::Result
 /// Comes when all ranks have cut for `cut`. It fails with [`Taken`](crate::Taken) if the snapshot would hold an edit.
 pub fn check_at_cut(journal: &Journal, incarnation: Incarnation, cut: Epoch, lease: Lease) -> io::Result<()> {
     let (watch, mut edited) = (Watch::read(journal, incarnation)?, Vec::new());
+    watch.check_left((cut != END).then_some(cut), lease)?;
     let due = || due(journal, &watch, journal.floor()?);
     let checked = due()?;
     let has_read_back = checked.iter().any(|it| it.is_read_back);

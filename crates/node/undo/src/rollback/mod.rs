@@ -14,6 +14,8 @@ mod names;
 mod notice;
 mod other_names;
 pub(crate) mod ownership;
+mod power_cut;
+mod read_back;
 mod seen;
 mod tails;
 mod taken;
@@ -27,7 +29,6 @@ use crate::identity::{FileId, Inode, Status, Time};
 use crate::journal::Journal;
 use crate::notes::Stamp;
 use crate::past::Past;
-use crate::reads::observed::observed;
 use crate::receipts::made_again;
 use crate::record::{Entry, Key, Name, Original, Record};
 use crate::recorder::{Recorder, Writer, WriterState, pins};
@@ -139,6 +140,7 @@ fn roll_back_held(
         permit().map_err(io::Error::other)
     })
     .map_err(|error| permit().err().unwrap_or(failed(error)))?;
+    watch.note_left_by_rollback(target, &restored).map_err(&failed)?;
     crate::taken::awaited::carry_over(journal, incarnation).map_err(&failed)?;
     let named = BTreeSet::from_iter(
         notices
@@ -434,13 +436,9 @@ fn watch_lost_work(
     plans: &[Plan],
 ) -> io::Result<()> {
     let (mut outputs, mut finished) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, BTreeSet<_>>::new());
-    let observed = if names.watch.journal.stops_if_taken { observed(&names.past)? } else { BTreeMap::new() };
-    let mut read_back = BTreeMap::new();
+    let read_back = read_back::list(names, ownership)?;
     // An empty file is a signal, of which no copy can be short.
-    for (file, path, lost) in ownership.outputs().filter(|(.., lost)| lost.size_bytes > 0) {
-        if observed.get(&file).is_some_and(|it| audit::is_observed(it, lost.is_log)) {
-            read_back.insert(path.into(), lost.is_log);
-        }
+    for (_, path, lost) in ownership.outputs().filter(|(.., lost)| lost.size_bytes > 0) {
         if lost.closes > 0 {
             finished.entry(disk::parent(path)).or_default().extend(path.file_name().map(PathBuf::from));
         }
@@ -736,7 +734,11 @@ fn decide(
     }
     // After the refusals, for which `--if-taken redo` is no cure.
     if is_untouched && journal.stops_if_taken {
-        let changed = audit::changed_by_others(journal, (names, ownership), &verdicts).map_err(&failed)?;
+        let mut changed =
+            audit::changed_by_others(journal, (names, ownership), &verdicts).map_err(&failed)?;
+        changed.extend(
+            power_cut::changed_by_others(journal, (names, ownership), plans, missing).map_err(&failed)?,
+        );
         if !changed.is_empty() {
             return Err(RollbackError::Taken(crate::TakenFiles(changed)));
         }

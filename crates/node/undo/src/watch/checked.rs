@@ -1,7 +1,7 @@
 //! The watched files whose bytes are held against the job's receipts (see [`crate::receipts`]).
 
 use super::marks::{By, Mark, Stage};
-use super::{Lease, Watch};
+use super::{Lease, Listed, Watch};
 use crate::identity::{FileId, Inode, hash_path};
 use cutline_protocol::Epoch;
 use std::io;
@@ -75,7 +75,9 @@ impl Watch {
         }
         // Without a mark, the clients of a file server need not have sent their receipts.
         let is_local_file = |it: &Inode| it.glance.is_regular() && !it.file_system.is_remote();
-        for (path, is_log) in read_back {
+        // A large file is not read whole at each of many snapshots.
+        let left_open_at = (!read_back.is_empty() && self.has_read_back_passed()?).then_some(0);
+        for (path, Listed { is_log, .. }) in read_back {
             // The job may have closed its directory.
             let Some(it) = Inode::open(&path).ok().flatten().filter(is_local_file) else {
                 continue;
@@ -89,7 +91,7 @@ impl Watch {
                 is_unfinished: false,
                 is_read_back: true,
                 writers: Some(0),
-                left_open_at: None,
+                left_open_at,
                 is_rewritten: !is_log,
                 hash: hash_path(&path),
             });

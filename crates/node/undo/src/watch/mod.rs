@@ -29,6 +29,8 @@ use crate::journal::Journal;
 pub(crate) use checked::Checked;
 use cutline_protocol::Incarnation;
 pub(crate) use giving::gone_directory;
+pub use read_back::Held;
+pub(crate) use read_back::{Listed, ReadBack};
 pub(crate) use rollback::LostWork;
 use std::collections::BTreeMap;
 use std::io;

@@ -1,18 +1,56 @@
-//! The paths at which lost work has both written a file and read it or looked at it.
+//! The paths at which lost work has both changed a file and read it or looked at it.
 //!
 //! Redone work must meet no change of anybody else's there, even once it has finished the file or gone further with it. So
-//! they are checked until the first commit after the rollback, whatever has become of their marks.
+//! they are checked, whatever has become of their marks, until a commit at whose cut every rank had repeated its uses.
+//!
+//! ```text
+//! incarnation.3/00/….read-back          the list, which the rollback makes
+//! incarnation.3/read-back.7/…/RANK.due  the paths that this rank may still have had to use at the cut for snapshot 7
+//! incarnation.3/read-back.7/00/….left   what was at the paths then; see `left`
+//! ```
+
+mod left;
 
 use super::Watch;
+use crate::disk;
 use crate::identity::{FileId, RawPath};
+use crate::journal::{Journal, remove_tree};
+use crate::reads::observed::{Uses, found_since};
 use crate::record::Key;
 use crate::records::Records;
-use cutline_protocol::Epoch;
+use cutline_protocol::{Epoch, Incarnation, Rank};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 
-/// Each with whether it is a log.
-pub(crate) type ReadBack = BTreeMap<RawPath, bool>;
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub is_log: bool,
+    /// A power cut may have taken notes of further uses, and of what they have found.
+    pub may_lack_uses: bool,
+    pub uses: BTreeMap<Rank, Uses>,
+    /// A rank had it open or mapped at the cut, and can use it without a note.
+    #[serde(skip)]
+    is_open: bool,
+}
+
+impl Listed {
+    pub(crate) fn add(&mut self, uses: BTreeMap<Rank, Uses>) {
+        uses.into_iter().for_each(|(rank, uses)| self.uses.entry(rank).or_default().add(uses));
+    }
+}
+
+pub(crate) type ReadBack = BTreeMap<RawPath, Listed>;
+
+/// How a rank has a file open at its cut.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Held {
+    /// Many programs open their output like this, and never read it.
+    ForBoth,
+    /// Or mapped.
+    ForReading,
+}
 
 fn list_key() -> Key {
     Key::of_file(FileId(0), "read-back")
@@ -22,10 +60,55 @@ fn passed_key() -> Key {
     Key::of_file(FileId(0), "read-back-passed")
 }
 
-fn listed(records: &Records, floor: Epoch) -> io::Result<ReadBack> {
+const AT_CUT: &str = "read-back.";
+
+fn at_cut(records: &Records, cut: Epoch) -> Records {
+    Records { directory: records.directory.join(format!("{AT_CUT}{cut}")), epoch: cut, ..records.clone() }
+}
+
+fn create_durably(records: &Records, key: &Key, value: &impl Serialize) -> io::Result<()> {
+    records.create(key, value)?;
+    [&records.shard(key), &records.directory, disk::parent(&records.directory)]
+        .into_iter()
+        .try_for_each(disk::sync)
+}
+
+/// For the work from `snapshot` on. Also says whether the rollback has gone back to that.
+fn listed(records: &Records, snapshot: Epoch) -> io::Result<(ReadBack, bool)> {
     records.refresh(&list_key())?;
-    let list = records.read::<(Epoch, ReadBack)>(&list_key())?;
-    Ok(list.filter(|(target, _)| floor <= *target).unwrap_or_default().1)
+    let (target, mut paths) = records.read::<(Epoch, ReadBack)>(&list_key())?.unwrap_or_default();
+    if snapshot > target && !paths.is_empty() {
+        let mut due = BTreeMap::new();
+        for (path, is_open) in at_cut(records, snapshot).all::<Vec<(RawPath, bool)>>(&["due"])?.concat() {
+            *due.entry(path).or_default() |= is_open;
+        }
+        paths.retain(|path, it| due.get(path).map(|is_open| it.is_open = *is_open).is_some());
+    }
+    Ok((paths, snapshot <= target))
+}
+
+impl Journal {
+    /// For a rank, before the snapshot `cut` commits. `count` gives its uses of a key by then. False if no path is listed any more.
+    pub fn note_due_read_back(
+        &self,
+        (incarnation, rank, cut): (Incarnation, Rank, Epoch),
+        count: impl Fn(&Path) -> u64,
+        held: &BTreeMap<RawPath, Held>,
+    ) -> io::Result<bool> {
+        let records = self.rollback_records(incarnation);
+        let ((paths, _), mut due) = (listed(&records, self.floor()?)?, Vec::new());
+        for (path, it) in &paths {
+            let (uses, held) = (it.uses.get(&rank), held.get(path));
+            let is_open = held == Some(&Held::ForReading)
+                || (held.is_some() && (it.may_lack_uses || uses.is_some_and(|it| it.has_read)));
+            let is_behind = uses.is_some_and(|it| it.counts.iter().any(|(key, end)| count(key) < *end));
+            due.extend((is_open || is_behind || it.may_lack_uses).then_some((path, is_open)));
+        }
+        if !due.is_empty() {
+            create_durably(&at_cut(&records, cut), &Key::of_file(FileId(rank.0.into()), "due"), &due)?;
+        }
+        Ok(!paths.is_empty())
+    }
 }
 
 impl Watch {
@@ -33,42 +116,65 @@ impl Watch {
         self.journal.rollback_records(self.incarnation)
     }
 
-    /// For the rollback to `target`, which adds the paths of the last one if nothing has been committed since.
+    /// For the rollback to `target`, which adds the paths that earlier ones still had listed at that snapshot.
     pub(crate) fn list_read_back(&self, target: Epoch, mut paths: ReadBack) -> io::Result<()> {
         for ([earlier, _], _) in self.journal.numbered("incarnation")? {
-            let earlier = self.journal.rollback_records(cutline_protocol::Incarnation(earlier));
-            listed(&earlier, target)?
-                .into_iter()
-                .for_each(|(path, is_log)| _ = paths.entry(path).or_insert(is_log));
+            for (path, old) in listed(&self.journal.rollback_records(Incarnation(earlier)), target)?.0 {
+                let new = paths.entry(path).or_insert(Listed { is_log: old.is_log, ..Listed::default() });
+                new.may_lack_uses |= old.may_lack_uses;
+                new.add(old.uses);
+            }
         }
+        paths.retain(|path, _| !self.journal.excludes(path));
         if paths.is_empty() || !self.journal.stops_if_taken {
             return Ok(());
         }
-        self.records().create(&list_key(), &(target, paths))?;
-        crate::disk::sync(&self.records().shard(&list_key()))
+        create_durably(&self.records(), &list_key(), &(target, paths))
     }
 
     /// Comes before the agent itself replaces files.
     pub(super) fn forget_read_back(&self) -> io::Result<()> {
-        self.records().remove(&list_key()).map(drop)
+        self.records().remove(&list_key())?;
+        self.forget_cuts_before(Epoch(u64::MAX))
     }
 
-    pub(crate) fn read_back(&self) -> io::Result<ReadBack> {
+    fn forget_cuts_before(&self, floor: Epoch) -> io::Result<()> {
+        let all = crate::receipts::log::numbered(&self.journal, self.incarnation, AT_CUT)?;
+        all.iter().filter(|(cut, _)| *cut < floor).try_for_each(|(_, path)| remove_tree(path))
+    }
+
+    /// See [`listed`].
+    fn watched_from(&self, floor: Epoch) -> io::Result<(ReadBack, bool)> {
         if !self.journal.stops_if_taken {
-            return Ok(ReadBack::new());
+            return Ok(Default::default());
         }
-        let paths = listed(&self.records(), self.journal.floor()?)?;
-        // The floor stays behind if older commits are kept, and a script that has waited for the newest may go ahead.
+        let listed = listed(&self.records(), floor)?;
+        // A script that has waited for a commit since the rollback has seen nothing of the lost work.
         let may_be_confirmed = || {
             Ok::<_, io::Error>(
                 self.records().read::<()>(&passed_key())?.is_some() && self.journal.was_asked()?,
             )
         };
-        Ok(if paths.is_empty() || may_be_confirmed()? { ReadBack::new() } else { paths })
+        Ok(if listed.0.is_empty() || may_be_confirmed()? { Default::default() } else { listed })
+    }
+
+    /// Once there has been a commit, only those that the job has used since.
+    pub(crate) fn read_back(&self) -> io::Result<ReadBack> {
+        let floor = if self.journal.stops_if_taken { self.journal.floor()? } else { Epoch(0) };
+        let (mut paths, is_first) = self.watched_from(floor)?;
+        if !is_first && paths.values().any(|it| !it.is_open) {
+            let found = found_since(&self.journal, floor)?;
+            paths.retain(|path, it| it.is_open || found.contains_key(path));
+        }
+        Ok(paths)
     }
 
     /// A snapshot has found them all unchanged.
     pub(crate) fn note_read_back_passed(&self) -> io::Result<()> {
         self.records().create(&passed_key(), &()).map(drop)
+    }
+
+    pub(super) fn has_read_back_passed(&self) -> io::Result<bool> {
+        Ok(self.records().read::<()>(&passed_key())?.is_some())
     }
 }

@@ -27,6 +27,7 @@ mod listed;
 mod names;
 mod noting;
 mod owners;
+mod read_back;
 mod second_answers;
 mod sources;
 mod spans;
@@ -380,6 +381,7 @@ pub(super) fn carry_over(epoch: Epoch) -> io::Result<()> {
     second_answers::check_waiting(epoch)?;
     let (was_due, counts) = with(|it| (it.was_due_at_cut, it.counts.clone()));
     gaps::hold(&counts, epoch)?;
+    read_back::carry_over(epoch, &counts)?;
     if was_due || page().reads.may_have_any_astray() {
         tasks::check_tasks(false)?;
     }

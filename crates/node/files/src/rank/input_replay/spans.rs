@@ -191,6 +191,7 @@ impl InputReplay {
         }
         for read in notes {
             self.append(domain, &read, (0, true, Limit::default()), &[])?;
+            (read.kept == Kept::ReadBack).then(|| self.sync_if_read_back(domain, &read)).transpose()?;
         }
         set_proof(file, proof);
         Ok(())

@@ -1,6 +1,6 @@
 //! Decides, for each use of a path, what has to be on the disk before the call returns.
 //!
-//! Nothing, if the use finds one of the job's own files. Otherwise its number must be below a limit that the disk can tell,
+//! Only the first note, if the use finds one of the job's own files. Otherwise its number must be below a limit that the disk can tell,
 //! and its answer must be one that the disk can tell too: that of the path's last synced note, or of a baseline of its
 //! directory. See [`crate::read_syncs`] for the limits, and [`super::gaps`] for what redone work makes of this.
 
@@ -63,7 +63,9 @@ impl InputReplay {
         super::second_answers::check_arrival(domain, read)?;
         // Code is loaded before anything else, so work that begins again with other code is a plain run of that.
         if read.is_own || read.path.ends_with(LOADS) {
-            return self.append(domain, read, (1, is_closed, Limit::default()), copy).map(place);
+            let offset = self.append(domain, read, (1, is_closed, Limit::default()), copy)?;
+            read.is_own.then(|| self.sync_if_read_back(domain, read)).transpose()?;
+            return Ok(place(offset));
         }
         self.check_gaps(domain, read, copy)?;
         let (counter, outcome) = (page().reads.counter(&read.path), gaps::outcome(read));
