@@ -133,20 +133,20 @@ const HALVES: [(&str, &str); 5] = [
     ("patch out 0 2; stat out", "stat out"),
     ("patch out 0 2", "consult out; read; shut"),
     ("patch out 0 2; consult out; read", "read"),
-    ("edit out; put 0 2; read", "put 0 3; read"),
+    ("open out; write 2; read", "write 3; read"),
 ];
 
 /// B1668.
 #[test]
 fn commits_in_the_middle_of_redone_work_do_not_end_that_watch() {
     for (first, second) in HALVES {
-        for script in ["true", "printf X >>out", "chmod u+x out"] {
+        for script in ["true", "printf X >>out", "printf X 1<>out", "chmod u+x out"] {
             let mut scene = Scene::new(Stage::sharing_node, "append out 1", &format!("{first}; {second}"));
             scene.restore();
             scene.obey(first);
             scene.commit();
             scene.commit();
-            scene.script(script);
+            scene.script(&format!("{LATER}; {script}"));
             scene.obey(second);
             let ending = scene.node.file_manager.finish(Block(0));
             assert_eq!(ending.is_ok(), script == "true", "{first} | {script} | {second}");
@@ -206,7 +206,7 @@ fn a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut() 
             let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", lost);
             scene.ranks.clear();
             scene.script(if is_alone { "true" } else { script });
-            scene.stage.lose_power(Duration::ZERO, true);
+            scene.stage.lose_power(Duration::ZERO, false);
             if is_alone { scene.restore() } else { scene.stops_at("out") }
         }
     }

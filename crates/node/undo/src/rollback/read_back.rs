@@ -25,7 +25,9 @@ pub(super) fn list(Names { past, watch, .. }: &Names, ownership: &Ownership) -> 
     for (file, reads) in observed.iter().filter(|_| ownership.has_lost_power()) {
         let is_written = past.epochs.iter().any(|it| it.has_record_of_write(*file));
         let is_own = |it: &&Read| {
-            is_written || (it.is_own && (it.is_file() || matches!(it.kept, Kept::Presence | Kept::ReadBack)))
+            is_written
+                || (it.kept == Kept::Attributes && past.originals.contains_key(file))
+                || (it.is_own && (it.is_file() || matches!(it.kept, Kept::Presence | Kept::ReadBack)))
         };
         let is_log = ownership.is_log(*file);
         for read in if is_observed(reads, is_log) { &reads[..] } else { &[] }.iter().filter(is_own) {

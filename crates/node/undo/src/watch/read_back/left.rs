@@ -6,6 +6,7 @@ use super::{Watch, at_cut, create_durably};
 use crate::attributes::Labels;
 use crate::identity::{FileId, Inode, RawPath};
 use crate::journal::Journal;
+use crate::notes::{Note, Session};
 use crate::reads::name_at;
 use crate::reads::observed::found_since;
 use crate::record::{Key, Original};
@@ -75,6 +76,16 @@ impl Left {
             || self.labels.xattrs.zip(other.labels.xattrs).is_some_and(|(one, other)| one != other)
     }
 
+    /// False if the job has changed the file, and had never found it like this.
+    fn was_found(self, epochs: &[Records]) -> io::Result<bool> {
+        let all = Vec::from_iter(sessions(epochs)?.into_iter().filter(|it| it.file == self.file));
+        let is_first = |it: &Session| {
+            it.is_creation
+                || (it.found.size_bytes, it.found.modified_ns) == (self.size_bytes, self.modified_ns)
+        };
+        Ok(all.is_empty() || all.iter().any(is_first))
+    }
+
     /// What somebody else has changed since the cut for `first`, before the job came to it. A record is there before its
     /// change, so the look comes first.
     fn change_at(self, path: &Path, journal: &Journal, first: Epoch) -> io::Result<Change> {
@@ -87,9 +98,14 @@ impl Left {
         let names = Vec::from_iter(path.ancestors().filter_map(name_at));
         let epochs = journal.epochs_from(first)?;
         if now.is_some() {
-            let original = first_record(&epochs, self.file)?;
-            let is_own =
-                original.is_some_and(|it| it.is_none_or(|it| !self.as_recorded(&it).differs_from(self)));
+            let is_own = match first_record(&epochs, self.file)? {
+                Some(Some(original)) if self.as_recorded(&original).differs_from(self) => false,
+                // A note that is just being rewritten cannot be read.
+                Some(Some(_)) => {
+                    self.was_found(&epochs)? || self.was_found(&epochs)? || self.was_found(&epochs)?
+                }
+                original => original.is_some(),
+            };
             return Ok(if is_own { Change::None } else { Change::OfFile });
         }
         for records in &epochs {
@@ -107,17 +123,13 @@ fn first_record(epochs: &[Records], file: FileId) -> io::Result<Option<Option<Or
     epochs.iter().find_map(|it| it.original(file).transpose()).transpose()
 }
 
-/// The files that a process had open for writing at the end of any of these `epochs`.
-fn left_open<'a>(epochs: impl Iterator<Item = &'a Records>) -> io::Result<BTreeSet<FileId>> {
-    let mut open = BTreeSet::new();
+fn sessions(epochs: &[Records]) -> io::Result<Vec<Session>> {
+    let mut all = Vec::new();
     for records in epochs {
-        for note in records.notes(None)?.into_iter().flat_map(|(_, notes)| notes) {
-            if let crate::notes::Note::Session(session) = note {
-                open.extend(session.left.is_none().then_some(session.file));
-            }
-        }
+        let notes = records.notes(None)?.into_iter().flat_map(|(_, notes)| notes);
+        all.extend(notes.filter_map(|it| if let Note::Session(session) = it { Some(session) } else { None }));
     }
-    Ok(open)
+    Ok(all)
 }
 
 impl Watch {
@@ -161,7 +173,10 @@ impl Watch {
         if let Some(cut) = cut {
             let (before, after): (Vec<_>, Vec<_>) =
                 journal.epochs_from(first)?.into_iter().partition(|it| it.epoch < cut);
-            let open = left_open(before.iter())?;
+            // A write may have straddled the cut.
+            let open = BTreeSet::from_iter(
+                sessions(&before)?.iter().filter(|it| it.left.is_none()).map(|it| it.file),
+            );
             next.retain(|_, it| {
                 !open.contains(&it.file) && matches!(first_record(&after, it.file), Ok(None))
             });
