@@ -278,6 +278,19 @@ fn a_file_that_has_gone_between_two_commands_stops_the_run_once_it_is_needed() {
 }
 
 #[test]
+fn so_does_a_link_that_has_gone_from_a_directory_that_does_not_travel() {
+    let workload = model("a = scratch + '/a'; os.symlink('.', a); at('one'); at('two'); os.path.exists(a)");
+    let mut job = workload.protected().interval("off").start();
+    job.prints("at one");
+    job.snapshot_now();
+    job.cue("one");
+    suspend_at(&mut job, "two");
+    fs::remove_file(job.sandbox.path("tmp/a")).unwrap();
+    job.run_again();
+    job.wait().exits_with(65).says("tmp/a, a temporary file of theirs");
+}
+
+#[test]
 fn a_file_that_the_job_has_removed_itself_is_not_missed() {
     let workload =
         model("a = scratch + '/a'; open(a, 'w').close(); at('one'); os.remove(a); at('two'); open(a, 'a')");

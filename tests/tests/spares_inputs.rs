@@ -82,6 +82,28 @@ fn a_file_that_is_missing_from_a_directory_which_was_never_listed_stops_the_run(
 }
 
 #[test]
+fn so_does_one_that_is_missing_further_away() {
+    if in_namespaces() {
+        let (setup, last) =
+            ("mkdir -p run far/away; touch far/away/warm", "[ -e ../far/away/warm ] || echo cold");
+        stops_and_names(move_to_a_spare(setup, "rm far/away/warm", last, true), "was not listed");
+    }
+}
+
+/// B21.
+#[test]
+fn another_version_of_a_python_package_that_is_in_use_stops_the_run_and_a_true_copy_does_not() {
+    for version in if in_namespaces() { &["1", "2"][..] } else { &[] } {
+        let setup =
+            "mkdir -p run site-packages/ice; cd site-packages/ice; echo 1 >first.py; echo 1 >later.py";
+        let change = format!("mkdir __pycache__ ../other; echo {version} >later.py");
+        let read = |name| format!("cat ../site-packages/ice/{name}.py; ls ../site-packages/ice >/dev/null; ");
+        let mut cluster = move_after(&read("first"), setup, &change, &read("later"), true);
+        if *version == "1" { _ = cluster.all_exit_with(0) } else { stops_and_names(cluster, "ice/later.py") }
+    }
+}
+
+#[test]
 fn a_later_segment_stops_at_a_restart_file_that_has_stayed_on_a_lost_machine() {
     if in_namespaces() {
         let last = "if [ -e ice ]; then cat ocean; else echo 2 >ice; fi";
@@ -129,7 +151,8 @@ fn begin_again_on_a_spare(prelude: &'static str, change: &str, first: &str, last
     let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
     let views = cluster.sandbox.make_folder("views");
     for (machine, change) in [(0, "true"), (1, "true"), (2, change)] {
-        let setup = "mkdir run data; echo hills >data/terrain; echo 1 >data/sst";
+        // Among so many names, `data` is not surveyed before the ranks read from it.
+        let setup = "seq 40 | xargs touch; mkdir run data; echo hills >data/terrain; echo 1 >data/sst";
         let script = format!("set -e; mkdir {machine}; cd {machine}; {setup}; {change}");
         let mut command = cluster.sandbox.command("sh");
         cluster.sandbox.run(command.args(["-c", &script]).current_dir(&views)).exits_with(0);

@@ -4,7 +4,7 @@
 Both directories are replaced by true copies. The job resumes, `new` is delivered, and a rank is killed before the next snapshot.
 The job stops with 65 when it opens `new`.
 
-`control`: no rank is killed.
+`control`: no rank is killed. `resumed`: all machines are, and the command is given again.
 """
 import sys
 from pathlib import Path
@@ -28,7 +28,11 @@ reach(jobs[0], 1)
 jobs[0].until(lambda: events(jobs, "restore_finished")[count:]) or void("no restore")
 for disk in disks:
     (disk / "new").write_text("7")
-if not CONTROL:
+if "resumed" in sys.argv:
+    for job in jobs:
+        job.stop()
+    jobs = start([job.home for job in jobs])
+elif not CONTROL:
     count = len(events(jobs, "restore_finished"))
     os.kill([it for it in events(jobs, "rank_started") if it["rank"] == 1][-1]["pid"], signal.SIGKILL)
     jobs[0].until(lambda: events(jobs, "restore_finished")[count:]) or void("no second restore")

@@ -356,6 +356,12 @@ pub(super) fn is_python(path: &Path) -> bool {
     cutline_files::is_in_python_library(path) || path.iter().any(|part| part == "__pycache__")
 }
 
+/// Unlike the directory that holds the packages, that of one is the same wherever that version is installed.
+pub(super) fn is_in_python_package(path: &Path) -> bool {
+    let is_top = |it: &Path| it.ends_with("site-packages") || it.ends_with("dist-packages");
+    path.ancestors().skip(2).any(is_top) && path.extension().is_some_and(|it| it == "py" || it == "so")
+}
+
 /// Those of `paths` of which a part may have got its name after `since_ns`. That moves the time of change both of the
 /// file or directory and of the directory that it lies in, so most paths are ruled out by one `stat` for each directory.
 pub(super) fn perhaps_renamed(paths: &[PathBuf], since_ns: i64) -> Vec<PathBuf> {

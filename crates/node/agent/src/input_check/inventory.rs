@@ -91,6 +91,9 @@ impl Scope<'_> {
             && !self.travels(path);
         is_software
             || path.starts_with(self.state)
+            || (cutline_files::is_in_python_library(path)
+                && path.ends_with("__pycache__")
+                && !self.travels(path))
             || self.file_manager.is_no_input(path)
             || self.is_changed(path)
     }

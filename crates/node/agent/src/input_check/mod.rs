@@ -30,7 +30,7 @@ use crate::Config;
 use crate::inputs::{Input, Inputs};
 use crate::worker::JobContext;
 use copies::{Copies, Looks, Opened};
-use cutline_files::{Doubts, FileManager};
+use cutline_files::{Doubts, FileManager, RawPath};
 use cutline_protocol::{
     Access, Block, BlockNews, Epoch, FileVersion, FirstInputs, InputChange, InputCheck, InputsElsewhere,
     Launch, Look, Report, RunFailure,
@@ -199,13 +199,16 @@ impl InputRecord {
     ) -> io::Result<Option<FirstInputs>> {
         let (settings, journals) = (&self.config.settings, scope.file_manager.own_journals()?);
         let is_alike_everywhere = journals.is_empty() && settings.shape.shares_all_files;
-        let begin_survey = |known| {
-            let survey = Survey::new(
+        let begin_survey = |known: Option<_>| {
+            let is_first = known.is_none() && !settings.shape.shares_all_files;
+            let mut survey = Survey::new(
                 known,
                 machine,
                 &self.config.working_folder,
                 summary::room(settings.shape.blocks),
             );
+            is_first.then(|| survey.look_around(machine, &self.config.working_folder, scope));
+            survey.awaits_hashes().then(|| self.has_unattended.notify_one());
             let found = survey.found().clone();
             *self.survey.lock().unwrap() = (!settings.shape.shares_all_files).then_some(survey);
             found
@@ -516,7 +519,7 @@ impl InputRecord {
         // Afterwards, since the job runs on. It may have moved an input away before the cut, and back since.
         let absent = file_manager.absent_at_cut(files::perhaps_renamed(&paths, last_save_ns), epoch);
         read.extend(open.paths().map(PathBuf::from));
-        read.retain(|path| !files::is_python(path));
+        read.retain(|path| !files::is_python(path) || files::is_in_python_package(path));
         let mut copies = self.copies.lock().unwrap();
         if !self.config.settings.shape.shares_all_files {
             copies.note_looks(&looks, &self.scope(file_manager)?, epoch);
@@ -620,9 +623,11 @@ impl InputRecord {
             opened.push((Some(path), file.version));
         }
         let node = machine.node();
-        let last_doubted = has_arrived.then(|| file_manager.last_doubted((block, cut), node)).flatten();
-        // Between two commands a file may have been put back from a stale copy, which is no delivery.
-        let last_doubted = last_doubted.filter(|_| !self.launch.is_new_command);
+        let mut last_doubted = has_arrived.then(|| file_manager.last_doubted((block, cut), node)).flatten();
+        if let Some(doubted) = last_doubted.as_mut().filter(|_| self.launch.is_new_command) {
+            // Between two commands an input may have been put back from a stale copy, which is no delivery.
+            doubted.extend(copies.expected_paths().map(|it| RawPath::from(&locate(it))));
+        }
         copies.arrive(machine, (has_arrived, last_doubted), || self.scope(file_manager), locate)?;
         if has_arrived {
             // Without the note, the next restore only doubts more.

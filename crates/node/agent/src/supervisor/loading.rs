@@ -132,7 +132,13 @@ fn gather(
             let is_stopping = || job_context.is_stopping.load(std::sync::atomic::Ordering::SeqCst);
             job_context.file_manager.await_temporary_files(launch.block, piece.snapshot, is_stopping)?;
         }
-        None => job_context.file_manager.begin(launch.block)?,
+        None => {
+            job_context.file_manager.begin(launch.block)?;
+            let given = config.programs.iter().flat_map(|it| &it.environment);
+            for (_, value) in given.filter(|(name, _)| name == "TMPDIR") {
+                job_context.file_manager.note_given_temporary(value.as_ref())?;
+            }
+        }
     }
     if launch.is_new_command {
         let (file_manager, accepts) = (&job_context.file_manager, config.accepts_changed_inputs);

@@ -211,3 +211,25 @@ fn a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut() 
         }
     }
 }
+
+/// B1840.
+#[test]
+fn an_edit_of_a_renamed_input_is_not_the_jobs_for_being_listed_with_its_outputs() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "rename a in; stat in; stat in");
+    scene.restore();
+    scene.obey("rename a in; stat in");
+    scene.script("printf X >>in");
+    scene.commit();
+    assert_eq!(scene.ranks[0].ask("stat in"), "70000");
+}
+
+#[test]
+fn a_job_that_reads_many_files_back_is_restored_from_the_middle_of_redone_work() {
+    let each = |order: &str| Vec::from_iter((0..60).map(|it| order.replace('N', &it.to_string()))).join("; ");
+    let mut scene = Scene::new(Stage::sharing_node, &each("append N 1"), &each("append N 2; stat N"));
+    scene.restore();
+    scene.commit();
+    scene.restore();
+    scene.obey(&each("append N 2; stat N"));
+    scene.node.file_manager.finish(Block(0)).unwrap();
+}

@@ -248,6 +248,7 @@ impl Recorder {
 
     /// Comes before the program can store to `range`.
     pub fn expect_stores(&mut self, file: FileId, range: &Range<u64>) -> io::Result<()> {
+        self.record_kind(FileId(0), Kind::Ordered)?;
         self.log(file, Change::Mapped(range.clone()))
     }
 

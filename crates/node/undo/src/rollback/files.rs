@@ -166,7 +166,20 @@ impl Plan {
     pub(super) fn open_copy(&self, names: &Names) -> io::Result<Option<(File, u64)>> {
         let aliases = names.past.aliases.get(&self.id).into_iter().flatten();
         let mut places = names.past.epochs.iter().flat_map(|it| aliases.clone().map(move |id| (it, *id)));
-        places.find_map(|(records, id)| open_copy(records, id).transpose()).transpose()
+        let copy = places.clone().find_map(|(records, id)| open_copy(records, id).transpose()).transpose()?;
+        if copy.is_some() || crate::NewNames::of(&names.watch.journal).copied_ns()?.is_none() {
+            return Ok(copy);
+        }
+        Ok(places.find_map(|(records, id)| self.open_copied_pin(names, &records.pin_path(id))))
+    }
+
+    /// In a copy of the whole directory, the pin is a copy of a file that the job has only named. It is compared
+    /// with the snapshot's hash, as any input there is.
+    fn open_copied_pin(&self, names: &Names, pin: &Path) -> Option<(File, u64)> {
+        let (pin, epochs) = (Inode::open(&Anchor::private(pin).ok()?).ok()??, &names.past.epochs);
+        let is_written = epochs.iter().any(|it| it.has_record_of_write(self.id));
+        pin.status().ok().filter(|it| it.is_regular() && it.size_bytes() == self.size_bytes())?;
+        (pin.id != self.id && !is_written).then_some((File::open(pin.magic_link()).ok()?, self.size_bytes()))
     }
 
     fn can_do_without_inode(&self, names: &Names) -> io::Result<bool> {

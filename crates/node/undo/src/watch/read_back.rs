@@ -67,6 +67,7 @@ fn at_cut(records: &Records, cut: Epoch) -> Records {
 }
 
 fn create_durably(records: &Records, key: &Key, value: &impl Serialize) -> io::Result<()> {
+    disk::make_directory(&records.directory)?;
     records.create(key, value)?;
     [&records.shard(key), &records.directory, disk::parent(&records.directory)]
         .into_iter()

@@ -241,6 +241,10 @@ impl Copies {
         self.doubts.keys().cloned().collect()
     }
 
+    pub(super) fn expected_paths(&self) -> impl Iterator<Item = &RawPath> {
+        self.expected.entries.keys()
+    }
+
     /// In the terms of the ranks' logs of reads.
     pub(super) fn doubts(&self) -> Doubts {
         let mut doubts = Doubts::default();

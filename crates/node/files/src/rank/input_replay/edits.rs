@@ -12,6 +12,7 @@ use super::super::operation::{self, Stall};
 use super::super::process::{Part, hooks, is_rank, owns_memory, page, settings};
 use super::super::readers::{self, Reason};
 use super::super::views::MAPPED;
+use super::owners::is_only_named;
 use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
 use crate::agent::is_any_output;
 use cutline_guest::CriticalSection;
@@ -285,7 +286,7 @@ fn find_edit<'a>(
         result => result?,
     };
     // A rank that had not cut yet may have gone on writing to it.
-    if has_old_bytes && (!is_too_long || is_any_output(&journal, now)?) {
+    if has_old_bytes && (!is_too_long || (is_any_output(&journal, now)? && !is_only_named(&journal, file)?)) {
         WATCH.lock().fixed_bytes.entry(file).and_modify(|it| *it = now.size_bytes());
         is_too_long.then(|| WATCH.lock().first_bytes.insert(file, now.size_bytes()));
         WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));

@@ -841,7 +841,8 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
     // A rank that had not cut yet may have gone on writing to the file after it was read.
     if let Some((inode, status)) = &now
         && (own.has_written(inode.id)
-            || crate::agent::is_as_written(&lost.journal, lost.epoch, &read.real, *status)?)
+            || (crate::agent::is_as_written(&lost.journal, lost.epoch, &read.real, *status)?
+                && !(is_in_place && owners::is_only_named(&lost.journal, inode.id)?)))
     {
         return Ok(Answer::AsItIs);
     }

@@ -63,6 +63,11 @@ pub(super) fn is_output(journal: &Journal, path: &Path, file: FileId, status: St
         && (is_as_written(journal, Epoch(0), path, status)? || has_handled(journal, file)?))
 }
 
+/// Whether the job has given `file` a name and no bytes. It is then listed in whatever version others have made of it.
+pub(super) fn is_only_named(journal: &Journal, file: FileId) -> io::Result<bool> {
+    Ok(handling_of(journal, file)? == Some(Handling::Named))
+}
+
 /// Whether a record of this epoch says that the job has made or written the file of `fd`. It reads no other rank's notes,
 /// so a no proves nothing.
 pub(super) fn is_known_as_written(
@@ -148,7 +153,9 @@ impl<'a> Owners<'a> {
             == (read.file, read.size_bytes, read.modified_ns);
         let is_written = self.has_written(file)?
             || (!status.is_regular() && self.has_recorded(file))
-            || ((!is_same_version || self.may_lack_records()?) && is_output(journal, &real, file, status)?);
+            || ((!is_same_version || self.may_lack_records()?)
+                && is_output(journal, &real, file, status)?
+                && !(file == read.file && is_only_named(journal, file)?));
         Ok(match () {
             () if is_written || is_excluded(path) => Owner::Job,
             // A rename gives the job the names, and not the bytes.

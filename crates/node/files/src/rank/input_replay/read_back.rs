@@ -56,15 +56,22 @@ fn held_at_cut() -> BTreeMap<RawPath, Held> {
     all.into_iter().map(|(path, held)| (path.into(), held)).collect()
 }
 
-/// Loads have no notes, so each epoch gets one of the mapped files that the job has lately changed.
+/// Loads have no notes, so each epoch gets one for each shared mapping of a file that the job has lately changed.
 fn note_mapped_outputs() -> io::Result<()> {
     let mapped = Vec::from_iter(CAPTURED.lock().iter().flat_map(|captured| {
-        let files = BTreeSet::from_iter(captured.views.iter().map(|(view, _)| view.file));
+        let files =
+            BTreeSet::from_iter(captured.views.iter().filter(|it| it.0.is_shared).map(|it| it.0.file));
         captured.files.iter().filter(move |it| it.nameless.is_none() && files.contains(&it.id)).cloned()
     }));
     for (domain, journal) in settings().layout.journals() {
         let here = mapped.iter().filter(|it| it.domain == domain);
         let mut recorded = journal.recorded_from(Epoch(0), &here.clone().map(|it| it.id).collect())?;
+        for it in here.clone() {
+            // One that the job has just made has only that record.
+            recorded.extend(
+                (!recorded.contains(&it.id) && journal.has_record_of_name(&it.path)?).then_some(it.id),
+            );
+        }
         let has_any = !recorded.is_empty();
         for OpenFile { id, path, .. } in here.filter(|it| recorded.remove(&it.id)) {
             let Some((_, status)) = what_is_at(path)?.filter(|it| it.0.id == *id) else { continue };
