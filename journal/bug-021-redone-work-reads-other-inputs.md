@@ -85,3 +85,7 @@ The tests are `a_changed_python_package_stops_redone_work_and_a_path_that_resemb
 - A farm in which all ranks have shared some version; or whose tasks differ only after a message's first 64 bytes, and come in another order while the versions are read in the same.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.
+
+**Python's packages on a spare.** The directory of a package from which the ranks have read a module is now in the inventory, so another version there stops the run. Each machine hashes those directories once.
+A package that is first imported after the move is still not compared: a stop there would hit every true copy. The test is
+`another_version_of_a_python_package_that_is_in_use_stops_the_run_and_a_true_copy_does_not`. Nothing was built for the system's files or for task farms.

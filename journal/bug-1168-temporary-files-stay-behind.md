@@ -29,6 +29,9 @@ Renaming a directory or a symbolic link across the edge of `$TMPDIR` gives `EXDE
 That takes two syncs at the job's start. Letting it travel for every job would refuse hard links out of `/tmp` that 882756b8 allowed.
 The tests are `a_file_that_the_job_has_removed_itself_is_not_missed` and `b1168_reboot_empties_tmpdir.py`.
 
-**Left as it is.** Such a run is lost. The loss goes unnoticed for a job that 882756b8 has begun, for a `$TMPDIR` that is set with `--env` or holds the working directory, and for empty directories and symbolic links. A journal that is deleted alone from `$TMPDIR` looks like a cleaned directory, so files that lost work has made there stay.
+That also holds for a `$TMPDIR` that is set with `--env` (`b1168_tmpdir_from_env_is_emptied.py`), and by the notes of [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) for symbolic links
+(`so_does_a_link_that_has_gone_from_a_directory_that_does_not_travel`).
+
+**Left as it is.** Such a run is lost (`b1571_wiped_temporary_file_stops_the_run.py`). The loss goes unnoticed for a job that 882756b8 has begun, which keeps that build, for a `$TMPDIR` that holds the working directory, and for empty directories. Missing those would stop every job that makes a scratch directory anew after a reboot. A journal that is deleted alone from `$TMPDIR` looks like a cleaned directory, so files that lost work has made there stay.
 
 **Test.** `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`.

@@ -1,10 +1,21 @@
-# B1668: After a commit in the middle of redone work, a script's change is seen too early (open)
+# B1668: After a commit in the middle of redone work, a script's change is seen too early (fixed on local disks)
 
 **Found by** the generated cases of `tests/generated/product.py`.
 
 **How it shows.** A script has seen step 2 of work that is then lost. A commit comes before the redone work has caught up, and then the script changes a file that the job has handled.
 Redone step 2 or an earlier one sees that, and the job ends with 0. Without a power cut, 16 of 63 such cases were wrong, in one run each.
 
-**Cause.** It has not been traced. Most likely the commit ends the watch on the job's own files, though lost work is still to be redone.
+**Cause.** Uses of the job's own files are not replayed, so such files are watched instead. That watch ended at the first commit, which also drops the notes and records by which a change shows.
 
-**Left open.** No fix has been tried. The cases are those with `committed` that are recorded as `SEEN` or `FILES` in `tests/generated/product.txt`.
+**Fix** (`watch/read_back.rs`). The rollback lists how often each rank had used each such file. At each cut a rank names those that it has used less often so far, or still has open for reading or mapped.
+They stay listed, and the agent keeps their size, time, mode and attributes. The run stops if the job uses one that somebody else has changed.
+
+**What failed on the way.** A list of more than some 25 files made a second rollback fail for good, for want of a directory. And a file that the job had made just after a cut was stamped as if it were at rest. The random programs found both before it landed.
+Watching every listed file whether or not it is used would have stopped archivers, since a program that polls by the clock may never repeat all its uses.
+
+**Cost.** While a file is listed, each snapshot takes three more syncs for the agent and for each rank that names it, and reads the logs of reads. None of that was timed. A file that the job keeps open and reads is watched
+until it is closed, so a `chmod` of it stops the run long after a loss. `--if-taken redo` goes on, and a script's `cutline confirm` ends the watch.
+
+**Left open.** An edit of mapped bytes (B1030). On a file server, and on a spare's own disk, only files that are still being made again are compared.
+
+**Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.

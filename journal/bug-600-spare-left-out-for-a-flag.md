@@ -14,8 +14,8 @@ to be harmless. A program that waits for one flag after another keeps missing ne
 **What it cost.** A listing of those directories at each snapshot, and eight bytes for each of up to 10,000 names in a piece.
 
 **Left open.** The ranks may not yet have looked into that directory when they are saved. That is the likely cause of one failure of `a_frozen_client_wakes...::version_3`; see
-[promise-checks.md](promise-checks.md#the-soak-and-the-nfs-tests). Nor do the noted names help if the directory has another path on the spare. With no other spare the run stops with 65. No fix has been tried.
+[promise-checks.md](promise-checks.md#the-soak-and-the-nfs-tests). Nor do the noted names help if the directory has another path on the spare. With no other spare the run stops with 65.
 
 **Found by** the tests on NFS.
 
-The case that shows what is left is `b600_spare_is_left_out_for_a_flag.py`. Its form with another path on the spare holds on 882756b8, and is now a regression test. Which change mended that was not traced.
+Each snapshot now also lists the directories beside the job's, if there are at most 32, with up to 256 names each. That mends `b600_spare_is_left_out_for_a_flag.py`, whose form `crowded` shows what is left. Its form with another path on the spare holds on 882756b8, and is now a regression test. Which change mended that was not traced.

@@ -2,7 +2,7 @@
 
 use super::Scene;
 use crate::stage::Stage;
-use cutline_protocol::Block;
+use cutline_protocol::{Block, Epoch};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
@@ -231,5 +231,17 @@ fn a_job_that_reads_many_files_back_is_restored_from_the_middle_of_redone_work()
     scene.commit();
     scene.restore();
     scene.obey(&each("append N 2; stat N"));
+    scene.node.file_manager.finish(Block(0)).unwrap();
+}
+
+#[test]
+fn a_file_that_is_made_between_a_cut_and_its_commit_is_not_taken_to_be_at_rest() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "append out 1; append out 2; stat out");
+    scene.restore();
+    crate::stage::cut(&mut scene.ranks, Epoch(2));
+    scene.obey("append out 1");
+    scene.node.save(Epoch(2));
+    scene.node.file_manager.committed(Epoch(2)).unwrap();
+    scene.obey("append out 2; stat out");
     scene.node.file_manager.finish(Block(0)).unwrap();
 }

@@ -95,7 +95,6 @@ impl Left {
         if now.is_some_and(|it| it.is_none_or(|it| !it.differs_from(self))) {
             return Ok(Change::None);
         }
-        let names = Vec::from_iter(path.ancestors().filter_map(name_at));
         let epochs = journal.epochs_from(first)?;
         if now.is_some() {
             let is_own = match first_record(&epochs, self.file)? {
@@ -108,15 +107,20 @@ impl Left {
             };
             return Ok(if is_own { Change::None } else { Change::OfFile });
         }
-        for records in &epochs {
-            for name in &names {
-                if records.entry(name)?.is_some() {
-                    return Ok(Change::None);
-                }
+        Ok(if has_changed_way(&epochs, path)? { Change::None } else { Change::OfName })
+    }
+}
+
+/// A file that the job has made has no other record.
+fn has_changed_way(epochs: &[Records], path: &Path) -> io::Result<bool> {
+    for name in path.ancestors().filter_map(name_at) {
+        for records in epochs {
+            if records.entry(&name)?.is_some() {
+                return Ok(true);
             }
         }
-        Ok(Change::OfName)
     }
+    Ok(false)
 }
 
 fn first_record(epochs: &[Records], file: FileId) -> io::Result<Option<Option<Original>>> {
@@ -177,8 +181,10 @@ impl Watch {
             let open = BTreeSet::from_iter(
                 sessions(&before)?.iter().filter(|it| it.left.is_none()).map(|it| it.file),
             );
-            next.retain(|_, it| {
-                !open.contains(&it.file) && matches!(first_record(&after, it.file), Ok(None))
+            next.retain(|path, it| {
+                !open.contains(&it.file)
+                    && matches!(first_record(&after, it.file), Ok(None))
+                    && matches!(has_changed_way(&after, path), Ok(false))
             });
         }
         let found = std::cell::LazyCell::new(|| found_since(journal, first));
