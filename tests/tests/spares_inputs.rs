@@ -99,7 +99,7 @@ fn another_version_of_a_python_package_that_is_in_use_stops_the_run_and_a_true_c
         let change = format!("mkdir __pycache__ ../other; echo {version} >later.py");
         let read = |name| format!("cat ../site-packages/ice/{name}.py; ls ../site-packages/ice >/dev/null; ");
         let mut cluster = move_after(&read("first"), setup, &change, &read("later"), true);
-        if *version == "1" { _ = cluster.all_exit_with(0) } else { stops_and_names(cluster, "ice/later.py") }
+        if *version == "1" { cluster.all_exit_with(0) } else { stops_and_names(cluster, "ice/later.py") }
     }
 }
 
