@@ -25,6 +25,9 @@ That costs about ten system calls for each pin that comes or goes, a `readlink` 
 - on a file server, where the notes would add requests to the pause;
 - if the file has been renamed while it was pinned, or two pins come and go in the same instant.
 
-A `tar` outside the job is not helped either; it should take its files from `cutline files --settled`.
+**A `tar` outside the job** saw the time move when a commit removed the pin of a finished file that the model had renamed. If the process had written that file in the interval before, and it is small, a copy now takes
+the pin's place before the rename, as at a `close`. That costs such a rename a copy of up to 32 MiB, once in an interval. The test is `b012_tar_returns_1.py`.
+
+It is not helped for a larger or an older file, for an input, or in a rank that uses `fcntl` locks. To copy those would double the writing of every restart file that is rotated. It should take its files from `cutline files --settled`.
 
 **Found by** the trial of real applications and tools, at 493d1ef.

@@ -24,6 +24,10 @@ mount. A rollback that finds the mark of an earlier mount stops with 65; a machi
 is removed, since a lost record is then missed. The test is `a_power_cut_under_an_ext4_without_a_journal_stops_the_resume_and_a_reboot_after_a_suspension_does_not` in
 `tests/tests/undo_journal.rs`. The cost is that on such a disk every power cut is a stop, and so is a clean reboot after the job was killed. The message says how to go on after the latter.
 
+**Surviving that power cut was tried** outside cutline, on such a file system in a loop device. Forty links were made and their directories synced, as is done for records on other unordered disks. After the cut and `e2fsck`,
+two were left, since a link's inode cannot be synced. A record in a synced file took 0.8 ms against 0.03, and a change of a name makes about ten. A pin's count of links would need a sync too. So the stop stays,
+and `b102_power_cut_under_an_ext4_without_a_journal.py` shows it. Still untried is to withdraw the mark whenever the whole disk has been synced and no record has been made since.
+
 **The wiped machine, once there is a commit,** is now searched too. It is left out if a file from the job's time lies beside something that is older than the job. A directory
 that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/node/files/tests/disks`.
 

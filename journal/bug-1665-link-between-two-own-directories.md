@@ -1,4 +1,4 @@
-# B1665: A file that the job links between two own directories, and then writes, makes the next loss fatal (open)
+# B1665: A file that the job links between two own directories, and then writes, makes the next loss fatal (refused now)
 
 **Found by** looking for the mistake of [B1663](bug-1663-failed-link-enters-a-second-journal.md) elsewhere.
 
@@ -6,5 +6,13 @@
 
 **Cause.** Each directory has its own journal, and one takes the writes that the other has recorded for a stranger's, as in [B1500](bug-1500-edge-of-a-travelling-tmpdir.md).
 
-**Left open.** No fix has been built. Refusing the link would break jobs that only link their inputs, which work today. Name a directory above both with `--local`.
-The case is `b1665_link_between_two_own_directories.py`.
+**Fix.** Such a link leaves a mark in both journals, and a write to that file is refused with 2 for as long as it has several names. The message names the cures: a copy in the link's place, or one `--local` above both.
+A job that only links its inputs or finished outputs goes on as before.
+
+**Not chosen.** The second journal could be told to leave the file alone. But its snapshot would still have the old bytes under the second name, and a spare would get two files that differ, with exit code 0.
+
+**Cost.** Such a job used to finish if no machine was lost, and now has to start anew with the other option. The first write to a file in an interval takes one or two more calls.
+
+**Left open.** Links from before the job are not known. The marks do not travel, and on a spare the two names are two files.
+
+**Test.** `b1665_link_between_two_own_directories.py`, which also follows the cure.

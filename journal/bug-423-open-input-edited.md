@@ -4,7 +4,7 @@
 
 **The cause.** The restored rank needs the bytes that it was reading, and they are gone. A hard link does not keep them from an edit.
 
-**Not fixed.** No fix has been tried. Going on with the new bytes could give a result that no plain run gives, since the lost work may have read the old ones. The only other way is to copy every open input at every snapshot, which for forcing files of hundreds of GB costs more than the snapshots do. Copying only the small ones was
+**Not fixed.** Going on with the new bytes was tried, by `--resume`. A model that had read 1 before the edit and 2 after it then read 2 twice, which no plain run gives. The only other way is to copy every open input at every snapshot, which for forcing files of hundreds of GB costs more than the snapshots do. Copying only the small ones was
 thought through, and would trade this stop for a wrong result. A plain run sees an edit through its open descriptor, and a rank that is given a copy never would, so a steering file that it keeps open
 would go dead without a word. The restore would have to know at which read the edit came, and reads are not numbered.
 

@@ -13,8 +13,10 @@ is writing. The next cut then came just there again.
 
 **Cost.** One sync for each such open, outside the allowance for syncs. Redone work still reads the others' notes when it finds a file changed.
 
-**Left open.** A rollback goes by that note only where it suspects a power cut under the journal, which it also does if the file server is itself one of the job's
-machines. It may then take the job's own file for a delivery, and stop with 65, if the notes are lost and the file is made again with other bytes.
-`limits/b665_own_file_is_taken_for_a_delivery.py` in `tests/known-issues` shows that, on a journal that it has edited to look as after such a power cut.
+**What that broke.** If the file server is itself one of the job's machines and loses power, a rollback goes by that note. It then took the job's own file for a delivery, and stopped with 65.
+So the rank now reads the one record that says which file the job's last call has left at that name. That takes a few requests, and spares the sync. The case is
+`b665_own_file_is_taken_for_a_delivery.py`, on a journal that it has edited to look as after such a power cut.
+
+**Left open.** A file that is opened before its maker has recorded that, or after the name has changed again, still passes for a delivery.
 
 **Found by** the test suite.

@@ -15,6 +15,7 @@ program wrote its process id into it. The next restore stopped with 65 and offer
 **After a power cut** no note proves that. So the process also makes a record that says so, and one more comes before any change of the file. The disk keeps those in order with the file's size, and an overwrite has its
 old bytes synced first. That costs one link for each such file and snapshot. The case is `b710_unwritten_log_is_emptied_before_a_power_cut.py`.
 
-**Left open.** After a power cut, a log that has been emptied still stops the run if it lies on another disk than the journal, or on one that is neither ext4 nor XFS. `--exclude` lets it go on.
+On another disk than the journal's, or one that keeps no order, the second record is synced before the change. That costs one more sync at the first write to an older file in an interval.
+The case is `b710_unwritten_log_on_another_disk_is_emptied.py`.
 
 **Found by** a tester who attacked the fixes to the ranks.

@@ -7,7 +7,9 @@ had the file open and that it had been replaced since. The commit stays usable o
 last rank that had it open. The power cut is not needed: a killed rank stops the run too, with 65. So syncing the pins would not help. The danger lasts from the replacement to the
 next commit, which has a copy of the file.
 
-**Left open.** It was found at the very end, and no fix has been built. It would take a directory of pins on each file system that has inputs, where that can be written, or a copy of such an
-input in the snapshot. A copy would lack what is appended between the cut and the replacement, and so could turn this stop into a wrong result. Keep open inputs that get replaced on the journal's file system. The case is `b741_input_on_another_file_system_has_no_pin.py`.
+**Tried.** A copy from the cut was put in the input's place by hand, as a restore could do it. Where the lost work had read what was appended since, redone work stopped with 65. Where it had read an edit,
+the run ended with 0 and a wrong result, which was [B1800](bug-1800-edited-input-is-replaced-by-its-backup.md), and now stops too.
+
+**Left open.** Such copies are not made. Keep open inputs that get replaced on the journal's file system. The case is `b741_input_on_another_file_system_has_no_pin.py`.
 
 **Found by** the check of the promises.

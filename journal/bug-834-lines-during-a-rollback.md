@@ -1,4 +1,4 @@
-# B834: A colleague's lines that came during a rollback were neither in the log nor in a copy (open)
+# B834: A colleague's lines that came during a rollback were neither in the log nor in a copy (partly fixed)
 
 **How it showed.** The power was cut before the note of the job's last line was synced, and a colleague appended a line every millisecond while the job resumed. Some 200 were lost, and the job ended with 0.
 
@@ -11,8 +11,11 @@ Nor did it look before it deleted a log that the job had begun, or one that it h
 
 **Cost.** One more `stat` for each such file, and three syncs if it has grown.
 
-**Left open.** A line that comes between that last look and the truncation is lost, with or without a power cut: `b834_line_in_the_instant_of_the_truncation.py`. No call shortens a file only if it has a given size.
-A write lease would hold off a colleague who opens the log for each line, though not one who keeps it open. That was not built.
+**The last instant.** No call shortens a file only if it has a given size, so a line between the last look and the truncation was still lost. On a local disk the rollback now holds a write lease
+across the two (`rollback/tails/alone.rs`), and a colleague's `open` waits. It tries for that lease for up to 0.2 s in all. An `open` with `O_NONBLOCK` in that instant fails with `EAGAIN`,
+and if the node freezes just then, the log cannot be opened for 45 s. The tests are the forms `opens` and `shared` of `b834_line_in_the_instant_of_the_truncation.py`.
+
+**Left open.** The kernel grants no lease while anybody keeps the log open, as a daemon or `tail -f` does, and none that holds for other clients of a file server. The form `held` shows that.
 
 The late lines were also lost if the machine died before their copy was synced, which came after the truncation. Now it comes first, and is repeated until the log has stopped growing ([receipts](receipts.md)).
 

@@ -10,6 +10,7 @@
 //! watched/           files that are being made again, and that a script may be about to take (see `watch`)
 //! redone/            the paths of lost work, and those that somebody has taken since (see `taken`)
 //! inputs/            links to inputs that were open at a cut
+//! linked/            a mark for each file that the job has given names under two journals
 //! times/             the times of change that files would have without our links (see `times`)
 //! asides/            the names of the copies that lie beside the job's files (see `watch::asides`)
 //! doubtful/          where rollbacks have put the bytes that they have taken out of files (see `unproved`)
@@ -426,6 +427,10 @@ impl Journal {
             }
         }
         Ok(count)
+    }
+
+    pub(crate) fn linked_mark(&self, file: FileId) -> PathBuf {
+        self.entrance().join("linked").join(file.to_string())
     }
 
     pub(crate) fn watch_directory(&self) -> PathBuf {

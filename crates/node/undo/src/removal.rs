@@ -128,7 +128,7 @@ fn clear(directory: &Path, part: &str, proved: &mut Option<FileId>) -> io::Resul
             _ if is_whole => remove_anchored(&entry.path)?,
             (
                 "",
-                "asides" | "disk" | "doubtful" | "hashes" | "inputs" | "lost" | "redone" | "times"
+                "asides" | "disk" | "doubtful" | "hashes" | "inputs" | "linked" | "lost" | "redone" | "times"
                 | "watched",
             )
             | ("disk", "originals") => {

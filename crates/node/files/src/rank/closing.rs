@@ -89,14 +89,16 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
     }
 }
 
-/// Copies the next part of a large output. No script takes a temporary file.
+/// No script takes such a file, so it needs no copy.
+pub(super) fn is_temporary(domain: crate::places::Domain) -> bool {
+    settings().layout.travelling().any(|(it, top)| it == domain && top.role.is_temporary())
+}
+
+/// Copies the next part of a large output.
 fn has_more_to_copy(fd: RawFd) -> io::Result<bool> {
     let is_output = |it: &Subject| {
         is_rank()
-            && !settings()
-                .layout
-                .travelling()
-                .any(|(domain, top)| domain == it.domain && top.role.is_temporary())
+            && !is_temporary(it.domain)
             && recorders::open_output(it.domain, it.file).is_some()
             && !readers::is_kept(it.file, Reason::Mapped)
     };

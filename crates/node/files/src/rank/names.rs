@@ -242,6 +242,10 @@ pub(super) fn link(
         if let Some(domain) = place.domain {
             let old = kernel_name(file.fd.as_fd())?;
             own_disk::allow_naming((subject.map(|it| it.domain), &old), (domain, &place.path))?;
+            let other = subject.map(|it| it.domain).filter(|it| *it != domain && *it != Domain::Local);
+            for domain in other.into_iter().flat_map(|other| [other, domain]) {
+                recorders::with(domain, |recorder| recorder.note_in_two_journals(file.id))?;
+            }
         }
         // Another rank may have taken the name away since, and our pin would keep the kernel from noticing. Nobody
         // else changes the new name during this call, so the link counts as made at this look.
@@ -497,6 +501,12 @@ fn record_departure(
     recorder.record_inode(moved, Some((from.directory.borrowed(), &from.name)))?;
     if leaves_journal {
         contents::save(recorder, (moved.id, moved.fd.as_fd()), &ALL_BYTES, Reach::Generous)?;
+    } else if moved.glance.is_regular()
+        && from.domain.is_some_and(|it| !super::closing::is_temporary(it))
+        && !super::locks::ever_locked_by_fcntl()
+    {
+        // If this fails, the pin stays.
+        let _ = recorder.release_pins_if_finished(moved);
     }
     Ok(())
 }

@@ -128,7 +128,8 @@ pub fn reopen(
                     .map_err(about("an open output"))?;
             }
         } else if let Object::File { whereabouts: Whereabouts::Named(path), size_bytes, .. } = object {
-            super::input_replay::watch_restored(borrow(*number), path, Some(*size_bytes))
+            let then = captured.files.iter().find(|it| it.path == *path).map(|it| it.id);
+            super::input_replay::watch_restored(borrow(*number), path, Some((then, *size_bytes)))
                 .map_err(about(path.display()))?;
         }
     }

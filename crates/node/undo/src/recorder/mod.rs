@@ -87,6 +87,8 @@ struct FileState {
     /// Nothing more is to be done about its pins when it is closed.
     is_released: bool,
     has_claimed_end: bool,
+    /// It is known to have no name under another journal.
+    is_in_one_journal: bool,
     /// Its recorded name, until the process has recorded that it writes the file there.
     unclaimed_home: Option<Name>,
     /// At its cut, the process had it open for writing and had not changed it.
@@ -106,6 +108,7 @@ impl FileState {
             is_path_noted: false,
             is_released: is_new,
             has_claimed_end: false,
+            is_in_one_journal: false,
             unclaimed_home: original
                 .filter(|it| it.attributes.kind().is_file())
                 .and_then(|it| it.home.clone()),
@@ -533,6 +536,7 @@ impl Recorder {
 
     /// Comes before every change to a recorded file, so that the change is known for the job's, and is synced.
     pub fn begin_change(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
+        self.check_is_in_one_journal(file, fd)?;
         if self.files.get(&file).is_some_and(|it| !it.is_new && !it.is_noted_as_written) {
             self.sessions.add(&mut self.output, &Note::Written(file))?;
             self.files.entry(file).and_modify(|it| it.is_noted_as_written = true);
@@ -540,7 +544,31 @@ impl Recorder {
         self.begin_change_of_attributes(file, fd, is_append)
     }
 
-    /// Likewise for a change that leaves its bytes as they are, so that it stays an input if it is one.
+    /// Comes before the job links a file between this journal's directories and another's.
+    pub fn note_in_two_journals(&mut self, file: FileId) -> io::Result<()> {
+        self.files.entry(file).and_modify(|it| it.is_in_one_journal = false);
+        self.output.check_lease()?;
+        let mark = self.output.journal.linked_mark(file);
+        crate::disk::make_directory(parent(&mark)).and_then(|()| crate::disk::open_mark(&mark)).map(drop)
+    }
+
+    /// The other journal would not hear of a write. It would take that for a stranger's, and save the old bytes.
+    fn check_is_in_one_journal(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+        let Some(state) = self.files.get_mut(&file).filter(|it| !it.is_in_one_journal) else { return Ok(()) };
+        let journal = &self.output.journal;
+        if Status::glance(fd)?.links() > 1
+            && journal.linked_mark(file).try_exists()?
+            && journal.count_names(&Inode::new(fd)?)?.1 > 1
+        {
+            let cause = "the job has linked it between two directories that are saved apart; have the job copy it, or \
+                         start anew with --fresh and a --local directory above both";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
+        }
+        state.is_in_one_journal = true;
+        Ok(())
+    }
+
+    /// As [`begin_change`](Self::begin_change), for a change that leaves its bytes as they are, so that it stays an input if it is one.
     pub fn begin_change_of_attributes(
         &mut self,
         file: FileId,
@@ -589,9 +617,12 @@ impl Recorder {
     pub fn hold_unwritten(&mut self, file: FileId, fd: BorrowedFd, is_append: bool) -> io::Result<()> {
         self.unwritten.insert(file);
         self.files.entry(file).and_modify(|it| it.was_unwritten = true);
-        if self.output.due_for(&Inode::new(fd)?) == Due::Never && !self.output.file_system.is_remote() {
+        if !self.output.file_system.is_remote() {
             self.output.check_lease()?;
             self.output.records.create(&Write::none_yet_key(file), &())?;
+            if self.output.due_for(&Inode::new(fd)?) != Due::Never {
+                self.output.sync_entry(&Write::none_yet_key(file), Due::BeforeCommit);
+            }
         }
         self.hold_open(file, fd, is_append)
     }
@@ -629,16 +660,21 @@ impl Recorder {
     /// A file server has each note before the change, so that needs none.
     fn record_write(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         let is_due = !self.unwritten.contains(&file) && !self.output.file_system.is_remote();
-        let Some(state) = self.files.get_mut(&file).filter(|it| is_due && !it.has_write_record) else {
+        if self.files.get(&file).is_none_or(|it| !is_due || it.has_write_record) {
             return Ok(());
-        };
+        }
         self.output.check_lease()?;
         let write = Write { file, found_ns: Status::of(fd)?.modified_ns() };
         self.output.records.create(&write.key(), &write)?;
-        // It only has to be durable before any later entry in a log of reads, which lies in the same journal.
-        let due = if self.output.file_system.orders_metadata() { Due::Never } else { Due::BeforeChange };
+        // It has to be durable before any later entry in a log of reads, which lies in the same journal. Nor may the change
+        // outlast it, or the file would pass for unwritten. For that, the record of the epoch before serves every commit.
+        let is_repeat = self.may_defer(file, &(0..0)) && self.previous.1[&file].has_write_record;
+        let due = match self.output.due_for(&Inode::new(fd)?) {
+            Due::BeforeChange if is_repeat && self.output.file_system.orders_metadata() => Due::BeforeCommit,
+            due => due,
+        };
         self.output.sync_entry(&write.key(), due);
-        state.has_write_record = true;
+        self.files.entry(file).and_modify(|it| it.has_write_record = true);
         Ok(())
     }
 
@@ -787,6 +823,16 @@ impl Recorder {
             Some(false) => self.replace_pins_by_copy(&Inode::new(fd)?).map(|()| true),
             _ => Ok(self.is_large(file)),
         }
+    }
+
+    /// Likewise before a recorded output is renamed that the process had finished just before its cut. The commit that
+    /// removed the pin would move the time of change under a script's `tar`. It drops the process's `fcntl` locks too.
+    pub fn release_pins_if_finished(&mut self, file: &Inode) -> io::Result<()> {
+        let was_written = self.previous.1.get(&file.id).is_some_and(|it| it.is_written);
+        let is_small = self.size_at_cut(file.id).is_some_and(|it| it > 0) && !self.is_large(file.id);
+        let is_due =
+            was_written && is_small && self.can_pin_in(file) && !self.open_outputs.contains_key(&file.id);
+        if is_due { self.replace_pins_by_copy(&file.borrowed()) } else { Ok(()) }
     }
 
     /// If the copy is small, or has been made already. No power cut may keep the removal of a pin, and take its copy.

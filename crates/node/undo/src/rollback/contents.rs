@@ -1,7 +1,7 @@
 //! Gives one regular file its old bytes back: in place, or in a new inode. Either can be repeated.
 
 use super::seen::STEP_BYTES;
-use super::tails::{Rest, Tails};
+use super::tails::{Rest, Tails, set_lease};
 use crate::attributes::{Attributes, Rights, create_private, grant_to_owner};
 use crate::bytes::{ranges, take_from};
 use crate::disk::{self, read_or_zeros, unless_absent};
@@ -10,11 +10,11 @@ use crate::past::Past;
 use crate::record::Extent;
 use cutline_private::Anchor;
 use rangemap::RangeMap;
-use rustix::fd::{AsFd, AsRawFd};
+use rustix::fd::AsFd;
 use rustix::fs::{FileType, FlockOperation, OFlags};
 use rustix::process::{Flock, FlockType};
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -154,14 +154,7 @@ pub(super) fn is_being_read(path: &Path) -> bool {
 
 /// The kernel refuses a write lease if another process has the file open, and a read lease if one has it open to write.
 fn is_refused(file: &File, lease: i32) -> bool {
-    const F_SETSIG: i32 = 10;
-    // SAFETY: these commands take a number and touch no memory. The lease ends when `file` is closed, and until
-    // then the signal that announces another opener is one that is ignored.
-    let result = unsafe {
-        libc::fcntl(file.as_raw_fd(), F_SETSIG, libc::SIGURG);
-        libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, lease)
-    };
-    result != 0 && io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)
+    set_lease(file, lease).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
 }
 
 pub(super) fn read_ranges(
@@ -216,13 +209,13 @@ pub(super) fn keep_theirs(
     }
     let at = Anchor::private(saved)?;
     write_once((&at, saved), inode, || read_ranges(tails, inode, theirs))?;
-    let (mut bytes, mut log) = (fs::read(&*at)?, open_to_write(inode, OFlags::APPEND)?);
-    io::Seek::seek(&mut log, io::SeekFrom::Start(judged.end))?;
+    let (mut bytes, log) = (fs::read(&*at)?, open_to_write(inode, OFlags::APPEND)?);
     // The latest lines are nowhere else between the two calls.
-    Tails::keep_rest_during(tails, (inode.id, &inode.magic_link()), || {
-        log.read_to_end(&mut bytes)?;
+    Tails::keep_rest_during(tails, (inode.id, &inode.magic_link()), &log, || {
+        (&log).seek(io::SeekFrom::Start(judged.end))?;
+        (&log).read_to_end(&mut bytes)?;
         log.set_len(judged.start)?;
-        log.write_all(&bytes).and_then(|()| log.sync_all())
+        (&log).write_all(&bytes)
     })?;
     write_once((&Anchor::private(&done)?, &done), inode, || Ok(Vec::new()))
 }

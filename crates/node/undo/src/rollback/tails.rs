@@ -3,6 +3,8 @@
 //! Those bytes are somebody else's, or they are the job's own and have no receipt: it has stored them through a mapping,
 //! or the receipt was lost with a machine's cache. So they cannot stay in the file. Zeros are taken for holes.
 
+mod alone;
+
 use super::contents;
 use super::files::open_regardless;
 use super::names::{Names, is_temporary};
@@ -19,6 +21,8 @@ use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
 use crate::tree::Tree;
 use crate::unproved::Copier;
+pub(super) use alone::set_lease;
+use alone::{Alone, Patience};
 use rangemap::RangeSet;
 use rustix::fs::{Mode, OFlags};
 use std::cell::{Cell, RefCell};
@@ -38,6 +42,7 @@ const SYNCED_ROUNDS: usize = 4;
 pub(super) struct Tails {
     pub copier: Copier,
     files: BTreeMap<FileId, Examined>,
+    patience: Patience,
 }
 
 struct Examined {
@@ -46,6 +51,8 @@ struct Examined {
     id: FileId,
     account: Account,
     is_log: bool,
+    /// It may be a log, and this kernel sees all who open it.
+    needs_lease: bool,
     /// The bytes that the rollback may change, and the size up to which it puts saved ones back.
     destroyed: RangeSet<u64>,
     restored_bytes: u64,
@@ -128,16 +135,20 @@ impl Tails {
         self.copier.copy((path, &read), &[whole], true).and_then(|()| self.copier.sync())
     }
 
-    /// Keeps what has been written since [`keep`], and calls `rewrite`, which puts a log's new lines back durably. So their copies stay only if it is interrupted.
+    /// Keeps what has been written since [`keep`], and calls `rewrite`, which puts the new lines of `log` back. Their copies stay only if that is interrupted.
     pub(super) fn keep_rest_during(
         tails: Option<&Self>,
         file: (FileId, &Path),
+        log: &File,
         rewrite: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
-        let Some(mut rest) = Rest::open(tails, file)? else { return rewrite() };
+        let Some(mut rest) = Rest::open(tails, file)? else { return rewrite().and_then(|()| log.sync_all()) };
         rest.keep_edits(&(0..rest.end), true)?;
         let earlier = rest.copier.made.borrow().clone();
-        rest.catch_up().and_then(|()| rewrite()).and_then(|()| rest.copier.remove_all_but(earlier))
+        let alone = rest.catch_up_alone(log)?;
+        rewrite()?;
+        drop(alone);
+        log.sync_all().and_then(|()| rest.copier.remove_all_but(earlier))
     }
 
     /// Comes before the first `len_bytes` of a file are copied to its successor, which will lack any later edit.
@@ -173,6 +184,7 @@ impl Tails {
 pub(super) struct Rest<'a> {
     copier: &'a Copier,
     file: &'a Examined,
+    patience: &'a Patience,
     log: File,
     end: u64,
 }
@@ -196,7 +208,7 @@ impl<'a> Rest<'a> {
             }
             log => log?,
         };
-        Ok(Some(Self { copier: &tails.copier, file, log, end: file.end }))
+        Ok(Some(Self { copier: &tails.copier, patience: &tails.patience, file, log, end: file.end }))
     }
 
     /// Comes right before `range` is destroyed.
@@ -220,15 +232,27 @@ impl<'a> Rest<'a> {
         loop {
             let cut = size_bytes.max(data.last().map_or(0, |it| (it.end - 1) / STEP_BYTES * STEP_BYTES));
             data.remove(cut..u64::MAX);
-            self.catch_up()?;
+            let alone = self.catch_up_alone(target)?;
             self.keep_edits(&(cut..self.end.max(cut)), true)?;
             self.copy_more()?;
             target.set_len(cut)?;
+            drop(alone);
             self.end = cut;
             if cut == size_bytes {
                 return self.copier.sync();
             }
         }
+    }
+
+    /// Catches up, and then keeps out whoever would open the file. `target` is the caller's only descriptor for it.
+    fn catch_up_alone(&mut self, target: &File) -> io::Result<Option<Alone>> {
+        self.catch_up()?;
+        if !self.file.needs_lease {
+            return Ok(None);
+        }
+        self.log = target.try_clone().inspect(|it| _ = disk::hide_reads(it))?;
+        let alone = Alone::with(target, self.patience);
+        self.catch_up().map(|()| alone)
     }
 
     /// False if the file has not grown.
@@ -262,7 +286,8 @@ pub(super) fn keep(
     verdicts: &BTreeMap<FileId, Verdict>,
 ) -> io::Result<Option<Tails>> {
     let Some(copier) = Copier::of(journal) else { return Ok(None) };
-    let (mut tails, past) = (Tails { copier, files: BTreeMap::new() }, &names.past);
+    let (mut tails, past) =
+        (Tails { copier, files: BTreeMap::new(), patience: Patience::default() }, &names.past);
     // An interrupted attempt may have built a file's successor, under which its records are then found.
     let latest = |id| past.successors.of(id, past.epochs[0].incarnation);
     let verdict = |id| verdicts.get(&id).unwrap_or(&Verdict::Own);
@@ -295,6 +320,8 @@ pub(super) fn keep(
                 .map(std::mem::take)
                 .unwrap_or_default(),
             is_log: ownership.is_log(id),
+            needs_lease: !inode.file_system.is_remote()
+                && (ownership.is_log(id) || !ownership.was_changed(id)),
             destroyed: ranges(size_at_cut..now.size_bytes()),
             restored_bytes: size_at_cut,
             end: now.size_bytes().max(size_at_cut),
@@ -349,6 +376,7 @@ pub(super) fn keep_from_hidden(
         id,
         account: accounts.remove(&id).unwrap_or_default(),
         is_log: ownership.is_log(id),
+        needs_lease: false,
         destroyed: ranges(if id == inode.id { size_at_cut } else { 0 }..now.size_bytes()),
         restored_bytes: if id == inode.id || base.is_some() { size_at_cut } else { 0 },
         end: now.size_bytes().max(size_at_cut),

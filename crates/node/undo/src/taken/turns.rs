@@ -255,6 +255,13 @@ impl Records {
             || state(LEFT)? == Some(State::Filled(Some(file))))
     }
 
+    /// Whether the job's last call on `path` in this epoch has put `file` there.
+    pub fn has_put(&self, file: FileId, path: &std::path::Path) -> io::Result<bool> {
+        let Some(name) = crate::reads::name_at(path) else { return Ok(false) };
+        self.refresh(&Key::of_name(&name, LEFT))?;
+        Ok(self.step(&name, LEFT)?.is_some_and(|it| it.state == State::Filled(Some(file))))
+    }
+
     fn put_step(&self, name: &Name, kind: &str, step: Step) -> io::Result<bool> {
         self.create(&Key::of_name(name, kind), &(name, step))
     }

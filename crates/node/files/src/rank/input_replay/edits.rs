@@ -125,11 +125,12 @@ pub(super) fn forbid_growth(file: FileId, size_bytes: u64) {
     }
 }
 
-/// For a descriptor that a restored rank has got back, and that it was not writing through. Its file had `cut_bytes`.
+/// For a descriptor that a restored rank has got back, and that it was not writing through. `at_cut` has its file then, if
+/// that is known, and the size.
 pub(in super::super) fn watch_restored(
     fd: BorrowedFd,
     path: &Path,
-    cut_bytes: Option<u64>,
+    at_cut: Option<(Option<FileId>, u64)>,
 ) -> io::Result<()> {
     let (status, flags) = (Status::cached(fd)?, rustix::fs::fcntl_getfl(fd)?);
     if !status.is_regular() || !is_input(path) || flags.intersects(OFlags::WRONLY | OFlags::PATH) {
@@ -146,7 +147,8 @@ pub(in super::super) fn watch_restored(
     if (fits || settings().grown.contains(&read.file)) && !flags.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
     }
-    cut_bytes.map(|cut_bytes| super::with(|it| it.check_restored(fd, cut_bytes))).transpose()?;
+    at_cut.map(|at_cut| super::with(|it| it.check_restored(fd, at_cut))).transpose()?;
+    let cut_bytes = at_cut.map(|(_, size_bytes)| size_bytes);
     cut_bytes.map(|it| WATCH.lock().first_bytes.insert(read.file, it));
     if let Some(cut_bytes) = cut_bytes.filter(|_| super::gaps::is_new()) {
         WATCH.lock().fixed_bytes.entry(read.file).or_insert(cut_bytes);

@@ -178,9 +178,11 @@ impl InputReplay {
         {
             return Ok(false);
         }
-        // A file server may take half a minute over notes that are being written. A needless sync costs less, and a
-        // rollback that has to go by the assumption at worst stops.
-        let is_own = !journal.is_remote()? && records.has_written(read.file)?;
+        // A file server may take half a minute over notes that are being written.
+        if journal.is_remote()? {
+            return Ok(!records.has_put(read.file, &read.real)?);
+        }
+        let is_own = records.has_written(read.file)?;
         // Another rank fills this name, and the notes are too long to be read for each of its files.
         is_own.then(|| self.noted.insert(key, (Stamp::default(), None)));
         Ok(!is_own)

@@ -197,12 +197,20 @@ impl InputReplay {
         Ok(())
     }
 
-    /// For a file that a restored rank has got back, and that had `cut_bytes`.
-    pub(super) fn check_restored(&mut self, fd: BorrowedFd, cut_bytes: u64) -> io::Result<()> {
+    /// For a file that a restored rank has got back, and that had `cut_bytes`. It may be a copy of the one that was open `then`.
+    pub(super) fn check_restored(
+        &mut self,
+        fd: BorrowedFd,
+        (then, cut_bytes): (Option<FileId>, u64),
+    ) -> io::Result<()> {
         let (file, status) = (identify(fd)?, Status::cached(fd)?);
         let known = WATCH.lock().proofs.get(&file).map(|it| (it.opened_ns, it.appended));
         let (opened_ns, appended) = known.unwrap_or((status.modified_ns(), None));
         set_proof(file, Proof { appended, ..Proof::new(status, cut_bytes, opened_ns) });
+        if let Some(then) = then.filter(|it| *it != file) {
+            let opened_ns = WATCH.lock().proofs.get(&then).map_or(opened_ns, |it| it.opened_ns);
+            self.check_spans(fd, (then, opened_ns), page().epoch())?;
+        }
         self.check_spans(fd, (file, opened_ns), page().epoch())
     }
 
