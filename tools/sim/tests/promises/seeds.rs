@@ -85,6 +85,12 @@ fn a_restore_takes_a_piece_from_the_archive_or_a_third_machine_rather_than_wait_
     outlasts(&[291, 819, 1586, 2334, 3522]);
 }
 
+/// B1880.
+#[test]
+fn a_restore_fetches_from_the_less_slow_of_two_slow_holders() {
+    outlasts(&[31_217, 36_504, 45_773, 49_364]);
+}
+
 /// B1693.
 #[test]
 fn a_last_holder_that_reaches_one_machine_is_found() {

@@ -7,6 +7,7 @@ use super::members::Members;
 use crate::{
     AgentInstance, CopyFault, CopyId, CopyOrder, Digest, Event, Member, PieceName, Stamp, Term, Time,
 };
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -257,7 +258,7 @@ impl Copies {
         let busy = |from| self.sending.get(&from).copied().unwrap_or(0);
         let sources = holders.iter().map(|holder| holder.life).filter(|&from| self.may_try(now, from, to));
         let (.., busy, from) = sources
-            .map(|from| (self.failed_at(from, to), members.is_impaired(from), busy(from), from))
+            .map(|from| (self.failed_at(from, to), Reverse(members.sending_limit(from)), busy(from), from))
             .min()?;
         (busy < PER_SOURCE_MAX).then_some(from)
     }

@@ -32,6 +32,8 @@ pub(super) struct Members {
     moved_for: BTreeMap<AgentInstance, AgentInstance>,
     /// See [`super::handover`].
     leaving: BTreeSet<AgentInstance>,
+    /// The job could not begin with two blocks in one of the machines' own directories.
+    pub(super) has_packing_failed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -89,6 +91,7 @@ impl Members {
             drained: BTreeSet::new(),
             moved_for: BTreeMap::new(),
             leaving: BTreeSet::new(),
+            has_packing_failed: false,
         }
     }
 
@@ -237,6 +240,16 @@ impl Members {
     /// Whether it hangs or is slow. It keeps the work that it has, and gets more only if no other node can take that.
     pub(super) fn is_impaired(&self, life: AgentInstance) -> bool {
         self.slow.contains_key(&life) || self.hangs(life)
+    }
+
+    /// The most bytes a second that it could send from its disk. One that is not impaired beats any that is.
+    pub(super) fn sending_limit(&self, life: AgentInstance) -> u64 {
+        let Some(facts) = self.facts_of(life).filter(|_| !self.hangs(life)) else { return 0 };
+        let limits = [facts.rates.disk, facts.rates.link].into_iter().flatten().filter(|it| it.is_saturated);
+        match self.is_impaired(life) {
+            true => limits.map(|it| it.per_second).fold(u64::MAX - 1, u64::min),
+            false => u64::MAX,
+        }
     }
 
     pub(super) fn give_up(&mut self, now: Time, life: AgentInstance, events: &mut Vec<Event>) {

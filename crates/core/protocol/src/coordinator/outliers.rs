@@ -7,7 +7,7 @@ use crate::{AgentInstance, Load, Rate, Rates, SlowCause};
 use std::collections::BTreeMap;
 
 /// Healthy disks and links of one cluster differ severalfold, by their age and by what else they carry.
-const THROUGHPUT_FACTOR: f64 = 8.0;
+pub(super) const THROUGHPUT_FACTOR: f64 = 8.0;
 /// A second program on each core halves the speed, and that is to count. Clocks that vary with heat differ by far less.
 const PROCESSOR_FACTOR: f64 = 1.75;
 const IMBALANCE_FACTOR: u32 = 2;

@@ -3,6 +3,7 @@
 use super::copies::{Copies, Purpose};
 use super::holders::Holders;
 use super::members::Members;
+use super::outliers::THROUGHPUT_FACTOR;
 use super::placement::natural_order;
 use super::targets::{Need, Spread, Targets};
 use crate::{
@@ -77,10 +78,12 @@ impl<'a> Planner<'a> {
         });
     }
 
-    /// A healthy holder may have come back since a copy was ordered from a slow one.
+    /// A healthy holder, or a far less slow one, may have come back since a copy was ordered from a slow one.
     fn has_better_source(&self, order: &CopyOrder) -> bool {
         let is_better = |holder: &&Member| {
-            !self.members.is_impaired(holder.life)
+            let limit = |life| self.members.sending_limit(life) as f64;
+            (!self.members.is_impaired(holder.life)
+                || limit(holder.life) > limit(order.from) * THROUGHPUT_FACTOR)
                 && self.members.is_fresh(self.now, holder.life)
                 && self.copies.failed_at(holder.life, order.to).is_none()
         };
