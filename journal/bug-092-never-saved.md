@@ -34,8 +34,11 @@ Such a job now stops too, with 2 and its commit intact. It gets ten times `--ran
 a file in the background for three minutes. A child that works unwatched for longer than ten now needs a longer timeout. Nor is any job refused once that rank has been cut, or all have exited.
 The test is `a_job_that_a_child_keeps_from_being_saved_again_stops_and_can_be_resumed`.
 
+**A connection that stayed was never refused either,** once its rank had been cut. It now gets the same ten timeouts, and must have cost five snapshots.
+The test is `a_job_that_a_connection_keeps_from_being_saved_again_stops`.
+
 **Left open.** Whether a child will ever end cannot be known. A first child that stays for two minutes while its rank works, and is neither waited nor listened for, is refused although it might have ended
 (`limits/b092_child_that_ends_after_all_is_refused.py`). Until it ends, such a job does just what one with a lasting monitor does, so no rule can refuse the one early and spare the other.
-A busy child beside a rank that mostly sleeps brings warnings only. So does a child that the rank waits for, and after a first cut a lasting connection or a lack of memory for the clone.
+A busy child beside a rank that mostly sleeps brings warnings only. So does a child that the rank waits for, and after a first cut a lack of memory for the clone.
 
 **Found by** the review of hangs and the review of the ranks, at 493d1ef.

@@ -322,6 +322,16 @@ fn a_connection_costs_only_the_snapshots_that_meet_it() {
     job.finish().exits_with(0);
 }
 
+/// B92.
+#[test]
+fn a_job_that_a_connection_keeps_from_being_saved_again_stops() {
+    let plan = Workload::new(1, program("files/caller")).arg("call").protected();
+    let mut job = plan.options("--rank-timeout 2s").start();
+    job.fresh_commit();
+    job.cue("call");
+    job.wait().exits_with(2).says("can no longer be saved").says("socket");
+}
+
 #[test]
 fn a_standard_error_that_nobody_reads_holds_up_no_coordinator() {
     // A pipe that is open at both ends, and full.

@@ -54,6 +54,8 @@ pub enum FromRank {
     /// threads for this many microseconds.
     Sealed(Epoch, u64),
     Failed(Epoch, String),
+    /// Comes before [`Self::Failed`], if the cause is a connection. The reason tells one from another.
+    HasConnection(String),
     /// The program has exited with 0. The process lingers, so that it can still be saved.
     Finished,
     /// The program has waited for a while, or no longer does. Sent when that changes.

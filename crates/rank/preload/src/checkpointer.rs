@@ -331,7 +331,10 @@ impl Checkpointer {
                     {
                         Step::Cutting { image, since, packing }
                     }
-                    Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => return Err(reason),
+                    Err(Miss::Connection(reason)) if self.may_be_saved_later(&reason) => {
+                        agent::tell(&FromRank::HasConnection(agent::brief(reason.clone())));
+                        return Err(reason);
+                    }
                     Err(
                         Miss::UnsupportedDescriptor(reason)
                         | Miss::Connection(reason)

@@ -35,6 +35,10 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinHandle, JoinSet};
 
+/// For so many times `--rank-timeout`, a program may keep a job that has a commit from the next. By default those are the
+/// ten minutes within which one is promised.
+const UNSAVED_TIMEOUTS_MAX: u32 = 10;
+
 pub(crate) struct Supervisor {
     inbox: Inbox,
     task: JoinHandle<()>,
@@ -75,6 +79,8 @@ struct SupervisorTask {
     has_commit: bool,
     /// Of the ranks that wait, by their index.
     waits: std::collections::BTreeMap<usize, RankWait>,
+    /// Likewise of those that a connection has kept from their cuts: since when, and how often.
+    connections: std::collections::BTreeMap<usize, (String, std::time::Instant, u32)>,
     gauge: Gauge,
     inputs: InputRecord,
     /// Work in the background that must not outlive the ranks.
@@ -107,6 +113,7 @@ impl Supervisor {
             saver: None,
             has_commit: launch.piece.is_some(),
             waits: Default::default(),
+            connections: Default::default(),
             gauge: Gauge::start(0, Reading::take(std::iter::empty(), 0)),
             tasks: JoinSet::new(),
             have_all_exited: watch::Sender::new(false),
@@ -237,6 +244,7 @@ impl SupervisorTask {
         let rank = self.processes[index].rank;
         if let FromRank::Cut(epoch, _) = message {
             self.processes[index].last_cut = epoch;
+            self.connections.remove(&index);
         }
         match message {
             FromRank::Hello => {
@@ -267,6 +275,7 @@ impl SupervisorTask {
                 self.processes[index].pid,
                 cutline_protocol::Load { rank, busy_percent },
             ),
+            FromRank::HasConnection(reason) => self.handle_connection(index, reason),
             FromRank::Loaded => self.handle_loaded(index),
             FromRank::Finished => self.handle_finished(index),
             FromRank::SnapshotWanted { after } => {
@@ -480,7 +489,7 @@ impl SupervisorTask {
         let (job_context, launch, inbox) = (self.job_context.clone(), self.launch, self.inbox.clone());
         let may_refuse = job_context.site.config.settings.interval != Interval::Off;
         // A job that has been saved before more likely has a long command in the background.
-        let timeouts = if self.has_commit { 10 } else { 2 };
+        let timeouts = if self.has_commit { UNSAVED_TIMEOUTS_MAX } else { 2 };
         self.tasks.spawn(async move {
             let found = children::find(late.clone()).await;
             let Some(child) = found.into_iter().next() else {
@@ -510,6 +519,26 @@ impl SupervisorTask {
             child.rank,
             child.why_no_snapshot()
         )));
+    }
+
+    fn handle_connection(&mut self, index: usize, reason: String) {
+        // The snapshots in between may have failed for another cause.
+        const TIMES_MIN: u32 = 5;
+        self.connections.retain(|&of, (known, ..)| of != index || *known == reason);
+        let known = self.connections.entry(index).and_modify(|(.., times)| *times += 1);
+        let (reason, since, times) = known.or_insert((reason, std::time::Instant::now(), 1)).clone();
+        let settings = &self.job_context.site.config.settings;
+        if settings.interval != Interval::Off
+            && self.has_commit
+            && times >= TIMES_MIN
+            && since.elapsed() > settings.rank_timeout.saturating_mul(UNSAVED_TIMEOUTS_MAX)
+        {
+            self.report_run_failure(RunFailure::Unsupported(format!(
+                "the job can no longer be saved, because of rank {}: {reason}; or raise --rank-timeout, if it will be \
+                 closed; or run unprotected, with --interval off",
+                self.processes[index].rank
+            )));
+        }
     }
 
     fn rank_processes(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<RankProcess> {
