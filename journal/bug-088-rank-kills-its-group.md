@@ -12,6 +12,9 @@ the socket to the agent that they inherit.
 
 **What it cost.** Such a call reads `/proc`. A program given to `--exclude` is not intercepted, and can still reach the node.
 
+**Why that is left.** The node could ignore signals from its own group. In a trial with a small C program on busy cores, 27 of 200 senders were gone before the handler could ask for their group, and then look like a user's `kill`.
+A group of its own for the excluded program would keep its signal from the rank, and a job that `mpirun` ends would go on. A group for each rank would be right, but then a signal to a node's group would no longer stop or freeze that node whole.
+
 **Found by** the review of commits, at 493d1ef.
 
 The case that shows what is left is `b088_excluded_program_signals_its_group.py`.

@@ -13,4 +13,5 @@
 - **Fix.** Before its first file lock, a process leaves a lasting mark on the gate. A restore on the same kernel kills all that have one, once no call is in flight. It costs one lock for each such process.
 - **What remains.** A frozen machine that the file server still counts as alive keeps its locks, and so does a child that has only inherited one. A restored rank that has waited for 30 s now names the file and the cure.
   A new inode would free the lock from afar, but would also take it from an outsider who rightly holds it, so that was not built.
-- **Tests.** Both forms of `b1324_frozen_rank_keeps_its_lock.py`.
+  A kernel timer could kill a frozen holder, but also every rank that a batch system has suspended or a debugger has stopped. Its machine cannot tell these apart, since nothing of the job runs there.
+- **Tests.** Both forms of `b1324_frozen_rank_keeps_its_lock.py`. `b1324_frozen_machine_keeps_its_lock.py` shows what remains.

@@ -11,6 +11,8 @@ despite `--rank-timeout` and `--stall-timeout`. 882756b8 has it too.
 A note counts only while it is renewed, since its process may have been killed. Waiting in the kernel was no option: the lock could be granted on the wrong side of a cut.
 
 **Cost.** The error comes after 0.1 to 2 s, not at once, and later on a slow file server. Such a waiter spends up to a twentieth of its time on the notes.
-A cycle that includes a process outside the job is not seen.
 
-**The case** is `b1473_lock_wait_never_gets_edeadlk.py`.
+**A cycle through a script** hung all the same. Such a process does wait in the kernel, so after a second the rank looks in `/proc/locks` whether the holder of its lock waits for it.
+The rank gets the error even if the script's wait began later. A cycle with both an outsider and a second process of the job is not seen, nor one through a second holder of a shared lock.
+
+**The cases** are `b1473_lock_wait_never_gets_edeadlk.py` and `b1473_cycle_through_an_outsider.py`.

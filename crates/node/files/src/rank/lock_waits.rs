@@ -3,9 +3,11 @@
 //! A process that waits in `F_SETLKW` while it holds such locks keeps a note in the journal of what it wants and has.
 //! If the notes form a cycle, the wait that began last fails with `EDEADLK`. A killed process, or a handler that jumps away,
 //! leaves its note behind. So a cycle counts only if each of its notes has been renewed since the last look.
+//!
+//! Processes outside the job do wait in the kernel, which lists them.
 
 use super::conflicts::{Target, describe};
-use super::kernel::{Arguments, borrow, open_descriptors};
+use super::kernel::{Arguments, borrow, open_descriptors, raw};
 use super::process::{settings, warn};
 use super::{locks, operation, recorders};
 use crate::page::now_ns;
@@ -28,6 +30,8 @@ const LOOK_AFTER_NS: u64 = 50_000_000;
 const LOOK_EVERY_MAX_NS: u64 = 1_000_000_000;
 /// However many processes wait, each rests this many times as long as it has used the journal.
 const REST_FACTOR: u64 = 20;
+/// Reading the kernel's list holds up all locking on the machine for a moment.
+const ASK_KERNEL_AFTER_NS: u64 = 1_000_000_000;
 const WARN_AFTER_NS: u64 = 30_000_000_000;
 
 /// The time of day at which a wait began, its rank and its thread.
@@ -126,6 +130,11 @@ impl Wait {
         if held.is_empty() {
             return Ok(false);
         }
+        if now_ns(ClockId::Monotonic) - self.began_ns > ASK_KERNEL_AFTER_NS
+            && is_holder_waiting_for_us(fd, request)
+        {
+            return Ok(true);
+        }
         make_directory(&directory()?)?;
         let paths =
             entries(&directory()?)?.into_iter().map(|it| it.path).filter(|it| it.extension().is_none());
@@ -167,6 +176,36 @@ fn held_by_process() -> io::Result<Vec<Lock>> {
         }
     }
     Ok(held)
+}
+
+fn is_holder_waiting_for_us(fd: BorrowedFd, mut request: libc::flock) -> bool {
+    // In this order: whoever waits for this process cannot let go of anything meanwhile.
+    let listing = fs::read_to_string("/proc/locks").unwrap_or_default();
+    let arguments = [fd.as_raw_fd() as usize, libc::F_GETLK as usize, &raw mut request as usize, 0, 0, 0];
+    raw(libc::SYS_fcntl, arguments) == 0
+        && c_int::from(request.l_type) != libc::F_UNLCK
+        && waiting_for(rustix::process::getpid().as_raw_pid(), &listing).contains(&request.l_pid)
+}
+
+/// The processes that wait for `pid`, directly or not. In `/proc/locks` each lock is followed by the waits for it.
+fn waiting_for(pid: i32, listing: &str) -> Vec<i32> {
+    let (mut waits, mut holder) = (Vec::new(), None);
+    for line in listing.lines() {
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [_, "->", "POSIX", _, _, waiter, ..] => {
+                waits.extend(waiter.parse().ok().filter(|&it| it > 0).zip(holder))
+            }
+            [_, "->", ..] => {}
+            [_, "POSIX", _, _, owner, ..] => holder = owner.parse().ok(),
+            _ => holder = None,
+        }
+    }
+    let (mut reached, mut next) = (vec![pid], 0);
+    while let Some(&awaited) = reached.get(next) {
+        reached.extend(waits.extract_if(.., |it: &mut (i32, i32)| it.1 == awaited).map(|it| it.0));
+        next += 1;
+    }
+    reached.split_off(1)
 }
 
 impl Note {
@@ -218,6 +257,21 @@ impl Lock {
         let is_exclusive = c_int::from(request.l_type) == libc::F_WRLCK;
         Ok(Self { file: (inode.id, boot), bytes: start.min(end)..start.max(end), is_exclusive })
     }
+}
+
+#[test]
+fn the_kernels_list_shows_who_waits_for_a_process() {
+    let listing = "\
+        1: POSIX  ADVISORY  WRITE 10 fe:00:12 0 0
+        1: -> OFDLCK ADVISORY  WRITE -1 fe:00:12 0 0
+        1:  -> POSIX  ADVISORY  WRITE 11 fe:00:12 0 0
+        2: FLOCK  ADVISORY  WRITE 10 fe:00:13 0 EOF
+        2: -> FLOCK  ADVISORY  WRITE 14 fe:00:13 0 EOF
+        3: POSIX  ADVISORY  READ 11 fe:00:12 1 1
+        3: -> POSIX  ADVISORY  WRITE 12 fe:00:12 1 1
+        4: OFDLCK ADVISORY  WRITE -1 fe:00:12 2 2
+        4: -> POSIX  ADVISORY  WRITE 13 fe:00:12 2 2";
+    assert_eq!([10, 11, 12].map(|pid| waiting_for(pid, listing)), [vec![11, 12], vec![12], vec![]]);
 }
 
 #[test]
