@@ -5,6 +5,7 @@
 """
 
 import fcntl
+import os
 import sys
 import threading
 from pathlib import Path
@@ -22,7 +23,7 @@ command = model("""
 """)
 job = Job(f"--interval off --exclude {CUES}", command)
 reach(job, 1)
-records = open(job.cwd / "records", "r+")
+records = os.open(job.cwd / "records", os.O_RDWR)
 CONTROL or fcntl.lockf(records, fcntl.LOCK_EX, 1, 1)
 CONTROL or threading.Thread(target=fcntl.lockf, args=(records, fcntl.LOCK_EX, 1, 0), daemon=True).start()
 go(1)
