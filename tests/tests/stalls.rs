@@ -4,11 +4,16 @@ use cutline_tests::{Job, Mpi, Workload};
 use rustix::process::Signal;
 use std::process::Stdio;
 
-fn start_waiting(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
+fn start_working(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
     let plan = Workload::new(2, mpi.program("waits")).on(mpi).arg(way).protected();
     let mut job = plan.interval(interval).options(&format!("--stall-timeout {timeout}")).start();
     job.prints("working");
     job.snapshot_now();
+    job
+}
+
+fn start_waiting(mpi: Mpi, way: &str, interval: &str, timeout: &str) -> Job {
+    let job = start_working(mpi, way, interval, timeout);
     job.cue("wait");
     job
 }
@@ -20,6 +25,24 @@ fn one_restore_cures_a_passing_deadlock() {
     job.cue("cured");
     job.wait().exits_with(0);
     assert_eq!((job.all("job_stalled").len(), job.stdout()), (1, "working\ndone\n".into()));
+}
+
+/// B1748. The MPI's own thread is then in a `poll` that the kernel has restarted.
+#[test]
+fn a_deadlock_is_proved_in_a_rank_that_has_been_stopped_and_continued() {
+    let mut job = start_working(Mpi::OpenMpi, "receive", "off", "1s");
+    let threads = format!("/proc/{}/task", job.pid_of(0).as_raw_pid());
+    job.signal_rank(0, Signal::STOP);
+    job.wait_until("its threads have stopped", |_| {
+        let mut threads = std::fs::read_dir(&threads).unwrap().map(|it| it.unwrap().path().join("stat"));
+        threads.all(|it| std::fs::read_to_string(it).is_ok_and(|it| it.contains(") T ")))
+    });
+    job.signal_rank(0, Signal::CONT);
+    job.cue("wait");
+    job.wait_until("rank 0 is stuck", |job| job.stderr().contains("stuck"));
+    job.cue("cured");
+    job.wait().exits_with(0);
+    assert_eq!(job.all("job_stalled").len(), 1);
 }
 
 #[test]

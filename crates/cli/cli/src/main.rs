@@ -113,6 +113,8 @@ fn hand_over(command: &mut Command) -> anyhow::Result<()> {
             slurm_jobs::resolve(about)?;
             handover::before_using(&about.dir)
         }
+        // It outlives any one job, and hands single answers over.
+        Metrics { about, listen: Some(_) } => slurm_jobs::resolved(about).map(drop),
         // These follow a chain from one segment to the next.
         Top(about) | Metrics { about, .. } => handover::before_using(&slurm_jobs::resolved(about)?.dir),
         Doctor(options) => handover::before_using(&options.dir),

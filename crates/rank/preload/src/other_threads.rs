@@ -51,6 +51,10 @@ fn sleep_of(thread: i32) -> Option<Sleep> {
         | libc::SYS_epoll_wait
         | libc::SYS_epoll_pwait
         | libc::SYS_epoll_pwait2 => Some(Sleep::Descriptors),
+        // A `poll` goes on under this number after a stop, or a signal that has no handler. So does a timed sleep.
+        libc::SYS_restart_syscall => {
+            read(&format!("/proc/self/task/{thread}/wchan"))?.contains("poll").then_some(Sleep::Descriptors)
+        }
         libc::SYS_futex => {
             let (address, operation, _value, timeout) =
                 (argument()?, argument()? as i32, argument()?, argument()?);

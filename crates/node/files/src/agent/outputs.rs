@@ -84,12 +84,17 @@ pub(super) fn versions<'a>(
     while let Some((path, is_whole)) = pending.pop() {
         let is_ours = path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(HIDDEN_PREFIX));
         // What cannot be looked at is not listed.
-        match Status::at(&path).ok().filter(|_| !is_ours && !layout.excludes(&path)) {
+        match cutline_private::with_retries(|| Status::at(&path))
+            .ok()
+            .filter(|_| !is_ours && !layout.excludes(&path))
+        {
             Some(status) if status.kind() == FileType::RegularFile => {
                 found.insert((&path).into(), (status.size_bytes(), status.modified_ns()));
             }
             Some(status) if status.kind() == FileType::Directory && is_whole => {
-                let inside = fs::read_dir(&path).into_iter().flatten().flatten().map(|entry| entry.path());
+                let list = || fs::read_dir(&path)?.collect::<io::Result<Vec<_>>>();
+                let inside =
+                    cutline_private::with_retries(list).into_iter().flatten().map(|entry| entry.path());
                 pending.extend(inside.filter(|it| !whole.contains(it)).map(|it| (it, true)));
             }
             _ => {}
