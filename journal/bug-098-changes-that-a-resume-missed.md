@@ -26,3 +26,7 @@ the hash over at their next snapshot. Until then a new mode no longer explains a
 **The rest.** A new link passed for the reason of a new time of change, and samples for a hash. The rule in [the-same-is-proved.md](the-same-is-proved.md) replaced both.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
+
+**Redone work trusted a hash that came after such an edit.** The journal's note of a hash now has the file's time of change, and vouches only for reads that had found that time or a later one. So a `chmod` between
+the open of a large input and its hash stops the work that repeats that open. The test is `a_hash_that_was_taken_after_a_hidden_edit_does_not_vouch_for_an_earlier_read`.
+A new command still accepts such a hash. The edit has then come while the job ran, and a plain run would have gone on with it too.

@@ -8,7 +8,7 @@
 
 **Fix.** Both wait for as long as it takes, with a warning each minute. A full archive is not waited for; see B1341.
 
-**Left as it is.** A file that has come back beside its name, and finds no room just as its block ends, still stops the run.
+So does a file that has come back beside its name just as its block ends (`room_for_a_file_that_comes_back_beside_its_name_at_the_end_is_waited_for`).
 
 **Cost.** A job whose place stays full keeps its machines, without commits, until somebody makes room or stops it.
 

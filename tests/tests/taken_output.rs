@@ -308,6 +308,23 @@ fn copies_that_a_full_archive_cannot_take_go_beside_the_journal() {
     ends_with_copies_beside_the_journal(&mut job);
 }
 
+/// B1173. The snapshot has made the file's other copy.
+#[test]
+fn room_for_a_file_that_comes_back_beside_its_name_at_the_end_is_waited_for() {
+    let options = "--kept-files ../far/kept --if-taken redo";
+    let Some((_disk, mut job, ())) = half_made_beside(options, |_, _| ()) else { return };
+    shell(&job, "rm ../cues/at.lost");
+    job.cue("half");
+    job.wait_until("the second half", |job| job.sandbox.path("cues/at.lost").exists());
+    job.snapshot_now();
+    fill_far_disk(&job);
+    shell(&job, "rm hist");
+    job.cue("lost");
+    job.wait_until("a warning", |job| job.stderr().contains("until you make room"));
+    shell(&job, "rm ../far/hog.*");
+    job.wait().exits_with(0);
+}
+
 #[test]
 fn copies_that_the_named_place_has_no_room_for_are_waited_for() {
     let Some((_disk, mut job, ())) = half_made_beside("--kept-files ../far/kept", |_, _| ()) else { return };

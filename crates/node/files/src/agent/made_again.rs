@@ -31,11 +31,22 @@ impl FileManager {
         (incarnation, cut): (Incarnation, Epoch),
         survey: &Survey,
     ) -> io::Result<()> {
-        let (mut tries, mut copied) = (0, BTreeSet::new());
-        // A full disk must not end the run. A snapshot is given up, since a suspension would wait for it without a limit.
-        // For the same reason the end waits without the list's lock.
+        let mut copied = BTreeSet::new();
+        self.awaiting_room((incarnation, cut), || {
+            self.try_to_keep_made_again(journal, (incarnation, cut), survey, &mut copied)
+        })
+    }
+
+    /// A full disk must not end the run. A snapshot is given up, since a suspension would wait for it without a limit.
+    /// For the same reason the end waits without the list's lock.
+    pub(super) fn awaiting_room(
+        &self,
+        (incarnation, cut): (Incarnation, Epoch),
+        mut keep: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut tries = 0;
         loop {
-            let kept = self.try_to_keep_made_again(journal, (incarnation, cut), survey, &mut copied);
+            let kept = keep();
             match kept.as_ref().err().and_then(|it| it.get_ref()?.downcast_ref()) {
                 Some(RollbackError::CannotKeep { directory, cause, .. })
                     if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>

@@ -96,7 +96,7 @@ impl FileManager {
                 })
                 .flatten();
             let news = watch.take_news()?;
-            let kept = keep_brought_back(&self.places, &news);
+            let kept = self.awaiting_room((incarnation, THE_END), || keep_brought_back(&self.places, &news));
             self.add_notices(news);
             brought.and(kept)?;
         }
