@@ -198,6 +198,7 @@ fn a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut() 
     for (lost, script) in [
         ("patch out 0 3", "printf X >>out"),
         ("append out 3", "truncate -s 1 out"),
+        ("rename out old", "printf X >>old"),
         ("edit out; shorten 1", "chmod u+x out"),
         ("chmod out 600; stat out", "chmod g+w out"),
     ] {

@@ -252,6 +252,7 @@ pub(crate) fn write_baseline(
 ) -> io::Result<()> {
     let mut checked = watch.all_checked()?;
     checked.retain(|it| it.is_unfinished);
+    checked.extend(watch.read_back_after_power_cut()?);
     if checked.is_empty() {
         return Ok(());
     }

@@ -99,6 +99,13 @@ impl Watch {
         Ok(all)
     }
 
+    /// The small files that are read back, and that have no marks since the notes of their writes are lost.
+    pub(crate) fn read_back_after_power_cut(&self) -> io::Result<Vec<Checked>> {
+        let (listed, mut all) = (self.read_back()?, self.all_checked_or_read_back()?);
+        all.retain(|it| !self.has_mark(&it.path) && listed.get(&*it.path).is_some_and(|it| it.may_lack_uses));
+        Ok(all.into_iter().map(|it| Checked { left_open_at: Some(0), ..it }).collect())
+    }
+
     /// For a process of the job, which then reads all that it writes over.
     pub(crate) fn checked(&self, file: FileId) -> io::Result<Option<Checked>> {
         let Some(hash) = (if self.is_empty() { None } else { self.hash_of(file)? }) else { return Ok(None) };
