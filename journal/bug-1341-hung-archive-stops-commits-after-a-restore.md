@@ -15,7 +15,7 @@ The copy itself is made by such a thread as well. The question is repeated each 
 **Failed on the way.** A whole job could not be brought to make a rollback's copy, since the stranger's edit was always seen and the file set aside. That part is tested in `cutline-files`.
 
 **Hangs that the question misses.** Each sync in the archive, and each step of a rollback's own copy, is left behind after 30 s. The rollback takes that for a full disk, and starts again with the second place.
-While such a step is stuck, the archive counts as hung. The test is `a_sync_that_hangs_fails_like_a_full_disk_so_that_the_copy_goes_elsewhere`.
+While such a step is stuck, the archive counts as hung. The tests are `a_sync_that_hangs_fails_like_a_full_disk_so_that_the_copy_goes_elsewhere` and `b1341_archive_hangs_only_in_fsync.py`.
 
 **Cost.** One call to the archive for each rollback and each copy. A copy that was left behind can leave a hidden `.partial` file. A node waits 5 s once for a hung archive. Where no directory is shared, the second place is on the node's own disk.
 

@@ -9,8 +9,9 @@ correctly, and the third returned 69 after `--wait`, which `srun` would pass on.
 
 **The test.** `a_node_that_has_lost_its_directory_joins_the_step_that_resumes`, in `identity.rs`.
 
-**What it does not cover.** With `--key` the home directory need not be shared, so there is no link, and such a node returns 69 as before. Use `--archive`.
+**With `--key`** the home directory need not be shared, so the link lies in the working directory, as `.cutline-HASH.step`. If that is not shared either, the nodes have no place in common,
+and such a node returns 69 as before. Use `--archive`.
 
 **Found by:** not recorded.
 
-The case that shows what is left is `b453_node_with_a_key_has_lost_its_directory.py`.
+The test for `--key` is `tests/known-issues/fixed/b453_node_with_a_key_has_lost_its_directory.py`.

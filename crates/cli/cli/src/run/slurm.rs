@@ -10,6 +10,7 @@ use cutline_agent::{Layout, records};
 use cutline_net::{Key, KeyError};
 use std::io::Write;
 use std::net::ToSocketAddrs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -26,7 +27,7 @@ pub(super) struct Step {
     name: String,
     hosts: Vec<String>,
     host: String,
-    /// With no archive: a link beside the user's key, which names the step that has left this command unfinished. All
+    /// With no archive: a link in a shared directory, which names the step that has left this command unfinished. All
     /// nodes read the same there, also one that has lost its directory or has missed the job's end.
     link: Option<PathBuf>,
 }
@@ -95,9 +96,8 @@ impl Step {
             "this Slurm job has a time limit, and with no --archive the next allocation would not find its \
              snapshots; add --archive with a directory on shared storage"
         );
-        if is_bound_to_nodes && run.cluster.key.is_none() {
-            let name = format!("step-{:016x}", xxhash_rust::xxh3::xxh3_64(command.as_bytes()));
-            self.link = Some(key_folder()?.join(name));
+        if is_bound_to_nodes {
+            self.link = place_link(run, &command)?;
         }
         match is_bound_to_nodes.then(|| self.find_unfinished(&parent, &command)).flatten() {
             // A node that has lost its directory could not follow to the old name.
@@ -173,7 +173,14 @@ impl Step {
     }
 
     fn linked_name(&self) -> Option<String> {
-        let name = std::fs::read_link(self.link.as_ref()?).ok()?.into_os_string().into_string().ok()?;
+        let is_own = |link: &&PathBuf| {
+            link.symlink_metadata().is_ok_and(|it| cutline_private::check_owner(it.uid(), link).is_ok())
+        };
+        let name = std::fs::read_link(self.link.as_ref().filter(is_own)?)
+            .ok()?
+            .into_os_string()
+            .into_string()
+            .ok()?;
         name.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-').then_some(name)
     }
 
@@ -181,7 +188,8 @@ impl Step {
     fn write_link(&self) -> std::io::Result<()> {
         let is_due = self.hosts[0] == self.host && self.linked_name().as_ref() != Some(&self.name);
         let Some(link) = self.link.as_ref().filter(|_| is_due) else { return Ok(()) };
-        super::folder::remove(link)?;
+        // If it stays, the next call fails.
+        let _ = std::fs::remove_file(link);
         std::os::unix::fs::symlink(&self.name, link)?;
         std::fs::File::open(link.with_file_name(""))?.sync_all()
     }
@@ -273,6 +281,23 @@ fn is_resumable(record: &cutline_protocol::Record) -> bool {
 
 pub(super) fn drawn_infix() -> String {
     format!(".{:016x}", xxhash_rust::xxh3::xxh3_64(&Key::generate().derive("name")))
+}
+
+/// With `--key` the home directory need not be shared. In the working directory, the job's listings leave this name out.
+fn place_link(run: &Run, command: &str) -> anyhow::Result<Option<PathBuf>> {
+    let hash = xxhash_rust::xxh3::xxh3_64(command.as_bytes());
+    if run.cluster.key.is_none() {
+        return Ok(Some(key_folder()?.join(format!("step-{hash:016x}"))));
+    }
+    let (shared, local) = (run.files.shared.clone(), run.files.local.clone());
+    let places = cutline_files::Places {
+        working_folder: std::env::current_dir()?,
+        shared,
+        local,
+        ..Default::default()
+    };
+    Ok((!places.has_own_working_directory())
+        .then(|| places.working_folder.join(format!(".cutline-{hash:016x}.step"))))
 }
 
 fn key_folder() -> anyhow::Result<PathBuf> {

@@ -164,7 +164,9 @@ fn journals_of_others(places: &Places) -> io::Result<Vec<PathBuf>> {
     let shared = Layout::find(places).journal(Domain::Shared);
     let folders = [Some(&*places.working_folder), shared.as_ref().and_then(|it| it.directory.parent())];
     let is_another_job = |name: &str| {
-        name.strip_prefix(HIDDEN_PREFIX).is_some_and(|job| !job.starts_with(&places.job.to_string()))
+        // The second is a Slurm step's link.
+        name.strip_prefix(HIDDEN_PREFIX)
+            .is_some_and(|job| !job.starts_with(&places.job.to_string()) && !job.ends_with(".step"))
     };
     let mut journals = Vec::new();
     for folder in BTreeSet::from_iter(folders.into_iter().flatten()) {
