@@ -89,7 +89,10 @@ fn the_payu_recipe_starts_a_swept_run_anew_after_a_requeue_and_after_a_refusal()
 
     sandbox.run(&mut recipe("--interval wrong")).exits_with(2);
     assert!(!kept.exists());
+    let copy = "work/work.cutline/archive/kept-files/1/copy";
+    sandbox.write(copy, "theirs");
     sandbox.run(recipe("--interval off").env("SLURM_RESTART_COUNT", "1")).exits_with(0);
+    assert!(sandbox.read(copy) == "theirs" && !sandbox.path("work/work.cutline/setup").exists());
 }
 
 #[test]
