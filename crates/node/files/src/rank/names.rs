@@ -243,8 +243,8 @@ pub(super) fn link(
             let old = kernel_name(file.fd.as_fd())?;
             own_disk::allow_naming((subject.map(|it| it.domain), &old), (domain, &place.path))?;
             let other = subject.map(|it| it.domain).filter(|it| *it != domain && *it != Domain::Local);
-            for domain in other.into_iter().flat_map(|other| [other, domain]) {
-                recorders::with(domain, |recorder| recorder.note_in_two_journals(file.id))?;
+            for each in other.into_iter().flat_map(|other| [other, domain]) {
+                recorders::with(each, |recorder| recorder.note_in_two_journals(file.id, each == domain))?;
             }
         }
         // Another rank may have taken the name away since, and our pin would keep the kernel from noticing. Nobody

@@ -70,6 +70,8 @@ pub struct Recorder {
     open_outputs: BTreeMap<FileId, bool>,
     /// Those of them that it has only had open for writing at a cut.
     unwritten: BTreeSet<FileId>,
+    /// The files whose names at the cut are another journal's to put back.
+    guests: BTreeSet<FileId>,
     receipts: Receipts,
     large_copies: LargeCopies,
 }
@@ -137,6 +139,7 @@ impl Recorder {
             previous: Default::default(),
             open_outputs: BTreeMap::new(),
             unwritten: BTreeSet::new(),
+            guests: BTreeSet::new(),
             receipts: Receipts::new(block),
             large_copies: LargeCopies::default(),
         })
@@ -156,6 +159,7 @@ impl Recorder {
             self.previous = (own, std::mem::take(&mut self.files));
             self.receipts.begin_epoch();
             self.names.clear();
+            self.guests.clear();
             self.located.clear();
             self.name_events.clear();
             self.open_outputs.keys().for_each(|it| self.large_copies.note_open_at_cut(*it, Epoch(own.0 + 1)));
@@ -338,6 +342,8 @@ impl Recorder {
             Original { attributes: Attributes::read(file.fd, status)?, changed_ns, name_count, home: None };
         if name_count > 0 && status.is_directory() {
             self.record_location(file)?;
+        } else if name_count > 0 && home.is_none() && self.guests.contains(&file.id) {
+            self.pin(file)?;
         } else if name_count > 0 {
             original.home = match watched.filter(|_| home.is_none()) {
                 // A script may have moved it, and the kernel knows only that name.
@@ -545,7 +551,8 @@ impl Recorder {
     }
 
     /// Comes before the job links a file between this journal's directories and another's.
-    pub fn note_in_two_journals(&mut self, file: FileId) -> io::Result<()> {
+    pub fn note_in_two_journals(&mut self, file: FileId, is_from_the_other: bool) -> io::Result<()> {
+        self.guests.extend(is_from_the_other.then_some(file));
         self.files.entry(file).and_modify(|it| it.is_in_one_journal = false);
         self.output.check_lease()?;
         let mark = self.output.journal.linked_mark(file);
