@@ -1,10 +1,25 @@
-# B833: A delivery that is waiting under a reused name at a loss stops the run (open)
+# B833: A delivery that is waiting under a reused name at a loss stops the run (fixed for removals)
 
 **How it showed.** A script puts the next item under one name as soon as the model has read and removed the last. The model had consumed one since the cut, the next was waiting, and a rank was killed.
 The run stopped with 65, and so did every resume. A suspension can do it too, since the ranks run on after its cut. The message advises putting a version back that is back already.
 
 **Cause.** The rollback sets the waiting file aside to put the consumed one back, and nothing hands it out again. The stop is there so that it is not skipped.
 
-**Left open.** The displaced file would have to be kept in the journal, and delivered after the lost work's last. That was not built. The case is `b833_waiting_delivery_stops_the_run.py`.
+If the model had read the first item before the cut, or took it by `rename`, there was no stop, and the next was skipped with a warning.
+
+**Fix.** The rollback notes which file was waiting. The redone removal renames that over the old one, so a script never finds the name empty. Further items that the lost work had consumed are read from their copies, and their removals are left out.
+Looks and listings miss the waiting file as often as they had found nothing.
+
+| Option | Why not |
+|---|---|
+| Deliver it at the next open | A script that is watching fills the empty name first. |
+| Leave it in place in the rollback | The first item may be open at the cut, or too large to have a copy. |
+
+**Cost, counted and not timed.** After a restore, each process reads the findings of the losses at its first removal. Each redone removal of another program's file takes about five more calls. A redone `rename` of such a name now stops the run.
+
+**Left open.** The run still stops if the model takes its items by `rename`, after a power cut, if a later item was too large for a copy, or if a script delivers in the instant of the rollback or between two redone removals with none waiting.
+By default, the next new delivery can then stop it as a [second answer](bug-138-answer-to-a-repeated-request.md). The case is `open/b833_delivery_waits_behind_a_renamed_one.py`.
+
+**Tests.** `a_delivery_that_was_waiting_at_the_loss_comes_after_those_that_had_been_taken`, and `fixed/b833_waiting_delivery_stops_the_run.py`.
 
 **Found by** an independent tester, with the extended check of the promises (seeds 91115, 91118, 91121, 91208, 91211 and 91224).

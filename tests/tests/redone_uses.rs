@@ -558,6 +558,29 @@ fn a_command_that_the_model_has_removed_is_found_by_the_same_look_as_before() {
     assert_eq!(job.sandbox.read("work/result"), "False\nTrue\n");
 }
 
+/// B833. The second loss comes when the third item is back in place.
+#[test]
+fn a_delivery_that_was_waiting_at_the_loss_comes_after_those_that_had_been_taken() {
+    let take = "say(read('in/a')); os.remove('in/a'); say(exists('in/a'), os.listdir('in'))";
+    let done = "open(os.environ['TEST_CUES'] + '/done', 'w').close()";
+    let model = model(&format!("at('saved'); {take}; at('two'); {take}; {done}; at('lost'); {take}"));
+    let mut job = save(&model, model.sandbox());
+    for (cue, place, item) in [("saved", "two", 2), ("two", "lost", 3)] {
+        job.cue(cue);
+        job.prints(&format!("at {place}"));
+        shell(&job.sandbox, &format!("echo {item} >next; mv next in/a"));
+    }
+    for _ in 0..2 {
+        shell(&job.sandbox, "rm ../cues/done");
+        job.kill_rank(0);
+        job.next("restore_finished");
+        job.wait_until("the redone work", |job| job.sandbox.path("cues/done").exists());
+        assert_eq!(job.sandbox.read("work/in/a"), "3\n");
+    }
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), [1, 2, 3].map(|it| format!("{it}\nFalse ['b']\n")).concat());
+}
+
 /// B492. The power cut takes the notes that would show those files to be the job's own, so all the reads stay due.
 #[test]
 fn a_snapshot_of_redone_work_does_not_read_the_notes_again_for_each_lost_read() {

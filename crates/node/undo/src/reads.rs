@@ -29,12 +29,14 @@ mod older;
 mod pin_times;
 mod rehearsal;
 mod tally;
+mod waiting;
 
 pub use baselines::Baseline;
 pub use doubts::Doubts;
 pub use gaps::{Burst, Gap, RankLogs};
 pub use handled::Handled;
 pub use tally::count_entry;
+pub use waiting::Waiting;
 
 use crate::codec::{decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
@@ -525,9 +527,9 @@ pub struct Own {
     deliveries: BTreeSet<FileId>,
     /// The names in the directories that it has made under which it has found somebody else's file. That goes with them.
     delivered_at: BTreeSet<KeyHash>,
-    /// The names at which such a file was still waiting.
-    waiting: BTreeSet<KeyHash>,
-    /// Likewise after a power cut, when it may also have been the job's.
+    /// The names that it has only emptied, each with such a file if that was still [`Waiting`] there.
+    emptied: BTreeMap<KeyHash, Option<FileId>>,
+    /// The names at which one was waiting after a power cut, when it may also have been the job's.
     perhaps_waiting: BTreeSet<KeyHash>,
     /// Somebody else has removed or renamed a file that the job had made. Only known of work that has been lost.
     has_lost_a_file: bool,
@@ -604,11 +606,14 @@ impl Own {
             let is_there = || name_at(path).is_some_and(|it| it.directory == *directory);
             let found =
                 found.filter(|it| is_foreign(&it.id) && !past.originals.contains_key(&it.id) && is_there());
-            let Some(found) = found else { continue };
             let name = Name { directory: *directory, name: path.file_name().unwrap_or_default().into() };
+            let Some(found) = found else {
+                own.emptied.entry(name_hash(&name)).or_default();
+                continue;
+            };
             // A process may die between a creation and its note.
             if !past.epochs.iter().any(|it| it.shows_filling(&name, found.id).unwrap_or(false)) {
-                own.waiting.insert(name_hash(&name));
+                own.emptied.insert(name_hash(&name), Some(found.id));
             }
         }
         Ok(own)
@@ -720,6 +725,10 @@ impl Own {
     fn explains(&self, Entry { read, is_closed, .. }: &Entry, epoch: Epoch) -> bool {
         let is_before = |(first, found_ns): &(Epoch, u64)| epoch <= *first && read.modified_ns <= *found_ns;
         if read.is_foreign && self.first_writes.get(&read.file).is_some_and(is_before) {
+            return false;
+        }
+        let has_successor = |it: &Name| self.emptied.get(&name_hash(it)).is_some_and(Option::is_some);
+        if read.kept == Kept::Source && read.end.as_ref().is_some_and(has_successor) {
             return false;
         }
         let is_earlier =
@@ -914,13 +923,7 @@ impl Lost {
         self.own.deliveries.contains(&self.entry.read.file)
     }
 
-    /// Whether such a delivery was still waiting under this name, and has had to make way in the rollback.
-    pub fn has_displaced_delivery(&self) -> bool {
-        !self.own.waiting.is_empty()
-            && hash_at(&self.entry.read.path).is_some_and(|it| self.own.waiting.contains(&it))
-    }
-
-    /// Likewise after a power cut, for a file that no log says the job has put there.
+    /// After a power cut: whether a file that no log says the job has put under this name has had to make way in the rollback.
     pub fn may_have_displaced_delivery(&self) -> bool {
         !self.own.perhaps_waiting.is_empty()
             && hash_at(&self.entry.read.path).is_some_and(|it| self.own.perhaps_waiting.contains(&it))

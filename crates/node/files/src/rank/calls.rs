@@ -130,8 +130,10 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
     let own = translate();
     arguments[1] = own.as_ref().map_or(arguments[1], |own| own.as_ptr() as usize);
     let [a, b, c, d, e, _] = arguments;
-    if let error @ ..0 = replay(number, arguments) {
-        return error;
+    match replay(number, arguments) {
+        error @ ..0 => return error,
+        input_replay::DONE => return 0,
+        _ => {}
     }
     if matches!(number, SYS_renameat2 | SYS_unlinkat) {
         path(b).inspect(|it| input_replay::handle_emptying(a as RawFd, it));
@@ -195,13 +197,17 @@ fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
     }
     let follows = number == SYS_linkat && e as c_int & AT_SYMLINK_FOLLOW != 0;
     let purpose = match number {
-        SYS_renameat2 | SYS_linkat => path(d).map(|to| Purpose::Naming { to: (c as RawFd, to), follows }),
+        SYS_renameat2 | SYS_linkat => path(d).map(|to| Purpose::Naming {
+            to: (c as RawFd, to),
+            moves: number == SYS_renameat2,
+            follows,
+        }),
         SYS_unlinkat => Some(Purpose::Removal),
         SYS_readlinkat => Some(Purpose::LinkRead),
         _ => None,
     };
     match purpose.and_then(|it| Some(input_replay::handle_source(a as RawFd, path(b)?, it))) {
-        Some(error @ ..0) => error,
+        Some(result @ (..0 | input_replay::DONE)) => result,
         _ => new_name(number, arguments).map_or(0, |(from, new)| input_replay::handle_creation(from, new)),
     }
 }

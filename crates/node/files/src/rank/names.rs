@@ -358,7 +358,16 @@ pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() 
             own_disk::allow_change(domain, &place.path)?;
             met.set(Some(victim.id));
             let touch = (&place, None, arrival(&victim));
-            replace((&place, domain), Some(victim), &[touch], call)
+            let is_file = flags == 0
+                && victim.glance.is_regular()
+                && place.spelling.as_os_str() == place.name.as_os_str();
+            let next =
+                is_file.then(|| super::input_replay::next_delivery(domain, &place.directory, &place.name));
+            let (next, at) = (next.transpose()?.flatten(), &place.directory.fd);
+            replace((&place, domain), Some(victim), &[touch], || {
+                next.as_ref()
+                    .map_or_else(call, |next| outcome(rustix::fs::renameat(at, next, at, &place.spelling)))
+            })
         })
     })
 }

@@ -67,7 +67,10 @@ impl Journal {
                     }
                 }
             }
-            own.waiting.extend(&older.waiting);
+            for (name, file) in &older.emptied {
+                let known = own.emptied.entry(*name).or_default();
+                *known = known.or(*file);
+            }
             own.perhaps_waiting.extend(&older.perhaps_waiting);
             let key = key_before(std::mem::replace(&mut own.target, target));
             lost.create(&key, &own)?;

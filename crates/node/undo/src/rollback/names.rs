@@ -271,13 +271,8 @@ impl<'a> Names<'a> {
 
     /// The job's listings leave it out from now on.
     pub(super) fn aside_name(&self, name: &Name) -> Result<Name, RollbackError> {
-        // Within the 255 bytes that a name may have, and told apart from others that begin alike.
-        let text = name.name.to_string_lossy();
-        let stem = text.trim_start_matches(".cutline.");
-        let (start, hash) = (&stem[..stem.floor_char_boundary(200)], crate::identity::hash_path(&name.name));
-        let suffix = if start == text { String::new() } else { format!("-{hash:x}") };
         let (aside, journal) =
-            (format!("{start}{suffix}.set-aside-{}", self.own.incarnation), &self.watch.journal);
+            (crate::Journal::aside_name(&name.name, self.own.incarnation), &self.watch.journal);
         journal.note_aside(aside.as_ref()).map_err(RollbackError::at(&journal.directory))?;
         Ok(Name { directory: name.directory, name: (&aside).into() })
     }

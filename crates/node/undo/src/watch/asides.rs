@@ -20,6 +20,16 @@ impl Journal {
         name.contains(".set-aside-") || name.contains(".made-again") || name.starts_with(DRAFT_PREFIX)
     }
 
+    /// What the rollback for `incarnation` calls the file that it finds in the way at `name`.
+    pub(crate) fn aside_name(name: &Path, incarnation: cutline_protocol::Incarnation) -> PathBuf {
+        // Within the 255 bytes that a name may have, and told apart from others that begin alike.
+        let text = name.to_string_lossy();
+        let stem = text.trim_start_matches(".cutline.");
+        let (start, hash) = (&stem[..stem.floor_char_boundary(200)], hash_path(name));
+        let suffix = if start == text { String::new() } else { format!("-{hash:x}") };
+        format!("{start}{suffix}.set-aside-{incarnation}").into()
+    }
+
     fn aside_mark(&self, path: &Path) -> PathBuf {
         let name = Path::new(path.file_name().unwrap_or_default());
         self.entrance().join(format!("asides/{:016x}", hash_path(name)))

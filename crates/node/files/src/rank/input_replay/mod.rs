@@ -18,6 +18,7 @@ mod answers;
 mod attributes;
 mod child_code;
 mod clashes;
+mod deliveries;
 mod directories;
 mod edits;
 mod ends;
@@ -38,6 +39,7 @@ mod tasks;
 pub(super) use attributes::{handle_attributes, handle_attributes_at};
 pub(super) use child_code::note_child_code;
 pub(super) use clashes::handle_creation;
+pub(super) use deliveries::next_delivery;
 pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, note_mapped, watch_restored,
     watch_restored_mappings,
@@ -46,7 +48,7 @@ pub(super) use ends::{End, Reading, handle_size, read_within};
 pub(super) use listed::listing;
 pub(super) use names::{enter, look};
 pub(super) use noting::handle_emptying;
-pub(super) use sources::{Purpose, handle_source};
+pub(super) use sources::{DONE, Purpose, handle_source};
 pub(super) use spans::handle_mapping;
 pub use tasks::check_all_redone;
 pub(super) use tasks::check_edits;
@@ -66,7 +68,7 @@ use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::disk::unless_absent;
 use cutline_undo::identity::{FileId, Inode, Medium, Status, identify, kernel_name};
-use cutline_undo::reads::{self, Baseline, Kept, Limit, Lost, Own, Read};
+use cutline_undo::reads::{self, Baseline, Kept, Limit, Lost, Own, Read, Waiting};
 use names::Call;
 use owners::{Owner, Owners};
 use rustix::fd::{AsFd, RawFd};
@@ -81,6 +83,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// For one file, and for all that a rank reads between two cuts.
 const HASHED_BYTES_MAX: [u64; 2] = [32 << 20, 128 << 20];
+const DISPLACED: &str = "another file was delivered under that name after the job had removed one";
 const MAKER_PATIENCE_NS: u64 = 10_000_000_000;
 
 pub(super) static INPUT_REPLAY: Part<InputReplay> = Part::new(InputReplay::new());
@@ -130,6 +133,8 @@ pub(super) struct InputReplay {
     warned: BTreeSet<PathBuf>,
     /// The paths that have yet to be opened again, and of which logs that may be gone have shown that the ranks take turns.
     taken_in_turns: BTreeSet<PathBuf>,
+    /// By the journal's directory, with the incarnation that has last read it.
+    waiting: BTreeMap<PathBuf, (Incarnation, Waiting)>,
 }
 
 #[derive(Clone, Copy)]
@@ -369,6 +374,7 @@ pub(super) fn handle_restore() -> io::Result<()> {
     *state = InputReplay {
         taken_in_turns: std::mem::take(&mut state.taken_in_turns),
         made: std::mem::take(&mut state.made),
+        waiting: std::mem::take(&mut state.waiting),
         ..InputReplay::new()
     };
     Ok(())
@@ -585,6 +591,7 @@ impl InputReplay {
             first_found_ns: BTreeMap::new(),
             warned: BTreeSet::new(),
             taken_in_turns: BTreeSet::new(),
+            waiting: BTreeMap::new(),
         }
     }
 
@@ -659,7 +666,7 @@ impl InputReplay {
 
     fn answer(&mut self, name: &Path) -> io::Result<Option<Answer>> {
         let Some(lost) = self.covering(name)? else { return Ok(None) };
-        if lost.was_delivered() && !lost.has_displaced_delivery() && page().is_leased() {
+        if lost.was_delivered() && page().is_leased() {
             lost.deliver_again()?;
         }
         let now = what_is_at(name)?;
@@ -671,7 +678,7 @@ impl InputReplay {
             return Ok(Some(answer.clone()));
         }
         let answer = judge(&lost, now, &mut None)?;
-        if matches!(answer, Answer::Stop(_)) && !lost.was_delivered() && !lost.has_displaced_delivery() {
+        if matches!(answer, Answer::Stop(_)) && !lost.was_delivered() {
             check_replay(&lost, name, "been changed")?;
         }
         if matches!(answer, Answer::Instead(_)) {
@@ -804,10 +811,16 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
     if real.is_some_and(|it| settings().layout.excludes(&it)) {
         return Ok(Answer::AsItIs);
     }
+    if let Some((next, _)) = now.as_ref().filter(|it| it.0.id != read.file)
+        && (lost.was_delivered() || lost.own.has_moved_file(read.file))
+        && lost.journal.waiting()?.has_file(next.id)
+    {
+        let kept = lost.bring_back(settings().incarnation, settings().rank)?;
+        return Ok(kept.map_or(Answer::Stop(DISPLACED), Answer::Instead));
+    }
     let is_gone_for_good = lost.was_delivered() && !now.as_ref().is_some_and(|(it, _)| is_at(lost, it));
-    let is_displaced = lost.has_displaced_delivery() || lost.may_have_displaced_delivery();
-    if is_gone_for_good || is_displaced {
-        return Ok(Answer::Stop("another file was delivered under that name after the job had removed one"));
+    if is_gone_for_good || lost.may_have_displaced_delivery() {
+        return Ok(Answer::Stop(DISPLACED));
     }
     let is_in_place = now.as_ref().is_some_and(|(it, _)| it.id == read.file);
     if let Some((inode, status)) = now.as_ref().filter(|(_, status)| status.is_regular()) {

@@ -14,7 +14,7 @@ use crate::agent::{handling_of, has_handled, is_any_output, is_as_written, outpu
 use cutline_protocol::Epoch;
 use cutline_undo::changes::Handling;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, kernel_name};
-use cutline_undo::reads::{Handled, Kept, LINKS_MAX, Lost, Own, name_at, steps_to};
+use cutline_undo::reads::{Handled, Kept, LINKS_MAX, Lost, Own, Waiting, name_at, steps_to};
 use cutline_undo::{Journal, Name, disk};
 use rustix::fd::RawFd;
 use std::collections::BTreeSet;
@@ -105,6 +105,7 @@ pub(super) struct Owners<'a> {
     handled: Handled,
     /// Of every loss whose work is still being redone. After going back, one may have come before this log.
     all_lost: Vec<Own>,
+    waiting: Waiting,
     outputs: BTreeSet<RawPath>,
 }
 
@@ -112,11 +113,13 @@ impl<'a> Owners<'a> {
     /// `so_far` comes first, since a commit drops records only once the rest has what they said.
     pub(super) fn read(lost: &'a Lost, so_far: &'a Own) -> io::Result<Self> {
         let (handled, journal) = (lost.handled()?, &lost.journal);
+        let all_lost = journal.all_lost_changes()?;
         Ok(Self {
             lost,
             so_far,
             handled,
-            all_lost: journal.all_lost_changes()?,
+            waiting: Waiting::of(&all_lost),
+            all_lost,
             outputs: outputs_in(journal)?,
         })
     }
@@ -124,6 +127,9 @@ impl<'a> Owners<'a> {
     /// For a path that has been `found` to lead to another file than in the lost work, or to one for none, or to none for one.
     pub(super) fn of_path(&self, path: &Path, found: Option<FileId>) -> io::Result<Owner> {
         let read = &self.lost.entry.read;
+        if self.was_waiting(found) {
+            return Ok(Owner::Other);
+        }
         if self.lost.is_overtaken()? {
             return Ok(Owner::Job);
         }
@@ -139,6 +145,10 @@ impl<'a> Owners<'a> {
     /// For a `name` that only one of the two listings has. `directory` is the one that is listed now.
     pub(super) fn of_listed(&self, directory: FileId, name: &OsStr, has_come: bool) -> io::Result<Owner> {
         let read = &self.lost.entry.read;
+        let found = has_come.then(|| Inode::open(&read.real.join(name)).ok()?).flatten();
+        if self.was_waiting(found.map(|it| it.id)) {
+            return Ok(Owner::Other);
+        }
         let end =
             |directory, is_filled| Some(End { entry: Name { directory, name: name.into() }, is_filled });
         self.compare(&[read.real.join(name)], [end(read.file, !has_come), end(directory, has_come)])
@@ -214,6 +224,10 @@ impl<'a> Owners<'a> {
             () if self.may_lack_records()? => Owner::Unknown,
             () => Owner::Other,
         })
+    }
+
+    fn was_waiting(&self, found: Option<FileId>) -> bool {
+        found.is_some_and(|it| self.waiting.has_file(it))
     }
 
     fn has_recorded(&self, file: FileId) -> bool {

@@ -254,7 +254,9 @@ fn find_delivery(name: &Path, range: Range<Epoch>) -> io::Result<Option<(Journal
         (&*it.read.real, it.read.size_bytes, it.read.modified_ns)
             == (&*path, status.size_bytes(), status.modified_ns())
     };
-    if !journal.lost_reads(settings().rank, is_old)?.is_empty() {
+    if !journal.lost_reads(settings().rank, is_old)?.is_empty()
+        || journal.waiting()?.has_come_before_redoing(file.id)
+    {
         return Ok(None);
     }
     for (_, any) in settings().layout.journals() {

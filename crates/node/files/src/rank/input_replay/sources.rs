@@ -25,9 +25,10 @@ use xxhash_rust::xxh3::xxh3_128;
 
 #[derive(Clone, Copy)]
 pub(in super::super) enum Purpose<'a> {
-    /// `rename` or `link`, which `follows` a last symbolic link or not.
+    /// `rename`, which `moves`, or `link`, which `follows` a last symbolic link or not.
     Naming {
         to: (RawFd, &'a CStr),
+        moves: bool,
         follows: bool,
     },
     Removal,
@@ -35,7 +36,10 @@ pub(in super::super) enum Purpose<'a> {
     LinkRead,
 }
 
-/// Comes before the call. Any result but 0 takes the place of the call's.
+/// The call is to succeed without being made.
+pub(in super::super) const DONE: isize = 1;
+
+/// Comes before the call. An error or [`DONE`] takes its place.
 pub(in super::super) fn handle_source(from: RawFd, path: &CStr, purpose: Purpose) -> isize {
     let Some(name) = name_of(from, path) else { return 0 };
     operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, purpose))?))
@@ -62,6 +66,7 @@ impl InputReplay {
                 && self.has_come_from_outside(&key, file)?
             {
                 true => -libc::ENOENT as isize,
+                false if self.is_removed_already((name, file), &lost, purpose)? => DONE,
                 false => {
                     compare(name, &lost, found.as_ref(), purpose)?.unwrap_or_else(|| stop(name, purpose))
                 }

@@ -1,0 +1,75 @@
+//! Gives redone work the delivery that was [`Waiting`] at the loss, after those that the lost work had taken.
+
+use super::super::process::{hooks, settings};
+use super::sources::Purpose;
+use super::{InputReplay, check_replay, with};
+use crate::agent::is_name_of_output;
+use crate::places::Domain;
+use cutline_protocol::Incarnation;
+use cutline_undo::identity::{FileId, Inode};
+use cutline_undo::reads::{Kept, Lost, Waiting};
+use cutline_undo::{Journal, Name, disk};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Comes before the job removes `name`. Returns the name of the file that is to take its place.
+pub(in super::super) fn next_delivery(
+    domain: Domain,
+    directory: &Inode,
+    name: &Path,
+) -> io::Result<Option<PathBuf>> {
+    let now = settings().incarnation;
+    match settings().layout.journal(domain).filter(|_| now > Incarnation(1)) {
+        Some(journal) => with(|it| it.waiting(&journal)?.next(directory, name, now)),
+        None => Ok(None),
+    }
+}
+
+impl InputReplay {
+    /// A commit may fall between a removal's count and the removal itself, so earlier findings are kept.
+    fn waiting(&mut self, journal: &Journal) -> io::Result<&Waiting> {
+        let (read_in, waiting) = self.waiting.entry(journal.directory.clone()).or_default();
+        if *read_in != settings().incarnation {
+            let earlier = std::mem::replace(waiting, journal.waiting()?);
+            waiting.add(earlier);
+            *read_in = settings().incarnation;
+        }
+        Ok(waiting)
+    }
+
+    /// Comes before the job repeats the `lost` work's call on `path`, where it has `found` a file. True if that is a later delivery, and
+    /// the one to be removed has gone already.
+    pub(super) fn is_removed_already(
+        &mut self,
+        (path, found): (&Path, Option<FileId>),
+        lost: &Lost,
+        purpose: Purpose,
+    ) -> io::Result<bool> {
+        let (read, is_removal) = (&lost.entry.read, matches!(purpose, Purpose::Removal));
+        if read.kept != Kept::Source
+            || !(is_removal || matches!(purpose, Purpose::Naming { moves: true, .. }))
+        {
+            return Ok(false);
+        }
+        let directory = Inode::open(&disk::parent(path).join(".")).ok().flatten();
+        let Some((directory, name)) = directory.zip(path.file_name()) else { return Ok(false) };
+        let waiting = self.waiting(&lost.journal)?;
+        let has_next = waiting.has_name(&Name { directory: directory.id, name: name.into() });
+        if ((has_next && !is_removal)
+            || waiting.lacks_any(lost, (&directory, name.as_ref()), settings().incarnation)?)
+            && !is_name_of_output(&lost.journal, &read.real)?
+        {
+            (hooks().doubt)(&format!(
+                "is redoing lost work that had taken {0} away, and another file was delivered under that name since, which the \
+                 restore has set aside; add --exclude {0} and deliver the files again from the one that is there, or start anew \
+                 with --fresh",
+                path.display()
+            ));
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        has_next.then(|| check_replay(lost, path, "been delivered again")).transpose()?;
+        Ok(is_removal
+            && lost.was_delivered()
+            && found.is_some_and(|it| it != read.file && waiting.has_file(it)))
+    }
+}
