@@ -206,7 +206,8 @@ fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
         SYS_readlinkat => Some(Purpose::LinkRead),
         _ => None,
     };
-    match purpose.and_then(|it| Some(input_replay::handle_source(a as RawFd, path(b)?, it))) {
+    let try_in_vain = || Some(take_source(number, arguments, true)).filter(|it| *it != names::HAS_COME);
+    match purpose.and_then(|it| Some(input_replay::handle_source((a as RawFd, path(b)?), it, try_in_vain))) {
         Some(result @ (..0 | input_replay::DONE)) => result,
         _ => new_name(number, arguments).map_or(0, |(from, new)| input_replay::handle_creation(from, new)),
     }
@@ -221,6 +222,21 @@ fn new_name<'a>(number: c_long, arguments: Arguments) -> Option<(RawFd, &'a CStr
         _ => return None,
     };
     Some((arguments[at] as RawFd, path(arguments[at + 1])?))
+}
+
+/// A link, a removal or a rename. See [`names::HAS_COME`] for `is_vain`.
+fn take_source(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments, is_vain: bool) -> isize {
+    let (fd, call) = (a as RawFd, || raw(number, arguments));
+    match (number, path(b), (number != SYS_unlinkat).then(|| path(d)).flatten()) {
+        (SYS_linkat, _, Some(new)) => {
+            names::link((target(a, b), is_vain), (c as RawFd, new), e as c_int, call)
+        }
+        (SYS_unlinkat, Some(old), _) => names::remove((fd, old), (c as u32, is_vain), call),
+        (SYS_renameat2, Some(old), Some(new)) => {
+            names::rename((fd, old), (c as RawFd, new), (e as u32, is_vain), call)
+        }
+        _ => call(),
+    }
 }
 
 fn make(number: c_long, arguments: Arguments) -> isize {
@@ -293,14 +309,7 @@ fn make(number: c_long, arguments: Arguments) -> isize {
                 )
             })
         }),
-        SYS_linkat => {
-            path(d).map_or_else(call, |path| names::link(target(a, b), (c as RawFd, path), e as c_int, call))
-        }
-        SYS_unlinkat => path(b).map_or_else(call, |path| names::remove((fd, path), c as u32, call)),
-        SYS_renameat2 => match (path(b), path(d)) {
-            (Some(old), Some(new)) => names::rename((fd, old), (c as RawFd, new), e as u32, call),
-            _ => call(),
-        },
+        SYS_linkat | SYS_unlinkat | SYS_renameat2 => take_source(number, arguments, false),
 
         SYS_fstat | SYS_newfstatat => {
             let (target, stat) = if number == SYS_fstat { (Target::Fd(fd), b) } else { (target(a, b), c) };

@@ -22,6 +22,9 @@ use std::ffi::CStr;
 use std::io;
 use std::path::Path;
 
+/// In place of the result of a call that `is_vain`: it has found a source after all, and has done nothing.
+pub(super) const HAS_COME: isize = 1;
+
 /// Runs `work` on `places`. Their directory may be deleted, or closed to us, at any moment, and then so be it.
 fn in_directories(places: &[&Place], work: impl FnOnce() -> Result<isize, Stall>) -> Result<isize, Stall> {
     let is_deleted = |place: &&Place| {
@@ -177,7 +180,7 @@ fn arrival(file: &Inode) -> Option<FileId> {
 
 /// `linkat`, with its flags.
 pub(super) fn link(
-    source: Target,
+    (source, is_vain): (Target, bool),
     (from, path): (RawFd, &CStr),
     flags: i32,
     plain: impl Fn() -> isize,
@@ -200,6 +203,9 @@ pub(super) fn link(
             Err(errno) if is_programs_error(errno) => return Ok(outcome(Err(errno))),
             opened => Inode::new(opened?)?,
         };
+        if is_vain {
+            return Ok(HAS_COME);
+        }
         let (place, subject) = (place!(from, as_path(path), plain), known::classify(&file)?);
         let call = || {
             outcome(rustix::fs::linkat(
@@ -341,7 +347,11 @@ fn move_asides_out(place: &Place, domain: Domain) -> bool {
 }
 
 /// `unlinkat`, with its flags.
-pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() -> isize) -> isize {
+pub(super) fn remove(
+    (from, path): (RawFd, &CStr),
+    (flags, is_vain): (u32, bool),
+    plain: impl Fn() -> isize,
+) -> isize {
     let met = Cell::new(None);
     operation::change(&[Target::Path(from, path), Target::Met(&met)], || {
         let place = place!(from, as_path(path), plain);
@@ -355,6 +365,9 @@ pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() 
         in_directories(&[&place], || {
             let Some(domain) = place.changeable_domain()? else { return Ok(call()) };
             let Some(victim) = place.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
+            if is_vain {
+                return Ok(HAS_COME);
+            }
             own_disk::allow_change(domain, &place.path)?;
             met.set(Some(victim.id));
             let touch = (&place, None, arrival(&victim));
@@ -376,7 +389,7 @@ pub(super) fn remove((from, path): (RawFd, &CStr), flags: u32, plain: impl Fn() 
 pub(super) fn rename(
     old: (RawFd, &CStr),
     new: (RawFd, &CStr),
-    flags: u32,
+    (flags, is_vain): (u32, bool),
     plain: impl Fn() -> isize,
 ) -> isize {
     // Few file systems can exchange two names, so callers are ready to do without.
@@ -409,6 +422,9 @@ pub(super) fn rename(
                 return Ok(call());
             }
             let Some(moved) = from.occupant(true)? else { return Ok(-libc::ENOENT as isize) };
+            if is_vain {
+                return Ok(HAS_COME);
+            }
             let victim = to.occupant(true)?;
             met.iter().zip([Some(&moved), victim.as_ref()]).for_each(|(met, it)| met.set(it.map(|it| it.id)));
             // The kernel does nothing for two names of one file. Another rank may change either at any moment.

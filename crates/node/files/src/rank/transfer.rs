@@ -59,7 +59,7 @@ pub(super) fn read(number: c_long, arguments: Arguments) -> isize {
         });
     }
     let offset = (number == libc::SYS_pread64).then_some(offset as u64);
-    read_within((fd as RawFd, offset, len), Reading::Plain, |len| read_all(fd, buffer, len, offset))
+    read_within((fd as RawFd, offset, len), Reading::IntoMemory, |len| read_all(fd, buffer, len, offset))
 }
 
 /// Whether a read has stopped in a device that never runs dry. The kernel does that for any signal, ours included.

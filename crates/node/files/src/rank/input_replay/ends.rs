@@ -47,6 +47,8 @@ impl End {
 pub(in super::super) enum Reading {
     /// It comes out short only at the end, and can be given a smaller length.
     Plain,
+    /// Likewise, and what it has read too much can be taken back.
+    IntoMemory,
     /// Its length cannot be changed.
     Fixed,
     /// It can also come out short because a pipe is full.
@@ -78,10 +80,23 @@ pub(in super::super) fn read_within(
         }
     }
     let result = call(allowed);
-    let Ok(count) = u64::try_from(result) else { return result };
-    let is_at_end = count < len as u64 && (count == 0 || kind != Reading::IntoPipe);
+    let Ok(mut count) = u64::try_from(result) else { return result };
+    let mut is_at_end = count < len as u64 && (count == 0 || kind != Reading::IntoPipe);
     let may_be_new = count > 0 && spans::may_need_note(fd);
+    let needs_note = is_at_end || may_be_new;
     let settle = |it: &mut InputReplay, file: Subject| {
+        // A restore may have come since the length was chosen.
+        if kind == Reading::IntoMemory
+            && count > 0
+            && let Some(end) = it.former_end(fd, file)?
+            && let excess @ 1.. = position(count)?.saturating_sub(end.size_bytes).min(count)
+            && !rustix::fs::fcntl_getfl(borrow(fd))?.contains(OFlags::DIRECT)
+        {
+            if offset.is_none() {
+                rustix::fs::seek(borrow(fd), rustix::fs::SeekFrom::Current(-(excess as i64)))?;
+            }
+            (count, is_at_end) = (count - excess, true);
+        }
         let reached = position(count)?;
         let is_redone_in_vain = count == 0 && it.next_sighting(fd, file.file)?.is_some();
         let last = std::mem::replace(&mut it.vain_read, is_redone_in_vain.then_some(file.file));
@@ -91,14 +106,14 @@ pub(in super::super) fn read_within(
         if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {
             return Err(has_grown(fd));
         }
-        if may_be_new {
+        if may_be_new && count > 0 {
             it.note_span(fd, file, Some(reached.saturating_sub(count)..reached))?;
         }
         if is_at_end { it.note_end(fd, file, reached) } else { Ok(()) }
     };
-    match if is_at_end || may_be_new || may_have_lost() { with_input(fd, settle) } else { 0 } {
+    match if needs_note || may_have_lost() { with_input(fd, settle) } else { 0 } {
         error @ ..0 => error,
-        _ => result,
+        _ => count as isize,
     }
 }
 

@@ -247,7 +247,16 @@ fn open_as_before(arguments: Arguments, name: &Path, plain: impl Fn() -> isize) 
         if fd < 0 && answer.is_none() {
             return fd;
         }
-        let settle = || Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref())))?.into());
+        let settle = || {
+            // The file may have come since the look was judged, or a restore may have.
+            if fd >= 0
+                && !flags.contains(OFlags::CREATE)
+                && let Some(error) = with(|it| it.hidden_if_due(name))?
+            {
+                return Ok(error);
+            }
+            Ok(with(|it| it.settle(name, fd, (incarnation, answer.as_ref())))?.into())
+        };
         match operation::change(&[], settle) {
             0 => {}
             1.. | operation::JOB_HAS_ENDED => return fd,
@@ -837,7 +846,17 @@ fn judge(lost: &Lost, now: Option<(Inode, Status)>, known: &mut Option<Own>) -> 
             && status.size_bytes() > read.size_bytes
             && readers::with(inode.id, inode.fd.as_fd(), |file| read.is_start_of(file, &lost.journal))?;
     }
-    if has_grown && !(read.kept == Kept::Copy && lost.entry.is_closed) {
+    // Only the first of the opens that one note stands for need have been closed.
+    let is_read_beyond = |it: &reads::Entry| {
+        matches!(it.read.kept, Kept::Span { opened_ns, .. } if opened_ns == read.modified_ns)
+            && it.read.file == read.file
+            && it.read.size_bytes > read.size_bytes
+    };
+    if has_grown
+        && !(read.kept == Kept::Copy
+            && lost.entry.is_closed
+            && lost.journal.lost_notes(settings().rank, is_read_beyond)?.is_empty())
+    {
         return Ok(Answer::Grown);
     }
     let other = now.as_ref().map(|(it, _)| it.id).filter(|_| !is_in_place);

@@ -31,6 +31,8 @@ use std::sync::atomic::Ordering::SeqCst;
 const ABSENT: isize = -libc::ENOENT as isize;
 const BELOW_A_FILE: isize = -libc::ENOTDIR as isize;
 const REFUSALS: [isize; 2] = [-libc::EACCES as isize, -libc::ELOOP as isize];
+/// For a call that finds a file where our own look does not. That may be for good, if only its relative path leads there.
+pub(super) const RETRIES_MAX: u32 = 8;
 /// Programs search these for what is installed.
 const SOFTWARE: [&str; 3] = ["/usr", "/bin", "/sbin"];
 
@@ -132,7 +134,7 @@ pub(super) fn counted(
 ) -> isize {
     let look = if let Call::Look(look) = kind { Some(look) } else { None };
     let call_for = look.map(|it| it.call_for);
-    let key = name.join(LOOKS);
+    let (key, mut retries) = (name.join(LOOKS), 0..RETRIES_MAX);
     loop {
         let (mut hidden, incarnation) = (None, shielded(|| settings().incarnation));
         let (mut directory, mut shown) = (None, None);
@@ -183,18 +185,29 @@ pub(super) fn counted(
         let work = || {
             // After a restore in between, the lost work may have had another answer to this very look.
             is_outdated = (is_absence(result) || call_for.is_some()) && incarnation != settings().incarnation;
+            // A file may have come or gone between our look and the call. An open for reading has seen to that.
+            if !is_outdated && result >= 0 && !matches!(kind, Call::Reading) {
+                is_outdated = with(|it| it.hidden_if_due(name))?.is_some();
+                if is_outdated && matches!(kind, Call::Entering) {
+                    return Ok(stop(name, "that directory has come since"));
+                }
+            }
             if !is_outdated {
-                with(|it| it.note_look(name, &key, (!is_replayed).then_some(result), is_hidden))?;
+                let may_retry = look.is_some() && retries.next().is_some();
+                let result = (!is_replayed).then_some(result);
+                is_outdated = !with(|it| it.note_look((name, &key), result, is_hidden, may_retry))?;
             }
             Ok::<_, Stall>(0)
         };
         match operation::change(&[], work) {
-            0 if is_outdated => continue,
-            0 => {}
+            0 if !is_outdated => {}
             operation::JOB_HAS_ENDED => return result,
             error => {
                 (result >= 0 && matches!(kind, Call::Reading | Call::OtherOpen))
                     .then(|| super::closing::close(result as RawFd));
+                if error == 0 {
+                    continue;
+                }
                 return error;
             }
         }
@@ -315,14 +328,14 @@ pub(super) fn resolve(name: &Path) -> io::Result<Option<(Domain, PathBuf)>> {
 }
 
 impl InputReplay {
-    /// `result` is None if the lost work's answer has been given again.
+    /// `result` is None if the lost work's answer has been given again. False if the call has to be made again.
     fn note_look(
         &mut self,
-        name: &Path,
-        key: &Path,
+        (name, key): (&Path, &Path),
         result: Option<isize>,
         is_hidden: bool,
-    ) -> io::Result<()> {
+        may_retry: bool,
+    ) -> io::Result<bool> {
         // A call that asks for a directory has the same error for a file that is there.
         let is_below_a_file = result == Some(BELOW_A_FILE) && Status::at(name).is_err();
         let is_absent = result == Some(ABSENT) || is_below_a_file;
@@ -345,14 +358,18 @@ impl InputReplay {
                     (domain, Read { file: obstacle_to(name).unwrap_or(FileId(0)), is_during_cut, ..read })
                 };
                 let version = ((0, 0), error as u64, 0, 0);
-                return self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)));
+                return self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe))).map(|()| true);
             }
             Some(0..) => what_is_seen(name)?.map(Some),
             _ => None,
         };
         let Some(found) = found else {
+            let has_gone = is_noted && matches!(result, Some(0..));
+            if has_gone && may_retry && !(is_due(key) && self.covering(key)?.is_some()) {
+                return Ok(false);
+            }
             self.count_redone(key);
-            return Ok(());
+            return Ok(true);
         };
         let link = found.as_ref().and_then(|_| Status::at(name).ok()).filter(|it| it.kind().is_symlink());
         let version_of = |it: Status| {
@@ -376,7 +393,7 @@ impl InputReplay {
             (domain, Read { end: end_of(name, found.as_ref().map(|it| it.0.id)), is_during_cut, ..read })
         };
         let version = found.as_ref().map_or(((0, 0), is_below_a_file.into(), 0, 0), |it| version_of(it.1));
-        self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe)))
+        self.note_name(key, version, &[], || Ok(resolve(name)?.map(describe))).map(|()| true)
     }
 
     /// What to look at instead, if the lost work has found somebody else's file there, which has gone or changed since.
@@ -496,6 +513,11 @@ impl InputReplay {
             && !read.is_own
             && next.own.has_moved_file(read.file)
             && all.clone().any(|it| is_just_before(it)))
+    }
+
+    pub(super) fn hidden_if_due(&mut self, name: &Path) -> io::Result<Option<isize>> {
+        let key = name.join(LOOKS);
+        if is_due(&key) { self.hidden(name, &key) } else { Ok(None) }
     }
 
     /// The error that the lost work has had for this look, if the redone work is to have that too.

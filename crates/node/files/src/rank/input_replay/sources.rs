@@ -7,7 +7,7 @@ use super::super::kernel::as_path;
 use super::super::operation::{self, Stall};
 use super::super::process::{hooks, page, settings};
 use super::super::readers;
-use super::names::resolve;
+use super::names::{RETRIES_MAX, resolve};
 use super::owners::{Owner, Owners, end_of, has_outputs_in, is_output};
 use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::places::Domain;
@@ -40,9 +40,46 @@ pub(in super::super) enum Purpose<'a> {
 pub(in super::super) const DONE: isize = 1;
 
 /// Comes before the call. An error or [`DONE`] takes its place.
-pub(in super::super) fn handle_source(from: RawFd, path: &CStr, purpose: Purpose) -> isize {
+///
+/// If nothing is there, a file may yet come before the call. So that is then made by `try_in_vain`, which gives None instead of
+/// taking a file, and is noted afterwards.
+pub(in super::super) fn handle_source(
+    (from, path): (RawFd, &CStr),
+    purpose: Purpose,
+    try_in_vain: impl Fn() -> Option<isize>,
+) -> isize {
+    const UNDECIDED: isize = DONE + 1;
     let Some(name) = name_of(from, path) else { return 0 };
-    operation::change(&[], || Ok::<_, Stall>(with(|it| it.take(&name, purpose))?))
+    let (follows, mut retries) = (matches!(purpose, Purpose::Naming { follows: true, .. }), 0..RETRIES_MAX);
+    loop {
+        let (may_wait, mut begun_in) =
+            (!matches!(purpose, Purpose::LinkRead) && retries.next().is_some(), None);
+        let mut look = |it: &mut InputReplay| {
+            begun_in = Some(settings().incarnation);
+            if matches!(purpose, Purpose::LinkRead) && !it.is_link_to_input(&name, &name.join(SOURCES))? {
+                return Ok(0);
+            }
+            match super::what_is_named(&name, follows)? {
+                None if may_wait => Ok(UNDECIDED),
+                found => it.take(&name, found, purpose),
+            }
+        };
+        let result = match operation::change(&[], || Ok::<_, Stall>(with(&mut look)?)) {
+            UNDECIDED => try_in_vain(),
+            result => return result,
+        };
+        let Some(result) = result else { continue };
+        let note = |it: &mut InputReplay| match result < 0 && begun_in != Some(settings().incarnation) {
+            true => Ok(UNDECIDED),
+            false => it.take(&name, None, purpose),
+        };
+        match operation::change(&[], || Ok::<_, Stall>(with(note)?)) {
+            UNDECIDED => {}
+            _ if result == 0 => return DONE,
+            error @ ..0 => return error,
+            _ => return result,
+        }
+    }
 }
 
 impl InputReplay {
@@ -53,12 +90,8 @@ impl InputReplay {
         Ok((was_link || name.is_symlink()) && *name != *settings().temporary_link)
     }
 
-    fn take(&mut self, name: &Path, purpose: Purpose) -> io::Result<isize> {
-        let (key, follows) = (name.join(SOURCES), matches!(purpose, Purpose::Naming { follows: true, .. }));
-        if matches!(purpose, Purpose::LinkRead) && !self.is_link_to_input(name, &key)? {
-            return Ok(0);
-        }
-        let found = super::what_is_named(name, follows)?;
+    fn take(&mut self, name: &Path, found: Option<(Inode, Status)>, purpose: Purpose) -> io::Result<isize> {
+        let key = name.join(SOURCES);
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
             let file = found.as_ref().map(|it| it.0.id);
             let result = match lost.entry.read.kept == Kept::Absence
