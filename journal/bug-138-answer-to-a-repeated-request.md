@@ -32,7 +32,8 @@ answers only after that. The tests are `so_it_does_if_the_lost_work_had_not_begu
 A failed `rename` leaves a record of its source too, so the first version took that file for its own successor.
 
 **Three cases that had been filed as limits.** Independent testing of the known bugs showed that each can stop. The test is `so_it_does_if_the_answers_are_slow_or_appended_or_the_model_works_while_it_waits`.
-`open/b138_request_is_answered_twice.py` still fails when its loss comes before the model's first look for the answer.
+The slow one still passed when the loss came before the model's first look for the answer, since only a redone look began the watch. Now a third look in vain does too, if the rank's last file
+was put in place before the first commit since the restore (`also_if_the_first_answer_then_comes_only_after_a_commit`).
 
 | The answer | Why it passed | Now |
 |---|---|---|
@@ -43,7 +44,7 @@ A failed `rename` leaves a record of its source too, so the first version took t
 Each costs a needless stop after a loss for the sound job with the same calls: deliveries or commands under one name, or a feed for which the model waits. `--exclude` for that name, or `--if-taken redo`, declares it safe.
 No commit warns of those habits beforehand. The stop at a staged input (B1186) stays, since it has the calls of a second answer.
 
-**Still missed.** An answer that replaces a file which is always there. One that comes after a commit while the model goes on making files, or for which the lost work had not begun to wait. An appended one that the model awaits by `fstat`.
+**Still missed.** An answer that replaces a file which is always there. One that comes after a commit while the model goes on making files, or to a request that is repeated only after a commit and for which the lost work had not begun to wait. An appended one that the model awaits by `fstat`.
 
 **A single look.** The rule used to spare a name at which the lost work had looked exactly once, if the first answer came only after the redone look. A test of [B755](bug-755-own-removal-is-taken-for-a-scripts.md)
 made those very calls with two plain deliveries. They cannot be told from two answers, so they now stop (`a_second_answer_stops_the_run_although_the_lost_work_had_looked_only_once`).

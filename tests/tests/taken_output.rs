@@ -135,6 +135,25 @@ fn so_it_does_if_the_lost_work_had_not_begun_to_wait_or_another_rank_has_asked()
     }
 }
 
+/// B138.
+#[test]
+fn also_if_the_first_answer_then_comes_only_after_a_commit() {
+    let wait = "until [ -e answer ]; do echo $((++n)) >>$TEST_CUES/waits.$1; sleep 0.02; done; rm answer";
+    let mut job = start(&plan(&format!(
+        "take() {{ n=0; {wait}; }}; at saved; echo 1 >request; at lost; take 1; take 2"
+    )));
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    for n in 1..=2 {
+        job.wait_until("the wait", |job| job.sandbox.read(format!("cues/waits.{n}")).contains('5'));
+        (n == 1).then(|| job.snapshot_now());
+        deliver(&job, "1");
+    }
+    job.wait().exits_with(65).says("second answer");
+}
+
 #[test]
 fn or_if_the_script_removes_its_first_answer() {
     let script = "at saved; echo 1 >request; at lost; await answer; at next

@@ -24,6 +24,11 @@ pub struct Work<'a> {
 }
 
 impl Journal {
+    /// Whether lost work that is still being redone has written or placed any file.
+    pub fn has_lost_output(&self) -> io::Result<bool> {
+        Ok(self.read_redone()?.values().any(|it| it.done_at.is_none()) || self.has_lost_any(None)?)
+    }
+
     pub fn work(&self, incarnation: Incarnation, range: Range<Epoch>) -> io::Result<Work<'_>> {
         let mut epochs = self.epochs_from(range.start)?;
         epochs.retain(|it| it.incarnation == incarnation && it.epoch < range.end);

@@ -29,6 +29,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 // The keys of counters, which are part of the rank's image.
 /// The [`moment`] at which the rank last put a file in place.
 const PUT_AT: &str = "\0put at";
+/// Likewise before the first commit since the restore, when that may have been a file of the lost work.
+const EARLY_PUT_AT: &str = "\0early put at";
+const LOST_OUTPUT: &str = "\0lost output";
 /// For a name: that moment, as it was when the rank repeated a wait there.
 const ASKED_AT: &str = "\0asked at";
 /// How often it has looked there in vain since. A single look is no wait.
@@ -122,6 +125,9 @@ pub(super) fn handle_putting(name: &Path) {
     let _shield = cutline_guest::CriticalSection::raise();
     if is_active() && !settings().layout.excludes(name) {
         counter(PUT_AT.as_ref()).inspect(|it| it.store(moment(), SeqCst));
+        if last_commit() == Epoch(0) && has_lost_output() {
+            counter(EARLY_PUT_AT.as_ref()).inspect(|it| it.store(moment(), SeqCst));
+        }
     }
 }
 
@@ -149,9 +155,34 @@ pub(super) fn handle_found(name: &Path) {
 
 /// A look or an open has found nothing at `name`.
 pub(super) fn handle_absent(name: &Path) {
+    if is_first_wait(name) {
+        begin_watching(name);
+    }
     if is_watched(name) {
         counter(&name.join(VAIN_LOOKS)).map(|it| it.fetch_add(1, SeqCst));
     }
+}
+
+/// Whether the rank has begun to wait at `name` for the answer to a request that was lost before any look for that.
+fn is_first_wait(name: &Path) -> bool {
+    let put_at = if is_active() { value(PUT_AT.as_ref()) } else { return false };
+    is_since_restore(put_at)
+        && put_at == value(EARLY_PUT_AT.as_ref())
+        && value(&name.join(LOOKS)) > 2
+        && !is_since_restore(value(&name.join(ASKED_AT)))
+        && !super::names::is_software(name)
+        && !settings().layout.excludes(name)
+}
+
+/// It is looked up once after each restore.
+fn has_lost_output() -> bool {
+    let (known, no) = (value(LOST_OUTPUT.as_ref()), settings().incarnation.0 << 32);
+    if is_since_restore(known) {
+        return known != no;
+    }
+    let has_any = with_room(|| settings().layout.journals().any(|it| it.1.has_lost_output().unwrap_or(true)));
+    counter(LOST_OUTPUT.as_ref()).inspect(|it| it.store(no | u64::from(has_any), SeqCst));
+    has_any
 }
 
 pub(super) fn is_watched(name: &Path) -> bool {
