@@ -54,6 +54,7 @@ pub(crate) struct Syncs {
     ended: AtomicU32,
     /// When the single syncs so far will all be forgiven.
     forgiven_seconds: AtomicU32,
+    listings_forgiven_seconds: AtomicU32,
     cut_seconds: AtomicU32,
     /// When the burst was last used.
     used_seconds: AtomicU32,
@@ -71,6 +72,7 @@ impl Syncs {
         let (now, last) = (now_seconds(), self.cut_seconds.load(SeqCst));
         if last == 0 || now >= last + SLACK_SECONDS[0] {
             self.forgiven_seconds.store(0, SeqCst);
+            self.listings_forgiven_seconds.store(0, SeqCst);
             self.own_forgiven_seconds.store(0, SeqCst);
         }
         self.own.iter().filter(|it| it.load(SeqCst) != 0).for_each(|it| it.store(0, SeqCst));
@@ -93,6 +95,11 @@ impl Syncs {
     /// Whether the rank can afford one more single sync, which then counts as made.
     pub(crate) fn may_sync_singly(&self) -> bool {
         take_sync(&self.forgiven_seconds)
+    }
+
+    /// Likewise for listings, which are counted apart.
+    pub(crate) fn may_sync_listing(&self) -> bool {
+        take_sync(&self.listings_forgiven_seconds)
     }
 
     /// Whether a use of the job's own file with this `hash` has been synced.

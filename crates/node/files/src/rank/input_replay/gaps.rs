@@ -180,7 +180,10 @@ impl InputReplay {
             return Ok(());
         }
         let (found_in, end) = (doubt.burst_found_in.load(SeqCst) as u32, counter.unsure_end.load(SeqCst));
-        if gaps.iter().any(|it| it.gap.paths > 0) && counter.widened_in.swap(found_in, SeqCst) != found_in {
+        if gaps.iter().any(|it| it.gap.paths > 0)
+            && !super::syncing::is_kept_out_of_bursts(&read.path, counter)
+            && counter.widened_in.swap(found_in, SeqCst) != found_in
+        {
             let slack = next_slack_max(counter.unsure_slack.load(SeqCst));
             counter.unsure_end.fetch_max(end.max(read.first) + 1 + u64::from(slack), SeqCst);
         }

@@ -8,7 +8,7 @@ use super::super::process::{page, settings};
 use super::names::links_from;
 use super::{InputReplay, Place, gaps, is_input};
 use crate::places::Domain;
-use crate::read_counts::{Counter, LOADS, Outcome, name_in_key};
+use crate::read_counts::{Counter, LISTINGS, LOADS, Outcome, name_in_key};
 use crate::read_syncs::{next_slack, now_seconds};
 use cutline_undo::identity::hash_path;
 use cutline_undo::reads::{self, Baseline, Kept, Limit, RankLogs, Read};
@@ -36,11 +36,23 @@ pub(super) fn logs(domain: Domain) -> RankLogs {
     }
 }
 
+/// Whether each new limit of this `key` is synced.
+pub(super) fn is_kept_out_of_bursts(key: &Path, counter: &Counter) -> bool {
+    key.ends_with(LISTINGS) && counter.is_own()
+}
+
 /// The limit that use `number` needs, and whether that is a new one.
-fn limit_for(counter: &Counter, number: u64, domain: Domain) -> (Limit, bool) {
+fn limit_for((key, counter): (&Path, &Counter), number: u64, domain: Domain) -> (Limit, bool) {
     let limit = counter.limit();
     if number < limit.end {
         return (limit, false);
+    }
+    // Any new name in the directory would stop redone work that is not sure of a listing.
+    if is_kept_out_of_bursts(key, counter)
+        && limit.slack == 0
+        && page().reads.syncs(domain).may_sync_listing()
+    {
+        return (Limit { end: number + 1, slack: 0 }, true);
     }
     let raised = Some(counter.raised_seconds.load(SeqCst)).filter(|it| *it > 0);
     let seconds = raised.map(|it| now_seconds().saturating_sub(it));
@@ -86,7 +98,7 @@ impl InputReplay {
         };
         let (limit, is_raised) = match proof {
             Proof::Sync => (Limit { end: read.first + 1, slack: 0 }, false),
-            _ => limit_for(counter, read.first, domain),
+            _ => limit_for((&read.path, counter), read.first, domain),
         };
         let offset = self.append(domain, read, (1, is_closed, limit), copy)?;
         if read.is_foreign {
@@ -94,7 +106,7 @@ impl InputReplay {
         }
         // Redone work compares repeated uses with the last outcome, where the counter has one.
         let has_outcome = counter.is_own() && read.kept != Kept::Listing;
-        let mut is_synced = is_raised && self.raise(domain, counter)?;
+        let mut is_synced = is_raised && self.raise(domain, (&read.path, counter))?;
         // One sync costs less than a baseline.
         let is_single = || has_outcome && !syncs.is_in_burst() && syncs.may_sync_singly();
         if !is_synced && (proof == Proof::Sync || (proof == Proof::Baseline && is_single())) {
@@ -116,12 +128,12 @@ impl InputReplay {
     /// Notes that use `number` of `key` has found the same as the entry at `place`.
     pub(super) fn repeat(&mut self, key: &Path, place: Place, number: u64) -> io::Result<()> {
         let (Place { domain, offset, first, is_own, .. }, counter) = (place, page().reads.counter(key));
-        let (limit, is_raised) = limit_for(counter, number, domain);
+        let (limit, is_raised) = limit_for((key, counter), number, domain);
         self.write(domain, |log| reads::write_count(log, offset, number + 1 - first, limit))?;
         if is_own {
             return Ok(());
         }
-        if !(is_raised && self.raise(domain, counter)?) {
+        if !(is_raised && self.raise(domain, (key, counter))?) {
             page().reads.syncs(domain).mark(|| logs(domain))?;
         }
         is_raised.then(|| counter.set_limit(limit));
@@ -131,9 +143,7 @@ impl InputReplay {
     /// Whether use `number` of `key` needs an entry of its own, although it finds the same as the last.
     pub(super) fn needs_baseline(key: &Path, place: Place, number: u64) -> bool {
         let counter = page().reads.counter(key);
-        !place.is_own
-            && number >= counter.limit().end
-            && (!counter.is_own() || key.ends_with(crate::read_counts::LISTINGS))
+        !place.is_own && number >= counter.limit().end && (!counter.is_own() || key.ends_with(LISTINGS))
     }
 
     /// The process is about to make `name`. One that is forgotten only costs a sync.
@@ -144,10 +154,13 @@ impl InputReplay {
     }
 
     /// Comes after a new limit has been written. True if that has taken a sync.
-    fn raise(&mut self, domain: Domain, counter: &Counter) -> io::Result<bool> {
+    fn raise(&mut self, domain: Domain, (key, counter): (&Path, &Counter)) -> io::Result<bool> {
         let syncs = page().reads.syncs(domain);
-        let is_covered = syncs.use_burst(&counter.awaited_sync);
-        if !is_covered {
+        let is_single = is_kept_out_of_bursts(key, counter);
+        let is_covered = !is_single && syncs.use_burst(&counter.awaited_sync);
+        if is_single {
+            self.sync(domain)?;
+        } else if !is_covered {
             syncs.sync_limit(&logs(domain), || self.epoch)?;
         }
         counter.raised_seconds.store(now_seconds(), SeqCst);
