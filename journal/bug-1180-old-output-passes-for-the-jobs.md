@@ -1,4 +1,4 @@
-# B1180: Any old output, and any file with its size and time, passes for the job's own (fixed for looks and listings on shared disks)
+# B1180: Any old output, and any file with its size and time, passes for the job's own (fixed for looks and listings)
 
 **Who found it.** Independent testing of the design of the file code.
 
@@ -15,6 +15,9 @@ The lists excuse no change of a mode either, and the ends of reads go by the sam
 
 **Cost.** One more note for each path that a rank polls while the ranks cut. After a loss, redone work now stops with 65 if it opens or enters a directory of old output that a script has removed since the lost work did so.
 
-**Left open.** On a machine's own disk the lists still excuse, since nothing records the files that an agent brings back. The watch on open files and the doubt after a power cut still go by a size and a time.
+**Own disks.** There the lists excused everything, since nothing records the files that an agent brings back. Now the agent marks the logs of lost work when it brings or removes any, and only then do the lists count.
+That costs one link for each log. The case is `fixed/b1180_old_output_on_an_own_disk_is_missed_early.py`.
+
+**Left open.** They still excuse after such a restore, before the first commit, and in a `$TMPDIR` that travels. The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.

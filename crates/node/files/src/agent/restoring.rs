@@ -218,6 +218,9 @@ impl FileManager {
                 let items = staged.iter().map(|it| (it.clone(), listing.items[it].clone()));
                 wanted.extend(items.filter(|(_, item)| *item != Item::Absent));
             }
+            if !(ready.holds && wanted.is_empty()) {
+                directory.journal().note_unrecorded_changes()?;
+            }
             if !wanted.is_empty() {
                 // The watch would take this for a script's doing.
                 let placed = wanted.keys().map(|path| directory.path.join(&**path)).collect();
@@ -429,6 +432,7 @@ impl FileManager {
         // And so would the watch.
         Watch::read(&journal, incarnation)?.end_all()?;
         journal.end_all_awaiting(incarnation)?;
+        journal.note_unrecorded_changes()?;
         originals.restore(&directory.path, &leaving, &permit)
     }
 

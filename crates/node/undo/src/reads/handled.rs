@@ -197,13 +197,19 @@ impl Lost {
         }
     }
 
-    /// Whether some commit has had no room for that.
+    /// Whether some commit has had no room for that, or an agent has changed files without a record.
     pub fn is_handled_incomplete(&self) -> bool {
         self.records().has_mark(INCOMPLETE)
     }
 }
 
 impl Journal {
+    /// Comes before an agent brings a block's files to this machine's own disk, or takes them away.
+    pub fn note_unrecorded_changes(&self) -> io::Result<()> {
+        // A commit may be removing an old one.
+        self.all_lost()?.iter().try_for_each(|it| unless_absent(it.set_mark(INCOMPLETE, true)).map(drop))
+    }
+
     /// Whether `path` is another directory than the last call of `incarnation` has put there. The `lost` log has what commits have kept of those calls.
     pub fn is_exchanged(&self, incarnation: Incarnation, path: &Path, lost: &Lost) -> io::Result<bool> {
         let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);

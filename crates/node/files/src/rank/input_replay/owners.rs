@@ -303,13 +303,22 @@ impl<'a> Owners<'a> {
         let read = &self.lost.entry.read;
         Ok(read.is_during_cut
             || self.lost.is_handled_incomplete()
-            || resolve(&read.real)?.is_some_and(|it| it.0.travels()))
+            || resolve(&read.real)?.is_some_and(|it| it.0.travels() && !is_rolled_back_in_place(it.0)))
     }
 
     /// Whether `step` is another directory than the redone work has last put there.
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
         self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
     }
+}
+
+/// For a machine's own directory. Its agent tells the logs of lost work if it does anything more.
+fn is_rolled_back_in_place(domain: crate::places::Domain) -> bool {
+    page().reads.restored_epoch.load(std::sync::atomic::Ordering::SeqCst) > 0
+        && settings()
+            .layout
+            .travelling()
+            .any(|(it, directory)| it == domain && !directory.role.is_temporary())
 }
 
 /// For a directory that has other names than the `lost` work has seen, or a file that has. The job records either first.
