@@ -165,7 +165,9 @@ impl FileManager {
         let (disk, staying) = (Disk::of(&shared), staying_temporaries(&shared)?);
         if !staying.is_empty() {
             let mut outputs = outputs::present_at(&shared, epoch)?;
-            outputs.retain(|it| staying.iter().any(|top| it.starts_with(&**top)) && !it.exists());
+            outputs.retain(|it| {
+                staying.iter().any(|top| it.starts_with(&**top)) && it.symlink_metadata().is_err()
+            });
             paths.extend(outputs.iter().map(RawPath::from));
             let all = read_stamps(&shared, |cut, _| cut == epoch)?;
             for path in BTreeSet::from_iter(all.iter().flat_map(Stamps::keys)) {

@@ -225,7 +225,7 @@ pub(super) fn link(
         }
         // The kernel refuses this. A record would put the file into a second journal, which knows nothing of its writes.
         if file.glance.is_on_another_mount(&place.directory.glance) {
-            return Ok(-libc::EXDEV as isize);
+            return Ok(call());
         }
         if let Some(subject) = subject {
             // Each of two journals would take the writes that the other has recorded for a stranger's.
