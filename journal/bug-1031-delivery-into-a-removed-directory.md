@@ -12,4 +12,7 @@ Stopping in the rollback, as a fix that never shipped did, would also stop a job
 
 **Cost.** A model that polls by listing stops too, although its script might have delivered again. `--if-taken redo` lets it go on. One that polls the name is [spared](bug-1734-awaited-delivery-stops-the-run.md).
 
-**Test.** `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs`.
+**A model that polls and goes on** then still returned 0 without the file. It now gets a warning at the look that misses it. If the file has not come when the rank removes that directory or exits, the run stops.
+Commits in between hold work that was done without it, so only a fresh start gives the right result. Putting a copy back was not taken: a script that does deliver again would leave a second file for the next poll.
+
+**Tests.** `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs` and `a_model_that_polls_does_not_end_well_without_a_delivery_that_has_gone_with_its_directory`.

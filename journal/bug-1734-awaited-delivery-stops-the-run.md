@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [B1031](bug-1031-delivery-into-a-removed-directory.md) stopped at the first look that missed the file.
 
-**Fix.** A name for which the lost work had looked in vain more than once is waited for again. The cost is that B1031 remains for a model that polls without waiting, if its script does not deliver again.
+**Fix.** A name for which the lost work had looked in vain more than once is waited for again. A model that polls without waiting is then stopped only later, if its script does not deliver again.
 
 **Test.** `fixed/b1734_delivery_under_its_own_name_stops_the_run.py`.

@@ -276,6 +276,15 @@ fn a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs() {
     }
 }
 
+/// B1031.
+#[test]
+fn a_model_that_polls_does_not_end_well_without_a_delivery_that_has_gone_with_its_directory() {
+    let obey = "say(exists('new/a') and not os.remove('new/a'))";
+    let script = format!("at('saved'); os.mkdir('new'); {obey}; {obey}; at('two'); {obey}; at('lost')");
+    let mut job = lose_after_two_changes(&script, ["touch new/a", "true"]);
+    finish(&mut job).exits_with(65).says("has not been delivered again");
+}
+
 /// B1651.
 #[test]
 fn a_delivery_over_an_input_that_the_lost_work_has_linked_is_not_undone() {

@@ -27,6 +27,7 @@ mod growth;
 mod listed;
 mod names;
 mod noting;
+mod owed;
 mod owners;
 mod read_back;
 mod second_answers;

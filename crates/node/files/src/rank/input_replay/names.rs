@@ -213,6 +213,7 @@ pub(super) fn counted(
         }
         let _shield = CriticalSection::raise();
         super::answers::handle_look(name, result == ABSENT);
+        (result >= 0).then(|| super::owed::handle_found(name));
         let is_input = may_be_input(name);
         if is_input && page().reads.count(&key) == 1 {
             page().reads.names.fetch_add(hash_path(name), SeqCst);
@@ -342,9 +343,16 @@ impl InputReplay {
         if !is_hidden && is_due(key) {
             if let Some(lost) =
                 self.covering(key)?.filter(|it| is_absent && it.entry.read.kept == Kept::Presence)
-                && !self.was_awaited(key, &lost)
+                && let Some(then) = &lost.entry.read.end
+                && !settings().is_begun_anew
+                && is_lost_delivery(&lost, name, then)?
             {
-                lost.entry.read.end.as_ref().map(|then| check_delivery(&lost, name, then)).transpose()?;
+                if !(self.was_awaited(key, &lost) && super::owed::note(name)) {
+                    check_delivery(&lost, name, then)?;
+                }
+                self.warn(name, || {
+                    format!("{} has gone with the lost work, and has to be delivered again", name.display())
+                });
             }
             self.skip_if_astray(key, is_absent);
         }

@@ -48,6 +48,7 @@ fn settled_ns(status: Status) -> Option<u64> {
 pub(in super::super) fn handle_emptying(from: RawFd, path: &CStr) {
     let is_due = |name: PathBuf| {
         let _shield = CriticalSection::raise();
+        super::owed::check(Some(&name));
         page().reads.may_have_been_foreign(&name)
     };
     let sync = |it: &mut InputReplay| {

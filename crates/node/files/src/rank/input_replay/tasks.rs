@@ -24,6 +24,7 @@ pub(super) fn context() -> u64 {
 
 /// For a rank that is about to exit with 0.
 pub fn check_all_redone() {
+    super::owed::check(None);
     check_edits();
     if may_have_lost() || page().reads.may_have_any_astray() {
         operation::change(&[], || Ok::<_, Stall>(check_tasks(true).map(|()| 0)?));

@@ -1,0 +1,56 @@
+//! Keeps a job from ending well without a delivery that the rollback has taken away with its directory.
+//!
+//! If the lost work had polled the name, the script may well deliver again, so the redone work is left to look for it.
+
+use super::super::process::{hooks, page, settings};
+use cutline_guest::CriticalSection;
+use cutline_undo::disk::parent;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+// The keys of counters, which are part of the rank's image.
+const OWED: &str = "\0owed";
+/// How many: in a directory, and in all.
+const OWED_BELOW: &str = "\0owed below";
+
+fn keys(name: &Path) -> [PathBuf; 3] {
+    [name.join(OWED), parent(name).join(OWED_BELOW), OWED_BELOW.into()]
+}
+
+fn is_any(key: &Path) -> bool {
+    page().reads.has_counter(key) && page().reads.count(key) > 0
+}
+
+/// The redone work has missed such a delivery at `name`. False if the table is full.
+pub(super) fn note(name: &Path) -> bool {
+    let counters = keys(name).map(|it| page().reads.counter(&it));
+    let has_room = counters.iter().all(|it| it.is_own());
+    if has_room && counters[0].count.swap(1, SeqCst) == 0 {
+        counters[1..].iter().for_each(|it| _ = it.count.fetch_add(1, SeqCst));
+    }
+    has_room
+}
+
+pub(super) fn handle_found(name: &Path) {
+    if is_any(OWED_BELOW.as_ref()) && is_any(&name.join(OWED)) {
+        let counters = keys(name).map(|it| page().reads.counter(&it));
+        if counters[0].count.swap(0, SeqCst) == 1 {
+            counters[1..].iter().for_each(|it| _ = it.count.fetch_sub(1, SeqCst));
+        }
+    }
+}
+
+/// Comes before the job removes or renames `directory`, or else before the rank exits.
+pub(super) fn check(directory: Option<&Path>) {
+    let _shield = CriticalSection::raise();
+    if settings().stops_if_taken
+        && is_any(OWED_BELOW.as_ref())
+        && directory.is_none_or(|it| is_any(&it.join(OWED_BELOW)))
+    {
+        (hooks().doubt)(&format!(
+            "has gone on without a file that lost work had found in {}, and that has not been delivered again; add --if-taken redo \
+             if the job does not need it, or start anew with --fresh",
+            directory.map_or("a directory of its own".into(), Path::to_string_lossy)
+        ));
+    }
+}
