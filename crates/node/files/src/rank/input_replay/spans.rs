@@ -42,6 +42,8 @@ pub(super) struct Proof {
     /// Its size when it was opened or restored.
     found_bytes: u64,
     appended: Option<Appended>,
+    /// The last version of which a span has been synced.
+    synced: Option<(u64, u64)>,
 }
 
 fn version(status: Status) -> (u64, u64) {
@@ -189,9 +191,16 @@ impl InputReplay {
             proof.mapped_in = epoch;
             page().reads.syncs(domain).has_unsynced_input.store(true, SeqCst);
         }
-        for read in notes {
-            self.append(domain, &read, (0, true, Limit::default()), &[])?;
-            (read.kept == Kept::ReadBack).then(|| self.sync_if_read_back(domain, &read)).transpose()?;
+        for read in &notes {
+            self.append(domain, read, (0, true, Limit::default()), &[])?;
+            (read.kept == Kept::ReadBack).then(|| self.sync_if_read_back(domain, read)).transpose()?;
+        }
+        // Nothing else would show after a power cut that this version has been used.
+        if status.modified_ns() != opened_ns
+            && notes.iter().any(|it| matches!(it.kept, Kept::Span { .. }))
+            && proof.synced.replace(version(status)) != Some(version(status))
+        {
+            self.sync(domain)?;
         }
         set_proof(file, proof);
         Ok(())
