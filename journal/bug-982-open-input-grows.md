@@ -39,7 +39,10 @@ Only what is read is hashed, in pieces of 256 KiB. Hashing all new bytes, as a f
 The tests are `an_open_input_that_no_longer_has_the_bytes_that_were_read_stops_the_run` and the one after it.
 
 That costs one `statx` for each read of a file that the job does not write, and one note for each mapping, counted and not timed. Bytes that are read from a changed file, or through a descriptor that was inherited across `exec`, are read twice and hashed.
-A `touch` of mapped data now stops the next restore, since it looks just like an edit that was put back. Spans are synced in the background, so a power cut can take the last. `cp -p` under a mapping is still missed.
+A `touch` of mapped data now stops the next restore, since it looks just like an edit that was put back. `cp -p` under a mapping is still missed.
+
+**After a power cut** the last spans could be missing, since they were synced in the background. The first span of each new version is now synced before the read returns, which costs one sync for each change of an open input
+that the rank meets (`fixed/b982_power_cut_takes_the_note_of_a_span.py`). A later span of the same version of a file over 256 KiB can still be lost.
 
 **A third attempt is in the history, and is not applied:** `git diff 41042bc2 16019166`. Receipts carry the size that each call found, and a read notes new bytes with their hash. Both cases then stop.
 The earlier false stops came from `Account::written`, which drops an append's share of a cell that overlaps an unknown range. It also mends the receipt of `RWF_APPEND`, which has a wrong offset, and may be the cause of B985.

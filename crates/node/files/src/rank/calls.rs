@@ -131,9 +131,9 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
     arguments[1] = own.as_ref().map_or(arguments[1], |own| own.as_ptr() as usize);
     let [a, b, c, d, e, _] = arguments;
     match replay(number, arguments) {
-        error @ ..0 => return error,
+        0 => {}
         input_replay::DONE => return 0,
-        _ => {}
+        error => return error,
     }
     if matches!(number, SYS_renameat2 | SYS_unlinkat) {
         path(b).inspect(|it| input_replay::handle_emptying(a as RawFd, it));
@@ -208,7 +208,7 @@ fn replay(number: c_long, arguments @ [a, b, c, d, e, _]: Arguments) -> isize {
     };
     let try_in_vain = || Some(take_source(number, arguments, true)).filter(|it| *it != names::HAS_COME);
     match purpose.and_then(|it| Some(input_replay::handle_source((a as RawFd, path(b)?), it, try_in_vain))) {
-        Some(result @ (..0 | input_replay::DONE)) => result,
+        Some(result) if result != 0 => result,
         _ => new_name(number, arguments).map_or(0, |(from, new)| input_replay::handle_creation(from, new)),
     }
 }
