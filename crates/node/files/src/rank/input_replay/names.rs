@@ -193,9 +193,9 @@ pub(super) fn counted(
                 }
             }
             if !is_outdated {
-                let may_retry = look.is_some() && retries.next().is_some();
+                let retry = look.and_then(|_| retries.next());
                 let result = (!is_replayed).then_some(result);
-                is_outdated = !with(|it| it.note_look((name, &key), result, is_hidden, may_retry))?;
+                is_outdated = !with(|it| it.note_look((name, &key), result, is_hidden, retry))?;
             }
             Ok::<_, Stall>(0)
         };
@@ -329,13 +329,13 @@ pub(super) fn resolve(name: &Path) -> io::Result<Option<(Domain, PathBuf)>> {
 }
 
 impl InputReplay {
-    /// `result` is None if the lost work's answer has been given again. False if the call has to be made again.
+    /// `result` is None if the lost work's answer has been given again. False if the call has to be made again, as that `retry`.
     fn note_look(
         &mut self,
         (name, key): (&Path, &Path),
         result: Option<isize>,
         is_hidden: bool,
-        may_retry: bool,
+        retry: Option<u32>,
     ) -> io::Result<bool> {
         // A call that asks for a directory has the same error for a file that is there.
         let is_below_a_file = result == Some(BELOW_A_FILE) && Status::at(name).is_err();
@@ -371,11 +371,18 @@ impl InputReplay {
             Some(0..) => what_is_seen(name)?.map(Some),
             _ => None,
         };
-        let Some(found) = found else {
-            let has_gone = is_noted && matches!(result, Some(0..));
-            if has_gone && may_retry && !(is_due(key) && self.covering(key)?.is_some()) {
-                return Ok(false);
+        let may_differ = match &found {
+            None => is_noted && matches!(result, Some(0..)),
+            // The call may have been answered from a network client's cache, which our own look has now renewed.
+            Some(Some((file, status))) if retry == Some(0) && file.file_system.is_remote() => {
+                self.noted.get(key).is_none_or(|it| it.0 != stamp(*status))
             }
+            Some(_) => false,
+        };
+        if may_differ && retry.is_some() && !(is_due(key) && self.covering(key)?.is_some()) {
+            return Ok(false);
+        }
+        let Some(found) = found else {
             self.count_redone(key);
             return Ok(true);
         };

@@ -269,7 +269,10 @@ fn find_change(fd: BorrowedFd, lost: &Lost) -> io::Result<Option<FileId>> {
         return Ok(is_written.then_some(read.file));
     }
     let file = identify(fd)?;
-    let is_there = (file == read.file && Status::of(fd)?.modified_ns() == read.modified_ns)
+    // A power cut can keep a new time, and take the bytes.
+    let is_new = matches!(read.kept, Kept::Span { opened_ns, .. } if opened_ns != read.modified_ns)
+        && read.hash.is_some();
+    let is_there = (!is_new && file == read.file && Status::of(fd)?.modified_ns() == read.modified_ns)
         || readers::with(file, fd, |reader| read.is_start_of(reader, &lost.journal))
             .or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Ok(false) } else { Err(it) })?;
     Ok((!is_there).then_some(file))
