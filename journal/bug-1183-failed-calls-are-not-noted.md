@@ -23,3 +23,5 @@ Asking for records of every directory on the way excused everything, since the w
 **Left open.** A refused creation, rename or removal. A log that is deleted after its rollback, and a damaged entry, which looks like one that a power cut has torn.
 
 **Tests.** `a_look_below_a_file_and_a_creation_in_a_missing_directory_fail_again` and `a_log_of_reads_that_has_been_deleted_stops_the_run_until_the_user_vouches_for_the_inputs`.
+
+The case of what is left open is `open/b1183_refused_removal_succeeds_early.py`.

@@ -54,3 +54,6 @@ waits for the outcome of a snapshot for which it has done its part. The tests ar
 A script that has two requests confirmed at once, and answers both under one name while lost files are being made again, is stopped.
 
 **Found by:** not recorded.
+
+**Why the staged input cannot go on as well.** In `open/b138_staged_input_stops_the_run.py` the model writes `hist.1` again, waits, and gets two deliveries. A script that answers each history file that it sees
+delivers at the same two moments, and its second file answers the repeated `hist.1`. The job's calls and all that they return are the same, but for bytes that only the model understands.

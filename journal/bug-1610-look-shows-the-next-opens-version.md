@@ -16,3 +16,5 @@ Now the later looks show the copy's too (`a_version_that_has_come_and_gone_is_on
 **Cost, counted and not timed.** None without a loss.
 
 **Tests.** `a_look_that_tells_the_model_when_to_reload_does_so_at_the_same_step`, and `fixed/b1610_look_shows_the_next_opens_version.py`.
+
+The case of what is left open is `open/b1610_reopened_version_has_a_new_number.py`.

@@ -13,3 +13,5 @@
 **Cost, counted and not timed.** A file that is less than a day old is hashed at least twice in an epoch in which it is opened twice.
 
 **Tests.** `fixed/b1611_edit_within_a_second_is_replayed_stale.py`.
+
+The case of what is left open is `open/b1611_large_input_is_edited_within_a_second.py`.

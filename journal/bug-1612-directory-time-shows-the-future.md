@@ -14,3 +14,5 @@
 **Cost, counted and not timed.** One more `lstat` for each look, one `readlink` for each sighting of a file's end, and a note for each look at a directory that has changed.
 
 **Tests.** `a_look_that_tells_the_model_when_to_reload_does_so_at_the_same_step`, and `fixed/b1612_directory_time_shows_the_future.py`.
+
+The case of what is left open is `open/b1612_time_of_a_directory_that_both_change.py`.

@@ -18,3 +18,5 @@ The first fix took any bytes that were no entry for damage, unless they ended wi
 **Cost, counted and not timed.** One read and one write more for each entry, and for each sync. On a file server the latter is one more request. A rollback reads each log of the lost work once.
 
 **Tests.** `a_log_may_lack_only_what_a_power_cut_can_take`, and `fixed/b1613_damaged_log_of_reads_passes_for_short.py`.
+
+The case of what is left open is `open/b1613_log_is_damaged_after_its_rollback.py`.

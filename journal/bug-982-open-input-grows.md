@@ -47,3 +47,5 @@ that the rank meets (`fixed/b982_power_cut_takes_the_note_of_a_span.py`). A late
 **A third attempt is in the history, and is not applied:** `git diff 41042bc2 16019166`. Receipts carry the size that each call found, and a read notes new bytes with their hash. Both cases then stop.
 The earlier false stops came from `Account::written`, which drops an append's share of a cell that overlaps an unknown range. It also mends the receipt of `RWF_APPEND`, which has a wrong offset, and may be the cause of B985.
 It has passed `files_at_random` and the rollback's tests, but not the other tests of files and inputs. Two jobs kept many logs of lost work under it, for a reason that was not traced. Its own version of this page names four gaps.
+
+The case of what is left open is `open/b982_mapped_input_gets_its_old_time_again.py`.

@@ -17,7 +17,7 @@ server, client = fresh(), fresh()
 shell(f"printf x >{server}/grows; bindfs -o attr_timeout=600,entry_timeout=600 {server} {client}")
 atexit.register(shell, f"umount -l {client}")
 size = f'os.path.getsize("{client}/grows")'
-scene = Scene(f'at("saved"); {size}; at("looked"); say({size}); at("lost")', options=f"--shared {client}")
+scene = Scene(f'at("saved"); {size}; at("looked"); say({size}); at("lost")', options=f"--shared {client}", cwd=client)
 scene.save(), scene.step("saved", "looked")
 shell(f"printf x >>{server}/grows")
 scene.step("looked", "lost")
