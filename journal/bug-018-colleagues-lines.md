@@ -16,6 +16,11 @@ To leave the line in the log, the rollback has to know that the job's notes are 
 that says so. It withdraws that note, on the server, before it appends again. What follows such a note is somebody else's, and stays. That takes three requests for a line, so it is done for about
 five lines at once, then for one in two seconds, and within 1% of the process's time. It is not done while a snapshot is being taken. A log that is open across a cut begins with such a note, which is not synced.
 
+Most losses spare the machine that writes the log. Once its ranks have stopped, its agent syncs their notes and marks them as whole. In a log with one writer, what they do not explain then stays, also after a burst.
+That adds a reading of the block's notes to each stop on a file server, and two requests for each process with an open log. The test is `after_a_burst_of_the_jobs_lines_it_stays_if_their_machine_lives_on`.
+
+To stop at all lines without a note was not chosen. A job that is alone leaves such lines at an ordinary loss.
+
 ## The test
 `on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next two, in `tests/tests/undo_journal.rs`, and
 `a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed` in `crates/node/undo/tests/interruptions.rs`.
@@ -24,7 +29,7 @@ five lines at once, then for one in two seconds, and within 1% of the process's 
 On a file server an ordinary loss may bring such a warning and a small file for each open log.
 
 ## What is left open
-- After a burst of the job's lines, the colleague's is still taken out of the log and kept (`limits/b018_line_after_a_burst_is_taken_out_of_the_log.py`). To vouch for every line would cost three
+- If the writer's own node is lost after a burst of its lines, or the job has several writers there, the colleague's is still taken out of the log and kept (`limits/b018_line_after_a_burst_is_taken_out_of_the_log.py`). To vouch for every line would cost three
   requests for each line of every rank's log. The burst's last line is not known for the last until time has passed, and a process has no thread of its own that could wait for that.
 - So it is within two minutes of a power cut of a local disk, even if it is appended after the power has come back (`limits/b018_power_cut_hides_whose_lines_they_are.py`). The job's last lines may have
   reached the disk without their notes, and a file's one time does not say where they end. Left in the log, they would be doubled.

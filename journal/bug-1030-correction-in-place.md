@@ -17,6 +17,9 @@ Redone work read the uncorrected bytes, and the run ended with 0. A record that 
 Others' lines in a log, and the mode's bits for other users, count only if the lost work has read the file or looked at it. Where the job has set no attribute, the rollback now leaves the present ones.
 A file that was both written and read is checked again before the first commit after the rollback, and at the job's end (`watch/read_back.rs`).
 
+**Mapped bytes** have no receipts. But the kernel announces a `write` to `inotify`, and no store. So the agent watches each older file that a rank has mapped for writing, and records such a call (`agent/mapped_edits.rs`).
+If the lost work has made no call on that file, the run stops. That takes one more thread on each node, and up to 1,024 watches. The test is the form `stores` of `b1030_edit_of_mapped_bytes.py`.
+
 **What failed on the way.**
 - The audit stopped two ranks that no script had touched: [B1640](bug-1640-receipt-of-a-raced-copy.md).
 - So did one rank's `chmod` between another's creation of the file and its note of the mode.
@@ -27,7 +30,8 @@ A file that was both written and read is checked again before the first commit a
 Let scripts wait for `cutline confirm`, or give `--if-taken redo`. A rollback reads the lost work's bytes once more, and copies each file below 32 MiB that is read back, so that an edit of it costs no more than a stop. Each call that sets attributes writes two notes, of which a file server is sent the first. None of this was timed.
 
 **Left open.**
-- An edit of mapped bytes (`b1030_edit_of_mapped_bytes.py`), or of bytes that the job has overwritten since while it held the file open.
+- An edit of mapped bytes if the lost work has also written to that file by a call (the form `writes`), if the script maps it too, in the instant of the loss, or on a file server or an own disk.
+- An edit of bytes that the job has overwritten since while it held the file open.
 - An edit of old bytes of an open file, more than 64 KiB from all that the lost work had written. It stays, and redone work can read it early.
 - An edit within two minutes of a power cut, or on a file server of a file that the job has open. The job's own writes may have lost their receipts there, so a stop would end runs that no script has touched.
 - After a power cut has taken the notes, redone work can read a file that a script has put in the place of its log.

@@ -1,6 +1,6 @@
 # B423: An edit of an input that the job has open makes the next loss fatal (open)
 
-**How it shows.** An input that a rank had open at the snapshot is edited in place, or is replaced where it could not be pinned. The next restore stops with 65 and names the file. The commit is intact, and the job resumes once the old version is back.
+**How it shows.** An input that a rank had open at the snapshot is edited in place, or is replaced where it could not be pinned. The next restore stops with 65 and names the file. The commit is intact, and the job resumes once the old version is back, or with `--resume`, which the message now names too.
 
 **The cause.** The restored rank needs the bytes that it was reading, and they are gone. A hard link does not keep them from an edit.
 

@@ -304,7 +304,10 @@ fn on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log() {
 fn so_it_does_if_the_server_is_slow_to_take_the_jobs_first_line_after_the_snapshot() {
     if as_root() && in_namespaces() {
         let slow = |job: &Job| Injection::start(&[job.pid_of(0)], "fdatasync:delay_enter=200ms", &[]);
-        assert_eq!(log_beside(Some(0), slow), ("model 1\ncolleague\nmodel 2\n".into(), None));
+        assert_eq!(
+            log_beside(Some(0), slow, |job| job.kill_rank(0)),
+            ("model 1\ncolleague\nmodel 2\n".into(), None)
+        );
     }
 }
 
@@ -316,10 +319,21 @@ fn so_does_one_in_a_log_to_which_the_job_has_added_nothing_since_the_snapshot() 
 }
 
 #[test]
+fn after_a_burst_of_the_jobs_lines_it_stays_if_their_machine_lives_on() {
+    if as_root() && in_namespaces() {
+        let burst = "...\n".repeat(100);
+        assert_eq!(
+            log_with_a_colleagues_line(Some(100)),
+            (format!("model 1\ncolleague\n{burst}model 2\n"), None)
+        );
+    }
+}
+
+#[test]
 fn after_a_burst_of_the_jobs_lines_it_is_at_least_kept_and_named() {
     if as_root() && in_namespaces() {
         let burst = "...\n".repeat(100);
-        match log_with_a_colleagues_line(Some(100)) {
+        match log_beside(Some(100), |_| (), |job| job.destroy_node(&job.node_of(0))) {
             (log, Some(kept)) => {
                 assert_eq!([log, kept], [&*format!("model 1\n{burst}model 2\n"), "colleague\n"])
             }
@@ -331,11 +345,15 @@ fn after_a_burst_of_the_jobs_lines_it_is_at_least_kept_and_named() {
 
 /// The log in the end, and what the rollback has kept of it. With no `burst_lines` the job's second line comes after the loss.
 fn log_with_a_colleagues_line(burst_lines: Option<u32>) -> (String, Option<String>) {
-    log_beside(burst_lines, |_| ())
+    log_beside(burst_lines, |_| (), |job| job.kill_rank(0))
 }
 
 /// Likewise, with a `trouble` that lasts while the job writes those lines.
-fn log_beside<T>(burst_lines: Option<u32>, trouble: impl Fn(&Job) -> T) -> (String, Option<String>) {
+fn log_beside<T>(
+    burst_lines: Option<u32>,
+    trouble: impl Fn(&Job) -> T,
+    lose: fn(&mut Job),
+) -> (String, Option<String>) {
     let workload = Workload::new(1, program("files/held_log")).arg(&burst_lines.unwrap_or(0).to_string());
     let sandbox = workload.sandbox();
     // FUSE gets the same care as a file server. With an archive, the journal lies there too.
@@ -350,7 +368,7 @@ fn log_beside<T>(burst_lines: Option<u32>, trouble: impl Fn(&Job) -> T) -> (Stri
         job.prints("step 2");
     }
     job.sandbox.run(job.sandbox.command("sh").args(["-c", "echo colleague >> shared.log"])).exits_with(0);
-    job.kill_rank(0);
+    lose(&mut job);
     job.next("restore_finished");
     job.cue("2");
     job.cue("end");

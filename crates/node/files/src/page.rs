@@ -77,6 +77,8 @@ pub(crate) struct Page {
     pub open_outputs: FileQueue,
     /// Files that have been closed, whose copies the agent has to make or to sync.
     pub closed_outputs: FileQueue,
+    /// Files that are mapped for writing.
+    pub mapped_outputs: FileQueue,
     /// How much room the files that the rank and its descendants have deleted keep until a commit, and in which epoch.
     pub held_bytes: AtomicU64,
     pub held_epoch: AtomicU64,

@@ -8,9 +8,10 @@ use crate::attributes::Labels;
 use crate::codec::{decode, encode};
 use crate::disk::{entries, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, RawPath, Status};
+use crate::journal::Journal;
 use crate::record::KeyHash;
 use crate::records::Records;
-use cutline_protocol::Block;
+use cutline_protocol::{Block, Incarnation};
 use rustix::fd::OwnedFd;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use std::ops::Range;
 
 /// Notes are padded to a multiple of this. A [`Session`] or [`Run`] takes one slot, and is rewritten in place.
 const SLOT_BYTES: usize = 128;
+const SEALED: &str = "sealed-notes.";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Note {
@@ -140,6 +142,39 @@ impl Stamp {
     /// A new link or a new mode changes only `changed_ns`, and neither is an edit.
     pub(crate) fn matches(self, other: Self) -> bool {
         (self.size_bytes, self.modified_ns) == (other.size_bytes, other.modified_ns)
+    }
+}
+
+impl Journal {
+    /// On a file server, for a `block` whose processes have all ended on a machine that lives on. It has the server take their
+    /// notes, and says so. Whatever those do not explain in a log is then somebody else's.
+    pub fn seal_notes(&self, incarnation: Incarnation, block: Block) -> io::Result<()> {
+        let mut epochs = self.epochs_from(self.floor()?)?;
+        epochs.retain(|it| it.incarnation == incarnation);
+        let is_open_log =
+            |note: &Note| matches!(note, Note::Session(it) if it.only_appends && it.left.is_none());
+        let mut writers = BTreeSet::new();
+        for records in &epochs {
+            let all = records.notes(Some(block))?;
+            writers.extend(all.iter().filter(|it| it.1.iter().any(is_open_log)).map(|it| it.0));
+        }
+        for writer in writers {
+            epochs.iter().try_for_each(|it| {
+                crate::disk::sync(&it.notes_directory(block).join(format!("{writer:x}")))
+            })?;
+            crate::disk::open_mark(
+                &self.incarnation_directory(incarnation).join(format!("{SEALED}{writer:x}")),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The processes for which that has been done. Ask before reading their notes.
+    pub(crate) fn sealed_writers(&self, incarnation: Incarnation) -> io::Result<BTreeSet<u64>> {
+        let directory = self.incarnation_directory(incarnation);
+        unless_absent(Status::fresh(&directory))?;
+        let parse = |it: &crate::disk::Entry| u64::from_str_radix(it.name().strip_prefix(SEALED)?, 16).ok();
+        Ok(entries(&directory)?.iter().filter_map(parse).collect())
     }
 }
 

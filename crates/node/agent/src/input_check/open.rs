@@ -262,7 +262,9 @@ impl OpenInputs {
                 Some(_) if is_very_file && is_in_doubt => {
                     "has been edited or touched since, and has no hash to compare (if its old bytes are unchanged, add --resume)"
                 }
-                Some(_) if is_very_file => "has been edited since",
+                Some(_) if is_very_file => {
+                    "has been edited since (if the job may read the new bytes from the snapshot on, add --resume)"
+                }
                 Some(_) if is_in_doubt => {
                     "has been replaced since, and has no hash to compare (if it is a true copy, name it with --exclude)"
                 }

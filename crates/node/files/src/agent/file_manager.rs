@@ -65,6 +65,9 @@ impl FileManager {
         if places.stops_if_taken {
             let journals = super::outputs::journals(&layout).map(|(_, it)| it);
             super::output_syncer::start(Arc::downgrade(&roster), journals.collect());
+            if let Some(shared) = layout.journal(Domain::Shared) {
+                super::mapped_edits::start(Arc::downgrade(&roster), shared);
+            }
         }
         super::copier::start(Arc::downgrade(&roster), layout.journals().map(|(_, it)| it).collect());
         Self {
@@ -132,7 +135,7 @@ impl FileManager {
             },
         )?;
         let page = Page::map(&fd)?;
-        self.read_logs.add(incarnation, rank, Page::map(&fd)?);
+        self.read_logs.add(incarnation, rank, block, Page::map(&fd)?);
         Page::within(&page).epoch.store(epoch.0, SeqCst);
 
         let mut roster = self.roster();

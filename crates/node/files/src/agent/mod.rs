@@ -39,6 +39,7 @@ mod kept_place;
 mod lease_timer;
 mod made_again;
 mod manifest;
+mod mapped_edits;
 mod moved_links;
 mod originals;
 mod output_syncer;

@@ -6,9 +6,10 @@ use super::file_manager::FileManager;
 use crate::page::Page;
 use crate::places::{Domain, Layout};
 use cutline_guest::private::Mapping;
-use cutline_protocol::{Incarnation, Rank};
+use cutline_protocol::{Block, Incarnation, Rank};
 use cutline_undo::Journal;
 use cutline_undo::reads::RankLogs;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use std::time::Duration;
 const ROUND: Duration = Duration::from_millis(50);
 
 /// Unlike the roster, it outlasts the end of the ranks' lease.
-pub(super) struct ReadLogs(Mutex<Vec<(Incarnation, Rank, Mapping)>>);
+pub(super) struct ReadLogs(Mutex<Vec<(Incarnation, Rank, Block, Mapping)>>);
 
 impl ReadLogs {
     pub(super) fn start(layout: &Layout) -> Arc<Self> {
@@ -30,18 +31,18 @@ impl ReadLogs {
         this
     }
 
-    pub(super) fn add(&self, incarnation: Incarnation, rank: Rank, page: Mapping) {
+    pub(super) fn add(&self, incarnation: Incarnation, rank: Rank, block: Block, page: Mapping) {
         let mut ranks = self.ranks();
         ranks.retain(|it| it.0 >= incarnation);
-        ranks.push((incarnation, rank, page));
+        ranks.push((incarnation, rank, block, page));
     }
 
-    fn ranks(&self) -> MutexGuard<'_, Vec<(Incarnation, Rank, Mapping)>> {
+    fn ranks(&self) -> MutexGuard<'_, Vec<(Incarnation, Rank, Block, Mapping)>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn catch_up(&self, journals: &[(Domain, Journal)]) {
-        for &(incarnation, rank, ref page) in self.ranks().iter() {
+        for &(incarnation, rank, _, ref page) in self.ranks().iter() {
             let is_saving = Page::within(page).newest_prepared.load(SeqCst)
                 > Page::within(page).newest_ended.load(SeqCst);
             for (domain, journal) in journals {
@@ -66,10 +67,19 @@ impl FileManager {
             if next.is_some() && !journal.is_remote().unwrap_or(false) {
                 continue;
             }
-            for &(incarnation, rank, ref page) in &stopped {
+            for &(incarnation, rank, _, ref page) in &stopped {
                 let (page, logs) =
                     (Page::within(page), RankLogs { journal: journal.clone(), incarnation, rank });
                 let _ = page.reads.syncs(domain).seal(&logs, page.epoch());
+            }
+        }
+        if let Some(journal) = self
+            .layout
+            .journal(Domain::Shared)
+            .filter(|it| !stopped.is_empty() && it.is_remote().unwrap_or(false))
+        {
+            for (incarnation, block) in BTreeSet::from_iter(stopped.iter().map(|it| (it.0, it.2))) {
+                let _ = journal.seal_notes(incarnation, block);
             }
         }
     }

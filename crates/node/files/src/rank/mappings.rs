@@ -39,6 +39,12 @@ fn protect(fd: BorrowedFd, range: &Range<u64>) -> Result<(), Stall> {
         contents::record(recorder, fd, subject)?;
         contents::save(recorder, (subject.file, fd), range, Reach::Exact)?;
         recorder.begin_change(subject.file, fd, false)?;
+        if subject.domain == crate::places::Domain::Shared
+            && !subject.is_remote
+            && !recorder.is_new(subject.file)
+        {
+            page().mapped_outputs.add(subject.file);
+        }
         Ok(recorder.expect_stores(subject.file, range)?)
     })
 }

@@ -172,6 +172,13 @@ impl Audited<'_> {
         if is_remote && !(is_closed && is_alone) {
             return Ok(false);
         }
+        if !is_remote
+            && lost.has_only_stores()
+            && !ownership.relabellings.contains_key(&file)
+            && past.epochs.iter().any(|it| it.was_written_by_call(file))
+        {
+            return Ok(true);
+        }
         let Some(size_at_cut) = self.size_at_cut(lost) else { return Ok(false) };
         let (size_bytes, has_all_places) =
             (inode.status()?.size_bytes(), is_alone || !lost.has_write_under_way());

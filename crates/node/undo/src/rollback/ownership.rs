@@ -31,6 +31,8 @@ struct Account {
     has_met_other_writer: bool,
     /// Its last note is a run that [is final](Run::is_final), so it has appended nothing else.
     has_all_runs: bool,
+    /// Its machine has [sent](Journal::seal_notes) all its notes after its end.
+    is_sealed: bool,
     incarnation: Incarnation,
 }
 
@@ -99,6 +101,8 @@ impl Ownership {
             this.power_cut_ns = this.power_cut_ns.or(journal.power_cut_ns(records.incarnation)?);
             let mounts = (journal.mounts(records.incarnation)?, journal.last_alive_ns(records.incarnation)?);
             this.mounts.insert(records.incarnation, mounts);
+            let sealed =
+                if this.is_remote { journal.sealed_writers(records.incarnation)? } else { BTreeSet::new() };
             for (writer, notes) in records.notes(None)? {
                 this.has_lost_notes |= notes.is_empty();
                 let mut appended = BTreeSet::new();
@@ -110,6 +114,7 @@ impl Ownership {
                     let file = past.successors.of(file, records.incarnation);
                     let account = this.accounts.entry(file).or_default().entry(writer).or_default();
                     account.incarnation = records.incarnation;
+                    account.is_sealed = sealed.contains(&writer);
                     account.has_all_runs = matches!(&note, Note::Run(run) if run.is_final);
                     match note {
                         Note::Session(session) => account.sessions.push(session),
@@ -549,7 +554,9 @@ impl Ownership {
             let pending = account.runs.iter().filter(|it| it.pending_bytes > 0);
             pending_bytes += pending.clone().map(|it| it.pending_bytes).sum::<u64>();
             sure_below = pending.map(|it| it.range.end).fold(sure_below, u64::min);
-            if self.is_remote && account.is_open() && !account.has_all_runs {
+            // With several writers, a client does not know where its lines have landed.
+            let has_all_runs = account.has_all_runs || (account.is_sealed && self.has_one_writer(file));
+            if self.is_remote && account.is_open() && !has_all_runs {
                 let found = account.sessions.last().map(|it| it.found.size_bytes);
                 let ends = account.runs.iter().map(|it| it.range.end).chain(found);
                 (sure_below, has_lost_runs) = (sure_below.min(ends.max().unwrap_or(0)), true);
