@@ -392,6 +392,7 @@ fn make(number: c_long, arguments: Arguments) -> isize {
 
         SYS_mmap => mappings::mmap(arguments),
         SYS_munmap => mappings::munmap(arguments),
+        SYS_madvise => mappings::punch(arguments),
         SYS_mremap => mappings::widen(number, arguments),
         SYS_mprotect if c as c_int & PROT_WRITE != 0 => mappings::widen(number, arguments),
 

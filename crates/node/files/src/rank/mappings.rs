@@ -194,6 +194,25 @@ pub(super) fn widen(number: c_long, arguments @ [start, len, ..]: Arguments) -> 
     result
 }
 
+/// `MADV_REMOVE`, which the kernel announces like another program's `write`. A cut may come between it and either receipt.
+pub(super) fn punch(arguments: Arguments) -> isize {
+    let log_receipts = || {
+        for (view, fd) in
+            views::list(&mut MAPPED.lock())?.into_iter().filter(|it| it.0.is_shared && it.0.may_write)
+        {
+            if let Some(subject) = known::classify(&Inode::new(fd)?)? {
+                recorders::with(subject.domain, |it| it.note_unknown(view.file, &view.bytes()))?;
+            }
+        }
+        Ok(0)
+    };
+    let note = || _ = EVER_WRITABLE.load(SeqCst).then(|| operation::change(&[], log_receipts));
+    note();
+    let result = raw(libc::SYS_madvise, arguments);
+    note();
+    result
+}
+
 /// When a snapshot is announced.
 pub(super) fn note_all_as_read() -> io::Result<()> {
     let mut mapped = MAPPED.lock();

@@ -3,7 +3,7 @@
 use super::row::Action::{Kernel, Run};
 use super::row::Rule::{Journalled, Missing, Passes, Restored};
 use super::row::{Commands, Group, Row, UNKNOWN_IN_RANK, UNKNOWN_REASON, groups};
-use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::detour::Arguments;
 use cutline_guest::pointers::is_writable;
 
 pub(super) const MADVISE: Commands = Commands {
@@ -38,5 +38,5 @@ unsafe fn remove(number: libc::c_long, arguments: Arguments) -> isize {
         return -libc::EACCES as isize;
     }
     // SAFETY: the program's own call.
-    unsafe { syscall(number, arguments) }
+    unsafe { (crate::hooks::hooks().file_call)(number, arguments) }
 }
