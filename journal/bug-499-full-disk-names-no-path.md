@@ -10,9 +10,11 @@ emptied before it is written, since it tells the next command where the job has 
 
 **Test.** `a_resume_on_a_disk_without_a_free_inode_names_its_dir`, in `storage/disks.rs`. The seed was not run again.
 
-**Waiting.** Seed 60011 broke because the command did not wait for room. It now waits until `--dir` takes eight small files, for `--wait` at most, and says so (`run/room.rs`).
-The test has both ends, and so has `tests/known-issues/fixed/b499_start_on_a_full_disk_does_not_wait.py`. A script that wants the 69 needs `--wait`.
+**Waiting.** Seed 60011 broke because the command did not wait for room. It now waits until `--dir` takes eight small files, for a minute or for `--wait`, and says so (`run/room.rs`).
+The test has both ends, and so has `tests/known-issues/fixed/b499_start_on_a_full_disk_does_not_wait.py`.
 
-**Left.** A new `--dir` that cannot even be made is refused at once.
+**Failed on the way (B1934).** Independent testing found that an endless wait outlasted `--timeout`, and held up a resume that needed no room. So the wait is bounded, and the start is then tried.
+
+**Left.** A new `--dir` that cannot even be made is refused at once. SIGTERM during the wait kills the command, with nothing lost.
 
 **Found by** the check of the promises.

@@ -27,33 +27,6 @@ fn no_other_command_starts_among_the_files_of_a_suspended_job_until_fresh_has_di
 }
 
 #[test]
-fn jobs_that_work_in_directories_of_their_own_keep_apart_and_are_found_again() {
-    let sandbox = Sandbox::default();
-    ["work/a", "work/b", "work/c"].iter().for_each(|it| _ = sandbox.make_folder(it));
-    let mut started = 0;
-    let models = [("", "a"), ("2", "b")].map(|(task, wdir)| {
-        let model = sandbox.spawn(&mut command(&sandbox, task, &format!("--wdir {wdir} sleep 1000")));
-        started += 1;
-        patiently("the model", || {
-            (sandbox.read("events").matches("rank_started").count() == started).then_some(())
-        });
-        model
-    });
-    sandbox.run(sandbox.cutline().arg("suspend")).exits_with(2).says("give --dir");
-    sandbox.run(sandbox.cutline().arg("suspend").env("PBS_ARRAY_INDEX", "2")).exits_with(0);
-    sandbox.run(sandbox.cutline().args(["suspend", "--dir", "./.cutline"])).exits_with(0);
-    assert_eq!(models.map(|mut it| it.wait().unwrap().code()), [Some(75); 2]);
-
-    sandbox.run(&mut command(&sandbox, "", "--wdir c true")).exits_with(0);
-    sandbox.run(&mut command(&sandbox, "1", "--wdir a sleep 0")).exits_with(2).says("holds the job");
-    sandbox.run(&mut command(&sandbox, "", "--fresh sleep 0")).exits_with(0);
-    sandbox
-        .run(command(&sandbox, "", "-n 1 --wdir b sleep 0").env_remove("PBS_NODEFILE"))
-        .exits_with(2)
-        .says("holds the job");
-}
-
-#[test]
 fn once_knows_outside_the_allocation_that_the_job_has_run() {
     let sandbox = Sandbox::default();
     let once = || command(&sandbox, "", "--once -n 1 echo ran");

@@ -3,7 +3,6 @@
 mod answer;
 mod arguments;
 mod confirm;
-mod default_dir;
 mod doctor;
 mod exit;
 mod handover;

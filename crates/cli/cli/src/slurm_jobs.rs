@@ -97,11 +97,6 @@ pub(crate) fn parse_number(text: &str) -> Result<String, &'static str> {
 
 /// Makes `about` name the run's archive or its `--dir`.
 pub(crate) fn resolve(about: &mut About) -> anyhow::Result<()> {
-    // `--dir ./.cutline` is not taken for the default.
-    let is_by_number = std::env::var_os("SLURM_JOB_ID").is_some() && !about.dir.exists();
-    if about.job.is_none() && about.dir == Path::new(DEFAULT_DIR) && !is_by_number {
-        about.dir = crate::default_dir::for_question()?;
-    }
     // Inside an allocation, a command with nothing else to go by is about that.
     let own = || {
         std::env::var("SLURM_JOB_ID")

@@ -31,7 +31,7 @@ pub(super) fn variable(name: &str) -> Option<String> {
 }
 
 /// This job's number in its job array. The tasks of an array have one command, and do different work.
-pub(crate) fn array_task() -> Option<String> {
+pub(super) fn array_task() -> Option<String> {
     // Outside an array, LSF says 0 and Grid Engine says `undefined`.
     let others = || ["LSB_JOBINDEX", "SGE_TASK_ID"].into_iter().filter_map(variable);
     (["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"].into_iter().find_map(variable))
@@ -145,7 +145,7 @@ impl Allocation {
     }
 }
 
-pub(super) fn names_hosts(run: &Run) -> bool {
+fn names_hosts(run: &Run) -> bool {
     run.ssh.hostfile.is_some() || !run.ssh.host.is_empty()
 }
 

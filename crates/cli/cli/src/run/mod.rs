@@ -37,8 +37,7 @@ mod volatile;
 
 use crate::arguments::Run;
 use crate::runtime::block_on;
-use crate::{default_dir, exit, handover};
-pub(crate) use allocation::array_task;
+use crate::{exit, handover};
 use allocation::{Allocation, BatchSystem};
 use anyhow::{bail, ensure};
 use cutline_agent::output::{InitialSizes, LogPlaces};
@@ -50,6 +49,7 @@ use std::path::{Path, PathBuf};
 
 pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let sizes = InitialSizes::measure();
+    let dir = run.dir.clone().unwrap_or(crate::arguments::DEFAULT_DIR.into());
     let mut step = slurm::Step::find(&run)?;
     let is_placed = step.is_some() || run.local_nodes.is_some() || !run.cluster.join.is_empty();
     let allocation = if is_placed { None } else { Allocation::find(allocation::variable)? };
@@ -57,13 +57,6 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         run.cluster.nodes.is_none() || !run.cluster.join.is_empty() || allocation.is_some(),
         "--nodes needs --join and --key, unless the command stands in a batch script in the place of mpirun"
     );
-    let is_on_one_machine = step.as_ref().is_none_or(slurm::Step::has_one_node)
-        && allocation.as_ref().is_none_or(|it| it.nodes == 1)
-        && run.cluster.join.is_empty()
-        && !allocation::names_hosts(&run);
-    let is_in_batch = allocation.is_some() || step.is_some() || array_task().is_some();
-    let aside = default_dir::for_run(&run, is_on_one_machine && is_in_batch && run.archive.is_none());
-    let dir = run.dir.clone().or(aside.clone()).unwrap_or(crate::arguments::DEFAULT_DIR.into());
     if let Some(allocation) = &allocation {
         if let Some(code) = node_count::check_job_of_one(&run, allocation, &dir)? {
             return Ok(exit::has_finished(code, None));
@@ -89,11 +82,6 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
     let _mark;
     if let Some(allocation) = &allocation {
         (run, _mark) = allocation.complete(run)?;
-    }
-    if run.dir.is_none() {
-        // A step with an archive has a directory on its node.
-        run.dir = aside.filter(|_| is_on_one_machine && (step.is_none() || run.archive.is_none()));
-        default_dir::note_for_task(run.dir.as_deref())?;
     }
     let system = allocation.as_ref().map(|it| it.system);
     if let Some(hosts) = ssh::Hosts::find(&run)? {

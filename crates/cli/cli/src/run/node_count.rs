@@ -32,7 +32,7 @@ pub(super) fn with_archive_of_several(run: Run, allocation: &Allocation, dir: &P
         _ if !run.once || here.as_ref().is_some_and(|it| is_same_command(it, &run, allocation)) => false,
         _ if run.dir.is_none() => true,
         _ => match segments::has_served(dir, &archive, &noted)? {
-            None if held.is_none() => return Err(segments::doubt(dir, &archive)),
+            None if held.is_none() && !noted.is_own() => return Err(segments::doubt(dir, &archive)),
             answer => answer == Some(true),
         },
     };

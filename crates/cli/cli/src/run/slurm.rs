@@ -257,10 +257,6 @@ impl Step {
         Some(Directories { own, slurm_job, host, hosts, archive, keeps_logs: is_dir_named })
     }
 
-    pub(super) fn has_one_node(&self) -> bool {
-        self.hosts.len() == 1
-    }
-
     /// A few machines are enough for that, and spare the controller thousands of questions.
     pub(super) fn keeps_time(&self) -> bool {
         self.hosts.iter().take(SEEDS).any(|host| *host == self.host)
