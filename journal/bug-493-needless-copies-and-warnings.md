@@ -7,7 +7,7 @@ The job's own files were right.
 **Cause.** Not traced. The evidence for [B1](bug-001-archiver-takes-half-a-file.md) and B101 is a file's times and the job's notes, and a power cut loses some of both. When in doubt a copy is kept.
 
 **Left open.** The copies can be removed. The last line of the warnings no longer blames anybody for them ([B642](bug-642-kept-copies-are-not-named.md)). The spare copies of seed 43012 have not been traced.
-The job's own bytes whose notes a power cut has taken cannot be told from another's, short of syncing a note before each write. `limits/b018_power_cut_hides_whose_lines_they_are.py alone` shows that, and is expected to fail.
+The job's own bytes whose notes a power cut has taken cannot be told from another's, short of syncing a note before each write. `b493_own_line_is_kept_after_a_power_cut.py` shows that, and is expected to fail.
 
 One way to a needless spare copy has been traced, and needs no power cut: two of the job's processes set the times of one file at once, while it is being made again. Each then takes the other's
 new time of access for a reader's. To overlook a time of access that equals the time of modification would hide a real reader who comes within a clock's tick of a write, so that was not done.

@@ -4,6 +4,6 @@
 
 **The cause** is not known. The reproducer keeps only the end of what cutline said, and that was a warning about a file that had been put back.
 
-**Left open.** Twenty-one further runs held, fifteen of them with that seed. No test shows it.
+**Left open.** Twenty-one further runs held, fifteen of them with that seed, and so did three on later code with `--if-taken redo`. No test shows it.
 
 **Found by** a rerun of B1's reproducer, under load.
