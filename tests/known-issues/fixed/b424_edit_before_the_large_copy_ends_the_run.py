@@ -4,6 +4,7 @@
 The model has a history file of 300 MiB open at a commit, which is more than a node copies at once. It closes the file, and a
 script edits the header in place before any copy has been made. Then a node is lost, and the run ends with 65.
 
+`stops`: without `--if-taken redo` the run must stop, and that option must then be a cure.
 `control`: nobody edits it.
 """
 import sys
@@ -81,7 +82,8 @@ static void model(void) {
     close(history);
     stage(2);
 }""", flags="-w")
-job = start("--if-taken redo")
+STOPS = "stops" in sys.argv[1:]
+job = start("" if STOPS else "--if-taken redo")
 reach(1)
 snapshot()
 # Its agent makes the copy, and is held up so that the script comes first.
@@ -93,6 +95,10 @@ if not CONTROL:
         file.write(b"HEADER")
 lose()
 code = finish()
+if STOPS and not CONTROL:
+    code == 65 and "--if-taken redo" in job.said() or broken(f"exit {code} without that cure: {job.said()[-300:]}")
+    job = start("--if-taken redo", job.cwd, job.home)
+    code = finish()
 
 with (job.cwd / "history").open("rb") as file:
     if code == 0 and file.read(6) == b"header":

@@ -39,6 +39,10 @@ impl Writer for ThisProcess {
         Some(&settings().machine)
     }
 
+    fn journals(&self) -> Vec<Journal> {
+        settings().layout.journals().map(|(_, it)| it).collect()
+    }
+
     fn confirm_gate(&self) -> io::Result<()> {
         gates::confirm_open(self.0)
     }

@@ -563,10 +563,15 @@ impl Recorder {
     fn check_is_in_one_journal(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         let Some(state) = self.files.get_mut(&file).filter(|it| !it.is_in_one_journal) else { return Ok(()) };
         let journal = &self.output.journal;
-        if Status::glance(fd)?.links() > 1
-            && journal.linked_mark(file).try_exists()?
-            && journal.count_names(&Inode::new(fd)?)?.1 > 1
-        {
+        let count_names = || {
+            let (inode, all) = (Inode::new(fd)?, self.output.writer.journals());
+            let mut count = journal.count_names(&inode)?.1;
+            for other in all.iter().filter(|it| it.directory != journal.directory) {
+                count -= other.count_pins(&inode, count)?;
+            }
+            io::Result::Ok(count)
+        };
+        if Status::glance(fd)?.links() > 1 && journal.linked_mark(file).try_exists()? && count_names()? > 1 {
             let cause = "the job has linked it between two directories that are saved apart; have the job copy it, or \
                          start anew with --fresh and a --local directory above both";
             return Err(io::Error::new(io::ErrorKind::Unsupported, cause));

@@ -31,6 +31,11 @@ pub trait Writer: Send {
         Ok(())
     }
 
+    /// All of the job's journals on this machine.
+    fn journals(&self) -> Vec<Journal> {
+        Vec::new()
+    }
+
     /// Takes a descriptor that stays open between the program's calls.
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>>;
 }
