@@ -120,7 +120,8 @@ fn find_journal_fault(job: &Job) -> Option<String> {
     if matches!(journal.try_exists(), Ok(false)) {
         return Some(format!("the job's undo records are missing from {}", journal.display()));
     }
-    let fault = places.check_undo_records(record.restore_point(), record.incarnation).err()?;
+    let fault =
+        places.check_resume(record.restore_point(), record.incarnation, record.shape.all_blocks()).err()?;
     // The journal of a running job is no fault for changing while it is read.
     let is_running = match job.is_from_archive {
         true => record.may_be_running() && Archive(job.layout.0.clone()).is_being_renewed(),

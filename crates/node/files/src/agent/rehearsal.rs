@@ -1,10 +1,36 @@
 //! Whether the job's files and inputs would allow it to go back to an older commit. Nothing is changed.
 
+use super::disk::Disk;
 use super::file_manager::FileManager;
 use super::outputs;
-use crate::places::Domain;
-use cutline_protocol::Rehearsal;
+use crate::places::{Domain, Layout};
+use crate::{Places, RollbackError};
+use cutline_protocol::{Block, Epoch, Incarnation, Rehearsal};
 use cutline_undo::reads::Read;
+
+impl Places {
+    /// [`Self::check_undo_records`], and what else a resume of these `blocks` would stop for in the shared files.
+    pub fn check_resume(
+        &self,
+        snapshot: Epoch,
+        last: Incarnation,
+        mut blocks: impl Iterator<Item = Block>,
+    ) -> Result<(), RollbackError> {
+        self.check_undo_records(snapshot, last)?;
+        let layout = Layout::find(self);
+        let Some(journal) = layout.journal(Domain::Shared).filter(|it| it.directory.exists()) else {
+            return Ok(());
+        };
+        let held = Disk::of(&journal).held(snapshot).map_err(RollbackError::at(&journal.directory))?;
+        if snapshot > Epoch(0) && !blocks.all(|block| held.contains(&block)) {
+            return Err(RollbackError::Lost(journal.directory));
+        }
+        match self.stops_if_taken {
+            true => cutline_undo::check_not_taken(&journal.excluding(layout.excluded()), snapshot),
+            false => Ok(()),
+        }
+    }
+}
 
 impl FileManager {
     /// For every host to do, while no rank runs anywhere. The error is a reason for the user.
