@@ -29,10 +29,7 @@ directory as it is read from, and the ledger gets the checksums while the ranks 
 knows nothing stops the run, as it does after a commit, unless it is software or the very same disk. The tests are
 `a_stale_copy_outside_the_directories_that_travel_stops_a_run_that_has_no_commit` and the three after it.
 
-**Beside the working directory.** The first machine surveys the small directories there before its ranks start: up to 256 MiB and a quarter of its room in the ledger, and only if at most 32 names lie there.
-That costs hashes of files that the job may never read. The test is `b039_optional_file_is_missing_on_the_spare.py`.
-
-**Left open.** Before the first commit, a file that the spare lacks anywhere else goes unnoticed if nothing had been read from its directory: that case's form `crowded` shows it.
+**A limit.** Before the first commit, a file that the spare lacks goes unnoticed if nothing had been read from its directory: the case is `b039_optional_file_is_missing_on_the_spare.py`.
 Stopping there would take every look in vain into the ledger, or stop each program that looks for an optional file.
 The exemptions for searches and for a full ledger were deleted; see [what-a-moved-rank-may-use.md](what-a-moved-rank-may-use.md).
 
@@ -41,3 +38,5 @@ likely cause is that the job changed an input just after its first cut, before t
 directories before its ranks start. No test forces that race.
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.
+
+**Tried and undone.** Hashing the small directories beside the job's in advance made the case hold, and gave wrong results: see [B1913](bug-1913-advance-survey-grows-stale.md).

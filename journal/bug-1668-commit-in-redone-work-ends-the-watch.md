@@ -1,4 +1,4 @@
-# B1668: After a commit in the middle of redone work, a script's change is seen too early (fixed on local disks)
+# B1668: After a commit in the middle of redone work, a script's change is seen too early (partly fixed)
 
 **Found by** the generated cases of `tests/generated/product.py`.
 
@@ -16,6 +16,7 @@ Watching every listed file whether or not it is used would have stopped archiver
 **Cost.** While a file is listed, each snapshot takes three more syncs for the agent and for each rank that names it, and reads the logs of reads. None of that was timed. A file that the job keeps open and reads is watched
 until it is closed, so a `chmod` of it stops the run long after a loss. `--if-taken redo` goes on, and a script's `cutline confirm` ends the watch.
 
-**Left open.** An edit of mapped bytes (B1030). On a file server, and on a spare's own disk, only files that are still being made again are compared.
+**Left open.** The removal or replacement, after such a commit, of a file that the lost work had made or renamed. Its record of that name passes for the cause. `tests/generated/product.txt` has those cases.
+An edit of mapped bytes (B1030). On a file server, and on a spare's own disk, only files that are still being made again are compared.
 
 **Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.

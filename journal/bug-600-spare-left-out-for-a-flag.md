@@ -18,4 +18,6 @@ to be harmless. A program that waits for one flag after another keeps missing ne
 
 **Found by** the tests on NFS.
 
-Each snapshot now also lists the directories beside the job's, if there are at most 32, with up to 256 names each. That mends `b600_spare_is_left_out_for_a_flag.py`, whose form `crowded` shows what is left. Its form with another path on the spare holds on 882756b8, and is now a regression test. Which change mended that was not traced.
+The case that shows what is left is `b600_spare_is_left_out_for_a_flag.py`. Its form with another path on the spare holds on 882756b8, and is now a regression test. Which change mended that was not traced.
+
+**Tried and undone.** Listing the small directories beside the job's in advance made the case hold, and gave wrong results: see [B1913](bug-1913-advance-survey-grows-stale.md).

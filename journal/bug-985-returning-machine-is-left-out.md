@@ -7,3 +7,4 @@ restore its directory could not be cleaned, because `disk/0/1/in/z/b` was "not a
 The message stands for five kinds of `RollbackError`. The checks against [receipts](receipts.md) are the first suspect.
 
 **Left open.** No work is redone on a disk that the job has left, so its rollback may need no watch for edits at all.
+It has no case, since it has not come again. Nothing was changed for it.

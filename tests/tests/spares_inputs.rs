@@ -151,8 +151,7 @@ fn begin_again_on_a_spare(prelude: &'static str, change: &str, first: &str, last
     let cluster = Cluster::new(&Workload::new(2, "bash").arg("-c").arg(&script), 2, 1);
     let views = cluster.sandbox.make_folder("views");
     for (machine, change) in [(0, "true"), (1, "true"), (2, change)] {
-        // Among so many names, `data` is not surveyed before the ranks read from it.
-        let setup = "seq 40 | xargs touch; mkdir run data; echo hills >data/terrain; echo 1 >data/sst";
+        let setup = "mkdir run data; echo hills >data/terrain; echo 1 >data/sst";
         let script = format!("set -e; mkdir {machine}; cd {machine}; {setup}; {change}");
         let mut command = cluster.sandbox.command("sh");
         cluster.sandbox.run(command.args(["-c", &script]).current_dir(&views)).exits_with(0);

@@ -5,7 +5,6 @@ Four machines have their own disks. The spare lacks ../options/input, beside the
 first commit, and before anything has been read from there. The rank begins again on the spare, does without the file, and the job ends with 0.
 
 `control`: the spare has the same file as the others.
-`crowded`: many other names lie beside the working directory. Only this form still shows the bug.
 """
 import sys
 from pathlib import Path
@@ -131,7 +130,6 @@ def disk(value):
     cwd = fresh() / "run"
     cwd.mkdir()
     (cwd.parent / "options").mkdir()
-    "crowded" in sys.argv and [(cwd.parent / str(it)).touch() for it in range(40)]
     value and (cwd / name).write_text(value)
     return cwd
 

@@ -5,7 +5,6 @@ Four machines have their own disks, each with an empty ../flags. That of rank 0 
 ../flags/stop for the first time, and the spare is left out at the next snapshot. There is no other, so the run stops with 65. Needs root, for mount namespaces.
 
 `control`: the rank has looked for another flag there before the commit. `paths`: so it has, but the directories have another path on each machine.
-`crowded`: many other names lie beside the working directory. Only this form still shows the bug.
 """
 import sys
 from pathlib import Path
@@ -20,7 +19,6 @@ command = model(f'{looks} stage(1); access("../flags/stop", F_OK); stage(2);').r
 def start(number):
     top = fresh()
     (top / "run").mkdir(), (top / "flags").mkdir()
-    "crowded" in sys.argv and [(top / str(it)).touch() for it in range(40)]
 
     def mount_own_disk():
         ctypes.CDLL(None).unshare(NEW_MOUNTS) == 0 or os._exit(1)

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """B675: four machines have the same ../data/input on their own disks. That of rank 0 is lost before anything has been read
 from there, and the run has to go on.
-
-`crowded`: many other names lie beside the working directory. Only this form still shows the bug.
 """
 import sys
 from pathlib import Path
@@ -14,7 +12,6 @@ command = model('stage(1); close(open("../data/input", O_RDONLY));').replace("-n
 def start(number):
     top = fresh()
     (top / "run").mkdir(), (top / "data").mkdir(), (top / "data/input").write_text("2")
-    "crowded" in sys.argv and [(top / str(it)).touch() for it in range(40)]
     return machine(number, "--nodes 3 --spares 1", command, top / "run")
 
 

@@ -54,33 +54,6 @@ impl Survey {
         !self.unhashed.is_empty()
     }
 
-    /// Takes in the small directories beside `base`, in case the machine is lost before the ranks come to them.
-    pub(super) fn look_around(&mut self, machine: &Machine, base: &Path, scope: &Scope) {
-        const BYTES_MAX: u64 = 256 << 20;
-        let (mut bytes_left, is_own) = (BYTES_MAX, |it: &Path| scope.file_manager.is_on_own_disk(it));
-        let beside = if base.parent().is_some_and(is_own) { machine.beside(base) } else { Vec::new() };
-        for directory in beside.iter().filter(|it| locate(it, scope).is_some()) {
-            let room = (self.room / 4).saturating_sub(self.found.sums.len());
-            let Ok(entries) = directory.read_dir().map(|it| Vec::from_iter(it.flatten().take(room + 1)))
-            else {
-                continue;
-            };
-            // Anything else may be, or lead to, a mount that does not answer.
-            let files = entries.iter().filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
-            let bytes = files
-                .clone()
-                .filter_map(|it| it.metadata().ok())
-                .map(|it| it.len())
-                .fold(0, u64::saturating_add);
-            if entries.len() <= room && bytes <= bytes_left {
-                bytes_left -= bytes;
-                files
-                    .filter_map(|it| locate(&it.path(), scope))
-                    .for_each(|it| self.add(&it, (base, true), false));
-            }
-        }
-    }
-
     /// Takes in the files that the ranks have `read`, and then those beside them.
     pub(super) fn extend(&mut self, read: &[(PathBuf, FileVersion)], base: &Path, scope: &Scope) {
         let old = read.iter().filter(|(path, version)| !is_made_since(path, *version, self.start_ns));

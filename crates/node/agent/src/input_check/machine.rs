@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,20 +50,6 @@ impl Machine {
     pub(super) fn place(&self, directory: &Path) -> Option<u32> {
         let status = fs::metadata(directory).ok()?;
         Some(xxh3_64(format!("{:?}", (&self.boot, status.dev(), status.ino())).as_bytes()) as u32)
-    }
-
-    /// The directories beside `own`, where a job often has more of its inputs. A crowded place has those of many jobs, and a
-    /// mount may not answer, so neither counts.
-    pub(super) fn beside(&self, own: &Path) -> Vec<PathBuf> {
-        const NAMES_MAX: usize = 32;
-        let names = own.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
-        let names = Some(Vec::from_iter(names.take(NAMES_MAX + 1))).filter(|it| it.len() <= NAMES_MAX);
-        let is_wanted = |it: &fs::DirEntry| {
-            it.path().to_str().is_some_and(|path| !self.mounts.contains_key(path) && Path::new(path) != own)
-                && !it.file_name().as_encoded_bytes().starts_with(b".")
-                && it.file_type().is_ok_and(|it| it.is_dir())
-        };
-        names.into_iter().flatten().filter(is_wanted).map(|it| it.path()).collect()
     }
 
     /// As two nodes on one host do.

@@ -199,16 +199,13 @@ impl InputRecord {
     ) -> io::Result<Option<FirstInputs>> {
         let (settings, journals) = (&self.config.settings, scope.file_manager.own_journals()?);
         let is_alike_everywhere = journals.is_empty() && settings.shape.shares_all_files;
-        let begin_survey = |known: Option<_>| {
-            let is_first = known.is_none() && !settings.shape.shares_all_files;
-            let mut survey = Survey::new(
+        let begin_survey = |known| {
+            let survey = Survey::new(
                 known,
                 machine,
                 &self.config.working_folder,
                 summary::room(settings.shape.blocks),
             );
-            is_first.then(|| survey.look_around(machine, &self.config.working_folder, scope));
-            survey.awaits_hashes().then(|| self.has_unattended.notify_one());
             let found = survey.found().clone();
             *self.survey.lock().unwrap() = (!settings.shape.shares_all_files).then_some(survey);
             found

@@ -14,7 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// What there is no room for is not vouched for.
 const NAMES_MAX: usize = 50_000;
-const NAMES_BESIDE_MAX: usize = 256;
 const ABSENT_MAX: usize = 10_000;
 /// Every shell looks at the last two as it starts.
 const SEARCH_PATHS: [&str; 5] = ["PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "PWD", "OLDPWD"];
@@ -56,24 +55,16 @@ impl Names {
     }
 
     /// Likewise: lists the known directories again, those in which the ranks have `looked`, and the usual ones, as far as they
-    /// are `wanted`. The small ones of those `beside` the job's directories get what room is left.
-    pub(super) fn renew(
-        &mut self,
-        looked: impl Iterator<Item = PathBuf>,
-        beside: Vec<PathBuf>,
-        wanted: impl Fn(&Path) -> bool,
-    ) {
+    /// are `wanted`.
+    pub(super) fn renew(&mut self, looked: impl Iterator<Item = PathBuf>, wanted: impl Fn(&Path) -> bool) {
         let known = std::mem::take(&mut self.by_directory).into_keys().map(|it| it.to_path_buf());
         let all = BTreeSet::from_iter(known.chain(looked).chain(usually_searched()));
         let mut room = NAMES_MAX;
-        let all = BTreeSet::from_iter(all.iter().flat_map(|it| it.ancestors()));
-        let beside =
-            beside.iter().filter(|it| !all.contains(it.as_path())).map(|it| (it.as_path(), NAMES_BESIDE_MAX));
-        for (directory, names_max) in
-            all.iter().map(|it| (*it, NAMES_MAX)).chain(beside).filter(|it| wanted(it.0))
+        for directory in
+            BTreeSet::from_iter(all.iter().flat_map(|it| it.ancestors())).into_iter().filter(|it| wanted(it))
         {
             // A crowded one must leave room for the others.
-            if let Some(listing) = read_listing(directory, names_max.min(room / 4)) {
+            if let Some(listing) = read_listing(directory, room / 4) {
                 room = room.saturating_sub(listing.len() + 1);
                 self.by_directory.insert(directory.into(), listing);
             }

@@ -286,6 +286,16 @@ impl Stage {
         }
     }
 
+    /// A disk that writes names in order loses only the bytes of the notes and receipts since the cut for `epoch`.
+    pub(crate) fn empty_notes(&self, epoch: Epoch) {
+        for path in self.journal_paths().into_iter().filter(|it| it.is_file() && !it.is_symlink()) {
+            let has = |part: &str| path.to_string_lossy().contains(part);
+            if has(&format!("/receipts.{epoch}.")) || (has(&format!("/epoch.{epoch}.")) && has("/notes.")) {
+                fs::write(&path, "").unwrap();
+            }
+        }
+    }
+
     /// Leaves the shared journal as it would be if only the disk of the files had lost its power, just now.
     pub(crate) fn remount_files(&self) {
         self.forestall_syncs();

@@ -128,11 +128,13 @@ fn an_open_file_that_is_read_back_can_still_be_made_again_after_an_edit_in_redon
 }
 
 /// What redone work does before a commit, and what it has still to repeat then.
-const HALVES: [(&str, &str); 5] = [
+const HALVES: [(&str, &str); 6] = [
     ("append out 2; stat out", "append out 3; stat out"),
     ("patch out 0 2; stat out", "stat out"),
     ("patch out 0 2", "consult out; read; shut"),
     ("patch out 0 2; consult out; read", "read"),
+    // `edit` opens for writing alone.
+    ("edit out; put 0 2; consult out", "put 0 3; consult out"),
     ("open out; write 2; read", "write 3; read"),
 ];
 
@@ -202,12 +204,13 @@ fn a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut() 
         ("edit out; shorten 1", "chmod u+x out"),
         ("chmod out 600; stat out", "chmod g+w out"),
     ] {
-        for is_alone in [true, false] {
+        for (is_alone, loses_notes) in [(true, false), (false, false), (true, true), (false, true)] {
             let stage = Stage::with_journal_in(&disk, &disk, 0);
             let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", lost);
             scene.ranks.clear();
             scene.script(if is_alone { "true" } else { script });
             scene.stage.lose_power(Duration::ZERO, false);
+            loses_notes.then(|| scene.stage.empty_notes(scene.commit));
             if is_alone { scene.restore() } else { scene.stops_at("out") }
         }
     }

@@ -20,9 +20,6 @@ impl Copies {
         }
         let mut absent = Vec::new();
         let mut directories = scope.file_manager.own_directories();
-        let is_on_own_disk = |it: &&PathBuf| it.parent().is_some_and(|it| is_own_place(it, scope));
-        let beside =
-            Vec::from_iter(directories.iter().filter(is_on_own_disk).flat_map(|it| self.machine.beside(it)));
         for (_, real, look) in on_own_disks(looks, scope) {
             match look {
                 Look::Absent => absent.push(real.clone()),
@@ -36,7 +33,7 @@ impl Copies {
         }
         self.names.note_absent(absent, |paths| scope.file_manager.absent_at_cut(paths, epoch));
         let outside = self.expected.listed.iter().filter(|it| !scope.travels(it)).map(|it| it.to_path_buf());
-        self.names.renew(directories.into_iter().chain(outside), beside, |it| is_own_place(it, scope));
+        self.names.renew(directories.into_iter().chain(outside), |it| is_own_place(it, scope));
     }
 
     /// Returns what to report if the ranks have seen something here, outside the directories that travel, that the first
