@@ -15,7 +15,21 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from scene import form
-from stages import CONTROL, await_ledger, broken, events, finish, fresh, go, held, machine, model, reach, snapshot, void
+from stages import (
+    CONTROL,
+    await_ledger,
+    broken,
+    events,
+    finish,
+    fresh,
+    go,
+    held,
+    machine,
+    model,
+    reach,
+    snapshot,
+    void,
+)
 
 FORM = form("replaced", "flag", "tidied")
 SCRIPT, USE = {
