@@ -20,4 +20,4 @@ It costs a quick disk a few small writes after such a stall. What was queued bef
 
 **Tests.** `a_slow_disk_hands_its_vote_over_unless_that_crowds_a_rack`, `a_member_with_a_slow_disk_hands_its_vote_over` on real etcd, and `a_slow_disk_is_given_little_at_a_time_but_only_while_that_is_asked_for`.
 On real processes, in one run each, a throttled disk's vote went to its rack's other machine after 43 s, and stayed where that rack had no other.
-The first reproducer, with domains that give both the dead and the slow machine a vote, now has its restore after 22 s.
+The first reproducer, with domains that give both the dead and the slow machine a vote, now has its restore after 12 to 66 s, in four runs on busy cores.

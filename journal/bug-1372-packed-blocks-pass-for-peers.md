@@ -7,6 +7,8 @@ If they shared no file, the run stopped with 65 as soon as a later restore gave 
 
 **Cause.** A block learns at its first snapshot who began in the same directory: whoever is there then. That was true only because nothing was packed before a commit.
 
-**Fix.** At first, jobs on own disks were no longer packed before a commit. [B1202](bug-1202-packing-before-the-first-commit.md) says how they are now.
+**Fix.** Before the first commit, blocks are packed only if no machine has the working directory on its own disk, and `--local` names none. Other jobs wait for a machine, as they did.
 
-**Test.** `blocks_that_may_have_shared_an_own_directory_are_packed_only_after_the_first_commit`.
+**Not tried.** The record knows each block's first journals until the first commit, and could tell who began together. That needs identities that no two machines' disks share.
+
+**Test.** `blocks_with_directories_of_their_own_are_packed_only_after_the_first_commit`.

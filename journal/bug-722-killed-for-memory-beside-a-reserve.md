@@ -1,4 +1,4 @@
-# B722: A rank that grows in one call can be killed for the memory that its reserve holds (fixed)
+# B722: A rank that grows in one call can be killed for the memory that its reserve holds (open)
 
 **How it showed.** A rank of 250 MB, in a control group of 1,200 MB, mapped 920 MB more with `MAP_POPULATE` while a snapshot was being prepared. That fits, but not beside
 the reserve of [B95](bug-095-pause-of-large-ranks.md). The kernel killed the rank, and the job went back and ran on. A rank that touched 850 MB of new memory itself was not killed, in two runs.
@@ -8,13 +8,13 @@ the reserve of [B95](bug-095-pause-of-large-ranks.md). The kernel killed the ran
 **What was done.** The keeper first frees the pages with `MADV_DONTNEED`, which can share that lock. With a reserve of 130 MB or more standing and the cut held back by another rank,
 three runs of three were killed before, and neither of two afterwards.
 
-That was not enough. If the call began just as the reserve was complete, the kernel still killed something in about half of the runs: it all depended on the keeper's getting a core in time.
+**Left open.**
 
-**Fix.** The reserve, and the pages that warm memory for it, are marked `MADV_FREE`. The kernel takes back whatever the clone has not yet written to, rather than kill anything.
-Such pages stay on the lists of cached files even after a write, which would hide the clone's copies from the checks on memory. Those now count only as much of the lists as files account for.
-
-**Cost.** One call for each 2 MB of the reserve. Memory that a program has marked so itself no longer counts as free, so a rank may be held sooner.
-
-**Tests.** `the_kernel_takes_back_all_of_a_reserve_that_has_not_been_written_to`. `quiet/b722_rank_is_killed_beside_its_reserve.py` holds the keeper with `ptrace`; it is void if the machine has no huge pages to give.
+- If the call begins just as the reserve is complete, the kernel still killed something in about half of the runs. The keeper was then seen waiting in a `munmap`, probably that of the pages
+  that warm memory. At the cut it waits for the program's threads, and does not look at the memory either.
+- `MADV_FREE` on the reserve was tried, and the case held. Such pages count as cached files even after a write, so the checks on memory were made to count them as used. Independent testing showed that this refuses
+  a program that has freed much memory so itself (B1933), and both were taken out. The checks would have to tell the reserves' pages from all others.
+- `limits/b722_rank_is_killed_beside_its_reserve.py` in `tests/known-issues` shows the kill, by holding the keeper with `ptrace` where a real run depends on who runs first. It is void if the machine
+  has no huge pages for a reserve. No test shows the part that was done.
 
 **Found by** a tester who attacked the fix of B95.

@@ -126,5 +126,6 @@ That check excused any siege in which only faulty machines held some piece. It n
 and going back may be refused only for a piece that is really lost. With those checks and the fixes, a second run of the same seeds was stopped after 50,000, for want of time.
 59 failed, all because nothing committed. In 33 of the first 39 the commit was archived, as in [B1692](bug-1692-restore-waits-for-a-poor-holder.md). One is B1693, and the rest were not traced.
 With those two fixed, 4 of the 50,000 failed, all as [B1880](bug-1880-restore-takes-the-slower-holder.md).
+With that fixed too, 3 of the next 50,000 failed: [B1881, B1882](bug-1881-commit-counts-a-machine-that-has-left.md) and [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md).
 
 The ledger's votes are not simulated, only older commits are damaged in the archive, and no bug was planted to prove the checks of a drain and of going back.

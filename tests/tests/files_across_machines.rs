@@ -277,27 +277,6 @@ fn packed_blocks_whose_files_have_different_names_go_on() {
     ends_as_a_plain_run(cluster, &views);
 }
 
-/// B1202 and B1372.
-#[test]
-fn blocks_that_meet_each_others_files_when_packed_before_the_first_commit_wait_for_a_machine() {
-    if !in_namespaces() {
-        return;
-    }
-    let workload = Workload::new(6, program("files/slabs")).arg("100");
-    let (mut cluster, _) = packing(workload).options("--interval off").with_own_disks();
-    (0..3).for_each(|machine| cluster.start(machine));
-    cluster.wait_until("the ranks to start", |it| it.all("rank_started").len() == 6);
-    cluster.etcd_members(3);
-    let lost = cluster.worker();
-    cluster.kill(lost);
-    cluster.is_restored();
-    cluster.hurry();
-    cluster.wait_until("the job to wait", |it| !it.all("restore_refused").is_empty());
-    assert!(cluster.all("warning").iter().any(|it| it.text("message").contains("met each other's files")));
-    cluster.start(lost);
-    cluster.all_exit_with(0);
-}
-
 #[test]
 fn packed_blocks_go_on_sharing_another_disk_that_they_always_shared() {
     let disk = tempfile::tempdir_in("/dev/shm").unwrap();

@@ -94,17 +94,11 @@ impl Cluster {
     /// Starts the machines, each with a copy of the working folder. Returns the folder that holds those.
     #[track_caller]
     pub fn on_own_disks(self) -> (Self, PathBuf) {
-        let (cluster, views) = self.with_own_disks();
-        (cluster.running(), views)
-    }
-
-    /// Likewise, but no machine is started.
-    pub fn with_own_disks(self) -> (Self, PathBuf) {
         let (views, work) = (self.sandbox.make_folder("views"), self.sandbox.path("work"));
         for machine in 0..self.size {
             crate::build::run(Command::new("cp").arg("-aT").arg(&work).arg(views.join(machine.to_string())));
         }
-        (self.with_views(views.clone()), views)
+        (self.with_views(views.clone()).running(), views)
     }
 
     /// Starts the working nodes and the spares, and waits until they are all in and have committed.

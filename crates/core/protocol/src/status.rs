@@ -174,8 +174,6 @@ pub enum RunFailure {
     StaleInput(String),
     /// An undo journal is not where this node looks for it. Another machine may see it.
     NoJournal(String),
-    /// Blocks that have been packed onto this node have met each other's files.
-    Crowded(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -82,7 +82,7 @@ impl Group {
                     .filter(is_healthy)
                     .any(|it| it == holder || self.network.connects(holder, it))
         };
-        (record.halted || record.is_restoring || self.hosts().iter().any(|it| faulty.contains(it)))
+        (record.halted || record.is_restoring)
             && !record.is_archived()
             && self.shape.all_blocks().any(|block| !self.holders(block).iter().any(can_send))
     }

@@ -245,7 +245,7 @@ fn a_block_that_is_lost_before_the_first_commit_is_packed_too() {
 }
 
 #[test]
-fn blocks_that_may_have_shared_an_own_directory_are_packed_only_after_the_first_commit() {
+fn blocks_with_directories_of_their_own_are_packed_only_after_the_first_commit() {
     let mut group = Setup { pack: true, interval: Interval::Off, ..Setup::of(3, 0) }.start();
     group.machines().for_each(|machine| group.give_own_directories(machine));
     group.until_stage(Stage::Run);

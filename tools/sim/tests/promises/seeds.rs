@@ -96,3 +96,12 @@ fn a_restore_fetches_from_the_less_slow_of_two_slow_holders() {
 fn a_last_holder_that_reaches_one_machine_is_found() {
     outlasts(&[732]);
 }
+
+/// B1881 to B1883 are open. A seed that passes belongs in [`sieges_that_found_bugs_stay_clean`].
+#[test]
+fn sieges_of_open_bugs_still_stop_the_commits() {
+    use cutline_sim::Violation::{NotLive, Stuck};
+    for seed in [55_352, 83_481, 96_745].map(|it| campaign::WITH_SIEGE + it) {
+        assert!(matches!(campaign::run(seed, false), Err(NotLive(_) | Stuck(_))), "seed {seed}");
+    }
+}

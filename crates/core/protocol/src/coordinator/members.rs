@@ -32,8 +32,6 @@ pub(super) struct Members {
     moved_for: BTreeMap<AgentInstance, AgentInstance>,
     /// See [`super::handover`].
     leaving: BTreeSet<AgentInstance>,
-    /// The job could not begin with two blocks in one of the machines' own directories.
-    pub(super) has_packing_failed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -91,7 +89,6 @@ impl Members {
             drained: BTreeSet::new(),
             moved_for: BTreeMap::new(),
             leaving: BTreeSet::new(),
-            has_packing_failed: false,
         }
     }
 

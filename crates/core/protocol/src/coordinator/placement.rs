@@ -121,15 +121,10 @@ pub(super) fn plan_avoiding(
             free.remove(&name)
         })
         .collect();
-    // A job that has yet to start waits for the machines that it was promised. And blocks that share a node at their
-    // first snapshot are taken to have begun in different directories, so that must be known.
-    let began_apart = || {
-        BTreeSet::from_iter(record.first_inputs.values().map(|it| it.journals)).len() == record.hosts.len()
-    };
-    let may_pack_unsaved = || {
-        !(record.hosts.is_empty() || members.is_new() || members.has_packing_failed)
-            && (!members.facts().any(|it| it.has_own_directories) || began_apart())
-    };
+    // A job that has yet to start waits for the machines that it was promised. And blocks that share a directory at
+    // their first snapshot are taken to have begun in it, so nothing would keep their files apart.
+    let may_pack_unsaved =
+        || !(record.hosts.is_empty() || members.is_new() || members.facts().any(|it| it.has_own_directories));
     let may_pack = settings.pack && (record.commit.is_some() || may_pack_unsaved());
     let missing_piece = check_pieces(record, members, &holders);
     // A block that was packed can be packed again, so it takes no machine that another needs, nor one that is avoided.

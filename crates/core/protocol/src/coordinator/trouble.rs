@@ -124,15 +124,6 @@ impl Coordinator {
     }
 
     fn handle_run_failure(&mut self, now: Time, host: &Host, run_failure: RunFailure) {
-        if self.is_packed_on_trial()
-            && let Some(reason) = blame_on_packing(&run_failure)
-        {
-            self.members.has_packing_failed = true;
-            self.warn(format!(
-                "{reason}; so the job is not packed before its first commit, and waits for machines"
-            ));
-            return self.fence(now, reason);
-        }
         match run_failure {
             RunFailure::Exited(..) if !self.have_hosts_outlived_exit() => {}
             RunFailure::Exited(rank, code) => {
@@ -159,17 +150,8 @@ impl Coordinator {
                 self.leave_out_unusable_hosts(now, reason)
             }
             RunFailure::Unsupported(reason) => self.stop(now, Ending::Unsupported(reason)),
-            RunFailure::InDoubt(reason) | RunFailure::Crowded(reason) => {
-                self.stop(now, Ending::InDoubt(reason))
-            }
+            RunFailure::InDoubt(reason) => self.stop(now, Ending::InDoubt(reason)),
         }
-    }
-
-    /// Whether blocks begin in one directory that would each have had their own. Many a program cannot start like that.
-    fn is_packed_on_trial(&self) -> bool {
-        self.record.commit.is_none()
-            && self.members.facts().any(|it| it.has_own_directories)
-            && BTreeSet::from_iter(self.record.hosts.iter().map(|it| it.life)).len() < self.record.hosts.len()
     }
 
     /// The first error gets a restore in place. A node that has another soon after gives its ranks to a spare.
@@ -287,17 +269,6 @@ impl Coordinator {
     }
 }
 
-/// The reason, if the failure may be packing's fault.
-fn blame_on_packing(run_failure: &RunFailure) -> Option<String> {
-    match run_failure {
-        RunFailure::Crowded(_) => Some("packed blocks have met each other's files".into()),
-        RunFailure::StaleInput(_) => Some("a block does not find its own inputs".into()),
-        RunFailure::Exited(rank, code) => Some(format!("rank {rank} has exited with code {code}")),
-        RunFailure::Signalled(rank, signal) => Some(format!("rank {rank} died of signal {signal}")),
-        _ => None,
-    }
-}
-
 fn name_signal(signal: i32) -> String {
     let meaning = match signal {
         4 => " (SIGILL, an illegal instruction)",
@@ -315,13 +286,12 @@ fn name_signal(signal: i32) -> String {
 fn gravity(run_failure: &RunFailure) -> u8 {
     match run_failure {
         RunFailure::InDoubt(_) => 0,
-        RunFailure::Crowded(_) => 1,
         RunFailure::Unsupported(_)
         | RunFailure::Unusable(_)
         | RunFailure::StaleInput(_)
-        | RunFailure::NoJournal(_) => 2,
-        RunFailure::NodeFailed(_) | RunFailure::Interrupted(_) | RunFailure::Signalled(_, SIGKILL) => 3,
-        RunFailure::Exited(..) => 4,
-        RunFailure::Signalled(..) => 5,
+        | RunFailure::NoJournal(_) => 1,
+        RunFailure::NodeFailed(_) | RunFailure::Interrupted(_) | RunFailure::Signalled(_, SIGKILL) => 2,
+        RunFailure::Exited(..) => 3,
+        RunFailure::Signalled(..) => 4,
     }
 }

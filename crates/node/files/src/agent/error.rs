@@ -75,10 +75,12 @@ impl DiskError {
             Self::SharedAndUnclean(cause) if !cause.needs_attention() => {
                 RunFailure::NodeFailed(self.to_string())
             }
-            Self::Collision { .. } | Self::Seen { .. } => RunFailure::Crowded(self.to_string()),
-            Self::SharedAndUnclean(_) | Self::Parted { .. } | Self::Joined { .. } | Self::LinkedInput(_) => {
-                RunFailure::InDoubt(self.to_string())
-            }
+            Self::SharedAndUnclean(_)
+            | Self::Collision { .. }
+            | Self::Seen { .. }
+            | Self::Parted { .. }
+            | Self::Joined { .. }
+            | Self::LinkedInput(_) => RunFailure::InDoubt(self.to_string()),
         }
     }
 }

@@ -9,7 +9,7 @@ use cutline_protocol::{Block, Epoch, Incarnation, Rehearsal};
 use cutline_undo::reads::Read;
 
 impl Places {
-    /// [`Self::check_undo_records`], and what else a resume of these `blocks` would stop for in the shared files.
+    /// [`Self::check_undo_records`], and that the journal holds these `blocks` as they were at `snapshot`.
     pub fn check_resume(
         &self,
         snapshot: Epoch,
@@ -25,10 +25,7 @@ impl Places {
         if snapshot > Epoch(0) && !blocks.all(|block| held.contains(&block)) {
             return Err(RollbackError::Lost(journal.directory));
         }
-        match self.stops_if_taken {
-            true => cutline_undo::check_not_taken(&journal.excluding(layout.excluded()), snapshot),
-            false => Ok(()),
-        }
+        Ok(())
     }
 }
 

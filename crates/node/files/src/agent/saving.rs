@@ -295,11 +295,7 @@ impl FileManager {
             return Err(io::Error::other(format!("the journal in {} has been deleted", root.display())));
         }
         if carried.peers.is_empty() {
-            let roster = self.roster();
-            let is_packed = |it: &Block| {
-                *it != ours.block && roster.blocks.contains_key(it) && !directory.role.is_temporary()
-            };
-            carried.peers = present.iter().copied().filter(|it| !is_packed(it)).collect();
+            carried.peers.clone_from(&present);
         }
         if let Some(peer) = carried.peers.difference(&present).next() {
             return Err(DiskError::Parted { blocks: [ours.block, *peer], directory: root }.into());

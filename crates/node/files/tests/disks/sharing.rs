@@ -63,7 +63,7 @@ fn a_packed_block_commits_nothing_once_it_has_used_what_its_neighbour_has_change
                 node.file_manager.committed(Epoch(epoch)).unwrap();
             }
             [before, order].iter().for_each(|order| drop(ranks[1].ask(order)));
-            let stops = |run_failure| matches!(run_failure, Some(RunFailure::Crowded(_)));
+            let stops = |run_failure| matches!(run_failure, Some(RunFailure::InDoubt(_)));
             assert_eq!(
                 stops(run_failure(node.file_manager.finish(Block(1)).map(drop))),
                 !goes_on,
@@ -109,7 +109,7 @@ fn a_packed_block_commits_nothing_once_its_neighbour_changes_what_it_has_used_an
                 may_end
             };
             assert_eq!(has_gone_on, goes_on, "{before}, {deed}, {order}, {commits}");
-            assert_eq!(matches!(node.file_manager.objection(), Some((_, RunFailure::Crowded(_)))), !goes_on);
+            assert_eq!(matches!(node.file_manager.objection(), Some((_, RunFailure::InDoubt(_)))), !goes_on);
         }
     }
 }
@@ -147,8 +147,8 @@ fn a_block_that_is_unpacked_leaves_nothing_for_its_neighbour_to_see() {
 #[test]
 fn blocks_that_began_in_one_directory_commit_nothing_in_two() {
     let stage = Stage::with_inputs(0);
-    let (node, peer) = (stage.lone_node(), stage.lone_node().hosting(Block(1)));
-    let mut ranks = [&node, &peer].map(|it| it.start(1, Epoch(0)).remove(0));
+    let node = stage.lone_node();
+    let mut ranks = [0, 1].map(|block| node.start_block(Block(block), 1, Epoch(0)).remove(0));
     let piece = commit(&node, &mut ranks, 1);
     drop(ranks);
     stage.replace_disk(0);
@@ -203,7 +203,7 @@ fn packed_blocks_commit_nothing_once_they_have_had_scratch_files_of_one_name() {
             orders.iter().zip(0..).for_each(|(order, turn)| drop(ranks[turn % 2].ask(order)));
             let blocks = [first, 1 - first].map(Block);
             let outcomes = blocks.map(|block| run_failure(node.file_manager.finish(block).map(drop)));
-            let stops = outcomes.iter().any(|it| matches!(it, Some(RunFailure::Crowded(_))));
+            let stops = outcomes.iter().any(|it| matches!(it, Some(RunFailure::InDoubt(_))));
             assert_eq!(stops, !goes_on, "{orders:?}, {first}");
             stage::cut(&mut ranks, Epoch(1));
             let is_saved = |block| node.file_manager.save(block, Epoch(1), &mut Shelf::default()).is_ok();

@@ -182,12 +182,6 @@ pub fn check_records(
     if refusal.needs_attention() && !has_begun { Err(refusal) } else { Ok(()) }
 }
 
-/// Fails if a rollback to `target` would stop for files of the lost work that have been taken. It changes nothing.
-pub fn check_not_taken(journal: &Journal, target: Epoch) -> Result<(), RollbackError> {
-    let epochs = journal.epochs_from(target).map_err(RollbackError::at(&journal.directory))?;
-    taken::check_first(&journal.stopping_if_taken(true), &epochs)
-}
-
 /// The part of [`undo`] that looks and decides, without writing down what it has found.
 fn rehearse(journal: &Journal, past: Past, last: Incarnation, outputs: Outputs) -> Result<(), RollbackError> {
     let failed = RollbackError::at::<io::Error>(&journal.directory);

@@ -33,11 +33,8 @@ struct Hierarchy {
     mount: &'static str,
     limit: &'static str,
     usage: &'static str,
-    cached: Cached,
+    cached: [&'static str; 2],
 }
-
-/// The keys of the two lists of pages that the kernel can drop, of all files' pages, and of those that are shared memory.
-type Cached = [&'static str; 4];
 
 static HIERARCHIES: [Hierarchy; 2] = [
     Hierarchy {
@@ -45,14 +42,14 @@ static HIERARCHIES: [Hierarchy; 2] = [
         mount: "/sys/fs/cgroup",
         limit: "memory.max",
         usage: "memory.current",
-        cached: ["active_file", "inactive_file", "file", "shmem"],
+        cached: ["active_file", "inactive_file"],
     },
     Hierarchy {
         controller: "memory",
         mount: "/sys/fs/cgroup/memory",
         limit: "memory.limit_in_bytes",
         usage: "memory.usage_in_bytes",
-        cached: ["total_active_file", "total_inactive_file", "total_cache", "total_shmem"],
+        cached: ["total_active_file", "total_inactive_file"],
     },
 ];
 
@@ -60,7 +57,7 @@ static HIERARCHIES: [Hierarchy; 2] = [
 #[expect(clippy::large_enum_variant, reason = "the clone cannot follow a pointer to the heap")]
 enum Gauge {
     Machine,
-    Group { limit_bytes: u64, usage: InlinePath, statistics: InlinePath, cached: Cached },
+    Group { limit_bytes: u64, usage: InlinePath, statistics: InlinePath, cached: [&'static str; 2] },
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +76,7 @@ pub(super) struct Headroom([Option<Bound>; BOUNDS_MAX]);
 
 /// The machine's memory, and each control group that allows this process less.
 fn limits() -> Vec<(u64, Gauge)> {
-    let machine_bytes = look_up(c"/proc/meminfo", ["MemTotal:"])[0].map_or(u64::MAX, |kb| kb << 10);
+    let machine_bytes = look_up(c"/proc/meminfo", ["MemTotal:"]).map_or(u64::MAX, |kb| kb << 10);
     let memberships = kernel::read(c"/proc/self/cgroup").unwrap_or_default();
     let memberships = String::from_utf8_lossy(&memberships);
     let groups = HIERARCHIES.iter().flat_map(|hierarchy| hierarchy.limited_groups(&memberships));
@@ -155,28 +152,13 @@ impl Gauge {
     /// Cached files count as free. Asking a group about them is slow, and is not done beyond `enough_bytes`.
     fn free_bytes(&self, enough_bytes: u64) -> Option<u64> {
         match self {
-            Self::Machine => {
-                let keys = [
-                    "MemAvailable:",
-                    "MemFree:",
-                    "Buffers:",
-                    "Active(file):",
-                    "Inactive(file):",
-                    "Cached:",
-                    "Shmem:",
-                ];
-                let [available, free, buffers, active, inactive, files, shared] =
-                    look_up(c"/proc/meminfo", keys);
-                let files = files.zip(buffers).map(|(files, buffers)| files + buffers);
-                let (_, lazy) = split_lists([active, inactive, files, shared]).unwrap_or_default();
-                Some(available?.saturating_sub(lazy).max(available.min(free).unwrap_or(0)) << 10)
-            }
+            Self::Machine => look_up(c"/proc/meminfo", ["MemAvailable:"]).map(|kb| kb << 10),
             Self::Group { limit_bytes, usage, statistics, cached } => {
                 let unused_bytes = limit_bytes.saturating_sub(number_in(usage.as_c_str())?);
                 Some(
                     unused_bytes
                         + if unused_bytes < enough_bytes {
-                            split_lists(look_up(statistics.as_c_str(), *cached))?.0
+                            look_up(statistics.as_c_str(), *cached)?
                         } else {
                             0
                         },
@@ -219,22 +201,13 @@ fn number_in(path: &CStr) -> Option<u64> {
     str::from_utf8(kernel::read_into(path, &mut [0; 32]).ok()?).ok()?.trim().parse().ok()
 }
 
-/// How much of the lists of [`Cached`] is files, and how much has been marked `MADV_FREE`. Such a page stays there for a
-/// while after it has been written to, as the clone does with its reserve, and so is not counted on.
-fn split_lists([active, inactive, files, shared]: [Option<u64>; 4]) -> Option<(u64, u64)> {
-    let listed = active? + inactive?;
-    let files = files.map_or(listed, |it| it.saturating_sub(shared.unwrap_or(0)).min(listed));
-    Some((files, listed - files))
-}
-
-/// The numbers that follow `keys` in a table.
-fn look_up<const N: usize>(path: &CStr, keys: [&str; N]) -> [Option<u64>; N] {
+/// The sum of the numbers that follow `keys` in a table.
+fn look_up<const N: usize>(path: &CStr, keys: [&str; N]) -> Option<u64> {
     let mut buffer = [0; 8 << 10];
-    let table =
-        kernel::read_into(path, &mut buffer).ok().and_then(|it| str::from_utf8(it).ok()).unwrap_or("");
+    let table = str::from_utf8(kernel::read_into(path, &mut buffer).ok()?).ok()?;
     let value =
         |key| table.split_ascii_whitespace().skip_while(|&word| word != key).nth(1)?.parse::<u64>().ok();
-    keys.map(value)
+    keys.into_iter().map(value).sum()
 }
 
 #[cfg(test)]
@@ -263,15 +236,5 @@ mod tests {
             );
             assert_eq!(headroom.pressure(), pressure);
         }
-        let mb = 1 << 20;
-        write(
-            "job/memory.stat",
-            format!("file {}\nshmem {}\ninactive_file {}\nactive_file 0\n", 400 * mb, 300 * mb, 500 * mb),
-        );
-        assert_eq!(
-            headroom.pressure(),
-            Pressure::High,
-            "pages that were once marked MADV_FREE pass for cache"
-        );
     }
 }

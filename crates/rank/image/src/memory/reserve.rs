@@ -4,15 +4,13 @@
 //! at the first touch, which takes 10 µs for each small page. The kernel clears a huge page in one go, so a cold one takes
 //! a core from a rank for 5 to 10 ms. After meeting one, we touch small pages instead, a few at a time, and free them
 //! just before we ask for huge ones again. The kernel hands out first what was freed last.
-//!
-//! All of it is marked `MADV_FREE`: until a page is written to, the kernel takes it back rather than kill anything.
 
 use super::pagemap::{IN_MEMORY, STRETCH_BYTES, look_up};
 use crate::kernel::{self, File, call};
 use cutline_guest::background::processor_time;
 use cutline_guest::private::Mapping;
 use cutline_restorer::{HOME, PAGE_BYTES};
-use libc::{MADV_DONTFORK, MADV_DONTNEED, MADV_FREE, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_POPULATE_WRITE};
+use libc::{MADV_DONTFORK, MADV_DONTNEED, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_POPULATE_WRITE};
 use rustix::event::Timespec;
 use rustix::io::{self, Errno};
 use rustix::process::{Resource, getrlimit};
@@ -199,10 +197,6 @@ impl Warming {
             Phase::Touching { since, cold_bytes_wanted } => match self.pages.touch(TOUCH_BYTES) {
                 Ok(time) if self.cold_bytes < *cold_bytes_wanted => {
                     self.pages.filled.end += TOUCH_BYTES;
-                    let end = self.pages.filled.end;
-                    if end.is_multiple_of(STRETCH_BYTES) {
-                        let _ = advise(&(end - STRETCH_BYTES..end), MADV_FREE);
-                    }
                     self.cold_bytes += if time > COLD_TOUCH { TOUCH_BYTES } else { 0 };
                 }
                 _ => {
@@ -262,7 +256,6 @@ impl Pages {
         if look_up(pagemap, &(end - PAGE_BYTES..end), &mut [0])?[0] & IN_MEMORY == 0 {
             return Err(Errno::NOMEM);
         }
-        let _ = advise(&(self.filled.end..end), MADV_FREE);
         self.filled.end = end;
         Ok(time)
     }
@@ -303,26 +296,6 @@ fn free_bytes() -> u64 {
 mod tests {
     use super::*;
     use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-
-    /// B722. A machine that has no huge page to give makes no reserve.
-    #[test]
-    fn the_kernel_takes_back_all_of_a_reserve_that_has_not_been_written_to() {
-        let (reserve, pagemap) = (Reserve::at_once(2), kernel::open(c"/proc/self/pagemap").unwrap());
-        for (start, is_used) in reserve.stretches().step_by(STRETCH_BYTES).zip([false, true]) {
-            // SAFETY: the reserve is this test's own.
-            let bytes = unsafe { std::slice::from_raw_parts_mut(start as *mut u8, STRETCH_BYTES) };
-            is_used.then(|| bytes.fill(7));
-            // The kernel passes over a page that it is busy with.
-            let is_dropped = (0..1000).any(|_| {
-                advise(&(start..start + STRETCH_BYTES), libc::MADV_PAGEOUT).unwrap();
-                std::thread::sleep(Duration::from_millis(1));
-                // Neither in memory nor in swap.
-                look_up(&pagemap, &(start..start + PAGE_BYTES), &mut [0]).unwrap()[0] >> 62 == 0
-            });
-            assert_eq!(is_dropped, !is_used);
-            assert!(!is_used || bytes.iter().all(|&it| it == 7));
-        }
-    }
 
     /// B976.
     #[test]
