@@ -205,7 +205,18 @@ pub fn set_modified(file: &Inode, Time { seconds, nanoseconds }: Time) -> io::Re
         last_modification: Timespec { tv_sec: seconds, tv_nsec: nanoseconds.into() },
     };
     // This leads to the file itself, also if that is a symbolic link.
-    unless_anothers(rustix::fs::utimensat(CWD, file.magic_link(), &times, AtFlags::empty()))
+    let set = |times| unless_anothers(rustix::fs::utimensat(CWD, file.magic_link(), times, AtFlags::empty()));
+    set(&times)?;
+    if !file.file_system.is_remote() || file.status()?.modified() == (Time { seconds, nanoseconds }) {
+        return Ok(());
+    }
+    // `bindfs` ignores a call that sets only one of the two, and reports success.
+    let now = rustix::fs::fstat(&file.fd)?;
+    let both = Timestamps {
+        last_access: Timespec { tv_sec: now.st_atime, tv_nsec: now.st_atime_nsec as _ },
+        ..times
+    };
+    set(&both)
 }
 
 /// None if the file's mode does not let us read them.

@@ -1072,7 +1072,10 @@ impl Lost {
         let (file, read) = (File::from(file), &self.entry.read);
         write_all_at(&file, bytes, 0)?;
         rustix::fs::fchmod(&file, Mode::from_bits_truncate(read.mode & 0o777) | Mode::RUSR)?;
-        file.set_modified(std::time::UNIX_EPOCH + std::time::Duration::from_nanos(read.modified_ns))
+        crate::attributes::set_modified(
+            &Inode::new(file.into())?,
+            crate::identity::Time::from_ns(read.modified_ns),
+        )
     }
 
     /// Puts a delivery back under its name if that is empty, for the program to read and to remove once more.
