@@ -238,7 +238,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B84](bug-084-touched-large-input.md) | A touch of a large open input made the next loss fatal | partly fixed |
 | [B85](bug-085-large-packets.md) | A link that dropped only large packets hung the job | fixed |
 | [B86](bug-086-blocked-standard-error.md) | A blocked standard error took out one coordinator after another | fixed |
-| [B87](bug-087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | partly fixed |
+| [B87](bug-087-zombies-and-threads.md) | Zombies piled up, and a shortage of processes aborted cutline | fixed |
 | [B88](bug-088-rank-kills-its-group.md) | A rank's `kill(0, ...)` killed node after node | partly fixed |
 | [B89](bug-089-old-machine-blocks-a-resume.md) | One old machine blocked a resume from the archive; a late replacement waited for ever | fixed |
 | [B90](bug-090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
@@ -272,7 +272,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B120](bug-120-untrue-for-a-moment.md) | `verify` and the events could say something untrue for a moment | fixed |
 | [B121](bug-121-own-file-taken-for-a-delivery.md) | After a power cut, the job's own file passed for a delivered input | fixed |
 | [B122](bug-122-frozen-during-a-suspension.md) | After a suspension that a frozen machine had missed, the job did not resume | fixed |
-| [B123](bug-123-file-removed-during-a-restore.md) | A script that removed a file during a restore could end the run | partly fixed |
+| [B123](bug-123-file-removed-during-a-restore.md) | A script that removed a file during a restore could end the run | fixed |
 | [B124](bug-124-files-that-are-not-named.md) | Some short copies were not named, and some settled files were not listed again | fixed |
 | [B130](bug-130-creator-dies-before-its-note.md) | A file whose creator died at once was left behind as somebody else's | fixed |
 | [B135](bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
@@ -301,7 +301,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B421](bug-421-file-server-returns-errors.md) | A file server that answered with errors for 45 s ended the run | fixed |
 | [B422](bug-422-launcher-is-lost.md) | With `--hostfile`, the loss of the command's own machine stops the run | open |
 | [B423](bug-423-open-input-edited.md) | An edit of an input that the job has open makes the next loss fatal | open |
-| [B424](bug-424-edit-before-the-large-copy.md) | An edit of a large output before its copy is done makes the next loss fatal | open |
+| [B424](bug-424-edit-before-the-large-copy.md) | An edit of a large output before its copy is done makes the next loss fatal | partly fixed |
 | [B425](bug-425-slow-gzip-and-a-commit.md) | A slow `gzip` that outlasted a commit stopped the run | fixed |
 | [B440](bug-440-packed-scratch-files.md) | Blocks that were packed on one machine wrote to each other's scratch files | fixed |
 | [B441](bug-441-clash-by-rename.md) | A file that was renamed to one of cutline's names was missing, with exit code 0 | fixed |
@@ -360,7 +360,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B672](bug-672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
 | [B673](bug-673-pipeline-is-taken-for-srun.md) | A pipeline within a Slurm task lost its lines when `srun` had gone | fixed |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | The same bytes, delivered twice beside an archiver, stop the run after a loss | open |
-| [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | open |
+| [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | partly fixed |
 | [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | fixed |
 | [B681](bug-681-step-splits-over-a-stale-link.md) | The nodes of a step did not meet after a killed one had been cleared away | fixed |
 | [B682](bug-682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | fixed |
@@ -369,12 +369,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B692](bug-692-slow-server-never-vouches.md) | On a slow file server, not even the first line after a snapshot was vouched for | fixed |
 | [B693](bug-693-child-keeps-the-disks-lock.md) | A child that was being started could keep an own disk's lock | fixed |
 | [B700](bug-700-resume-reads-on-in-another-file.md) | `--resume` read on in the file that had replaced an open input | fixed |
-| [B710](bug-710-unwritten-log-emptied.md) | A run was lost for a log that it had never written to | partly fixed |
+| [B710](bug-710-unwritten-log-emptied.md) | A run was lost for a log that it had never written to | fixed |
 | [B711](bug-711-free-buffer-taken-for-a-windows.md) | A free buffer of Open MPI's could pass for a window's | fixed |
 | [B712](bug-712-snapshot-under-interval-off.md) | Deleting a large file ended a job that ran with `--interval off` | fixed |
 | [B720](bug-720-reserve-at-the-programs-addresses.md) | The reserve takes addresses that the program is about to map again | fixed |
 | [B721](bug-721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
-| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
+| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | fixed |
 | [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | fixed |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | open |
 | [B750](bug-750-write-acknowledged-by-a-lone-voter.md) | A lone etcd voter acknowledged writes that only its own disk held | fixed |
@@ -402,8 +402,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B830](bug-830-input-in-shared-memory.md) | Redone work read a later version of an input that lay in /dev/shm | fixed |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
-| [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | open |
-| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | [a limit](../docs/limits.md) is left |
+| [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | fixed for removals |
+| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | partly fixed |
 | [B835](bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | fixed outside a burst |
 | [B840](bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
@@ -451,7 +451,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B923](bug-923-retry-without-its-dir.md) | `--retry` of a job on one machine whose `--dir` was not there started anew | fixed |
 | [B930](bug-930-ranks-give-way-one-after-the-other.md) | After a restore, ranks that appended in turn stood still for two seconds each | fixed |
 | [B931](bug-931-pin-looks-like-a-second-answer.md) | cutline's own pin made an untouched input look like a script's second answer | fixed |
-| [B932](bug-932-copied-directory-loses-an-input.md) | In a copy of an own directory, an input that the lost work had renamed does not come back | partly fixed |
+| [B932](bug-932-copied-directory-loses-an-input.md) | In a copy of an own directory, an input that the lost work had renamed does not come back | fixed |
 | [B933](bug-933-second-restore-forgets-its-doubts.md) | A second restore of one snapshot accepted a new disk's stale input | fixed |
 | [B940](bug-940-long-put-of-structures-on-mpich.md) | On MPICH, a long put or get of structures lost its end | fixed |
 | [B941](bug-941-ordered-write-in-a-read-only-directory.md) | `MPI_File_write_ordered` wrote nothing to a file in a read-only directory | fixed |
@@ -460,7 +460,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B952](bug-952-answer-with-two-names.md) | A second answer with two names passed behind anybody's link | fixed |
 | [B953](bug-953-running-twin-has-lost-its-lock.md) | A running job whose node was paused and replaced can stop the same command beside it | fixed |
 | [B960](bug-960-mpich-4-0-is-no-longer-refused.md) | On MPICH 4.0 a long fetch of pairs lost its end again | fixed |
-| [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | fixed within one command |
+| [B961](bug-961-second-restore-doubts-a-delivery.md) | An input that is delivered to a replaced disk stops the job at a second restore | fixed |
 | [B962](bug-962-two-links-to-a-shared-input.md) | A shared input behind two links stopped a job whose first tree had gone | fixed |
 | [B970](bug-970-sync-makes-a-frozen-disk-pass-for-slow.md) | A frozen disk passes for a slow one while any program calls `sync` | fixed |
 | [B971](bug-971-cluster-killed-at-its-end.md) | A cluster that dies at its very end keeps its journal | open |
@@ -472,7 +472,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B977](bug-977-rank-that-signals-itself-hangs.md) | A rank that keeps signalling its own threads hung once after four restores | fixed |
 | [B978](bug-978-disk-replaced-under-a-live-node.md) | A test could not remove a disk on which its first node was still writing | fixed |
 | [B979](bug-979-listing-of-a-deleted-directory.md) | Listing a directory that has just been deleted costs a rollback | fixed |
-| [B980](bug-980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | open |
+| [B980](bug-980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | fixed unless it lists very often |
 | [B981](bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
 | [B983](bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
@@ -488,7 +488,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B992](bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | fixed |
 | [B1000](bug-1000-restore-undoes-taskset.md) | A restore undoes a wrapper's `taskset` | fixed |
 | [B1015](bug-1015-variable-of-a-machine.md) | A variable that differs between machines stops a resume | open |
-| [B1016](bug-1016-slow-link-costs-a-restore.md) | A link with 3 s of delay costs a restore | open |
+| [B1016](bug-1016-slow-link-costs-a-restore.md) | A link with 3 s of delay costs a restore | fixed |
 | [B1025](bug-1025-notice-interrupts-a-call.md) | A dropped notice failed a call with `EINTR` | fixed |
 | [B1026, B1711](bug-1026-signal-misses-children.md) | A forwarded signal missed a rank's children | fixed |
 | [B1027](bug-1027-line-during-a-rollback.md) | A colleague's line during one rollback stops the next | fixed |
@@ -505,7 +505,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1101](bug-1101-shutdown-takes-both-copies.md) | Machines that are shut down take both copies of a piece along | fixed |
 | [B1102](bug-1102-shutdown-takes-the-ledger.md) | Machines that are shut down take the ledger's quorum along | fixed |
 | [B1103](bug-1103-going-back-to-a-damaged-snapshot.md) | Going back gives up the intact commit for a damaged one | fixed |
-| [B1104](bug-1104-going-back-to-a-deleted-input.md) | Going back to an input that is gone loses the newest commit too | fixed for files that are read |
+| [B1104](bug-1104-going-back-to-a-deleted-input.md) | Going back to an input that is gone loses the newest commit too | fixed |
 | [B1105](bug-1105-fresh-deletes-the-users-directories.md) | `--fresh` deletes the user's own directories in the archive | fixed |
 | [B1106, B1109, B1110](bug-1106-purged-archive-passes-for-whole.md) | What has been purged still counts as saved | fixed |
 | [B1107, B1108](bug-1107-slurm-step-ignores-its-nodes-copies.md) | A Slurm step deletes, or ignores, the only good copies on its nodes | fixed |
@@ -546,7 +546,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1172](bug-1172-forty-locked-files.md) | Forty locked files stop all commits | fixed |
 | [B1173](bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | fixed |
 | [B1174](bug-1174-rollback-writes-above-the-job.md) | A rollback writes far above the job's files, and the job's own changes are blamed on another program | fixed |
-| [B1180](bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings on shared disks |
+| [B1180](bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings |
 | [B1181](bug-1181-confirm-believes-a-cache.md) | `confirm` believed its own client's stale cache | fixed |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | Calls that failed are not noted, and a missing log of reads counts as empty | partly fixed |
 | [B1184](bug-1184-rotated-log-loses-the-run.md) | After a log's rotation, a loss left only `--fresh` | fixed |
@@ -554,14 +554,14 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1186](bug-1186-staged-input-stops-a-restore.md) | A staged input, or a stranger's file in a listed `/tmp`, stops a restore | open |
 | [B1200](bug-1200-drain-restores-for-ever.md) | A drain beside a slow spare restores for ever | fixed |
 | [B1201](bug-1201-spare-cannot-fetch.md) | A restore waits in silence for a spare that cannot fetch | fixed |
-| [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed for jobs on shared disks |
+| [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed |
 | [B1203](bug-1203-cut-off-spares-seize-the-job.md) | Two cut-off spares seize the job again and again | fixed |
 | [B1204](bug-1204-healthy-side-of-a-cut-is-moved.md) | The healthy side of a cut is moved until no spare is left | fixed |
-| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | fixed once the disk is known to be slow |
+| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | fixed |
 | [B1206](bug-1206-full-rack-stops-all-commits.md) | A full disk on a rack's only machine stops all commits | fixed |
 | [B1207](bug-1207-new-coordinator-forgets.md) | A new coordinator starts the interval again, and forgets a drain | fixed |
 | [B1208](bug-1208-lossy-link-is-never-left.md) | A machine that loses packets keeps its ranks | fixed |
-| [B1220](bug-1220-short-memory-gives-snapshots-up.md) | With memory nearly full, snapshots are given up | open |
+| [B1220](bug-1220-short-memory-gives-snapshots-up.md) | With memory nearly full, snapshots are given up | fixed, but for the pause |
 | [B1300](bug-1300-slow-ledger-hides-a-death.md) | A slow ledger hides a death | fixed |
 | [B1301](bug-1301-far-machine-is-never-named.md) | A machine whose round trip exceeds 1 s is never called slow, and keeps its ranks | fixed |
 | [B1302](bug-1302-wrong-clock-gives-up-the-newer-job.md) | After `--fresh` under a wrong clock, machines give up the newer job for the discarded one | fixed |
@@ -572,12 +572,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | A frozen node's rank keeps a lock file, and the job hangs in silence or stops with 65 | fixed within one kernel |
 | [B1325, B1326](bug-1325-threads-share-an-offset.md) | Threads that shared a descriptor lost their place at a cut | fixed |
 | [B1340, B1350](bug-1340-passing-read-errors.md) | A read error that passes is taken for lasting damage | fixed |
-| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | After a restore, a hung archive stops all commits, suspensions and the job's end | fixed, unless only `fsync` hangs |
+| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | After a restore, a hung archive stops all commits, suspensions and the job's end | fixed |
 | [B1342](bug-1342-hung-archive-uses-up-the-threads.md) | A hung archive uses up the coordinator's threads | fixed |
 | [B1344](bug-1344-failed-qstat-drops-the-time-limit.md) | One failed `qstat` turns the suspension before the time limit off | fixed |
 | [B1345](bug-1345-new-bundle-refuses-a-resume.md) | An install with another bundled MPI refused a suspended job's resume | fixed |
 | [B1346](bug-1346-unreadable-index-loses-its-packs.md) | A passing read error costs archived snapshots their packs | fixed |
-| [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | A resume on another network never elects a leader, and one dead host makes cutline change the network | fixed while the old network works |
+| [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | A resume on another network never elects a leader, and one dead host makes cutline change the network | fixed |
 | [B1348](bug-1348-app-files-and-later-mca.md) | App files, and an `--mca` after a colon, give ranks something else than under Open MPI | fixed |
 | [B1349](bug-1349-doctor-passes-a-dir-that-run-refuses.md) | `doctor` passes a `--dir` that `run` refuses | fixed |
 | [B1361](bug-1361-own-link-turns-the-replay-off.md) | Once the job has moved a link on the way, redone work is shown a script's later delivery | fixed |
@@ -600,7 +600,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1482](bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
 | [B1485](bug-1485-array-tasks-share-a-directory.md) | An array's tasks on one node share a directory | open |
 | [B1486](bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
-| [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | open |
+| [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | fixed |
 | [B1490](bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |
 | [B1491](bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | fixed |
 | [B1492](bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | fixed |
@@ -649,8 +649,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1633](bug-1633-launch-line-gives-other-values.md) | Three launch lines gave ranks other values than Open MPI 5 does | fixed |
 | [B1640](bug-1640-receipt-of-a-raced-copy.md) | A copy whose source was being written had a wrong receipt | fixed |
 | [B1650](bug-1650-extended-attribute-is-seen-early.md) | Redone work sees a script's extended attribute early | fixed |
-| [B1651](bug-1651-delivery-over-a-linked-input.md) | A rollback undoes a delivery over an input that the lost work has linked | open |
-| [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | An input that is staged again takes the place of what the job had made of it | fixed where `$TMPDIR` travels |
+| [B1651](bug-1651-delivery-over-a-linked-input.md) | A rollback undoes a delivery over an input that the lost work has linked | fixed |
+| [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | An input that is staged again takes the place of what the job had made of it | fixed where `$TMPDIR` travels, and otherwise a stop |
 | [B1661](bug-1661-twice-rebuilt-file-passes-for-an-input.md) | After two rollbacks, an input that the job had written passes for changed by somebody else | fixed |
 | [B1662](bug-1662-removed-file-passes-for-a-spares-input.md) | On a spare, the job's own file passes for an unlisted input once it is removed | fixed |
 | [B1663](bug-1663-failed-link-enters-a-second-journal.md) | A hard link that fails between two own disks makes the job's file a stranger's | fixed |
@@ -658,12 +658,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1665](bug-1665-link-between-two-own-directories.md) | A file that the job links between two own directories, and then writes, makes the next loss fatal | open |
 | [B1666](bug-1666-pinned-input-in-a-renamed-directory.md) | After a power cut, an open input passes for changed once the job renames its directory | fixed |
 | [B1667](bug-1667-link-to-a-written-file-passes-for-changed.md) | After a power cut, a link to a file that the job has written passes for changed | fixed |
-| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | After a commit in the middle of redone work, a script's change is seen too early | open |
-| [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | After a power cut, a script's change to a file of the job's is seen too early or undone | open |
+| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | After a commit in the middle of redone work, a script's change is seen too early | fixed on local disks |
+| [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | After a power cut, a script's change to a file of the job's is seen too early or undone | partly fixed |
 | [B1680](bug-1680-requeued-script-goes-back-again.md) | A requeued script's `--from` was obeyed a second time | fixed |
 | [B1681](bug-1681-drain-loses-older-commits.md) | Drained nodes took the last copy of an older commit along | fixed |
 | [B1682](bug-1682-prune-of-a-stopped-job.md) | `prune` of a stopped job said that only one snapshot was kept | fixed |
-| [B1692, B1693](bug-1692-restore-waits-for-a-poor-holder.md) | A restore waits although the piece could be had another way | open |
+| [B1692, B1693](bug-1692-restore-waits-for-a-poor-holder.md) | A restore waits although the piece could be had another way | fixed |
 | [B1700](bug-1700-sharing-depends-on-addresses.md) | Under `ulimit -f`, restored ranks now and then did not share a library | fixed |
 | [B1710, B1712, B1713](bug-1710-fresh-trial-destroys-another-run.md) | One node took the wrong job's archive, or missed its own | fixed |
 | [B1730](bug-1730-own-file-mapped-late.md) | A job that maps its own file long after opening it stops after a loss | fixed |
@@ -671,4 +671,24 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1732](bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | fixed |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | Ranks that read two versions in another order pass for a task farm | open |
 | [B1734](bug-1734-awaited-delivery-stops-the-run.md) | A delivery that the model waits for in a new directory stops the run | fixed |
-| [B1735](bug-1735-cp-a-skips-a-replaced-input.md) | A redone `cp -a` skips an input that has been replaced | open |
+| [B1735](bug-1735-cp-a-skips-a-replaced-input.md) | A redone `cp -a` skips an input that has been replaced | fixed |
+| [B1740](bug-1740-flag-slips-past-the-replay.md) | A flag that comes during a redone look is not hidden | fixed |
+| [B1741](bug-1741-look-during-a-removal-has-no-note.md) | A look that races with a script's `rm` gets no note | fixed |
+| [B1742](bug-1742-polled-removal-is-noted-as-vain.md) | A removal or a rename that took a script's flag is noted as having found nothing | fixed |
+| [B1744](bug-1744-cut-inside-a-read-of-a-feed.md) | A cut inside a read of a feed makes the next loss stop the run | fixed |
+| [B1745](bug-1745-log-that-grew-while-it-was-read.md) | An input that grows during a repeated open makes the next loss stop the run | fixed |
+| [B1746](bug-1746-cached-look-is-redone-otherwise.md) | A `stat` that a network client has answered from its cache is redone with another answer | fixed |
+| [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | A cut inside a poll lets the restored call find the future | partly fixed |
+| [B1748](bug-1748-deadlock-after-a-command.md) | After one `system()`, a deadlock was not proved, and replaced the commit | fixed |
+| [B1760, B1761, B1865](bug-1760-recipes-of-cime-and-payu.md) | The recipes for CIME and payu did not resume a suspended run | fixed |
+| [B1780, B1781](bug-1780-upgrade-takes-the-jobs-mpi-away.md) | An upgrade by dpkg or pip took a job's bundled MPI away | fixed |
+| [B1782](bug-1782-stored-runtime-trusts-tmp.md) | After a handover, cutline ran another user's code from `/tmp/lib/cutline` | fixed |
+| [B1783](bug-1783-lost-notes-repeat-hooks.md) | job.sbatch repeated finished hooks if its empty notes had been tidied away | fixed |
+| [B1784](bug-1784-archive-below-a-lost-mount.md) | A second archive was made below a lost mount, and the nodes gave up their copies for it | fixed |
+| [B1785 to B1788](bug-1785-wrong-answers-of-four-commands.md) | Wrong answers of `suspend`, `verify`, `files --settled` and `metrics` | fixed |
+| [B1800](bug-1800-edited-input-is-replaced-by-its-backup.md) | Redone work missed an edit of an open input that had then been replaced by its backup | fixed |
+| [B1801](bug-1801-linked-input-passes-for-replaced.md) | An input that the job had linked into another own directory passed for replaced | fixed |
+| [B1840](bug-1840-renamed-input-is-listed-as-edited.md) | An edit of a renamed input passed for the job's own | fixed |
+| [B1860](bug-1860-once-skips-a-segment.md) | On several nodes, `--once` skipped a segment that had only a `--dir` of its own | fixed |
+| [B1861 to B1864](bug-1861-three-small-ones-of-the-command.md) | A hung `prune`, two gaps in the CIME recipe, and a followed link | fixed |
+| [B1880](bug-1880-restore-takes-the-slower-holder.md) | Of two slow holders, a restore may take the far slower | fixed |

@@ -25,13 +25,11 @@ It goes strictly by what the bug's page shows:
 | [B79](bug-079-hung-archive.md) | not reached | No program can end such a thread, but the command could return if another process wrote the archive. That was not built. |
 | [B81](bug-081-deleted-files-fill-the-disk.md) | not reached | Nothing was tried for many small files, or for ZFS and Btrfs. |
 | [B84](bug-084-touched-large-input.md) | not reached | Argued only. Waiting for the hash would do, and delay the first commit. |
-| [B87](bug-087-zombies-and-threads.md) | not reached | Nothing was tried for a node that is starting. |
 | [B88](bug-088-rank-kills-its-group.md) | not reached | Nothing was tried for excluded programs. |
 | [B92](bug-092-never-saved.md) | not reached | Nobody can know whether a child will end, but saving a rank together with its child was not tried. |
 | [B95](bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. Binding to cores was not tried, and the one long pause was not traced. |
 | [B96](bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
 | [B102](bug-102-set-ups-that-are-not-refused.md) | not reached | Argued for the wiped machine. Nothing was tried for the rest. |
-| [B123](bug-123-file-removed-during-a-restore.md) | not reached | Nothing was tried. |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | not reached | Argued only, in one sentence. |
 | [B138](bug-138-answer-to-a-repeated-request.md) | not reached | Only a needless stop is left, for staged inputs that make the calls of a second answer. |
 | [B139](bug-139-rmtree-across-a-cut.md) | not reached | Only the last 32 directories are covered. Nothing was tried for more. |
@@ -48,16 +46,12 @@ It goes strictly by what the bug's page shows:
 | [B668](bug-668-line-inside-another-on-a-full-disk.md) | not reached | Nothing was tried for excluded files, or for appends of over 2 GiB. |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
 | [B675](bug-675-true-copy-that-nobody-had-read.md) | not reached | Argued only. Hashing all that the ranks might read is judged too dear. |
-| [B710](bug-710-unwritten-log-emptied.md) | not reached | Nothing was tried for a power cut. |
-| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | Freeing the pages first helped, but about half of the hardest runs were still killed. `MADV_FREE` was not tried. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
 | [B835](bug-835-closed-input-counts-as-open.md) | not reached | A sync at each close would do, and is judged too dear. It was not built. |
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
-| [B932](bug-932-copied-directory-loses-an-input.md) | not reached | The wrong result is now a stop. Its cause was not traced. |
-| [B961](bug-961-second-restore-doubts-a-delivery.md) | not reached | A cure is named, and has not been built. |
 | [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
 | [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
@@ -66,24 +60,19 @@ It goes strictly by what the bug's page shows:
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bug-990-exchanged-directory-is-listed.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1015](bug-1015-variable-of-a-machine.md) | not reached | No fix has been built. |
-| [B1016](bug-1016-slow-link-costs-a-restore.md) | not reached | No fix has been built. |
 | [B1030](bug-1030-correction-in-place.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1031](bug-1031-delivery-into-a-removed-directory.md) | not reached | No fix has been built. |
 | [B1104](bug-1104-going-back-to-a-deleted-input.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1173](bug-1173-full-disk-for-kept-files.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1186](bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bug-1202-packing-before-the-first-commit.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1205](bug-1205-slow-disk-keeps-its-vote.md) | **tried and failed** | Taking its vote could give one rack the majority. |
 | [B1220](bug-1220-short-memory-gives-snapshots-up.md) | not reached | No fix has been built. |
 | [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
-| [B1341](bug-1341-hung-archive-stops-commits-after-a-restore.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1343](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
-| [B1347](bug-1347-resume-on-another-network-waits-for-ever.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1450](bug-1450-cut-overruns-a-nearly-full-stack.md) | not reached | No fix has been built. |
 | [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
 | [B1485](bug-1485-array-tasks-share-a-directory.md) | not reached | No fix has been built. |
@@ -96,14 +85,11 @@ It goes strictly by what the bug's page shows:
 | [B1612](bug-1612-directory-time-shows-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1613](bug-1613-damaged-log-of-reads.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1614](bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
-| [B1651](bug-1651-delivery-over-a-linked-input.md) | not reached | No fix has been built. |
 | [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1665](bug-1665-link-between-two-own-directories.md) | not reached | No fix has been built. |
 | [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | No fix has been built. |
 | [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | not reached | No fix has been built. |
-| [B1692](bug-1692-restore-waits-for-a-poor-holder.md) | not reached | No fix has been built. |
-| [B1693](bug-1692-restore-waits-for-a-poor-holder.md) | not reached | No fix has been built. |
-| [B1712](bug-1710-fresh-trial-destroys-another-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
-| [B1735](bug-1735-cp-a-skips-a-replaced-input.md) | not reached | No fix has been built. |
+| [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1937](bug-1937-sanitized-program-is-never-saved.md) | not reached | No fix has been built. |

@@ -81,7 +81,7 @@ class Disk:
 
 
 class Scene:
-    has_lost_a_node = False
+    lost_nodes = ()
 
     def __init__(
         self,
@@ -151,8 +151,8 @@ class Scene:
         """Destroys the node of rank 0. Returns whether the job has been restored, and then waits where it was saved."""
         before = len(self.job.events("restore_finished"))
         self.hold_all()
-        self.job.destroy(self.job.rank(0)["node"])
-        self.has_lost_a_node = True
+        self.lost_nodes += (self.job.rank(0)["node"],)
+        self.job.destroy(self.lost_nodes[-1])
         is_restored = self.job.until(lambda: self.job.events("restore_finished")[before:], seconds)
         return (
             bool(is_restored)
@@ -177,8 +177,11 @@ class Scene:
 
     def is_restorable(self):
         """A stop may come before the copies of a destroyed node have been made again."""
-        answer = self.job.ask("verify")
-        return answer.returncode == 0 or (self.has_lost_a_node and answer.returncode == 1 and "it can be restored" in answer.stdout)
+        answer = self.job.ask("verify", "--json")
+        if answer.returncode != 1:
+            return answer.returncode == 0
+        damaged = [it for piece in json.loads(answer.stdout)["pieces"] for it in piece["damaged"]]
+        return bool(damaged) and all(it["node"] in self.lost_nodes and it["reason"] == "the copy is missing" for it in damaged)
 
     def right_or_stopped(self, *right, found=None):
         """The verdict on a wrong result. A loud stop that leaves the commit intact holds too."""

@@ -580,8 +580,7 @@ fn without_a_lease_a_change_waits() {
 }
 
 /// The job has `history` open, with a header and one record in it. The result is what the rollback has kept.
-fn kept_of_history(orders: &[&str], meanwhile: impl Fn(&fs::File)) -> Vec<String> {
-    let stage = Stage::with_inputs(0).redoing();
+fn kept_of_history(stage: Stage, orders: &[&str], meanwhile: impl Fn(&fs::File)) -> Vec<String> {
     fs::write(stage.path("history"), "count 1, title ....;record 1;").unwrap();
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());
     let mut rank = node.start(1, Epoch(0)).remove(0);
@@ -600,10 +599,13 @@ fn what_somebody_else_writes_into_an_open_file_is_kept_and_named() {
     let write = |offset, text: &'static str| {
         move |file: &fs::File| file.write_all_at(text.as_bytes(), offset).unwrap()
     };
-    assert_eq!(kept_of_history(&[], write(38, "a note")), ["a note"]);
-    assert_eq!(kept_of_history(&[], write(15, "mine")), ["mine"]);
-    assert_eq!(kept_of_history(&[], write(29, "RECORD")), ["RECORD-2;"]);
-    assert_eq!(kept_of_history(&["child patch history 0 C"], write(29, "RECORD")), ["RECORD-2;"]);
+    assert_eq!(kept_of_history(Stage::with_inputs(0).redoing(), &[], write(38, "a note")), ["a note"]);
+    assert_eq!(kept_of_history(Stage::with_inputs(0).redoing(), &[], write(15, "mine")), ["mine"]);
+    assert_eq!(kept_of_history(Stage::with_inputs(0).redoing(), &[], write(29, "RECORD")), ["RECORD-2;"]);
+    assert_eq!(
+        kept_of_history(Stage::with_inputs(0).redoing(), &["child patch history 0 C"], write(29, "RECORD")),
+        ["RECORD-2;"]
+    );
 }
 
 #[test]
@@ -635,18 +637,18 @@ fn nothing_is_kept_of_what_the_job_alone_has_written() {
         &["child patch history 90 x"],
     ];
     for orders in habits {
-        assert_eq!(kept_of_history(orders, |_| ()), [""; 0], "{orders:?}");
+        assert_eq!(kept_of_history(Stage::with_inputs(0), orders, |_| ()), [""; 0], "{orders:?}");
     }
 }
 
 #[test]
 fn nor_of_what_it_has_written_between_two_holes() {
-    assert_eq!(kept_of_history(&["put 100 x", "put 200 x"], |_| ()), [""; 0]);
+    assert_eq!(kept_of_history(Stage::with_inputs(0), &["put 100 x", "put 200 x"], |_| ()), [""; 0]);
 }
 
 #[test]
 fn nor_of_an_open_file_that_it_has_touched_well_after_its_last_write() {
-    assert_eq!(kept_of_history(&["idle 2100", "touch"], |_| ()), [""; 0]);
+    assert_eq!(kept_of_history(Stage::with_inputs(0), &["idle 2100", "touch"], |_| ()), [""; 0]);
 }
 
 #[test]
