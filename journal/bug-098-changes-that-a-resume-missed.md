@@ -27,6 +27,6 @@ the hash over at their next snapshot. Until then a new mode no longer explains a
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
 
-**Redone work trusted a hash that came after such an edit.** The journal's note of a hash now has the file's time of change, and vouches only for reads that had found that time or a later one. So a `chmod` between
-the open of a large input and its hash stops the work that repeats that open. The test is `a_hash_that_was_taken_after_a_hidden_edit_does_not_vouch_for_an_earlier_read`.
-A new command still accepts such a hash. The edit has then come while the job ran, and a plain run would have gone on with it too.
+**Redone work trusts a hash that came after such an edit.** A fix let the hash vouch only for reads that had found the file's time of change as it was then. Independent testing of that fix found B1952:
+a large input that a script delivers by `ln` and `rm` then stopped the run after a loss, though no byte had changed. That is far likelier than an edit which keeps size and time, so the fix was taken out.
+The test of that is `tests/known-issues/fixed/b1952_untouched_large_input_passes_for_edited.py`.

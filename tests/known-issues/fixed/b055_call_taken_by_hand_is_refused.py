@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from rig import Job, broken, fresh, held
+from rig import MPICH_CC, Job, broken, fresh, held
 from scene import shell
 
 LAYER = r"""
@@ -41,8 +41,8 @@ int main(int argc, char **argv) {
 folder = fresh()
 (folder / "layer.c").write_text(LAYER)
 (folder / "model.c").write_text(MODEL)
-shell(f"mpicc.mpich -w -D_GNU_SOURCE -shared -fPIC -o {folder}/layer.so {folder}/layer.c -ldl")
-shell(f"mpicc.mpich -w -o {folder}/model {folder}/model.c {folder}/layer.so -ldl")
+shell(f"{MPICH_CC} -w -D_GNU_SOURCE -shared -fPIC -o {folder}/layer.so {folder}/layer.c -ldl")
+shell(f"{MPICH_CC} -w -o {folder}/model {folder}/model.c {folder}/layer.so -ldl")
 job = Job("--interval off", f"-n 2 {folder}/model")
 code = job.wait(90)
 is_refused = code == 2 and "MPI_Win_allocate_shared was called for several ranks" in job.said()

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from rig import Job, broken, fresh, held, void
+from rig import MPICH_CC, Job, broken, fresh, held, void
 from scene import CONTROL, shell
 
 MODEL = r"""
@@ -43,7 +43,7 @@ int main(int argc, char **argv) {
 """
 program = fresh() / "model"
 program.with_suffix(".c").write_text(MODEL)
-shell(f"mpicc.mpich -w -O1 -o {program} {program}.c -ldl")
+shell(f"{MPICH_CC} -w -O1 -o {program} {program}.c -ldl")
 job = Job("--local-nodes 2 --interval off", f"-n 2 {program} {'exported' * CONTROL}")
 job.wait(45) == 0 or void(job.said()[-300:])
 held("the flag has come") if job.out.read_text() == "seen\n" else broken(

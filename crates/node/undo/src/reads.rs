@@ -225,13 +225,10 @@ impl Read {
         matches!(self.kept, Kept::No | Kept::Copy | Kept::Pin)
     }
 
-    /// The rank's own, or the one that an agent has left in `journal`, unless the file was touched between the read and that.
+    /// The rank's own, or the one that an agent has left in `journal`.
     fn known_hash(&self, journal: &Journal) -> io::Result<Option<u128>> {
         match self.hash {
-            None => {
-                let noted = journal.hash_note(self.file, self.size_bytes, self.modified_ns)?;
-                Ok(noted.filter(|(_, changed_ns)| *changed_ns <= self.changed_ns).map(|it| it.0))
-            }
+            None => journal.noted_hash(self.file, self.size_bytes, self.modified_ns),
             own => Ok(own),
         }
     }
@@ -1339,8 +1336,7 @@ impl Journal {
             all.sort_by_cached_key(|it| Status::at(&it.path).map_or(0, |it| it.modified_ns()));
             all.iter().take(HASHES_MAX / 2).try_for_each(|it| remove_tree(&it.path))?;
         }
-        let changed_ns = self.changed_ns_without_pins(file, file.status()?);
-        is_first(rustix::fs::symlink(format!("{hash} {changed_ns}"), path)).map(drop)
+        is_first(rustix::fs::symlink(hash.to_string(), path)).map(drop)
     }
 
     /// Whether the caller is the first of `incarnation` to offer to take that hash.
@@ -1356,17 +1352,8 @@ impl Journal {
     }
 
     pub fn noted_hash(&self, file: FileId, size_bytes: u64, modified_ns: u64) -> io::Result<Option<u128>> {
-        Ok(self.hash_note(file, size_bytes, modified_ns)?.map(|it| it.0))
-    }
-
-    /// With the file's time of change when the hash was complete.
-    fn hash_note(&self, file: FileId, size_bytes: u64, modified_ns: u64) -> io::Result<Option<(u128, u64)>> {
         let noted = unless_absent(std::fs::read_link(self.hash_path(file, size_bytes, modified_ns)))?;
-        Ok(noted.and_then(|it| {
-            // 882756b8 notes no time.
-            let (hash, changed_ns) = it.to_str()?.split_once(' ').unwrap_or((it.to_str()?, "0"));
-            hash.parse().ok().zip(changed_ns.parse().ok())
-        }))
+        Ok(noted.and_then(|it| it.to_str()?.parse().ok()))
     }
 
     /// Only for a job with no commit, whose next command is a new run of the program and reads what is there.

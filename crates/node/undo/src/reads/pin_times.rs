@@ -63,36 +63,3 @@ impl Journal {
         crate::times::shown_ns(&self.entrance(), (status.inode().1, real_ns), open).unwrap_or(real_ns)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::super::Read;
-    use super::*;
-    use std::os::unix::fs::FileExt;
-
-    /// B98.
-    #[test]
-    fn a_hash_that_was_taken_after_a_hidden_edit_does_not_vouch_for_an_earlier_read() {
-        for is_edited in [false, true] {
-            let top = tempfile::tempdir().unwrap();
-            let journal = Journal::at(&top.path().join("journal"), cutline_protocol::Secret([1; 32]));
-            journal.begin(cutline_protocol::Incarnation(1)).unwrap();
-            let path = top.path().join("input");
-            std::fs::write(&path, "1").unwrap();
-            let file = std::fs::File::options().read(true).write(true).open(&path).unwrap();
-            let (inode, modified) =
-                (Inode::new(&file).unwrap(), file.metadata().unwrap().modified().unwrap());
-            let read = Read::of_file(&path, &path, inode.id, inode.status().unwrap());
-            let touch = || {
-                while file.set_modified(modified).and_then(|()| inode.status()).unwrap().changed_ns()
-                    == read.changed_ns
-                {}
-            };
-            let bytes = if is_edited { b"2" } else { b"1" };
-            is_edited.then(|| file.write_all_at(bytes, 0).map(|()| touch()).unwrap());
-            journal.note_hash(&inode, 1, read.modified_ns, xxhash_rust::xxh3::xxh3_128(bytes)).unwrap();
-            touch();
-            assert_eq!(read.is_same_as(file.as_fd(), &journal, &|| Ok(false)).unwrap(), !is_edited);
-        }
-    }
-}
