@@ -67,6 +67,17 @@ impl InputReplay {
             ));
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
+        // A script takes the file that was put back for its last delivery.
+        if has_next
+            && found == Some(read.file)
+            && !lost.own.has_written(read.file)
+            && let Some((_, now)) = super::what_is_named(path, false)?
+            && (now.size_bytes(), now.modified_ns()) != (read.size_bytes, read.modified_ns)
+        {
+            let error =
+                super::stop(path, "it has been edited in the place of the next delivery, which is set aside");
+            return Err(io::Error::from_raw_os_error(-error as i32));
+        }
         has_next.then(|| check_replay(lost, path, "been delivered again")).transpose()?;
         Ok(is_removal
             && lost.was_delivered()

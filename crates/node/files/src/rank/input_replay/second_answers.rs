@@ -172,6 +172,7 @@ fn is_first_wait(name: &Path) -> bool {
         && !is_since_restore(value(&name.join(ASKED_AT)))
         && !super::names::is_software(name)
         && !settings().layout.excludes(name)
+        && !with_room(has_any_script_asked).unwrap_or(false)
 }
 
 /// It is looked up once after each restore.
