@@ -1,0 +1,191 @@
+//! Files and directories that a rank still holds, and that have lost their last name on a file server.
+//!
+//! A client keeps alive only what it has removed itself. Of anything else the server says `ESTALE`, which does a program no
+//! harm until it uses the file. So a snapshot saves what can still be read. A restored rank gets `ESTALE` for the rest from a
+//! stand-in, or `SIGBUS` from a mapping.
+
+use super::aliases::ALIASES;
+use super::conflicts::Target;
+use super::kernel::{Arguments, borrow};
+use super::process::settings;
+use super::views::View;
+use crate::places::Domain;
+use cutline_guest::CriticalSection;
+use cutline_undo::identity::{Inode, Status, kernel_name, magic_link};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
+use rustix::fs::{AtFlags, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags};
+use rustix::io::Errno;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+const STAND_IN: &str = "cutline-gone";
+/// Linux's fourth mode of access, which allows neither reading nor writing.
+const NO_ACCESS: OFlags = OFlags::WRONLY.union(OFlags::RDWR);
+/// Spares most programs a look at their descriptors.
+static HAS_STAND_INS: AtomicBool = AtomicBool::new(false);
+
+/// `fd` may be `CWD`. This asks the server.
+pub(super) fn is_gone(fd: BorrowedFd) -> bool {
+    let link = if fd.as_raw_fd() == libc::AT_FDCWD { "/proc/thread-self/cwd".into() } else { magic_link(fd) };
+    let is_stale = || {
+        // Asking for more would make the client send its writes.
+        let asked =
+            rustix::fs::statx(fd, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, StatxFlags::NLINK);
+        // An NFS 4 server keeps an open file, but a client that sees it without links follows no path to it.
+        let open = || rustix::fs::open(&link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).map(drop);
+        asked.and_then(|it| if it.stx_nlink == 0 { open() } else { Ok(()) }) == Err(Errno::STALE)
+    };
+    // A server that has lost its export for a moment says `ESTALE` of every file. A restore would cure that, so no
+    // snapshot may make it last.
+    let has_lost = |name: &Path| has_lost_name(fd, name).unwrap_or(false);
+    let alias = || Inode::new(fd).ok().and_then(|it| ALIASES.lock().get(&it.id).cloned());
+    is_stale()
+        && std::fs::read_link(&link).is_ok_and(|it| has_lost(&former_name(&it)))
+        && alias().is_none_or(|it| has_lost(&it))
+        && is_stale()
+}
+
+/// True only if the server answers, and has nothing or another file under `name`.
+fn has_lost_name(fd: BorrowedFd, name: &Path) -> io::Result<bool> {
+    for path in name.ancestors() {
+        match Status::fresh(path) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => continue,
+            status => status?,
+        };
+        let Some(there) = Inode::open(path)? else { continue };
+        return match Inode::new(fd) {
+            _ if !there.file_system.is_remote() => Ok(false),
+            Ok(held) => Ok(held.id != there.id && held.glance.inode().0 == there.glance.inode().0),
+            Err(error) => Ok(is_stale_error(&error)),
+        };
+    }
+    Ok(false)
+}
+
+fn is_stale_error(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::StaleNetworkFileHandle
+}
+
+/// The kernel's name for a file, without its remark that the file is deleted.
+pub(super) fn former_name(name: &Path) -> PathBuf {
+    let name = name.as_os_str().as_bytes();
+    std::ffi::OsStr::from_bytes(name.strip_suffix(b" (deleted)").unwrap_or(name)).into()
+}
+
+/// Whether `error` has come because `fd` is gone.
+pub(super) fn explains(error: &io::Error, fd: RawFd) -> bool {
+    is_stale_error(error) && is_gone(borrow(fd))
+}
+
+/// Likewise for the file that an operation is about, or the directory in which its path begins.
+pub(super) fn explains_for(error: &io::Error, targets: &[Target]) -> bool {
+    targets.iter().any(|target| match *target {
+        Target::Fd(fd) | Target::Lock(fd, ..) => explains(error, fd),
+        Target::Path(from, path) => !path.to_bytes().starts_with(b"/") && explains(error, from),
+        Target::Met(_) => false,
+    })
+}
+
+/// A nameless copy of a file that the program can still use, as on NFS 4. The agent could not open the file itself.
+/// None if the server has forgotten it, though some pages may be left in the cache.
+pub(super) fn copy(fd: BorrowedFd, flags: OFlags) -> io::Result<Option<OwnedFd>> {
+    match try_copy(fd, flags) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ESTALE | libc::EISDIR | libc::EBADF)) => {
+            Ok(None)
+        }
+        copied => copied.map(Some),
+    }
+}
+
+fn try_copy(fd: BorrowedFd, flags: OFlags) -> io::Result<OwnedFd> {
+    let directory = settings().layout.nearest(Domain::Local).1.directory;
+    let made = match rustix::fs::open(
+        directory,
+        OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC,
+        Mode::RUSR | Mode::WUSR,
+    ) {
+        Err(Errno::OPNOTSUPP) => rustix::fs::memfd_create("cutline-copy", MemfdFlags::CLOEXEC),
+        made => made,
+    };
+    let mut copy = File::from(made?);
+    if flags.contains(OFlags::WRONLY) {
+        // Nobody can read its bytes any more.
+        copy.set_len(rustix::fs::fstat(fd)?.st_size as u64)?;
+    } else {
+        let (mut buffer, mut offset) = (vec![0; 1 << 20], 0);
+        while let count @ 1.. = rustix::io::pread(fd, &mut buffer[..], offset)? {
+            copy.write_all(&buffer[..count])?;
+            offset += count as u64;
+        }
+    }
+    Ok(copy.into())
+}
+
+/// Turns a shared mapping into the process's own memory, which an image can hold. All other threads are parked.
+pub(super) fn make_private(view: &View) -> io::Result<()> {
+    let (memory, mut buffer) = (File::open("/proc/thread-self/mem")?, vec![0u8; 1 << 20]);
+    let nothing = rustix::fs::memfd_create(STAND_IN, MemfdFlags::CLOEXEC)?;
+    let (mut start, flags) = (view.addresses.start, MapFlags::PRIVATE | MapFlags::FIXED);
+    while start < view.addresses.end {
+        let wanted = buffer.len().min(view.addresses.end - start);
+        start += match rustix::io::pread(&memory, &mut buffer[..wanted], start as u64) {
+            // SAFETY: the page could not be touched before, and cannot now.
+            Ok(0) | Err(Errno::IO) => unsafe {
+                let (len, offset) =
+                    (libc::sysconf(libc::_SC_PAGESIZE) as usize, start - view.addresses.start);
+                rustix::mm::mmap(start as _, len, view.access, flags, &nothing, offset as u64)?;
+                len
+            },
+            // SAFETY: the pages get their bytes and their protection back before anybody runs.
+            Ok(len) => unsafe {
+                let own =
+                    rustix::mm::mmap_anonymous(start as _, len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
+                own.cast::<u8>().copy_from_nonoverlapping(buffer.as_ptr(), len);
+                rustix::mm::mprotect(own, len, MprotectFlags::from_bits_retain(view.access.bits()))?;
+                len
+            },
+            Err(errno) => return Err(errno.into()),
+        };
+    }
+    Ok(())
+}
+
+/// What a restored rank gets for a descriptor that was gone. A program that inherits it cannot read or write it either.
+pub(super) fn stand_in(offset: u64) -> io::Result<OwnedFd> {
+    HAS_STAND_INS.store(true, SeqCst);
+    let file = rustix::fs::memfd_create(STAND_IN, MemfdFlags::CLOEXEC)?;
+    let fd = rustix::fs::open(magic_link(file.as_fd()), NO_ACCESS | OFlags::CLOEXEC, Mode::empty())?;
+    rustix::fs::seek(&fd, SeekFrom::Start(offset.min(i64::MAX as u64)))?;
+    Ok(fd)
+}
+
+pub(super) fn is_stand_in(fd: BorrowedFd) -> bool {
+    HAS_STAND_INS.load(SeqCst) && {
+        let _shield = CriticalSection::raise();
+        rustix::fs::fcntl_getfl(fd).is_ok_and(|it| it.contains(NO_ACCESS))
+            && kernel_name(fd).is_ok_and(|it| former_name(&it) == Path::new(&format!("/memfd:{STAND_IN}")))
+    }
+}
+
+/// The result of a call on a stand-in, if the kernel's would not be that of the file that is gone.
+pub(super) fn answer(number: libc::c_long, [fd, b, c, ..]: Arguments) -> Option<isize> {
+    use libc::*;
+    HAS_STAND_INS.load(SeqCst).then_some(())?;
+    // SAFETY: only calls that take a path there ask, and the program passes null or a terminated string.
+    let is_relative = || b == 0 || unsafe { *(b as *const u8) } != b'/';
+    #[allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
+    let (fd, errno) = match number {
+        SYS_fsync | SYS_fdatasync => (fd, 0),
+        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_write | SYS_pwrite64
+        | SYS_writev | SYS_pwritev | SYS_pwritev2 | SYS_fstat | SYS_ftruncate | SYS_fallocate
+        | SYS_fchmod | SYS_getdents64 => (fd, ESTALE),
+        SYS_lseek if c as c_int > SEEK_CUR => (fd, ESTALE),
+        SYS_newfstatat | SYS_statx | SYS_openat if is_relative() => (fd, ESTALE),
+        _ => return None,
+    };
+    (fd as RawFd >= 0 && is_stand_in(borrow(fd as RawFd))).then_some(-errno as isize)
+}
