@@ -360,7 +360,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B672](bug-672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
 | [B673](bug-673-pipeline-is-taken-for-srun.md) | A pipeline within a Slurm task lost its lines when `srun` had gone | fixed |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | The same bytes, delivered twice beside an archiver, stop the run after a loss | open |
-| [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | partly fixed |
+| [B675](bug-675-true-copy-that-nobody-had-read.md) | A spare's true copy stops the run if nothing had been read from its directory | open |
 | [B680](bug-680-array-task-resumes-another.md) | A task of a job array resumed another task | fixed |
 | [B681](bug-681-step-splits-over-a-stale-link.md) | The nodes of a step did not meet after a killed one had been cleared away | fixed |
 | [B682](bug-682-edit-lost-in-a-copied-directory.md) | The user's change to a finished file was lost if the directory had been copied | fixed |
@@ -374,7 +374,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B712](bug-712-snapshot-under-interval-off.md) | Deleting a large file ended a job that ran with `--interval off` | fixed |
 | [B720](bug-720-reserve-at-the-programs-addresses.md) | The reserve takes addresses that the program is about to map again | fixed |
 | [B721](bug-721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
-| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | fixed |
+| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
 | [B740](bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | fixed |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | open |
 | [B750](bug-750-write-acknowledged-by-a-lone-voter.md) | A lone etcd voter acknowledged writes that only its own disk held | fixed |
@@ -403,7 +403,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
 | [B832](bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
 | [B833](bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | fixed for removals |
-| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | partly fixed |
+| [B834](bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | fixed |
 | [B835](bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | fixed outside a burst |
 | [B840](bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
@@ -554,7 +554,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1186](bug-1186-staged-input-stops-a-restore.md) | A staged input, or a stranger's file in a listed `/tmp`, stops a restore | open |
 | [B1200](bug-1200-drain-restores-for-ever.md) | A drain beside a slow spare restores for ever | fixed |
 | [B1201](bug-1201-spare-cannot-fetch.md) | A restore waits in silence for a spare that cannot fetch | fixed |
-| [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed |
+| [B1202](bug-1202-packing-before-the-first-commit.md) | `--pack` does nothing before the first commit | fixed for jobs on shared disks |
 | [B1203](bug-1203-cut-off-spares-seize-the-job.md) | Two cut-off spares seize the job again and again | fixed |
 | [B1204](bug-1204-healthy-side-of-a-cut-is-moved.md) | The healthy side of a cut is moved until no spare is left | fixed |
 | [B1205](bug-1205-slow-disk-keeps-its-vote.md) | A spare with a slow disk keeps its vote | fixed |
@@ -655,10 +655,10 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1662](bug-1662-removed-file-passes-for-a-spares-input.md) | On a spare, the job's own file passes for an unlisted input once it is removed | fixed |
 | [B1663](bug-1663-failed-link-enters-a-second-journal.md) | A hard link that fails between two own disks makes the job's file a stranger's | fixed |
 | [B1664](bug-1664-dangling-link-passes-for-changed.md) | After a power cut, a symbolic link that leads nowhere passes for a changed input | fixed |
-| [B1665](bug-1665-link-between-two-own-directories.md) | A file that the job links between two own directories, and then writes, makes the next loss fatal | open |
+| [B1665](bug-1665-link-between-two-own-directories.md) | A file that the job links between two own directories, and then writes, makes the next loss fatal | partly fixed |
 | [B1666](bug-1666-pinned-input-in-a-renamed-directory.md) | After a power cut, an open input passes for changed once the job renames its directory | fixed |
 | [B1667](bug-1667-link-to-a-written-file-passes-for-changed.md) | After a power cut, a link to a file that the job has written passes for changed | fixed |
-| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | After a commit in the middle of redone work, a script's change is seen too early | fixed on local disks |
+| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | After a commit in the middle of redone work, a script's change is seen too early | partly fixed |
 | [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | After a power cut, a script's change to a file of the job's is seen too early or undone | partly fixed |
 | [B1680](bug-1680-requeued-script-goes-back-again.md) | A requeued script's `--from` was obeyed a second time | fixed |
 | [B1681](bug-1681-drain-loses-older-commits.md) | Drained nodes took the last copy of an older commit along | fixed |
@@ -675,6 +675,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1740](bug-1740-flag-slips-past-the-replay.md) | A flag that comes during a redone look is not hidden | fixed |
 | [B1741](bug-1741-look-during-a-removal-has-no-note.md) | A look that races with a script's `rm` gets no note | fixed |
 | [B1742](bug-1742-polled-removal-is-noted-as-vain.md) | A removal or a rename that took a script's flag is noted as having found nothing | fixed |
+| [B1743](bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | fixed |
 | [B1744](bug-1744-cut-inside-a-read-of-a-feed.md) | A cut inside a read of a feed makes the next loss stop the run | fixed |
 | [B1745](bug-1745-log-that-grew-while-it-was-read.md) | An input that grows during a repeated open makes the next loss stop the run | fixed |
 | [B1746](bug-1746-cached-look-is-redone-otherwise.md) | A `stat` that a network client has answered from its cache is redone with another answer | fixed |
@@ -686,9 +687,19 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1783](bug-1783-lost-notes-repeat-hooks.md) | job.sbatch repeated finished hooks if its empty notes had been tidied away | fixed |
 | [B1784](bug-1784-archive-below-a-lost-mount.md) | A second archive was made below a lost mount, and the nodes gave up their copies for it | fixed |
 | [B1785 to B1788](bug-1785-wrong-answers-of-four-commands.md) | Wrong answers of `suspend`, `verify`, `files --settled` and `metrics` | fixed |
+| [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | `verify` says "all is well" of a job that cannot be resumed | fixed for a purged journal |
 | [B1800](bug-1800-edited-input-is-replaced-by-its-backup.md) | Redone work missed an edit of an open input that had then been replaced by its backup | fixed |
 | [B1801](bug-1801-linked-input-passes-for-replaced.md) | An input that the job had linked into another own directory passed for replaced | fixed |
 | [B1840](bug-1840-renamed-input-is-listed-as-edited.md) | An edit of a renamed input passed for the job's own | fixed |
 | [B1860](bug-1860-once-skips-a-segment.md) | On several nodes, `--once` skipped a segment that had only a `--dir` of its own | fixed |
 | [B1861 to B1864](bug-1861-three-small-ones-of-the-command.md) | A hung `prune`, two gaps in the CIME recipe, and a followed link | fixed |
 | [B1880](bug-1880-restore-takes-the-slower-holder.md) | Of two slow holders, a restore may take the far slower | fixed |
+| [B1881, B1882](bug-1881-commit-counts-a-machine-that-has-left.md) | Two faults in the handover of a machine that is shut down | fixed |
+| [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | A very slow host keeps its ranks while the only spare is being avoided | open |
+| [B1910](bug-1910-write-is-refused-after-the-link-has-gone.md) | A write was refused although the file had only one name again | fixed |
+| [B1911](bug-1911-linked-finished-output-stops-the-restore.md) | A finished output that was linked into another own directory stopped the next restore | fixed |
+| [B1912](bug-1912-rollback-sets-no-times-on-fuse.md) | On FUSE, a rollback leaves files with its own time, and the job then stops | fixed |
+| [B1913](bug-1913-advance-survey-grows-stale.md) | A survey of the directories beside the job's grew stale | fixed |
+| [B1937](bug-1937-sanitized-program-is-never-saved.md) | A program with AddressSanitizer is never saved | open |
+| [B1950](bug-1950-first-wait-stops-the-run.md) | A script that uses `confirm` is stopped at a model's first wait after a loss | fixed |
+| [B1951](bug-1951-change-of-a-waiting-delivery.md) | A script's change of its waiting delivery is dropped after a restore | partly fixed |

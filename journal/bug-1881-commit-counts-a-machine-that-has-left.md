@@ -1,12 +1,12 @@
-# B1881, B1882: Two faults in the handover of a machine that is shut down (open)
+# B1881, B1882: Two faults in the handover of a machine that is shut down (fixed)
 
 **Found by** the simulator's check of liveness, once each in 100,000 seeds. Neither was shown on real processes.
 
-| Bug | Seed | How it showed | Cause | Likely fix |
+| Bug | Seed | How it showed | Cause | Fix |
 |---|---|---|---|---|
 | B1881 | 3000055352 | A snapshot committed with its second copy on a machine that exited in the same instant. | The machine was let go for the commit before, earlier in the same decision. | Its copies count towards no commit from then on. |
 | B1882 | 3000083481 | The restore waited for a machine to reboot, and that waited for its last copy to be taken. | A restarted coordinator ordered no repair before it had placed the ranks. | It does so while it waits for machines, if one is leaving. |
 
-With those changes both seeds pass, but they have had no independent test, and are not in.
+**Cost.** Such a snapshot commits seconds later, once another machine has the copy.
 
-**Test.** `sieges_of_open_bugs_still_stop_the_commits` fails once one of them holds.
+**Tests.** Those seeds, in `tools/sim/tests/promises/seeds.rs`.

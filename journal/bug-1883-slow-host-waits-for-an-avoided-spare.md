@@ -8,4 +8,4 @@
 
 **No fix has been tried.** An avoided spare could be taken once the slow host has failed to save its ranks in time. That must not let ranks go back and forth between two bad machines.
 
-**Test.** `sieges_of_open_bugs_still_stop_the_commits` fails once that seed holds.
+**Test.** `a_slow_host_still_waits_for_a_spare_that_has_lately_hung` fails once that seed holds.

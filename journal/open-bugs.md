@@ -46,6 +46,7 @@ It goes strictly by what the bug's page shows:
 | [B668](bug-668-line-inside-another-on-a-full-disk.md) | not reached | Nothing was tried for excluded files, or for appends of over 2 GiB. |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
 | [B675](bug-675-true-copy-that-nobody-had-read.md) | not reached | Argued only. Hashing all that the ranks might read is judged too dear. |
+| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | not reached | No fix has been built. |
 | [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
@@ -92,4 +93,8 @@ It goes strictly by what the bug's page shows:
 | [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |
 | [B1937](bug-1937-sanitized-program-is-never-saved.md) | not reached | No fix has been built. |
+| [B1951](bug-1951-change-of-a-waiting-delivery.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1953](bug-1953-touch-of-a-mapped-file.md) | not reached | No fix has been built. |

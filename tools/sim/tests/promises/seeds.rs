@@ -97,11 +97,21 @@ fn a_last_holder_that_reaches_one_machine_is_found() {
     outlasts(&[732]);
 }
 
-/// B1881 to B1883 are open. A seed that passes belongs in [`sieges_that_found_bugs_stay_clean`].
+/// B1881.
 #[test]
-fn sieges_of_open_bugs_still_stop_the_commits() {
-    use cutline_sim::Violation::{NotLive, Stuck};
-    for seed in [55_352, 83_481, 96_745].map(|it| campaign::WITH_SIEGE + it) {
-        assert!(matches!(campaign::run(seed, false), Err(NotLive(_) | Stuck(_))), "seed {seed}");
-    }
+fn no_commit_counts_a_copy_on_a_machine_that_has_been_let_go() {
+    outlasts(&[55_352]);
+}
+
+/// B1882.
+#[test]
+fn a_machine_hands_its_copies_over_before_a_new_coordinator_has_placed_the_ranks() {
+    outlasts(&[83_481]);
+}
+
+/// B1883 is open. Once this seed passes, it belongs in [`sieges_that_found_bugs_stay_clean`].
+#[test]
+fn a_slow_host_still_waits_for_a_spare_that_has_lately_hung() {
+    let stop = cutline_sim::Violation::NotLive("nothing commits");
+    assert_eq!(campaign::run(campaign::WITH_SIEGE + 96_745, false).map(drop), Err(stop));
 }

@@ -75,6 +75,13 @@ impl Coordinator {
         self.handovers.iter().map(describe).collect()
     }
 
+    /// Whether it has been told to exit, or is about to be.
+    pub(super) fn has_let_go(&self, life: AgentInstance) -> bool {
+        self.shutdowns.contains_key(&life)
+            && self.members.is_left_out(life)
+            && self.handovers.get(&life).is_some_and(|it| it.is_done)
+    }
+
     fn find_risks(&self, now: Time) -> BTreeMap<AgentInstance, Risk> {
         let Some(lasting) = Spread::without_leaving(&self.settings, &self.members) else {
             return BTreeMap::new();

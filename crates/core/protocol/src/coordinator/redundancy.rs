@@ -23,8 +23,10 @@ impl Coordinator {
         if self.phase.stage() == Stage::Fetch {
             planner.bring_pieces_to_hosts();
         }
+        // A machine that is to reboot may be one that the restore waits for, and itself waits for its copies to be replaced.
+        let is_handover_due = self.phase.refusal().is_some() && self.members.is_any_leaving();
         // Until everybody has reported, a missing copy may only be a late report.
-        let has_everybody = self.members.have_all_reported() && !self.members.is_new();
+        let has_everybody = self.members.have_all_reported() && (!self.members.is_new() || is_handover_due);
         // The next decision places the ranks, and a piece that is brought to its host needs no other repair.
         let is_just_fenced = matches!(self.phase, Phase::Halted { since, refusal: None } if since == now);
         let whereabouts = (has_everybody && !is_just_fenced).then(|| planner.repair_commit());

@@ -190,7 +190,7 @@ impl Coordinator {
         for (block, (host, saving)) in self.record.shape.all_blocks().zip(self.savings(open.epoch)) {
             let Some(&Saving::Saved(digest, figures)) = saving else { return Err(host.name.clone()) };
             let mut copies = holders.of((PieceName { snapshot: open.epoch, block }, digest)).to_vec();
-            copies.retain(|member| self.members.is_fresh(now, member.life));
+            copies.retain(|member| self.members.is_fresh(now, member.life) && !self.has_let_go(member.life));
             if !spread.is_met_by(&copies) {
                 return Err(host.name.clone());
             }
