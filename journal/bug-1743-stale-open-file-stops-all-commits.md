@@ -9,7 +9,7 @@
 name leads to nothing or to another file. Without the second half, a snapshot during an outage would make the outage last through every restore.
 
 - A descriptor comes back as a stand-in that gives `ESTALE`, keeps its offset, and can be closed. If the server still serves the file, as with NFS 4, it comes back as a copy.
-- A mapping is left to the image, as in [B46](bug-046-unreadable-pages.md). A shared one that may be written first becomes the rank's own memory.
+- A mapping is left to the image, as in [B46](bug-046-unreadable-pages.md).
 - A working directory is made, entered and removed again.
 - A call of the program's on any of these gets `ESTALE`, and causes no rollback.
 
@@ -21,6 +21,7 @@ The first version took a file for readable if its first byte was. That failed it
 **Cost.** Before each pause, one more request to the server for each open or mapped file there. A file that NFS 4 still serves is copied in each pause.
 A rank with a stand-in makes one more system call for each read or write.
 
-**What remains.** A program that inherits a stand-in gets `EBADF` in place of `ESTALE`. Ranks that share a file which NFS 4 still serves each come back with a copy of their own.
+**What remains.** A program that inherits a stand-in gets `EBADF` in place of `ESTALE`. A file that NFS 4 still serves and that is open for writing, or a shared mapping that may be written, still gives snapshots up.
+The first version saved those too, but ranks that share one would each have come back with a copy of their own. That guard has no test.
 
 **Found by** independent testing on Linux's NFS.

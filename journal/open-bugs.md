@@ -23,60 +23,60 @@ It goes strictly by what the bug's page shows:
 | [B70](bug-070-cheap-denials.md) | not reached | Argued only, and not for every place in which the link could lie. |
 | [B72](bug-072-moved-directory-false-alarm.md) | not reached | Found by reading. Nothing was tried. |
 | [B79](bug-079-hung-archive.md) | not reached | No program can end such a thread, but the command could return if another process wrote the archive. That was not built. |
-| [B81](bug-081-deleted-files-fill-the-disk.md) | not reached | Nothing was tried for many small files, or for ZFS and Btrfs. |
+| [B81](bug-081-deleted-files-fill-the-disk.md) | not reached | Partly fixed. Its page has the rest. |
 | [B84](bug-084-touched-large-input.md) | not reached | Argued only. Waiting for the hash would do, and delay the first commit. |
-| [B88](bug-088-rank-kills-its-group.md) | not reached | Nothing was tried for excluded programs. |
+| [B88](bug-088-rank-kills-its-group.md) | not reached | Its page has an experiment, but no fix was built. |
 | [B92](bug-092-never-saved.md) | not reached | Nobody can know whether a child will end, but saving a rank together with its child was not tried. |
 | [B95](bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. Binding to cores was not tried, and the one long pause was not traced. |
 | [B96](bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
-| [B102](bug-102-set-ups-that-are-not-refused.md) | not reached | Argued for the wiped machine. Nothing was tried for the rest. |
+| [B102](bug-102-set-ups-that-are-not-refused.md) | not reached | Its page has an experiment, but no fix was built. |
 | [B136](bug-136-own-rotated-files-stop-the-run.md) | not reached | Argued only, in one sentence. |
-| [B138](bug-138-answer-to-a-repeated-request.md) | not reached | Only a needless stop is left, for staged inputs that make the calls of a second answer. |
+| [B138](bug-138-answer-to-a-repeated-request.md) | not reached | Partly fixed. Its page has the rest. |
 | [B139](bug-139-rmtree-across-a-cut.md) | not reached | Only the last 32 directories are covered. Nothing was tried for more. |
 | [B420](bug-420-loop-one-segment-behind.md) | not reached | Argued only: such a command looks like a replacement's. |
 | [B422](bug-422-launcher-is-lost.md) | not reached | No fix has been tried. It would be a new feature. |
-| [B423](bug-423-open-input-edited.md) | not reached | No fix has been tried. Copying the inputs was thought through and rejected. |
-| [B424](bug-424-edit-before-the-large-copy.md) | not reached | No new fix has been tried. Making `close` wait would do, and was rejected for its cost. |
-| [B453](bug-453-slurm-node-without-its-directory.md) | not reached | Nothing was tried for `--key`. |
+| [B423](bug-423-open-input-edited.md) | not reached | Its page has an experiment, but no fix was built. |
+| [B424](bug-424-edit-before-the-large-copy.md) | not reached | Partly fixed. Its page has the rest. |
+| [B453](bug-453-slurm-node-without-its-directory.md) | not reached | Partly fixed. Its page has the rest. |
 | [B493](bug-493-needless-copies-and-warnings.md) | not reached | Only one way to it has been traced, and no fix was built. |
 | [B494](bug-494-snapshots-stay-in-a-hung-archive.md) | not reached | Argued only: it takes a process that outlives the command. |
-| [B499](bug-499-full-disk-names-no-path.md) | not reached | No fix has been tried. |
-| [B600](bug-600-spare-left-out-for-a-flag.md) | not reached | Its case shows two ways to it. Nothing was tried for either. |
-| [B665](bug-665-rank-waits-for-others-notes.md) | not reached | Nothing was tried. |
+| [B499](bug-499-full-disk-names-no-path.md) | not reached | Partly fixed. Its page has the rest. |
+| [B600](bug-600-spare-left-out-for-a-flag.md) | **tried and failed** | A survey in advance grew stale and gave a wrong result, and was taken out. |
+| [B665](bug-665-rank-waits-for-others-notes.md) | not reached | Partly fixed. Its page has the rest. |
 | [B668](bug-668-line-inside-another-on-a-full-disk.md) | not reached | Nothing was tried for excluded files, or for appends of over 2 GiB. |
 | [B674](bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
-| [B675](bug-675-true-copy-that-nobody-had-read.md) | not reached | Argued only. Hashing all that the ranks might read is judged too dear. |
-| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | not reached | No fix has been built. |
-| [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Two cures are named, and neither has been built. |
+| [B675](bug-675-true-copy-that-nobody-had-read.md) | **tried and failed** | As for B600. |
+| [B722](bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | A reserve that the kernel could take back refused sound jobs, and was taken out. |
+| [B741](bug-741-input-on-another-file-system-has-no-pin.md) | not reached | Its page has an experiment, but no fix was built. |
 | [B765](bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B831](bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
-| [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | A cure is named, and has not been built. |
+| [B833](bug-833-waiting-delivery-stops-the-run.md) | not reached | Partly fixed. Its page has the rest. |
 | [B835](bug-835-closed-input-counts-as-open.md) | not reached | A sync at each close would do, and is judged too dear. It was not built. |
 | [B846](bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
-| [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Found by the last check. A cure is named, and has not been built. |
-| [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Found by the last check. A cure is named, and has not been built. |
-| [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | A cure is named for cutline's own link, and has not been built. |
+| [B971](bug-971-cluster-killed-at-its-end.md) | not reached | Partly fixed. Its page has the rest. |
+| [B972](bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Partly fixed. Its page has the rest. |
+| [B980](bug-980-listing-of-tmp-stops-the-run.md) | not reached | Partly fixed. Its page has the rest. |
 | [B982](bug-982-open-input-grows.md) | **tried and failed** | Two rules for a file that the job writes too stopped sound runs. A third is in the history, and awaits its tests. |
-| [B984](bug-984-tidying-harms-the-journal.md) | not reached | Cures are named, and have not been built. |
+| [B984](bug-984-tidying-harms-the-journal.md) | not reached | Partly fixed. Its page has the rest. |
 | [B985](bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bug-990-exchanged-directory-is-listed.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1015](bug-1015-variable-of-a-machine.md) | not reached | No fix has been built. |
 | [B1030](bug-1030-correction-in-place.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1031](bug-1031-delivery-into-a-removed-directory.md) | not reached | No fix has been built. |
 | [B1104](bug-1104-going-back-to-a-deleted-input.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
+| [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
 | [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1186](bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
-| [B1202](bug-1202-packing-before-the-first-commit.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1220](bug-1220-short-memory-gives-snapshots-up.md) | not reached | No fix has been built. |
+| [B1202](bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
+| [B1220](bug-1220-short-memory-gives-snapshots-up.md) | not reached | Partly fixed. Its page has the rest. |
 | [B1324](bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1343](bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1450](bug-1450-cut-overruns-a-nearly-full-stack.md) | not reached | No fix has been built. |
 | [B1473](bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
-| [B1485](bug-1485-array-tasks-share-a-directory.md) | not reached | No fix has been built. |
+| [B1485](bug-1485-array-tasks-share-a-directory.md) | **tried and failed** | As for B1130. |
 | [B1487](bug-1487-announced-commit-is-dropped-under-slurm.md) | not reached | No fix has been built. |
 | [B1511](bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1552](bug-1552-sparse-temporary-file.md) | not reached | No fix has been built. |
@@ -88,8 +88,8 @@ It goes strictly by what the bug's page shows:
 | [B1614](bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
 | [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1665](bug-1665-link-between-two-own-directories.md) | not reached | No fix has been built. |
-| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | No fix has been built. |
-| [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | not reached | No fix has been built. |
+| [B1668](bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | Partly fixed. Its page has the rest. |
+| [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | not reached | Partly fixed. Its page has the rest. |
 | [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |

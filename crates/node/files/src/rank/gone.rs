@@ -8,14 +8,12 @@ use super::aliases::ALIASES;
 use super::conflicts::Target;
 use super::kernel::{Arguments, borrow};
 use super::process::settings;
-use super::views::View;
 use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use cutline_undo::identity::{Inode, Status, kernel_name, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{AtFlags, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags};
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags};
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -125,33 +123,11 @@ fn try_copy(fd: BorrowedFd, flags: OFlags) -> io::Result<OwnedFd> {
     Ok(copy.into())
 }
 
-/// Turns a shared mapping into the process's own memory, which an image can hold. All other threads are parked.
-pub(super) fn make_private(view: &View) -> io::Result<()> {
-    let (memory, mut buffer) = (File::open("/proc/thread-self/mem")?, vec![0u8; 1 << 20]);
-    let nothing = rustix::fs::memfd_create(STAND_IN, MemfdFlags::CLOEXEC)?;
-    let (mut start, flags) = (view.addresses.start, MapFlags::PRIVATE | MapFlags::FIXED);
-    while start < view.addresses.end {
-        let wanted = buffer.len().min(view.addresses.end - start);
-        start += match rustix::io::pread(&memory, &mut buffer[..wanted], start as u64) {
-            // SAFETY: the page could not be touched before, and cannot now.
-            Ok(0) | Err(Errno::IO) => unsafe {
-                let (len, offset) =
-                    (libc::sysconf(libc::_SC_PAGESIZE) as usize, start - view.addresses.start);
-                rustix::mm::mmap(start as _, len, view.access, flags, &nothing, offset as u64)?;
-                len
-            },
-            // SAFETY: the pages get their bytes and their protection back before anybody runs.
-            Ok(len) => unsafe {
-                let own =
-                    rustix::mm::mmap_anonymous(start as _, len, ProtFlags::READ | ProtFlags::WRITE, flags)?;
-                own.cast::<u8>().copy_from_nonoverlapping(buffer.as_ptr(), len);
-                rustix::mm::mprotect(own, len, MprotectFlags::from_bits_retain(view.access.bits()))?;
-                len
-            },
-            Err(errno) => return Err(errno.into()),
-        };
-    }
-    Ok(())
+/// Another rank may be reading what this one writes, and after a restore each would have a copy of its own.
+pub(super) fn is_still_written() -> io::Error {
+    io::Error::other(
+        "one that another machine has removed or replaced is still open or mapped for writing; close it",
+    )
 }
 
 /// What a restored rank gets for a descriptor that was gone. A program that inherits it cannot read or write it either.

@@ -158,6 +158,9 @@ impl Survey {
                     Entry::Vacant(new) => *new.insert(self.add_copy(source, access)?),
                 };
                 match copy {
+                    Some(_) if flags.intersects(OFlags::RWMODE) => {
+                        return Err(gone::is_still_written().into());
+                    }
                     Some((file, status)) => Object::File {
                         whereabouts: Whereabouts::Orphan(Domain::Local, file),
                         offset,

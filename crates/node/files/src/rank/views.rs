@@ -79,7 +79,7 @@ pub(super) fn give_up(
     if mapped.values().any(|it| it.is_gone && it.may_write) {
         for (view, _) in list_all(mapped)? {
             if view.is_shared && view.may_write && mapped[&view.file].is_gone {
-                super::gone::make_private(&view)?;
+                return Err(super::gone::is_still_written());
             }
         }
     }
