@@ -45,6 +45,9 @@ The first proves nothing on a machine that has no huge page to give. Warming, th
   Priorities from 0 to 10 for the clone, rests between its copies, and stores that go past the cache gave 27 to 51%. Binding ranks to cores was not tried.
 - There is no reserve under `ulimit -v` or `-d`, with `vm.overcommit_memory=2`, without huge pages, or beyond three quarters of the memory, and only a part of one for a rank of more than about 2 GB on cold memory. These were not measured.
 - On a heavily loaded machine with cold memory, a small rank may spend 16 s on its reserve and end with none.
-- `tests/known-issues/quiet/b095_pace_falls_below_half_on_busy_cores.py` measures the pace, and `cutline bench pause` the pause. Both need a quiet machine, so they are run by hand. The first has only been run on busy cores so far, where it is void.
+- `tests/known-issues/quiet/b095_pace_falls_below_half_on_busy_cores.py` measures the pace, and `cutline bench pause` the pause. Both need a quiet machine, so they are run by hand.
+- On a quiet virtual machine with 32 AMD EPYC cores, the first gave 47%, 34% and one run that did not end in 50 s for 882756b8, in turn with 52%, 24% and 32% for 449a5000. An earlier pair gave 34% for 882756b8 and 13% for 72c1509a.
+- **Small pages miss the promise.** With huge pages turned off by `PR_SET_THP_DISABLE`, `cutline bench pause -n 8 --nodes 2 --state 2G --repeats 1` paused for 210 and 309 ms at 882756b8, and for 113 and 556 ms at 72c1509a.
+  That is one run each, since the machine then failed. With huge pages neither run ended in the 260 s that it was given. No change was tried.
 
 **Found by** `cutline bench cost`, at 493d1ef.

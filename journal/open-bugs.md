@@ -92,9 +92,12 @@ It goes strictly by what the bug's page shows:
 | [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | not reached | Partly fixed. Its page has the rest. |
 | [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
+| [B1743](bug-1743-stale-open-file-stops-all-commits.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |
 | [B1937](bug-1937-sanitized-program-is-never-saved.md) | not reached | No fix has been built. |
 | [B1951](bug-1951-change-of-a-waiting-delivery.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | not reached | No fix has been built. |
+| [B1972](bug-1972-second-answer-after-a-listing.md) | not reached | No fix has been built. |
+| [B1973](bug-1973-waiting-delivery-is-dropped.md) | not reached | No fix has been built. |
