@@ -675,7 +675,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1740](bug-1740-flag-slips-past-the-replay.md) | A flag that comes during a redone look is not hidden | fixed |
 | [B1741](bug-1741-look-during-a-removal-has-no-note.md) | A look that races with a script's `rm` gets no note | fixed |
 | [B1742](bug-1742-polled-removal-is-noted-as-vain.md) | A removal or a rename that took a script's flag is noted as having found nothing | fixed |
-| [B1743](bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | fixed |
+| [B1743](bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | open |
 | [B1744](bug-1744-cut-inside-a-read-of-a-feed.md) | A cut inside a read of a feed makes the next loss stop the run | fixed |
 | [B1745](bug-1745-log-that-grew-while-it-was-read.md) | An input that grows during a repeated open makes the next loss stop the run | fixed |
 | [B1746](bug-1746-cached-look-is-redone-otherwise.md) | A `stat` that a network client has answered from its cache is redone with another answer | fixed |
@@ -704,3 +704,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1950](bug-1950-first-wait-stops-the-run.md) | A script that uses `confirm` is stopped at a model's first wait after a loss | fixed |
 | [B1951](bug-1951-change-of-a-waiting-delivery.md) | A script's change of its waiting delivery is dropped after a restore | partly fixed |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | `touch -m` of a mapped file stops the next restore | open |
+| [B1972](bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | open |
+| [B1973](bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | open |

@@ -92,7 +92,7 @@ It goes strictly by what the bug's page shows:
 | [B1669](bug-1669-power-cut-hides-a-scripts-change.md) | not reached | Partly fixed. Its page has the rest. |
 | [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
-| [B1743](bug-1743-stale-open-file-stops-all-commits.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1743](bug-1743-stale-open-file-stops-all-commits.md) | **tried and failed** | The fix gave wrong results on NFS 4, and was taken out. |
 | [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |

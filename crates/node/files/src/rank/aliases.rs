@@ -25,12 +25,6 @@ pub(super) fn forget_confirmed() {
     WATCHED.lock().clear();
 }
 
-/// Whether its name has been looked into for the coming cut.
-pub(super) fn is_confirmed(file: FileId) -> bool {
-    let first = CONFIRMED.lock().range((file, PathBuf::new())..).next().map(|it| it.0);
-    first == Some(file) || WATCHED.lock().contains_key(&file)
-}
-
 /// None if it has lost every name that this process knows.
 pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
     if let Some(name) = WATCHED.lock().get(&inode.id) {
@@ -51,8 +45,7 @@ pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
 pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
     let Some(subject) = known::classify(inode)? else { return Ok(()) };
     let is_restored_nameless = settings().layout.owner(&kernel_name(inode.fd.as_fd())?).is_some();
-    // Its name may lead to a new file with the same inode number.
-    if is_restored_nameless || (subject.is_remote && super::gone::is_gone(inode.fd.as_fd())) {
+    if is_restored_nameless {
         return Ok(());
     }
     if let Some(name) = watched::name_of(inode)? {

@@ -96,8 +96,6 @@ pub(super) fn subject(fd: RawFd) -> io::Result<Option<Subject>> {
     }
     match Inode::new(borrow(fd)) {
         Err(error) if error.raw_os_error() == Some(libc::EBADF) => Ok(None),
-        // No rollback could reach it.
-        Err(error) if super::gone::explains(&error, fd) => Ok(None),
         inode => classify(&inode?).inspect(|subject| remember(fd, *subject)),
     }
 }

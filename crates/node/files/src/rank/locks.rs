@@ -41,7 +41,6 @@ pub(super) fn held_by(fd: BorrowedFd) -> io::Result<Vec<Held>> {
 /// The file, and the journal in which its locks are put in order. Those of an excluded file come back after a restore too.
 pub(super) fn subject(fd: RawFd) -> io::Result<Option<Subject>> {
     match Status::glance(borrow(fd)) {
-        Err(error) if super::gone::explains(&error, fd) => return Ok(None),
         Err(error) if error.raw_os_error() != Some(libc::EBADF) => return Err(error),
         Ok(status) if known::has_contents(status) && Medium::of(borrow(fd))? != Medium::Synthetic => {}
         _ => return Ok(None),

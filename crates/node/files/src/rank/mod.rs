@@ -18,7 +18,6 @@ mod exchanged;
 mod foreign;
 mod former_temporary;
 mod gates;
-mod gone;
 mod held_room;
 mod input_replay;
 mod inputs;

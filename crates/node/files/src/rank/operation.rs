@@ -164,9 +164,6 @@ fn run(
             {
                 return (-libc::EMFILE as isize, None);
             }
-            Err(Stall::Failed(error)) if stack::with_room(|| super::gone::explains_for(&error, targets)) => {
-                return (-libc::ESTALE as isize, None);
-            }
             Err(Stall::Failed(error)) if has_vanished(&error) && vanishings.next().is_some() => 200_000,
             Err(Stall::Failed(error)) => match wait_after(&error, || describe(targets)) {
                 Some(wait_ns) => {

@@ -52,7 +52,6 @@ fn send_cached_writes() -> io::Result<()> {
             Ok(Ok(()) | Err(Errno::BADF | Errno::INVAL)) => {}
             Ok(Err(errno)) => (hooks().fail)(&format!("could not write to the file server: {errno}")),
             Err(error) if matches!(error.raw_os_error(), Some(libc::EBADF | libc::ENOENT)) => {}
-            Err(error) if super::gone::explains(&error, fd.as_raw_fd()) => {}
             Err(error) => return Err(error),
         }
     }

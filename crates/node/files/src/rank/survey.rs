@@ -5,16 +5,15 @@ use super::captured::{CaptureError, Captured, Descriptor, Draft, Object, OpenFil
 use super::kernel::{borrow, open_descriptors};
 use super::process::page;
 use super::views::{self, MAPPED};
-use super::{foreign, gone, known, locks, recorders, unseen, virtual_stat};
+use super::{foreign, known, locks, recorders, unseen, virtual_stat};
 use crate::places::Domain;
 use cutline_descriptors::{self as descriptors, Unsupported, path_after_restore};
 use cutline_guest::private::{self, Fd};
-use cutline_undo::identity::{FileId, Inode, Medium, Status, kernel_name, magic_link};
+use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
-use rustix::fs::{CWD, FileType, Mode, OFlags, SealFlags};
+use rustix::fs::{FileType, Mode, OFlags, SealFlags};
 use rustix::io::{Errno, FdFlags};
 use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
@@ -33,10 +32,7 @@ struct Survey {
 
 pub(super) fn take() -> Result<Captured, CaptureError> {
     let mut survey = Survey { open: Vec::new(), found: Captured::default() };
-    let programs = open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
-    let (gone, present): (Vec<_>, _) = programs.partition(|fd| gone::is_stand_in(*fd) || is_gone(*fd));
-    survey.add_gone(&gone)?;
-    for fd in present {
+    for fd in open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd())) {
         survey.open.push(Open { fd, status: Status::glance(fd)?, flags: rustix::fs::fcntl_getfl(fd)? });
     }
     for index in 0..survey.open.len() {
@@ -45,8 +41,6 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
         let object = survey.object(index)?;
         survey.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
     }
-    survey.found.descriptors.sort_by_key(|it| it.number);
-    views::give_up(&mut MAPPED.lock(), is_gone)?;
     let views = views::list(&mut MAPPED.lock())?;
     let mut sizes = std::collections::BTreeMap::new();
     for (view, fd) in views {
@@ -59,26 +53,22 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
     survey.found.non_files =
         descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))))?;
 
-    survey.add_working_directory()?;
+    // A directory of a process that has ended cannot even be opened.
+    path_after_restore(std::fs::read_link("/proc/thread-self/cwd")?)?;
+    let working = Inode::new(rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+    // A program may well delete the scratch directory that it is in, so this is supported.
+    if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
+        let former = kernel_name(working.fd.as_fd())?.to_string_lossy().trim_end_matches(" (deleted)").into();
+        survey.found.deleted_working_directory = Some((survey.whereabouts(&working.borrowed())?, former));
+    } else {
+        survey.found.working_directory = Some(survey.whereabouts(&working.borrowed())?);
+    }
     let open = BTreeSet::from_iter(survey.found.files.iter().map(|it| it.id));
     ALIASES.lock().retain(|file, _| open.contains(file));
     virtual_stat::forget_closed(survey.open.iter().map(|it| it.status.inode()).collect());
     let umask = rustix::process::umask(Mode::empty());
     rustix::process::umask(umask);
     Ok(Captured { umask: umask.bits(), ..survey.found })
-}
-
-/// Asks the server only about the few files whose names it has not just confirmed.
-fn is_gone(fd: BorrowedFd) -> bool {
-    let is_there = |it: Inode<_>| !it.file_system.is_remote() || aliases::is_confirmed(it.id);
-    !Inode::new(fd).is_ok_and(is_there) && gone::is_gone(fd)
-}
-
-fn offset_of(fd: BorrowedFd) -> Result<u64, Errno> {
-    match rustix::fs::tell(fd) {
-        Err(Errno::BADF | Errno::SPIPE) => Ok(0),
-        offset => offset,
-    }
 }
 
 fn is_file(open: Open, name: &Path) -> bool {
@@ -106,88 +96,17 @@ fn restorable_seals(fd: BorrowedFd, name: &Path) -> Result<SealFlags, CaptureErr
 }
 
 impl Survey {
-    fn add_working_directory(&mut self) -> Result<(), CaptureError> {
-        // A directory of a process that has ended cannot even be opened.
-        let name = std::fs::read_link("/proc/thread-self/cwd")?;
-        path_after_restore(name.clone())?;
-        if is_gone(CWD) {
-            self.found.gone_working_directory = Some(gone::former_name(&name));
-            return Ok(());
-        }
-        let working = Inode::new(rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
-        // A program may well delete the scratch directory that it is in, so this is supported.
-        if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
-            let former = gone::former_name(&kernel_name(working.fd.as_fd())?);
-            self.found.deleted_working_directory = Some((self.whereabouts(&working.borrowed())?, former));
-        } else {
-            self.found.working_directory = Some(self.whereabouts(&working.borrowed())?);
-        }
-        Ok(())
-    }
-
-    fn add_copy(&mut self, fd: BorrowedFd, flags: OFlags) -> io::Result<Option<(FileId, Status)>> {
-        let Some(copy) = gone::copy(fd, flags)?.map(Inode::new).transpose()? else { return Ok(None) };
-        let status = copy.status()?;
-        self.found.orphans.insert(copy.id, (Domain::Local, Fd::adopt(copy.fd)?));
-        Ok(Some((copy.id, status)))
-    }
-
-    fn add_gone(&mut self, all: &[BorrowedFd]) -> Result<(), CaptureError> {
-        let mut copies = std::collections::BTreeMap::new();
-        for (index, &fd) in all.iter().enumerate() {
-            let (flags, offset) = (rustix::fs::fcntl_getfl(fd)?, offset_of(fd)?);
-            let is_original = |it: &&BorrowedFd| {
-                rustix::fs::fcntl_getfl(it) == Ok(flags) && share_description(**it, fd, flags)
-            };
-            let object = if let Some(original) = all[..index].iter().find(is_original) {
-                Object::Duplicate(original.as_raw_fd())
-            } else if gone::is_stand_in(fd) {
-                Object::Gone { offset }
-            } else {
-                let number_of = |fd| rustix::fs::fstat(fd).ok().map(|it| (it.st_dev, it.st_ino));
-                let number = number_of(fd);
-                // All descriptors for one file come back with one copy, for which any that can read will do.
-                let reader = all.iter().find(|it| {
-                    number.is_some()
-                        && number_of(**it) == number
-                        && rustix::io::pread(it, &mut [0; 1], 0).is_ok()
-                });
-                let (source, access) = reader.map_or((fd, flags), |it| (*it, OFlags::RDONLY));
-                let copy = match copies.entry(source.as_raw_fd()) {
-                    Entry::Occupied(known) => *known.get(),
-                    Entry::Vacant(new) => *new.insert(self.add_copy(source, access)?),
-                };
-                match copy {
-                    Some(_) if flags.intersects(OFlags::RWMODE) => {
-                        return Err(gone::is_still_written().into());
-                    }
-                    Some((file, status)) => Object::File {
-                        whereabouts: Whereabouts::Orphan(Domain::Local, file),
-                        offset,
-                        size_bytes: status.size_bytes(),
-                        shown: virtual_stat::shown(number.unwrap_or(status.inode())),
-                        locks: locks::held_by(fd)?,
-                        output: None,
-                    },
-                    None => Object::Gone { offset },
-                }
-            };
-            let closes_on_exec = rustix::io::fcntl_getfd(fd)?.contains(FdFlags::CLOEXEC);
-            // What takes its place may not allow that flag.
-            let flags = flags - OFlags::DIRECT;
-            self.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
-        }
-        Ok(())
-    }
-
     fn object(&mut self, index: usize) -> Result<Object, CaptureError> {
         let this @ Open { fd, status, flags } = self.open[index];
         let mut earlier = self.open[..index].iter().filter(|it| it.status.inode() == status.inode());
-        if let Some(original) = earlier.find(|it| it.flags == flags && share_description(it.fd, fd, flags)) {
+        if let Some(original) = earlier.find(|it| it.flags == flags && share_description(it.fd, this)) {
             return Ok(Object::Duplicate(original.fd.as_raw_fd()));
         }
         let name = kernel_name(fd)?;
-        let offset = || offset_of(fd);
+        let offset = || match rustix::fs::tell(fd) {
+            Err(Errno::BADF | Errno::SPIPE) => Ok(0),
+            offset => offset,
+        };
         let shown = virtual_stat::shown(status.inode());
         if let Some(stream) = self.standard_stream(this).filter(|_| !flags.contains(OFlags::ASYNC)) {
             Ok(Object::Standard(stream))
@@ -291,14 +210,14 @@ pub(super) fn note_standard(standard: [BorrowedFd; 3]) -> io::Result<()> {
 }
 
 /// A flag that is changed through one descriptor shows through its duplicates. `kcmp` is often forbidden.
-fn share_description(other: BorrowedFd, fd: BorrowedFd, flags: OFlags) -> bool {
+fn share_description(other: BorrowedFd, this: Open) -> bool {
     let flip = || {
         io::Result::Ok(
-            rustix::fs::fcntl_setfl(fd, flags ^ OFlags::NONBLOCK)
+            rustix::fs::fcntl_setfl(this.fd, this.flags ^ OFlags::NONBLOCK)
                 .and_then(|()| rustix::fs::fcntl_getfl(other))?,
         )
     };
-    let shows = flip().is_ok_and(|it| it != flags);
-    let _ = rustix::fs::fcntl_setfl(fd, flags);
+    let shows = flip().is_ok_and(|flags| flags != this.flags);
+    let _ = rustix::fs::fcntl_setfl(this.fd, this.flags);
     shows
 }
