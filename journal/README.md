@@ -544,7 +544,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1170](bug-1170-rollback-fills-holes.md) | A rollback turns holes into data | fixed |
 | [B1171](bug-1171-times-before-1970.md) | A rollback loses times before 1970 | fixed |
 | [B1172](bug-1172-forty-locked-files.md) | Forty locked files stop all commits | fixed |
-| [B1173](bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | fixed |
+| [B1173](bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | partly fixed |
 | [B1174](bug-1174-rollback-writes-above-the-job.md) | A rollback writes far above the job's files, and the job's own changes are blamed on another program | fixed |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings |
 | [B1181](bug-1181-confirm-believes-a-cache.md) | `confirm` believed its own client's stale cache | fixed |

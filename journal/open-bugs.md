@@ -67,6 +67,7 @@ It goes strictly by what the bug's page shows:
 | [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
 | [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1173](bug-1173-full-disk-for-kept-files.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1186](bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
