@@ -700,7 +700,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1911](bug-1911-linked-finished-output-stops-the-restore.md) | A finished output that was linked into another own directory stopped the next restore | fixed |
 | [B1912](bug-1912-rollback-sets-no-times-on-fuse.md) | On FUSE, a rollback leaves files with its own time, and the job then stops | fixed |
 | [B1913](bug-1913-advance-survey-grows-stale.md) | A survey of the directories beside the job's grew stale | fixed |
-| [B1937](bug-1937-sanitized-program-is-never-saved.md) | A program with AddressSanitizer is never saved | open |
+| [B1937](bug-1937-sanitized-program-is-never-saved.md) | A program with AddressSanitizer is never saved | fixed |
 | [B1950](bug-1950-first-wait-stops-the-run.md) | A script that uses `confirm` is stopped at a model's first wait after a loss | fixed |
 | [B1951](bug-1951-change-of-a-waiting-delivery.md) | A script's change of its waiting delivery is dropped after a restore | partly fixed |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | `touch -m` of a mapped file stops the next restore | open |

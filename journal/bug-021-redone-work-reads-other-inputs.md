@@ -89,3 +89,5 @@ The tests are `a_changed_python_package_stops_redone_work_and_a_path_that_resemb
 **Python's packages on a spare.** The directory of a package from which the ranks have read a module is now in the inventory, so another version there stops the run. Each machine hashes those directories once.
 A package that is first imported after the move is still not compared: a stop there would hit every true copy. The test is
 `another_version_of_a_python_package_that_is_in_use_stops_the_run_and_a_true_copy_does_not`. Nothing was built for the system's files or for task farms.
+
+The case that shows a changed file of the operating system's is `open/b021_system_file_changes_under_redone_work.py` among the known issues.

@@ -19,6 +19,11 @@ memory (`node/volatile.rs`, with its tests, which use a made-up sysfs). The arch
 That first refused trials which have all their disks as images in memory, such as the first reproducers of B1160 to B1165, and which 882756b8 ran. No `--dir` could carry those through a power cut, so such a `--dir`
 is let in if the working directory is on such an image too. `status` still says that its commits survive no power cut.
 
-**What remains.** In a container, an overlay's upper layer and a loop device's file are paths of the host, and cannot be looked at. They are taken for disks, since nearly all are. The case is `tests/known-issues/open/b029_hidden_upper_layer_in_memory.py`.
+**A hidden upper layer.** In a container, the path of an overlay's upper layer is the host's, and cannot be looked at. So the overlay itself is asked: a page of a file without a name is
+written and synced, and if it is still dirty, there was no disk to write it to. The sync is `msync`, which reaches the disk below a `volatile` overlay too. A file system that keeps blocks in reserve is not asked,
+since an ext4 with `data=journal` may leave pages dirty. By hand, overlays on tmpfs and ramfs were refused, and those on ext4, XFS and btrfs were let in, `volatile` or not.
+It costs a few syncs at the start on an overlay, and none in `status`. The case is `fixed/b029_hidden_upper_layer_in_memory.py` among the known issues.
+
+**What remains.** An overlay has no files without a name before Linux 6.10, and a loop device whose file is hidden writes its pages as a disk does. Both are taken for disks. The case is `open/b029_hidden_loop_file_in_memory.py`.
 
 **Found by** the review of commits, at 493d1ef.

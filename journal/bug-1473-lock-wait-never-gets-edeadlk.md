@@ -15,4 +15,4 @@ A note counts only while it is renewed, since its process may have been killed. 
 **A cycle through a script** hung all the same. Such a process does wait in the kernel, so after a second the rank looks in `/proc/locks` whether the holder of its lock waits for it.
 The rank gets the error even if the script's wait began later. A cycle with both an outsider and a second process of the job is not seen, nor one through a second holder of a shared lock.
 
-**The cases** are `b1473_lock_wait_never_gets_edeadlk.py` and `b1473_cycle_through_an_outsider.py`.
+**The cases** are `b1473_lock_wait_never_gets_edeadlk.py` and `b1473_cycle_through_an_outsider.py`. What is left is shown by `b1473_cycle_through_an_outsider_and_two_processes.py`.

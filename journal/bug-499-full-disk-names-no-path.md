@@ -15,6 +15,6 @@ The test has both ends, and so has `tests/known-issues/fixed/b499_start_on_a_ful
 
 **Failed on the way (B1934).** Independent testing found that an endless wait outlasted `--timeout`, and held up a resume that needed no room. So the wait is bounded, and the start is then tried.
 
-**Left.** A new `--dir` that cannot even be made is refused at once. SIGTERM during the wait kills the command, with nothing lost.
+**Left.** The command gives up after its minute, as `open/b499_start_gives_up_on_a_full_disk.py` shows. A new `--dir` that cannot even be made is refused at once. SIGTERM during the wait kills the command, with nothing lost.
 
 **Found by** the check of the promises.

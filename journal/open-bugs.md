@@ -15,7 +15,7 @@ It goes strictly by what the bug's page shows:
 | [B12](bug-012-tar-sees-its-file-change.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B20](bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
 | [B21](bug-021-redone-work-reads-other-inputs.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B29](bug-029-commit-in-memory.md) | not reached | Nothing was tried for loop devices and hidden overlays. |
+| [B29](bug-029-commit-in-memory.md) | not reached | Hidden overlays are fixed from Linux 6.10 on. Nothing was tried for a hidden loop device. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
 | [B52](bug-052-restore-needs-more-memory.md) | not reached | Nothing was tried. |
@@ -97,7 +97,6 @@ It goes strictly by what the bug's page shows:
 | [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |
-| [B1937](bug-1937-sanitized-program-is-never-saved.md) | not reached | No fix has been built. |
 | [B1951](bug-1951-change-of-a-waiting-delivery.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | not reached | No fix has been built. |
 | [B1972](bug-1972-second-answer-after-a-listing.md) | not reached | No fix has been built. |

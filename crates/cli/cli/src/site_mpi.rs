@@ -1,7 +1,7 @@
 //! The MPI that a program was built with, and the bundled one that takes its place if cutline cannot sit beneath it.
 
 use cutline_agent::{Config, MpiSwap, say};
-use cutline_inspect::{Launch, Mpi, Unsuitable};
+use cutline_inspect::{Launch, Mpi, SanitizerOptions, Unsuitable};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -15,8 +15,9 @@ pub(crate) fn inspect(
     environment: &[(OsString, OsString)],
 ) -> Result<Option<Mpi>, Unsuitable> {
     let given = |wanted: &str| environment.iter().rfind(|(name, _)| name == wanted).map(|(_, value)| value);
-    let loads_mpi = given(LOADER_VARIABLE).cloned().or_else(|| std::env::var_os(LOADER_VARIABLE));
-    let loads_mpi = loads_mpi.filter(|it| !it.is_empty()).map(|it| folder.join(it));
+    let variable = |name: &str| given(name).cloned().or_else(|| std::env::var_os(name));
+    let [address, leak] = ["ASAN_OPTIONS", "LSAN_OPTIONS"].map(|it| variable(it).unwrap_or_default());
+    let loads_mpi = variable(LOADER_VARIABLE).filter(|it| !it.is_empty()).map(|it| folder.join(it));
     let (search_path, loads_mpi) = (given("LD_LIBRARY_PATH").map(|it| &**it), loads_mpi.as_deref());
     // Whatever needs the library says so if it is missing.
     let runtime = cutline_agent::runtime::own().ok().map(|it| it.library());
@@ -28,6 +29,10 @@ pub(crate) fn inspect(
         loads_mpi,
         bundles: &bundles(),
         runtime,
+        sanitizer_options: SanitizerOptions {
+            address: &address.to_string_lossy(),
+            leak: &leak.to_string_lossy(),
+        },
     })
 }
 

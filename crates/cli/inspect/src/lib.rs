@@ -8,8 +8,10 @@
 mod fortran;
 mod libraries;
 mod mpi;
+mod sanitizers;
 mod swap;
 
+pub use sanitizers::SanitizerOptions;
 pub use swap::{Swap, Unsound};
 
 use goblin::elf::{Elf, header::EM_X86_64};
@@ -44,6 +46,7 @@ pub struct Launch<'a> {
     pub bundles: &'a Path,
     /// cutline's own library, which is the rank's libfabric.
     pub runtime: Option<std::os::fd::BorrowedFd<'a>>,
+    pub sanitizer_options: SanitizerOptions<'a>,
 }
 
 /// The MPI that a rank would load by itself.
@@ -89,6 +92,17 @@ pub enum Flaw {
     MissingLibrary(String),
     #[error("its MPI is linked into it, out of cutline's reach; link it against a shared libmpi")]
     StaticMpi,
+    #[error("it has ThreadSanitizer, whose memory cannot be saved; build it without -fsanitize=thread")]
+    ThreadSanitizer,
+    #[error(
+        "its AddressSanitizer insists on being loaded before cutline's library; add \
+         verify_asan_link_order=0:detect_leaks=0 to ASAN_OPTIONS"
+    )]
+    SanitizerFirst,
+    #[error(
+        "its sanitizer would trace it at its end to look for leaks, which fails the job; add detect_leaks=0 to {0}"
+    )]
+    LeakCheck(&'static str),
     #[error("its loader, {}, is not glibc's, the only C library that cutline can intercept; rebuild it", .0.display())]
     OtherCLibrary(PathBuf),
     #[error("its C library is glibc 2.{0}; run it on 2.28 or later, as in a container of EL8")]
@@ -135,6 +149,8 @@ fn look_behind(wrapper: &Path, launch: Launch) -> Result<Option<Mpi>, Unsuitable
     let named =
         launch.arguments.iter().map(OsString::as_os_str).chain(paths).map(|it| launch.folder.join(it));
     let named = std::collections::BTreeSet::from_iter(named.filter(|it| can_run(it)));
+    // The wrapper may set these.
+    let launch = Launch { sanitizer_options: SanitizerOptions::SUITABLE, ..launch };
     let mut mpis = named.iter().filter_map(|file| match inspect_file(file, launch) {
         Ok(Kind::Program(mpi)) => mpi,
         Ok(Kind::Script { .. }) | Err(_) => None,
@@ -187,6 +203,7 @@ fn inspect_file(path: &Path, launch: Launch) -> Result<Kind, Flaw> {
     if libraries::defines(&elf, mpi::HALLMARK) {
         return Err(Flaw::StaticMpi);
     }
+    sanitizers::check(&elf, &bytes, launch.sanitizer_options)?;
     inspect_libraries(path, loader.into(), launch).map(Kind::Program)
 }
 

@@ -1,6 +1,6 @@
 //! Real files, built by the system's compilers, are accepted or refused for the right reason.
 
-use cutline_inspect::{Flaw, Launch, Mpi, Unsound, Unsuitable};
+use cutline_inspect::{Flaw, Launch, Mpi, SanitizerOptions, Unsound, Unsuitable};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -41,6 +41,10 @@ impl JobContext {
 
 /// Its bundled MPIs lie beside it.
 fn inspect(program: &Path) -> Result<Option<Mpi>, Unsuitable> {
+    inspect_with(program, SanitizerOptions::default())
+}
+
+fn inspect_with(program: &Path, sanitizer_options: SanitizerOptions) -> Result<Option<Mpi>, Unsuitable> {
     let folder = program.parent().unwrap();
     let (search_path, loads_mpi, runtime) = (None, None, None);
     cutline_inspect::inspect(Launch {
@@ -51,6 +55,7 @@ fn inspect(program: &Path) -> Result<Option<Mpi>, Unsuitable> {
         loads_mpi,
         bundles: folder,
         runtime,
+        sanitizer_options,
     })
 }
 
@@ -105,6 +110,44 @@ fn an_mpi_that_would_bypass_the_channels_is_refused() {
     assert!(matches!(flaw(shop.program_on_an_mpi_without_libfabric()), Flaw::MpiWithoutFabric { .. }));
     let linked_in = shop.build("cc", "whole", &format!("{TINY_MPI} {EMPTY_MAIN}"), &[]);
     assert!(matches!(flaw(linked_in), Flaw::StaticMpi));
+}
+
+#[test]
+fn a_sanitizer_is_refused_unless_its_options_let_the_job_end() {
+    let shop = JobContext::new();
+    for (flags, address, leak, cure) in [
+        ("undefined", "", "", None),
+        ("thread", "", "", Some("without -fsanitize=thread")),
+        ("thread -static-libtsan", "", "", Some("without -fsanitize=thread")),
+        ("leak", "detect_leaks=0", "", Some("add detect_leaks=0 to LSAN_OPTIONS")),
+        ("leak", "", "detect_leaks=0", None),
+        ("address", "detect_leaks=0", "", Some("verify_asan_link_order=0")),
+        ("address", "verify_asan_link_order=0:detect_leaks=0", "", None),
+        ("address -static-libasan", "", "", Some("add detect_leaks=0 to ASAN_OPTIONS")),
+        ("address -static-libasan", "detect_leaks=0,detect_leaks=1", "", Some("add detect_leaks=0")),
+        ("address -static-libasan", "detect_leaks=1", "detect_leaks=false", None),
+        ("address -static-libasan", "leak_check_at_exit=0", "", None),
+    ] {
+        let flags = format!("-fsanitize={flags}");
+        let program = shop.build("cc", "model", EMPTY_MAIN, &Vec::from_iter(flags.split(' ')));
+        match (inspect_with(&program, SanitizerOptions { address, leak }), cure) {
+            (Ok(_), None) => {}
+            (Err(refusal), Some(cure)) if refusal.to_string().contains(cure) => {}
+            (verdict, _) => panic!("{flags} with {address:?} and {leak:?}: {verdict:?}"),
+        }
+    }
+}
+
+#[test]
+fn the_mpi_of_a_sanitized_program_is_seen_behind_a_script_that_may_set_its_options() {
+    let shop = JobContext::new();
+    shop.build(
+        "mpicc",
+        "model",
+        "#include <mpi.h>\nint main(void) { MPI_Init(0, 0); }",
+        &["-fsanitize=address"],
+    );
+    assert!(inspect(&shop.write("wrapper", "#!/bin/sh\nexec ./model\n", 0o755)).unwrap().is_some());
 }
 
 #[test]

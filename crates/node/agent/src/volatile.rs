@@ -1,8 +1,10 @@
 //! Recognises file systems that a power cut empties.
 
-use std::fs;
+use rustix::fs::{Mode, OFlags};
+use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 const TMPFS: u32 = 0x0102_1994;
 const RAMFS: u32 = 0x8584_58f6;
@@ -12,12 +14,18 @@ const LOOPS_MAX: u32 = 8;
 
 /// Whether a directory, which need not exist yet, lies on a file system that a power cut empties.
 pub fn is_in_memory(directory: &Path) -> bool {
+    let nearest = || directory.ancestors().chain([Path::new(".")]).find(|it| it.exists());
+    is_visibly_in_memory(directory) || nearest().is_some_and(|it| hides_memory(it).unwrap_or(false))
+}
+
+/// The same, as far as that can be told without waiting for a sync.
+pub fn is_visibly_in_memory(directory: &Path) -> bool {
     rests_on_memory(directory, LOOPS_MAX)
 }
 
 /// Whether a directory lies on a loop device whose file is in memory.
 pub fn is_on_an_image_in_memory(directory: &Path) -> bool {
-    is_in_memory(directory) && !rests_on_memory(directory, 0)
+    is_visibly_in_memory(directory) && !rests_on_memory(directory, 0)
 }
 
 /// Follows so many loop devices to their files.
@@ -41,6 +49,34 @@ fn rests_on_memory(directory: &Path, loops: u32) -> bool {
             is_ram_disk(Path::new(&format!("/sys/dev/block/{major}:{minor}")), &is_in_memory)
         }
     }
+}
+
+/// Whether `directory` is on an overlay that has nowhere to write a page to, so that it is still dirty after a sync.
+fn hides_memory(directory: &Path) -> io::Result<bool> {
+    // Memory keeps no blocks in reserve. An ext4 does, and with `data=journal` its pages stay dirty too.
+    let upper = rustix::fs::statfs(directory)?;
+    if upper.f_type as u32 != OVERLAY || upper.f_bavail != upper.f_bfree {
+        return Ok(false);
+    }
+    let file = rustix::fs::open(
+        directory,
+        OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC,
+        Mode::RUSR | Mode::WUSR,
+    )?;
+    rustix::io::write(&file, &[1; 4096])?;
+    // SAFETY: the mapping is fresh, and only the kernel looks at it.
+    let (page, smaps) = unsafe {
+        let page =
+            mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED | MapFlags::POPULATE, &file, 0)?;
+        let synced = msync(page, 1, MsyncFlags::SYNC);
+        let smaps = fs::read("/proc/self/smaps");
+        munmap(page, 1).and(synced)?;
+        (format!("{:08x}-", page as usize), smaps?)
+    };
+    let smaps = String::from_utf8_lossy(&smaps);
+    let mut lines =
+        smaps.lines().skip_while(|it| !it.starts_with(&page)).take_while(|it| !it.starts_with("VmFlags"));
+    Ok(lines.any(|it| it.starts_with("Private_Dirty:") && !it.ends_with(" 0 kB")))
 }
 
 /// Where the overlay that `path` lies in keeps what is written to it.

@@ -6,7 +6,7 @@ use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_agent::is_in_memory;
+use cutline_agent::is_visibly_in_memory;
 use cutline_protocol::{Archived, Ending, Epoch, Member, Rank, SlowCause, SlowState, SnapshotTask, Stage};
 use serde::Serialize;
 use std::fmt;
@@ -221,7 +221,8 @@ impl<'a> Status<'a> {
             copies: live
                 .and(record.commit.as_ref())
                 .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
-            in_memory: roster.iter().any(|member| member.is_store_in_memory) || is_in_memory(&job.layout.0),
+            in_memory: roster.iter().any(|member| member.is_store_in_memory)
+                || is_visibly_in_memory(&job.layout.0),
             open_snapshot: live.and_then(|desired_state| Some(desired_state.orders.snapshot?.0)),
             snapshot_waiting: live.and_then(|it| it.orders.waiting.as_ref()).map(|(node, it)| {
                 SnapshotWaiting { snapshot: it.snapshot, node, rank: it.rank, reason: &it.reason }

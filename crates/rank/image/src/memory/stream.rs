@@ -275,10 +275,10 @@ fn present(bytes: &[u8], wanted: impl Fn(usize) -> bool) -> u64 {
     pages.filter(|&(index, page)| wanted(index) && !is_blank(page)).map(|(index, _)| 1 << index).sum()
 }
 
-/// The first word mostly tells, and without a call the processor can wait for many pages' at once.
+/// Not by `memcmp`, which may be the program's own. That of AddressSanitizer ends the clone at a guarded byte.
 #[inline]
 fn is_blank(page: &[u8]) -> bool {
-    page.first_chunk() == Some(&[0; 8]) && page == [0; PAGE_BYTES]
+    page.as_chunks().0.iter().all(|word| u128::from_ne_bytes(*word) == 0)
 }
 
 /// Cuts `range` at every multiple of `step`.
