@@ -4,6 +4,7 @@
 
 use crate::CriticalSection;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use std::cell::Cell;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 /// Holds the known and real ids of the rank and of its parent, for the programs that a restored rank starts or turns into.
@@ -70,6 +71,25 @@ pub fn is_restored() -> bool {
 pub fn known_pid() -> i32 {
     let _shield = CriticalSection::raise();
     if is_restored() { RANK.known.load(Relaxed) } else { own_pid() }
+}
+
+/// Takes the address of the code that asks. `None` stands for the [`known_pid`].
+type OtherPid = fn(usize) -> Option<i32>;
+
+// SAFETY: all zeros are `None`, and no reference leaves the function that took it.
+crate::per_thread!(unsafe fn other_pid() -> &Cell<Option<OtherPid>> = "cutline_other_pid");
+
+/// Lets `other` answer this thread's calls of `getpid` during `work`.
+pub fn with_other_pid<T>(other: OtherPid, work: impl FnOnce() -> T) -> T {
+    let outer = other_pid().replace(Some(other));
+    let result = work();
+    other_pid().set(outer);
+    result
+}
+
+/// What `getpid` tells the code at `caller`.
+pub extern "C" fn pid_for(caller: usize) -> i32 {
+    other_pid().get().and_then(|other| other(caller)).unwrap_or_else(known_pid)
 }
 
 pub fn known_parent() -> i32 {

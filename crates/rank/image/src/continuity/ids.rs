@@ -102,8 +102,9 @@ pub(super) fn real_thread_id() -> pid_t {
     rustix::thread::gettid().as_raw_pid()
 }
 
+#[unsafe(naked)]
 pub extern "C" fn getpid() -> pid_t {
-    identity::known_pid()
+    std::arch::naked_asm!("mov rdi, [rsp]", "jmp {}", sym identity::pid_for)
 }
 
 pub(crate) fn gettid() -> pid_t {

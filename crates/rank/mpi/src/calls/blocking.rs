@@ -14,14 +14,14 @@ macro_rules! blocking_with_counts {
 
 blocking! {
     () => MPI_Finalize;
-    (a) => MPI_Barrier MPI_Comm_disconnect MPI_Win_wait MPI_Win_complete MPI_File_close MPI_File_sync;
+    (a) => MPI_Barrier MPI_Comm_disconnect MPI_Win_wait MPI_Win_complete MPI_File_sync;
     (a b) => MPI_Wait MPI_Comm_dup MPI_Win_fence;
     (a b) => MPI_File_set_size MPI_File_preallocate MPI_File_set_info MPI_File_set_atomicity;
     (a b c) => MPI_Waitall MPI_Comm_create MPI_Comm_dup_with_info MPI_Intercomm_merge MPI_Cart_sub MPI_Win_start;
     (a b c) => MPI_File_read_all_end MPI_File_read_at_all_end MPI_File_read_ordered_end;
     (a b c) => MPI_File_write_all_end MPI_File_write_at_all_end MPI_File_write_ordered_end;
     (a b c d) => MPI_Waitany MPI_Probe MPI_Comm_split MPI_Comm_create_group;
-    (a b c d e) => MPI_Waitsome MPI_Mprobe MPI_Comm_split_type MPI_File_open;
+    (a b c d e) => MPI_Waitsome MPI_Mprobe MPI_Comm_split_type;
     (a b c d e f) => MPI_Cart_create MPI_Graph_create MPI_Intercomm_create MPI_File_set_view;
     (a b c d e f g h i) => MPI_Dist_graph_create;
     (a b c d e f g h i j) => MPI_Dist_graph_create_adjacent;

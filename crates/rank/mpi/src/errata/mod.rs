@@ -11,6 +11,7 @@ mod own_unit;
 mod own_window;
 mod receives;
 mod sends;
+mod shared_pointers;
 #[expect(non_snake_case, reason = "Open MPI's own names")]
 mod tables;
 mod window_buffers;
