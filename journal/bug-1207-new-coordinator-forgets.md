@@ -9,6 +9,8 @@
 **Fix.** The interval goes on from the time of the last commit in the record. A wrong clock makes the next snapshot early, or at worst as late as it was. Drains are in the orders that every node hears, and a new coordinator takes them from
 there. They outlast a cut too.
 
+**Cost.** The orders carry the names of drained machines.
+
 **Left.** A drain is forgotten if the coordinator changes while the drained machine is cut off or has had to take ranks again, or if the new coordinator has heard no other. The ten minutes for which a machine is avoided still end with the coordinator.
 
 **Tests.** `a_new_coordinator_keeps_to_the_interval_of_the_last` and `a_drain_outlasts_a_cut_and_the_coordinator`.

@@ -9,6 +9,8 @@ Above 1.2 s each, every answer began the contact anew.
 
 **Fix.** It is measured from answer to answer, and may be as long as a lease. Leases still count from the sending.
 
+**Cost.** No more work is done.
+
 **Left.** No warning says that the ledger is slow.
 
 **Test.** `a_ledger_that_is_slow_but_answers_hides_no_death`.

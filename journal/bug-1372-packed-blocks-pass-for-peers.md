@@ -9,6 +9,8 @@ If they shared no file, the run stopped with 65 as soon as a later restore gave 
 
 **Fix.** Before the first commit, blocks are packed only if no machine has the working directory on its own disk, and `--local` names none. Other jobs wait for a machine, as they did.
 
+**Cost.** A job on its machines' own disks cannot be packed before its first commit.
+
 **Not tried.** The record knows each block's first journals until the first commit, and could tell who began together. That needs identities that no two machines' disks share.
 
 **Test.** `blocks_with_directories_of_their_own_are_packed_only_after_the_first_commit`.

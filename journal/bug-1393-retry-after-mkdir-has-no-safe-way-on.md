@@ -9,6 +9,8 @@
 **Fix.** The failed creations of work that is given up are not replayed, as in the release. For any other path, the message offers `--exclude` only if the job never writes there.
 Otherwise it names the directory of the kept logs: without that, the job sees every input as it is, and stays protected.
 
+**Cost.** No more work is done.
+
 **Left as it is.** That cure accepts all changes and not one. A directory that a script has made in answer to given-up work is seen early by a creation.
 
 **Test.** `a_cure_at_a_path_that_the_job_writes_is_accepted_without_excluding_it`.

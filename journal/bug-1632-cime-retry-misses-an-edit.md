@@ -8,4 +8,6 @@
 
 **Fix.** It keeps the note unless the job is known to start anew: there is none, it has ended with 0, it has failed with no commit, or there is `--fresh`. The recipe has to be copied anew.
 
+**Cost.** `--retry` over edited settings is refused.
+
 **Test.** `the_cime_recipe_retries_a_failed_run_only_with_its_old_settings` in `tests/tests/examples.rs`.

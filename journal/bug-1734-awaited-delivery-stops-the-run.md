@@ -8,4 +8,6 @@
 
 **Fix.** A name for which the lost work had looked in vain more than once is waited for again. A model that polls without waiting is then stopped only later, if its script does not deliver again.
 
+**Cost.** That later stop can come after the commit that was needed has gone, which is what is left of B1031.
+
 **Test.** `fixed/b1734_delivery_under_its_own_name_stops_the_run.py`.

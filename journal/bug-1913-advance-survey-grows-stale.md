@@ -8,4 +8,6 @@
 
 **Fix.** The attempt is undone, so those three bugs are as they were. Another would have to bring what the ranks see there to a second machine before the call returns.
 
+**Cost.** B39, B600 and B675 stay open.
+
 **Test.** `b1913_survey_beside_the_job_grows_stale.py`.

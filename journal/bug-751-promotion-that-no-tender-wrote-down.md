@@ -11,7 +11,7 @@ The learner needs proof, since a voter can do without a learner and might be goi
 then counts itself as one of two, under the usual rules. The proof is there if any write has been acknowledged since, because settling tells both disks what is committed. etcd's list of members
 would not do: a learner that has just started fills it from its command line, where all are voters.
 
-**Tests.** In `crates/node/ledger/tests/etcd_supervisor/one_disk.rs`, `a_learner_whose_tender_missed_its_promotion_outlives_its_partner` and `and_so_does_the_voter_whose_tender_missed_it` wait in vain without the fix.
+**Tests.** In `crates/node/ledger/tests/etcd_supervisor/one_disk.rs`, `a_learner_whose_etcd_supervisor_missed_its_promotion_outlives_its_partner` and `and_so_does_the_voter_whose_etcd_supervisor_missed_it` wait in vain without the fix.
 `a_learner_that_has_no_vote_never_carries_on_alone` guards the other side.
 
 **Cost.** A lone voter first waits 8 s, and a learner reads its own etcd's log.
