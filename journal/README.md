@@ -707,3 +707,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1972](bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | open |
 | [B1973](bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | open |
 | [B2000](bug-2000-second-open-rewinds-the-shared-pointer.md) | A second open of a file rewinds the first handle's shared pointer | fixed |
+| [B2030](bug-2030-lines-that-end-in-a-carriage-return.md) | Lines that end in a carriage return alone are read as one | fixed |

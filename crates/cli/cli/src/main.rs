@@ -22,6 +22,7 @@ mod site_mpi;
 mod slurm_jobs;
 mod units;
 mod user_requests;
+mod user_text;
 mod verify;
 mod view;
 mod vouching;

@@ -184,11 +184,11 @@ pub(super) fn check_variable_list(variable: impl Fn(&str) -> Option<String>) -> 
 fn read_app_file(values: &mut Values, part: &mut Part) -> Result<(), String> {
     let (flag, file) = (values.flag, std::path::PathBuf::from(values.next()?));
     let unusable = |why: &dyn std::fmt::Display| format!("cannot use {flag} {}: {why}", file.display());
-    let text = std::fs::read_to_string(&file).map_err(|error| unusable(&error))?;
+    let text = crate::user_text::read(&file).map_err(|error| unusable(&error))?;
     let words_of = |line: &str| {
         Vec::from_iter(line.split_whitespace().take_while(|it| !it.starts_with('#')).map(String::from))
     };
-    let mut lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(words_of));
+    let mut lines = Vec::from_iter(text.lines().map(words_of));
     lines.retain(|words| !words.is_empty());
     let is_ambiguous = |word: &&String| word.contains(['\'', '"', '\\', '#']) || word.contains("//");
     if let Some(word) = lines.iter().flatten().find(is_ambiguous) {

@@ -249,11 +249,14 @@ mod tests {
     #[test]
     fn the_lines_of_an_app_file_are_the_programs() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, "# ocean\r\n-np 2 a x y # two words\r\n\r\n-x A=1 -np 1 b\r\n").unwrap();
-        assert_eq!(
-            rewritten(&format!("-l --app {}", file.path().display()), false).unwrap(),
-            "--label --ntasks=2 -- a x y : --env=A=1 --ntasks=1 -- b"
-        );
+        for end in ["\r\n", "\r"] {
+            let lines = ["# ocean", "-np 2 a x y # two words", "", "-x A=1 -np 1 b", ""];
+            std::fs::write(&file, lines.join(end)).unwrap();
+            assert_eq!(
+                rewritten(&format!("-l --app {}", file.path().display()), false).unwrap(),
+                "--label --ntasks=2 -- a x y : --env=A=1 --ntasks=1 -- b"
+            );
+        }
         let refusal =
             |before| rewritten(&format!("{before} --app {}", file.path().display()), false).unwrap_err();
         assert!(["-wdir d", "-x A=1"].map(refusal).iter().all(|it| it.contains("launchers differ")));

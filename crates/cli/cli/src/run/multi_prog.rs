@@ -9,7 +9,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 /// `whole` has the job's ranks, the file as its program, and arguments for every program in it.
 pub(super) fn read(whole: &Segment, ranks: u32) -> anyhow::Result<Vec<Segment>> {
     let file = whole.words[0].display();
-    let text = std::fs::read_to_string(&whole.words[0]).with_context(|| format!("cannot read {file}"))?;
+    let text = crate::user_text::read(&whole.words[0]).with_context(|| format!("cannot read {file}"))?;
     let runs = parse(&text, ranks).with_context(|| format!("cannot use {file} for --multi-prog"))?;
     let segment = |run: Run| Segment {
         ranks: Some(run.ranks),
@@ -41,7 +41,7 @@ struct Run {
 
 fn parse(text: &str, ranks: u32) -> anyhow::Result<Vec<Run>> {
     let mut ranges: Vec<(RangeInclusive<u32>, i64, Vec<String>)> = Vec::new();
-    let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace("\\\n", "");
+    let text = text.replace("\\\n", "");
     for line in text.lines().map(str::trim_ascii_start).filter(|line| !line.starts_with('#')) {
         let words = split(line).with_context(|| format!("in `{line}`"))?;
         let Some((list, words)) = words.split_first() else { continue };
@@ -125,9 +125,13 @@ mod tests {
     }
 
     #[test]
-    fn a_file_that_was_saved_on_windows_reads_like_a_clean_one() {
+    fn a_file_reads_like_a_clean_one_however_its_lines_end() {
         let clean = "0 ./ocean \\\n 200\n* ./atmosphere\n";
-        let saved = format!("\u{feff}{}", clean.replace('\n', "\r\n"));
-        assert_eq!(parse(&saved, 4).unwrap(), parse(clean, 4).unwrap());
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for end in ["\r\n", "\r"] {
+            std::fs::write(&file, format!("\u{feff}{}", clean.replace('\n', end))).unwrap();
+            let saved = crate::user_text::read(&file).unwrap();
+            assert_eq!(parse(&saved, 4).unwrap(), parse(clean, 4).unwrap());
+        }
     }
 }

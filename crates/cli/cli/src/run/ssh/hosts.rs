@@ -17,9 +17,9 @@ impl Hosts {
     }
 
     pub(crate) fn read(file: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(file)
+        let text = crate::user_text::read(file)
             .with_context(|| format!("cannot read --hostfile {}", file.display()))?;
-        Self::parse(text.trim_start_matches('\u{feff}'))
+        Self::parse(&text)
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -57,5 +57,14 @@ mod tests {
         let hosts = Hosts::parse("# ours\na slots=8\n\nb:4,c:4 # new\nnode[09-10,12]\na\n10.0.0.1").unwrap();
         assert_eq!(hosts.0, ["a", "b", "c", "node09", "node10", "node12", "10.0.0.1"]);
         assert!(Hosts::parse("# none").is_err());
+    }
+
+    #[test]
+    fn no_host_is_left_out_however_the_lines_end() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for end in ["\n", "\r\n", "\r"] {
+            std::fs::write(&file, ["\u{feff}a slots=8", "", "b # new", "c"].join(end)).unwrap();
+            assert_eq!(Hosts::read(file.path()).unwrap().0, ["a", "b", "c"], "{end:?}");
+        }
     }
 }
