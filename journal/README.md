@@ -544,7 +544,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1170](bug-1170-rollback-fills-holes.md) | A rollback turns holes into data | fixed |
 | [B1171](bug-1171-times-before-1970.md) | A rollback loses times before 1970 | fixed |
 | [B1172](bug-1172-forty-locked-files.md) | Forty locked files stop all commits | fixed |
-| [B1173](bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | partly fixed |
+| [B1173](bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | fixed |
 | [B1174](bug-1174-rollback-writes-above-the-job.md) | A rollback writes far above the job's files, and the job's own changes are blamed on another program | fixed |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings |
 | [B1181](bug-1181-confirm-believes-a-cache.md) | `confirm` believed its own client's stale cache | fixed |
@@ -679,7 +679,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1744](bug-1744-cut-inside-a-read-of-a-feed.md) | A cut inside a read of a feed makes the next loss stop the run | fixed |
 | [B1745](bug-1745-log-that-grew-while-it-was-read.md) | An input that grows during a repeated open makes the next loss stop the run | fixed |
 | [B1746](bug-1746-cached-look-is-redone-otherwise.md) | A `stat` that a network client has answered from its cache is redone with another answer | fixed |
-| [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | A cut inside a poll lets the restored call find the future | partly fixed |
+| [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | A cut inside a poll lets the restored call find the future | fixed |
 | [B1748](bug-1748-deadlock-after-a-command.md) | After one `system()`, a deadlock was not proved, and replaced the commit | fixed |
 | [B1760, B1761, B1865](bug-1760-recipes-of-cime-and-payu.md) | The recipes for CIME and payu did not resume a suspended run | fixed |
 | [B1780, B1781](bug-1780-upgrade-takes-the-jobs-mpi-away.md) | An upgrade by dpkg or pip took a job's bundled MPI away | fixed |
@@ -702,9 +702,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1913](bug-1913-advance-survey-grows-stale.md) | A survey of the directories beside the job's grew stale | fixed |
 | [B1937](bug-1937-sanitized-program-is-never-saved.md) | A program with AddressSanitizer is never saved | fixed |
 | [B1950](bug-1950-first-wait-stops-the-run.md) | A script that uses `confirm` is stopped at a model's first wait after a loss | fixed |
-| [B1951](bug-1951-change-of-a-waiting-delivery.md) | A script's change of its waiting delivery is dropped after a restore | partly fixed |
+| [B1951](bug-1951-change-of-a-waiting-delivery.md) | A script's change of its waiting delivery is dropped after a restore | fixed |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | `touch -m` of a mapped file stops the next restore | open |
-| [B1972](bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | open |
-| [B1973](bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | open |
 | [B2000](bug-2000-second-open-rewinds-the-shared-pointer.md) | A second open of a file rewinds the first handle's shared pointer | fixed |
 | [B2030](bug-2030-lines-that-end-in-a-carriage-return.md) | Lines that end in a carriage return alone are read as one | fixed |
+| [B1972](bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | fixed |
+| [B1973](bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | fixed |

@@ -1,4 +1,4 @@
-# B1173: A full disk for kept files ends the run (partly fixed)
+# B1173: A full disk for kept files ends the run
 
 **Found by** a review of the limits that the documents admit.
 
@@ -12,7 +12,7 @@ So does a file that has come back beside its name just as its block ends (`room_
 
 **Cost.** A job whose place stays full keeps its machines, without commits, until somebody makes room or stops it.
 
-**Test.** `copies_that_the_named_place_has_no_room_for_are_waited_for`.
+**What failed on the way.** That test failed once under load: the job ended with 0 and did not wait. The agent's regular look had taken the news of the file, found no room for its copy, and forgotten it.
+The news now stays in the journal until there is room, so each look tries again and the block's end waits.
 
-**Left open.** That last test failed once under load. The job ended with 0 and did not wait for room, with a warning that named `hist.made-again-2` in the working directory.
-Probably the agent's regular look had brought the file back just before the block's end. The test is unchanged, and is ignored until that way waits too.
+**Tests.** `copies_that_the_named_place_has_no_room_for_are_waited_for`, and `room_for_a_file_that_has_come_back_beside_its_name_earlier_is_waited_for`, which holds the job until the regular look has had the news.

@@ -9,14 +9,14 @@
 **Fix.** A log begins with two counts: of the entries that have been written, and of those that have been synced. Each is written after it has become true. A rollback wants to find the first, and on a file server or
 after a power cut the second. An entry's count of uses has a checksum too. A second empty directory says that the log has been synced, so one without its counts does not pass for new.
 
+A rollback also notes, by an empty directory, how many entries each log has that it keeps. A rank that finds fewer fails, and the next rollback stops with 65.
+
 The first fix took any bytes that were no entry for damage, unless they ended with a block. That missed entries which were cut off or zeroed whole, and could not be used where a cache may be lost.
 
 **What failed on the way.** Two tests of the rollback stopped. To get a rank 1 they started rank 0 a second time, which wrote over the first one's log. They now start only rank 1.
 
-**Left open.** The count of the last sync can be lost with the cache, and damage to just those entries is then missed. So is damage that comes after the log's rollback.
+**Left open.** The count of the last sync can be lost with the cache, and damage to just those entries is then missed.
 
-**Cost, counted and not timed.** One read and one write more for each entry, and for each sync. On a file server the latter is one more request. A rollback reads each log of the lost work once.
+**Cost, counted and not timed.** One read and one write more for each entry, and for each sync. On a file server the latter is one more request. A rollback reads each log of the lost work twice, and makes two directories for it.
 
-**Tests.** `a_log_may_lack_only_what_a_power_cut_can_take`, and `fixed/b1613_damaged_log_of_reads_passes_for_short.py`.
-
-The case of what is left open is `open/b1613_log_is_damaged_after_its_rollback.py`.
+**Tests.** `a_log_may_lack_only_what_a_power_cut_can_take`, `fixed/b1613_damaged_log_of_reads_passes_for_short.py` and `fixed/b1613_log_is_damaged_after_its_rollback.py`.

@@ -8,8 +8,9 @@
 
 **Fix.** Those of [B1740](bug-1740-flag-slips-past-the-replay.md) and [B1742](bug-1742-polled-removal-is-noted-as-vain.md) cover this too.
 
-**Left open, from reading.** A cut inside a `mkdir` or an exclusive creation that polls another program's lock. The restored call gets the lock at once if that is free by then.
+A cut inside a `mkdir` or an exclusive creation that polls another program's lock was found by reading, and then shown: the restored call got the lock at once.
+A call that had found its name taken before the cut now fails with `EEXIST` after the restore.
 
-**Cost, counted and not timed.** Theirs.
+**Cost, counted and not timed.** Theirs, and one thread-local variable.
 
-**Test.** `fixed/b1747_cut_inside_a_poll_finds_the_future.py`.
+**Tests.** `fixed/b1747_cut_inside_a_poll_finds_the_future.py` and `fixed/b1747_cut_inside_a_poll_for_a_lock.py`.

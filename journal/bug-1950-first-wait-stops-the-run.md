@@ -6,7 +6,7 @@
 
 **Cause.** Any first wait after a restore began the watch for a second answer.
 
-**Fix.** It does not once a script has asked `confirm` or `--settled`. Another script, which does not ask, can then answer twice unnoticed, as before.
+**Fix.** It does not once a script has asked `confirm` or `--settled`. Another script, which does not ask, can then answer twice unnoticed; [B1972](bug-1972-second-answer-after-a-listing.md) has narrowed that.
 
 **Left open.** Without that, two deliveries under one name stop the run even after commits. Those are the calls of a slow second answer.
 

@@ -1,4 +1,4 @@
-# B1951: A script's change of its waiting delivery is dropped after a restore (partly fixed)
+# B1951: A script's change of its waiting delivery is dropped after a restore
 
 **Who found it.** Independent testing of the fix of [B833](bug-833-waiting-delivery-stops-the-run.md).
 
@@ -8,6 +8,9 @@
 
 **Fix.** That removal stops the run if the file has another size or time than in the lost work. An edit of a file that the rollback had to build anew is still missed.
 
-**Cost.** That stop.
+**What failed on the way.** At first `verify` did not pass after that stop. The rollback had only linked the earlier item, so the edit destroyed the bytes of the snapshot. It now copies one of up to 32 MiB, or 8 MiB on a file server.
+The message also advised `--exclude`, with which the waiting delivery was skipped. It now names the file that is set aside, and says to make the edit there and put the earlier one back. That was tried for both forms, and gives the right result.
 
-**Left open.** The run now stops with 65, but `cutline verify` does not pass afterwards, for a reason that has not been traced. So `open/b1951_change_of_a_waiting_delivery_is_dropped.py` still fails.
+**Cost.** That stop, and that copy.
+
+**Test.** `fixed/b1951_change_of_a_waiting_delivery_is_dropped.py`.

@@ -1,11 +1,16 @@
-# B1973: A waiting delivery is dropped if the model had changed the item before it (open)
+# B1973: A waiting delivery is dropped if the model had changed the item before it
 
 **Found by** independent testing of the fixes to redone work.
 
 **How it shows.** The model touches an item and removes it, a script delivers the next, and a node is lost. The job ends wrongly with 0, as at 882756b8.
 
-**Cause.** By reading, `undo/src/reads.rs` counts any note of a touch as filling the name, even one from before the removal.
+**Cause.** Any note of a change counted as the job's filling of the name, even one from before the removal.
 
-**Fix.** None has been tried.
+**Fix.** Only a creation, a link or a rename fills a name. The waiting delivery then comes back in its turn.
 
-**Test.** `open/b1973_waiting_delivery_is_dropped_after_a_touch.py` among the known issues.
+**What failed on the way.** With that alone, an item that the lost work had received, changed and removed was still skipped, with exit code 0. Such a file passes for the job's own, and a copy could not take
+the redone change, which would hit the next item. The first redone removal now stops the run there.
+
+**Cost.** That stop, which is listed under [B833](bug-833-waiting-delivery-stops-the-run.md).
+
+**Tests.** `fixed/b1973_waiting_delivery_is_dropped_after_a_touch.py` and `fixed/b1973_changed_delivery_is_skipped.py`.

@@ -67,7 +67,6 @@ It goes strictly by what the bug's page shows:
 | [B1130](bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
 | [B1168](bug-1168-temporary-files-stay-behind.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1169](bug-1169-oldest-restart-looks-the-newest.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1173](bug-1173-full-disk-for-kept-files.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1180](bug-1180-old-output-passes-for-the-jobs.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1183](bug-1183-failed-calls-are-not-noted.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1186](bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
@@ -85,7 +84,7 @@ It goes strictly by what the bug's page shows:
 | [B1610](bug-1610-look-shows-the-next-opens-version.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1611](bug-1611-edit-within-a-second.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1612](bug-1612-directory-time-shows-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1613](bug-1613-damaged-log-of-reads.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1613](bug-1613-damaged-log-of-reads.md) | not reached | Only the last sync before a power cut is left. Nothing was built for that. |
 | [B1614](bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
 | [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1665](bug-1665-link-between-two-own-directories.md) | not reached | No fix has been built. |
@@ -94,10 +93,6 @@ It goes strictly by what the bug's page shows:
 | [B1731](bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1743](bug-1743-stale-open-file-stops-all-commits.md) | **tried and failed** | The fix gave wrong results on NFS 4, and was taken out. |
-| [B1747](bug-1747-cut-inside-a-poll-finds-the-future.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |
-| [B1951](bug-1951-change-of-a-waiting-delivery.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | not reached | No fix has been built. |
-| [B1972](bug-1972-second-answer-after-a-listing.md) | not reached | No fix has been built. |
-| [B1973](bug-1973-waiting-delivery-is-dropped.md) | not reached | No fix has been built. |

@@ -329,7 +329,6 @@ fn copies_that_a_full_archive_cannot_take_go_beside_the_journal() {
 
 /// B1173. The snapshot has made the file's other copy.
 #[test]
-#[ignore = "B1173 is open: it fails if the file comes back just before its block ends"]
 fn room_for_a_file_that_comes_back_beside_its_name_at_the_end_is_waited_for() {
     let options = "--kept-files ../far/kept --if-taken redo";
     let Some((_disk, mut job, ())) = half_made_beside(options, |_, _| ()) else { return };
@@ -343,6 +342,28 @@ fn room_for_a_file_that_comes_back_beside_its_name_at_the_end_is_waited_for() {
     job.wait_until("a warning", |job| job.stderr().contains("until you make room"));
     shell(&job, "rm ../far/hog.*");
     job.wait().exits_with(0);
+}
+
+/// B1173. The watch ends after some snapshots, so the agent's regular look hears of the file before the job ends.
+#[test]
+fn room_for_a_file_that_has_come_back_beside_its_name_earlier_is_waited_for() {
+    let options = "--kept-files ../far/kept --if-taken redo";
+    let Some((_disk, mut job, ())) = half_made_beside(options, |_, _| ()) else { return };
+    shell(&job, "rm ../cues/at.lost");
+    job.cue("half");
+    job.wait_until("the second half", |job| job.sandbox.path("cues/at.lost").exists());
+    job.snapshot_now();
+    fill_far_disk(&job);
+    shell(&job, "rm hist");
+    while !job.sandbox.path("work/hist.made-again-2").exists() {
+        job.snapshot_now();
+    }
+    job.wait_until("its news", |job| job.stderr().contains("hist.made-again-2"));
+    job.cue("lost");
+    job.wait_until("a warning", |job| job.stderr().contains("until you make room"));
+    shell(&job, "rm ../far/hog.*");
+    job.wait().exits_with(0);
+    shell(&job, "grep -qx 2 ../far/kept/*/made-again/*/hist.made-again-2");
 }
 
 #[test]

@@ -10,6 +10,7 @@
 //! epoch.7.3/logged.RANK/ an empty directory, which says that this log exists
 //! epoch.7.3/lasting.RANK/ likewise, that it has been synced
 //! lost/7.3/reads.RANK    the same log, once it has been rolled back
+//! lost/7.3/counted.RANK/N/  an empty directory, which says that it had N entries then
 //! lost/7.3/00/….own      what the job itself had changed in the work that was lost with it
 //! lost/7.3/00/….own-before.7  the same, once the job has gone further back than snapshot 7
 //! lost/7.3/00/….put-back.9  where the files that it had moved should still be at snapshot 9
@@ -62,6 +63,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 const LOGGED: &str = "logged.";
 const LASTING: &str = "lasting.";
+const COUNTED: &str = "counted.";
 const CLOSED: [u8; 4] = *b"shut";
 const SLOT_BYTES: usize = 64;
 const HEAD_BYTES: usize = 32;
@@ -356,11 +358,28 @@ impl Records {
             };
             // The rank's agent may just have been syncing it.
             if is_lost()? && is_lost()? {
-                let path = crate::identity::moved(&witness.path, &journal.entrance(), &journal.directory);
-                return Err(io::Error::other(crate::RollbackError::ReadsLost(path.unwrap_or(witness.path))));
+                return Err(journal.reads_lost(witness.path));
             }
         }
         Ok(())
+    }
+
+    /// For a log of lost work that has been synced. Without this, only later damage to it would go unnoticed.
+    fn note_count(&self, log: &Path) -> io::Result<()> {
+        let witness =
+            self.directory.join(format!("{COUNTED}{}", log.extension().unwrap_or_default().display()));
+        let count = self.parse_reads(log)?.len();
+        make_directory(&witness).and_then(|()| make_directory(&witness.join(count.to_string())))
+    }
+
+    /// For lost work. Fails if the log has fewer entries than at its rollback.
+    fn counted_reads(&self, journal: &Journal, rank: Rank) -> io::Result<Vec<Entry>> {
+        let witness = self.directory.join(format!("{COUNTED}{}", rank.0));
+        let count = entries(&witness)?.iter().filter_map(|it| it.name().parse().ok()).min();
+        let found = self.parse_reads(&self.reads_path(rank))?;
+        // A commit may just be removing it.
+        let is_spent = || io::Result::Ok(found.is_empty() && self.epoch < journal.floor()?);
+        if count > Some(found.len()) && !is_spent()? { Err(journal.reads_lost(witness)) } else { Ok(found) }
     }
 
     /// Whether the job has changed `file` or its name `path` in this epoch, as far as this machine knows.
@@ -559,18 +578,21 @@ impl Own {
                     Note::Touched { path, directory: Some(directory), file: None, .. } => {
                         emptied.insert((path, directory));
                     }
-                    Note::Touched { path, file, .. } => {
+                    Note::Touched { path, directory, file, .. } => {
                         named.entry(file).or_default().insert(path.clone());
-                        filled.insert(path);
+                        filled.extend(directory.map(|_| path));
                     }
                     Note::Deleted(file) => drop(deleted.insert(file)),
                     _ => {}
                 }
             }
         }
-        let mut named = named.iter().filter_map(|(file, paths)| Some(((*file)?, paths)));
+        let mut known = named.iter().filter_map(|(file, paths)| Some(((*file)?, paths)));
+        // A change of a file that was there already fills no name.
+        let created = known.clone().filter(|(file, _)| own.files.get(file) == Some(&0));
+        filled.extend(created.flat_map(|(_, paths)| paths).cloned());
         own.has_lost_a_file = are_lost
-            && named.any(|(file, paths)| {
+            && known.any(|(file, paths)| {
                 own.files.get(&file) == Some(&0)
                     && !deleted.contains(&file)
                     && was_taken(file, paths, &vacated)
@@ -595,7 +617,9 @@ impl Own {
         let new =
             past.originals.iter().filter(|(file, it)| it.as_ref().is_none_or(|it| came_later(**file, it)));
         let new = new.map(|(file, _)| *file);
-        own.deliveries = new.filter(is_foreign).collect();
+        let (deliveries, changed): (BTreeSet<_>, _) = new.partition(is_foreign);
+        let changed_at = BTreeSet::from_iter(changed.iter().filter_map(|it| named.get(&Some(*it))).flatten());
+        own.deliveries = deliveries;
         // A power cut may have taken the note that the job itself has filled the name again.
         for (path, directory) in emptied.iter().filter(|(path, _)| has_all_notes && !filled.contains(path)) {
             let found = Inode::open(path).ok().flatten().filter(|it| it.glance.is_regular());
@@ -604,6 +628,12 @@ impl Own {
             let found =
                 found.filter(|it| is_foreign(&it.id) && !past.originals.contains_key(&it.id) && is_there());
             let name = Name { directory: *directory, name: path.file_name().unwrap_or_default().into() };
+            if changed_at.contains(path)
+                && !past.epochs.iter().any(|it| it.may_have_filled(&name).unwrap_or(false))
+            {
+                own.emptied.insert(name_hash(&name), Some(waiting::SPENT));
+                continue;
+            }
             let Some(found) = found else {
                 own.emptied.entry(name_hash(&name)).or_default();
                 continue;
@@ -1113,6 +1143,22 @@ impl Journal {
         self.entrance().join("lost")
     }
 
+    fn reads_lost(&self, witness: PathBuf) -> io::Error {
+        let path = crate::identity::moved(&witness, &self.entrance(), &self.directory);
+        io::Error::other(crate::RollbackError::ReadsLost(path.unwrap_or(witness)))
+    }
+
+    /// Those that a job which goes back to `target` has still to redo in full.
+    fn check_lost_logs(&self, target: Epoch) -> io::Result<()> {
+        for lost in self.all_lost()?.iter().filter(|it| it.epoch >= target) {
+            let rank = |it: &disk::Entry| it.name().strip_prefix(COUNTED)?.parse().ok().map(Rank);
+            for rank in entries(&lost.directory)?.iter().filter_map(rank) {
+                lost.counted_reads(self, rank)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Where the logs of `records` go when they are rolled back.
     fn lost_records(&self, records: &Records) -> Records {
         let directory = self.lost_directory().join(format!("{}.{}", records.epoch, records.incarnation));
@@ -1142,7 +1188,8 @@ impl Journal {
     /// Comes before the rollback of `epochs` to `target` changes anything. If that is repeated, the first findings stand.
     pub(crate) fn keep_reads(&self, epochs: &[Records], target: Epoch) -> io::Result<()> {
         epochs.iter().try_for_each(|it| it.check_logs(self))?;
-        let (mut findings, mut changed) = (None, BTreeSet::new());
+        self.check_lost_logs(target)?;
+        let (mut findings, mut changed, mut all_kept) = (None, BTreeSet::new(), Vec::new());
         // This rollback removes the records of the last.
         for ([number, _], _) in self.numbered("incarnation")? {
             let rebuilt =
@@ -1185,10 +1232,12 @@ impl Journal {
             for log in logs {
                 let kept = lost.directory.join(log.file_name().unwrap_or_default());
                 is_first(rustix::fs::link(&log, &kept))?;
+                all_kept.push((records, kept.clone()));
                 changed.insert(kept);
             }
         }
         disk::sync_all(&changed, &mut Default::default())?;
+        all_kept.iter().for_each(|(records, log)| drop(self.lost_records(records).note_count(log)));
         self.revise_findings(epochs, target)?;
         self.keep_gaps(epochs, target)?;
         let gaps =
@@ -1227,7 +1276,7 @@ impl Journal {
         for records in self.all_lost()? {
             unless_absent(Status::fresh(&records.directory))?;
             let log = records.reads_path(rank);
-            let mut found = records.parse_reads(&log)?;
+            let mut found = records.counted_reads(self, rank)?;
             found.retain(&wanted);
             if found.is_empty() {
                 continue;

@@ -47,21 +47,15 @@ impl FileManager {
         let mut tries = 0;
         loop {
             let kept = keep();
-            match kept.as_ref().err().and_then(|it| it.get_ref()?.downcast_ref()) {
-                Some(RollbackError::CannotKeep { directory, cause, .. })
-                    if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
-                {
-                    if cut != THE_END {
-                        let directory = directory.display();
-                        return Err(io::Error::other(format!(
-                            "{directory} is full; make room there for the kept files"
-                        )));
-                    }
-                    if tries % TRIES_PER_WARNING == 0 {
-                        self.add_notices(vec![Notice::NoRoom(directory.clone())]);
-                    }
-                }
-                _ => return kept,
+            let Some(directory) = full_place(&kept) else { return kept };
+            if cut != THE_END {
+                let directory = directory.display();
+                return Err(io::Error::other(format!(
+                    "{directory} is full; make room there for the kept files"
+                )));
+            }
+            if tries % TRIES_PER_WARNING == 0 {
+                self.add_notices(vec![Notice::NoRoom(directory.clone())]);
             }
             self.permit(incarnation)?;
             tries += 1;
@@ -115,6 +109,16 @@ impl FileManager {
         // At the end, a loss may yet have the job go on from the last commit.
         if list == before || cut == THE_END { Ok(()) } else { journal.write_redone(&list) }
     }
+}
+
+/// The directory that has had no room for a copy, if that is why it was not `kept`.
+pub(super) fn full_place(kept: &io::Result<()>) -> Option<&PathBuf> {
+    let RollbackError::CannotKeep { directory, cause, .. } =
+        kept.as_ref().err()?.get_ref()?.downcast_ref()?
+    else {
+        return None;
+    };
+    matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded).then_some(directory)
 }
 
 /// Lists the new names of the files that the job has renamed, and returns the paths that it has left empty.

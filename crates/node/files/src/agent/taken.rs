@@ -3,6 +3,7 @@
 use super::file_manager::FileManager;
 use super::outputs;
 use super::undo_log::Journal;
+use crate::places::{Domain, Layout, Places};
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::identity::RawPath;
 use cutline_undo::{Notice, Output, RedoneList, RollbackError, Survey, TakenFiles};
@@ -10,6 +11,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
+
+impl Places {
+    /// Comes before a script hears of `commit`, and so may answer the requests that it has.
+    pub fn note_told(&self, incarnation: Incarnation, commit: Epoch) -> io::Result<()> {
+        let journal = (incarnation.0 > 1).then(|| Layout::find(self).journal(Domain::Shared)).flatten();
+        journal.filter(|it| it.directory.exists()).map_or(Ok(()), |it| it.note_told(commit))
+    }
+}
 
 impl FileManager {
     /// Comes before a snapshot is saved. It fails if a file was taken while it was made again, and warns once if any

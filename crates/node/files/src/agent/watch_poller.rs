@@ -3,7 +3,7 @@
 use super::disk::Disk;
 use super::file_manager::FileManager;
 use super::gate_pass::GatePass;
-use super::made_again::{THE_END, keep_copy};
+use super::made_again::{THE_END, full_place, keep_copy};
 use super::roster::Roster;
 use super::undo_log::Journal;
 use super::{lease_timer, outputs, taken};
@@ -13,6 +13,7 @@ use cutline_undo::identity::Inode;
 use cutline_undo::{Notice, RollbackError, Survey, Taken, Watch};
 use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -162,13 +163,15 @@ impl WatchPoller {
     }
 
     fn run(self) {
+        let mut announced = BTreeSet::new();
         while let Some(lease) = self.with_roster(|it| it.lease.clone()) {
             let began = Instant::now();
             // An error is met again by the next round, and by the check before a commit.
-            let round = || {
+            let mut round = || {
                 let is_surveying = self.survey()?;
                 let pass = GatePass::new(&self.machine, self.incarnation, vec![self.journal.clone()]);
-                Ok(lease_timer::run_inside(&lease, Some(pass), || self.round()).flatten()? && !is_surveying)
+                Ok(lease_timer::run_inside(&lease, Some(pass), || self.round(&mut announced)).flatten()?
+                    && !is_surveying)
             };
             if self.lease().and_then(|()| round()).is_ok_and(|is_over| is_over) {
                 return;
@@ -198,13 +201,28 @@ impl WatchPoller {
         checked.map(|()| true)
     }
 
-    /// True when nothing is watched any more.
-    fn round(&self) -> io::Result<bool> {
+    /// True when nothing is watched any more. The user has heard of the `announced` files, whose copies have found no room.
+    fn round(&self, announced: &mut BTreeSet<PathBuf>) -> io::Result<bool> {
         let (watch, lease) = (Watch::read(&self.journal, self.incarnation)?, || self.lease());
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         end_where_committed(&self.places, &watch, &lease)?;
-        let (tended, news) = (watch.tend(now.as_secs(), &lease), watch.take_news()?);
-        let tended = tended.and(keep_brought_back(&self.places, &news));
+        let (mut tended, mut news) = (watch.tend(now.as_secs(), &lease), Vec::new());
+        // The news of a file stays until there is room for its copy, so that the block's end waits for that.
+        let taken = watch.take_news_if(|notice| {
+            let Notice::Beside(path) = notice else { return true };
+            let kept = keep_brought_back(&self.places, std::slice::from_ref(notice));
+            let has_room = full_place(&kept).is_none();
+            if !has_room && announced.insert(path.clone()) {
+                news.push(Notice::Beside(path.clone()));
+            }
+            if tended.is_ok() {
+                tended = kept;
+            }
+            has_room
+        })?;
+        news.extend(
+            taken.into_iter().filter(|it| !matches!(it, Notice::Beside(path) if announced.remove(path))),
+        );
         self.notices.upgrade().inspect(|it| it.lock().unwrap_or_else(PoisonError::into_inner).extend(news));
         if watch.is_empty() {
             watch.sweep(&lease)?;

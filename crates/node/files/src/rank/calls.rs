@@ -157,6 +157,7 @@ fn sort(number: c_long, mut arguments: Arguments) -> isize {
         }
         None => make(number, arguments),
     };
+    input_replay::take_earlier_clash();
     // A restore in between has changed the kernel's ids, so the call may have gone to a process that is no more.
     let has_opened = number == SYS_openat && result >= 0;
     let has_changed = has_opened && c as c_int & (O_CREAT | O_TRUNC) != 0;

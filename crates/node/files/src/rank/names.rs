@@ -130,6 +130,9 @@ pub(super) fn create_at(
         {
             return name_events::meet_at_creation(place).map(|()| -libc::EEXIST as isize);
         }
+        if super::input_replay::take_earlier_clash() {
+            return Ok(-libc::EEXIST as isize);
+        }
         own_disk::allow_creation(domain, &place.path, is_like_scratch)?;
         recorders::with(domain, |recorder| {
             linked.map_or(Ok(()), |file| recorder.record_inode(file, None))?;

@@ -13,6 +13,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// Stands for a delivery that the lost work has gone on to change. A copy cannot take that change again, so it counts as gone.
+pub(super) const SPENT: FileId = FileId(0);
+
 /// Of all the losses whose work is still being redone.
 #[derive(Default)]
 pub struct Waiting {

@@ -590,7 +590,9 @@ fn pin_again(
 ) -> io::Result<()> {
     let mut recorder =
         Recorder::new(journal.clone(), (incarnation, Rank(0), Block(0)), Box::new(AtSnapshot(target)))?;
-    let read_back = watch.read_back()?;
+    let (read_back, waiting) = (watch.read_back()?, journal.waiting().unwrap_or_default());
+    // A script takes such a file for its last delivery.
+    let has_next = |path: &Path| crate::reads::name_at(path).is_some_and(|it| waiting.has_name(&it));
     for (path, may_be_log) in paths {
         let mut pin = || {
             recorder.mend_watched(&path)?;
@@ -611,7 +613,7 @@ fn pin_again(
                 // It is only a precaution, which must not stop the restore.
                 let _ = copyable.copy_if(is_unedited, &|| permit().map_err(io::Error::other));
                 copies::sync(journal, file.id)?;
-            } else if watch.was_seen_closed(&path)? || read_back.contains_key(&*path) {
+            } else if watch.was_seen_closed(&path)? || read_back.contains_key(&*path) || has_next(&path) {
                 // No pin keeps the bytes from a script that converts the file in place. This too is only a precaution.
                 let _ = pins::copy_if_small((journal, file.file_system), &file);
                 if !restored.matches(file.status()?.into()) {

@@ -3,6 +3,7 @@
 //! ```text
 //! 0000000000000000.list   the `RedoneList`
 //! 0000000000000000.asked  a script has asked `cutline confirm` or `cutline files --settled`
+//! 0000000000000000.told   the newest commit that a script has heard of that way, once the job has been restored
 //! HASH.entry              a newer version of one of its entries, from a time when the disk was full
 //! HASH.taken              a path that was taken or answered since, until a run with `--if-taken redo` accepts that
 //! INCARNATION.BLOCK       that block has ended
@@ -23,6 +24,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const LIST: &str = "0000000000000000.list";
+const TOLD: &str = "0000000000000000.told";
 const ASKED: &str = "0000000000000000.asked";
 /// What is no longer than this is stored as a symbolic link.
 const LINK_BYTES_MAX: usize = 900;
@@ -95,6 +97,15 @@ impl Journal {
 
     pub fn was_asked(&self) -> io::Result<bool> {
         self.refresh_redone().and_then(|()| Ok(self.read_in_redone::<()>(ASKED)?.is_some()))
+    }
+
+    /// Durably.
+    pub fn note_told(&self, commit: Epoch) -> io::Result<()> {
+        if self.newest_told()? >= commit { Ok(()) } else { self.write_in_redone(TOLD, &commit) }
+    }
+
+    pub fn newest_told(&self) -> io::Result<Epoch> {
+        self.refresh_redone().and_then(|()| Ok(self.read_in_redone(TOLD)?.unwrap_or(Epoch(0))))
     }
 
     /// Returns all the blocks that have said so.

@@ -185,17 +185,25 @@ impl Watch {
 
     /// What the user has not been told yet.
     pub fn take_news(&self) -> io::Result<Vec<Notice>> {
+        self.take_news_if(|_| true)
+    }
+
+    /// The rest is left for a later call.
+    pub fn take_news_if(&self, mut is_dealt_with: impl FnMut(&Notice) -> bool) -> io::Result<Vec<Notice>> {
         let mut notices = Vec::new();
         for entry in
             entries(&self.journal.watch_directory())?.iter().filter(|it| it.name().contains(".news."))
         {
             let Some(news) = self.get(&entry.path)? else { continue };
-            notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| match news {
+            let notice = match news {
                 News::PutBack(path) => Notice::PutBack(path.to_path_buf()),
                 News::Displaced(path) => Notice::Displaced(path.to_path_buf()),
                 News::Spare(path) => Notice::Spare(path.to_path_buf()),
                 News::Beside(path) => Notice::Beside(path.to_path_buf()),
-            }));
+            };
+            if is_dealt_with(&notice) {
+                notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| notice));
+            }
         }
         Ok(notices)
     }

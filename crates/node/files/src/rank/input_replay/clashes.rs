@@ -13,9 +13,20 @@ use crate::read_counts::{CLASHES, MISSES};
 use cutline_undo::disk::parent;
 use cutline_undo::reads::{Kept, Own, Read, directory_of};
 use rustix::fd::RawFd;
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::io;
 use std::path::{Path, PathBuf};
+
+// The incarnation in which this thread's present call has found its name taken, or 0.
+cutline_guest::per_thread!(unsafe fn clashed_in() -> &Cell<u64> = "cutline_clashed_in");
+
+/// Whether the present call had found its name taken before the cut from which the rank has been restored. It must then
+/// fail, since the name may have been freed long after. This is also asked after each call, so that the next one starts afresh.
+pub(in super::super) fn take_earlier_clash() -> bool {
+    let then = clashed_in().take();
+    then != 0 && then != settings().incarnation.0
+}
 
 /// Comes before a call that fails if `path` exists. Any result but 0 takes the place of the call's.
 pub(in super::super) fn handle_creation(from: RawFd, path: &CStr) -> isize {
@@ -58,6 +69,7 @@ impl InputReplay {
     fn meet(&mut self, name: &Path) -> io::Result<isize> {
         let (key, found) = (name.join(CLASHES), what_is_named(name, false)?);
         if let Some((file, status)) = found {
+            clashed_in().set(settings().incarnation.0);
             let describe = || {
                 let Some((domain, real)) = resolve(name)? else { return Ok(None) };
                 let directory =

@@ -74,9 +74,15 @@ impl InputReplay {
             && let Some((_, now)) = super::what_is_named(path, false)?
             && (now.size_bytes(), now.modified_ns()) != (read.size_bytes, read.modified_ns)
         {
-            let error =
-                super::stop(path, "it has been edited in the place of the next delivery, which is set aside");
-            return Err(io::Error::from_raw_os_error(-error as i32));
+            let aside = waiting.next(&directory, name.as_ref(), settings().incarnation)?;
+            (hooks().doubt)(&format!(
+                "is redoing lost work that had read {0}, and it has been edited in the place of the next delivery, which is {1}; \
+                 make the edit there, put the earlier {0} back (with cp -p) and run the same command again, or start anew with \
+                 --fresh",
+                path.display(),
+                aside.map_or("set aside".into(), |it| path.with_file_name(it).display().to_string())
+            ));
+            return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         has_next.then(|| check_replay(lost, path, "been delivered again")).transpose()?;
         Ok(is_removal

@@ -39,7 +39,7 @@ mod tasks;
 
 pub(super) use attributes::{handle_attributes, handle_attributes_at};
 pub(super) use child_code::note_child_code;
-pub(super) use clashes::handle_creation;
+pub(super) use clashes::{handle_creation, take_earlier_clash};
 pub(super) use deliveries::next_delivery;
 pub(super) use edits::{
     WATCH, check_closed, check_read, check_unmapped, handle_kernel_copy, note_mapped, watch_restored,

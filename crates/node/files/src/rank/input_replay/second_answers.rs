@@ -34,6 +34,9 @@ const EARLY_PUT_AT: &str = "\0early put at";
 const LOST_OUTPUT: &str = "\0lost output";
 /// For a name: that moment, as it was when the rank repeated a wait there.
 const ASKED_AT: &str = "\0asked at";
+/// The same moment if that was only a first wait, in a job whose scripts ask. Otherwise 0. Such a watch ends when one of
+/// them has heard of a commit that has that moment.
+const UNTIL_TOLD: &str = "\0until told";
 /// How often it has looked there in vain since. A single look is no wait.
 const VAIN_LOOKS: &str = "\0vain looks";
 /// When a request that was lost may have been answered there, and the last file that has come. No commit ends the doubt
@@ -84,6 +87,12 @@ fn is_committed(then: u64) -> bool {
 /// By `cutline confirm` or `cutline files --settled`. Otherwise an answer that follows a commit is only slow.
 fn has_any_script_asked() -> io::Result<bool> {
     settings().layout.journal(Domain::Shared).map_or(Ok(true), |it| it.was_asked())
+}
+
+/// Whether one has heard of a commit that has what the rank had done by that [`moment`].
+fn has_any_script_heard(then: u64) -> io::Result<bool> {
+    let journal = settings().layout.journal(Domain::Shared);
+    journal.map_or(Ok(true), |it| Ok(u64::from(then as u32) < it.newest_told()?.0))
 }
 
 /// The watch on a file that the rank keeps open, and to which answers may be appended.
@@ -156,7 +165,11 @@ pub(super) fn handle_found(name: &Path) {
 /// A look or an open has found nothing at `name`.
 pub(super) fn handle_absent(name: &Path) {
     if is_first_wait(name) {
-        begin_watching(name);
+        if with_room(has_any_script_asked).unwrap_or(false) {
+            watch_until_told(name);
+        } else {
+            begin_watching(name);
+        }
     }
     if is_watched(name) {
         counter(&name.join(VAIN_LOOKS)).map(|it| it.fetch_add(1, SeqCst));
@@ -172,7 +185,17 @@ fn is_first_wait(name: &Path) -> bool {
         && !is_since_restore(value(&name.join(ASKED_AT)))
         && !super::names::is_software(name)
         && !settings().layout.excludes(name)
-        && !with_room(has_any_script_asked).unwrap_or(false)
+}
+
+/// It does not weaken the watch of an earlier loss.
+fn watch_until_told(name: &Path) {
+    let (put_at, key) = (value(PUT_AT.as_ref()), name.join(UNTIL_TOLD));
+    if (!is_watched(name) || value(&key) > 0)
+        && let Some(until_told) = counter(&key)
+        && begin_watching(name)
+    {
+        until_told.store(put_at, SeqCst);
+    }
 }
 
 /// It is looked up once after each restore.
@@ -193,9 +216,15 @@ pub(super) fn is_watched(name: &Path) -> bool {
 /// False unless the rank may have repeated a request.
 fn begin_watching(name: &Path) -> bool {
     let put_at = value(PUT_AT.as_ref());
-    is_active()
-        && is_since_restore(put_at)
-        && counter(&name.join(ASKED_AT)).map(|it| it.store(put_at, SeqCst)).is_some()
+    if !is_active() || !is_since_restore(put_at) {
+        return false;
+    }
+    if value(&name.join(UNTIL_TOLD)) > 0 {
+        for key in [UNTIL_TOLD, VAIN_LOOKS] {
+            counter(&name.join(key)).inspect(|it| it.store(0, SeqCst));
+        }
+    }
+    counter(&name.join(ASKED_AT)).map(|it| it.store(put_at, SeqCst)).is_some()
 }
 
 fn note_file(name: &Path, is_redone: bool, may_stop: bool) {
@@ -211,7 +240,10 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
         Some((directory, file)).filter(|it| it.1.glance.is_regular())
     };
     let Some((directory, file)) = open() else { return Ok(()) };
-    let (key, asked_at) = (name.join(STAGE), value(&name.join(ASKED_AT)));
+    // What such a watch has seen must not count in a later one.
+    let until_told = Some(value(&name.join(UNTIL_TOLD))).filter(|it| *it > 0);
+    let watch = until_told.map_or(name.into(), |it| name.join(format!("{UNTIL_TOLD} {it}")));
+    let (key, asked_at) = (watch.join(STAGE), value(&name.join(ASKED_AT)));
     // A script that waits for `cutline confirm` answers only after a commit, and so never a request that is lost.
     let is_awaited = is_due(&name.join(LOOKS)) || value(&name.join(VAIN_LOOKS)) > 1;
     let is_unconfirmed =
@@ -221,11 +253,13 @@ fn check(name: &Path, is_redone: bool, may_stop: bool) -> io::Result<()> {
     }
     // The job may have put another directory there, with the files in it.
     let last =
-        (value(&key) > 0).then(|| counter(&name.join(format!("{LAST_FILE} {}", directory.id)))).flatten();
+        (value(&key) > 0).then(|| counter(&watch.join(format!("{LAST_FILE} {}", directory.id)))).flatten();
     if last.is_none_or(|it| [0, file.id.0].contains(&it.swap(file.id.0, SeqCst))) || !may_stop {
         return Ok(());
     }
-    if is_steering(name) && is_committed(value(&key)) {
+    if (is_steering(name) && is_committed(value(&key)))
+        || until_told.map_or(Ok(false), has_any_script_heard)?
+    {
         return Ok(());
     }
     stop_if_foreign(name, &file)
