@@ -11,6 +11,9 @@
 **What failed on the way.** With that alone, an item that the lost work had received, changed and removed was still skipped, with exit code 0. Such a file passes for the job's own, and a copy could not take
 the redone change, which would hit the next item. The first redone removal now stops the run there.
 
-**Cost.** That stop, which is listed under [B833](bug-833-waiting-delivery-stops-the-run.md).
+A power cut also dropped the waiting delivery if the item before it had been read before the snapshot, changed or not. Only a logged read had marked a name as another program's.
+A logged removal now does too, and its repetition stops the run, unless the job may have filled the name itself.
 
-**Tests.** `fixed/b1973_waiting_delivery_is_dropped_after_a_touch.py` and `fixed/b1973_changed_delivery_is_skipped.py`.
+**Cost.** Those stops, which are listed under [B833](bug-833-waiting-delivery-stops-the-run.md).
+
+**Tests.** The three cases `fixed/b1973_*.py`.

@@ -673,6 +673,12 @@ impl Own {
                     if read.kept == Kept::Creation {
                         let name = read.real.file_name().unwrap_or_default().into();
                         made.insert(name_hash(&Name { directory: read.file, name }));
+                    } else if read.kept == Kept::Source && !read.is_foreign {
+                        // The job may have read the file before the cut.
+                        if let Some(end) = read.end.as_ref().filter(|_| read.directory.is_some()) {
+                            read_at.insert(name_hash(end));
+                            paths.insert(read.real);
+                        }
                     } else if read.is_foreign && !is_from_earlier(&read) {
                         let name = read.path.file_name().unwrap_or_default().into();
                         let then = read.directory.map(|directory| name_hash(&Name { directory, name }));
@@ -754,7 +760,10 @@ impl Own {
         if read.is_foreign && self.first_writes.get(&read.file).is_some_and(is_before) {
             return false;
         }
-        let has_successor = |it: &Name| self.emptied.get(&name_hash(it)).is_some_and(Option::is_some);
+        let has_successor = |it: &Name| {
+            self.emptied.get(&name_hash(it)).is_some_and(Option::is_some)
+                || self.perhaps_waiting.contains(&name_hash(it))
+        };
         if read.kept == Kept::Source && read.end.as_ref().is_some_and(has_successor) {
             return false;
         }

@@ -81,7 +81,7 @@ impl Waiting {
     }
 
     /// Whether a delivery would be skipped if the job emptied `name` as the `lost` work did. One may have come during the rollback, or
-    /// somebody may have removed one that was set aside.
+    /// somebody may have removed one that was set aside, or a power cut may have left it in doubt.
     pub fn lacks_any(
         &self,
         lost: &Lost,
@@ -89,6 +89,9 @@ impl Waiting {
         now: Incarnation,
     ) -> io::Result<bool> {
         let entry = Name { directory: directory.id, name: name.into() };
+        if lost.own.perhaps_waiting.contains(&name_hash(&entry)) {
+            return Ok(true);
+        }
         let Some(expected) = lost.own.emptied.get(&name_hash(&entry)) else { return Ok(false) };
         let asides =
             Vec::from_iter(asides(directory, name, [lost.incarnation, now])?.into_iter().map(|it| it.1));
