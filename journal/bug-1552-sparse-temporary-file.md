@@ -6,4 +6,4 @@
 
 **Cause.** By reading, `ChunkWriter::file` reads and hashes a travelling file's holes like any other bytes.
 
-**Left open.** No fix has been tried. The case is `b1552_sparse_temporary_file_holds_snapshots_up.py`.
+**Left open.** No fix has been tried. Skipping holes in the snapshot alone would not do, since a restore (`fill`) and the digests read every byte too. The case is `b1552_sparse_temporary_file_holds_snapshots_up.py`.

@@ -374,6 +374,15 @@ fn an_mpich_that_is_too_old_for_that_cure_is_refused_them() {
     moving.protected().interval("off").run().exits_with(2).says("MPICH 4.1");
 }
 
+/// B2001.
+#[test]
+fn a_compare_and_swap_is_atomic_with_a_fetch_and_op() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        let handing = Workload::new(4, mpi.program("mpi/mixed_atomics")).on(mpi);
+        assert_eq!(handing.protected().interval("off").run().exits_with(0).stdout, "4000\n");
+    }
+}
+
 #[test]
 fn a_rank_does_not_sleep_between_one_sided_requests_that_have_finished() {
     for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {

@@ -32,8 +32,18 @@ unsafe extern "C" fn make(
         }
         if let Some(module) = (result == 0).then(|| module_of(window as Word)).flatten() {
             super::own_window::patch(&mut *(module as *mut WindowCalls));
+            lock_for_swaps(&mut *window, module);
         }
         result
+    }
+}
+
+/// In version 5 a compare-and-swap takes the lock of the accumulates only if the window may mix operations, which no hint can say.
+/// Here a fetch-and-op is a get and a put under that lock, and would overwrite a swap that came between them.
+fn lock_for_swaps(window: &mut Window, module: Word) {
+    const ANY_OPERATIONS: c_int = 2;
+    if !super::is_open_mpi_4() && window.w_osc_module as Word == module {
+        window.w_acc_ops = ANY_OPERATIONS;
     }
 }
 

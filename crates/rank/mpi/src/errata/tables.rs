@@ -70,7 +70,9 @@ declare! {
         Message = ompi_message_t { _item: Item, _between: [Word; 2], m_f_to_c_index: c_int }
         Communicator = ompi_communicator_t { _earlier: [Word; 28], c_contextid: u32 }
         WindowPlugin = ompi_osc_base_component_2_0_0_t { _earlier: [[Word; 7]; 5], osc_select: Option<MakeWindow> }
-        Window = ompi_win_t { _earlier: [[Word; 17]; 2], w_osc_module: *mut WindowCalls }
+        Window = ompi_win_t {
+            _earlier: [Word; 29], _flags: u32, w_acc_ops: c_int, _between: [Word; 4], w_osc_module: *mut WindowCalls
+        }
         WindowCalls = ompi_osc_base_module_3_0_0_t {
             _earlier: [Word; 5], osc_get: Word, osc_accumulate: Word, _swap: Word, osc_fetch_and_op: Word, osc_get_accumulate: Word,
             _rput: Word, osc_rget: Word, osc_raccumulate: Word, osc_rget_accumulate: Word, _fence_to_lock: [Word; 7],
