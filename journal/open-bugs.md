@@ -96,3 +96,4 @@ It goes strictly by what the bug's page shows:
 | [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | not reached | No fix has been built. |
+| [B2002](bug-2002-write-of-left-out-memory-is-lost.md) | not reached | No fix has been built. |
