@@ -687,6 +687,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1783](bug-1783-lost-notes-repeat-hooks.md) | job.sbatch repeated finished hooks if its empty notes had been tidied away | fixed |
 | [B1784](bug-1784-archive-below-a-lost-mount.md) | A second archive was made below a lost mount, and the nodes gave up their copies for it | fixed |
 | [B1785 to B1788](bug-1785-wrong-answers-of-four-commands.md) | Wrong answers of `suspend`, `verify`, `files --settled` and `metrics` | fixed |
+| [B1787](bug-1787-unreadable-output-is-left-out.md) | A lasting read error leaves an output out of `files --settled` | fixed |
 | [B1789](bug-1789-verify-passes-what-no-resume-accepts.md) | `verify` says "all is well" of a job that cannot be resumed | fixed for a purged journal |
 | [B1800](bug-1800-edited-input-is-replaced-by-its-backup.md) | Redone work missed an edit of an open input that had then been replaced by its backup | fixed |
 | [B1801](bug-1801-linked-input-passes-for-replaced.md) | An input that the job had linked into another own directory passed for replaced | fixed |

@@ -18,3 +18,4 @@ The same check covers a link that the job has read, the source of a link or a re
 it passes over open inputs on machines' own disks, and replacements that have no hash to compare.
 
 **Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, `so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.
+`open/b1104_going_back_stops_at_a_taken_file.py` shows what is left.

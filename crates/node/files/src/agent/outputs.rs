@@ -78,29 +78,46 @@ pub(super) fn versions<'a>(
     layout: &Layout,
     paths: impl Iterator<Item = &'a PathBuf>,
     whole: &BTreeSet<PathBuf>,
-) -> BTreeMap<RawPath, Version> {
+) -> io::Result<BTreeMap<RawPath, Version>> {
     let mut pending = Vec::from_iter(paths.map(|path| (path.clone(), whole.contains(path))));
     let mut found = BTreeMap::new();
     while let Some((path, is_whole)) = pending.pop() {
         let is_ours = path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(HIDDEN_PREFIX));
-        // What cannot be looked at is not listed.
-        match cutline_private::with_retries(|| Status::at(&path))
-            .ok()
-            .filter(|_| !is_ours && !layout.excludes(&path))
-        {
+        if is_ours || layout.excludes(&path) {
+            continue;
+        }
+        match answer(|| Status::at(&path))? {
             Some(status) if status.kind() == FileType::RegularFile => {
                 found.insert((&path).into(), (status.size_bytes(), status.modified_ns()));
             }
             Some(status) if status.kind() == FileType::Directory && is_whole => {
                 let list = || fs::read_dir(&path)?.collect::<io::Result<Vec<_>>>();
-                let inside =
-                    cutline_private::with_retries(list).into_iter().flatten().map(|entry| entry.path());
+                let inside = answer(list)?.into_iter().flatten().map(|entry| entry.path());
                 pending.extend(inside.filter(|it| !whole.contains(it)).map(|it| (it, true)));
             }
             _ => {}
         }
     }
-    found
+    Ok(found)
+}
+
+/// None if the disk says no, as for a file that is gone or in a closed directory. One that fails has said nothing.
+fn answer<T>(ask: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    match cutline_private::with_retries(ask) {
+        Err(error) if cutline_protocol::is_io_failure(&error) => Err(error),
+        answer => Ok(answer.ok()),
+    }
+}
+
+/// Says whether `block` has ended without its last entry. A short link takes no room.
+pub(super) fn note_unlisted(journal: &Journal, block: Block, is_unlisted: bool) -> io::Result<()> {
+    let path = Disk::of(journal).path.join(format!("unlisted.0.{block}"));
+    match (is_unlisted, path.is_symlink()) {
+        (true, false) => std::os::unix::fs::symlink("unlisted", &path)?,
+        (false, true) => fs::remove_file(&path)?,
+        _ => return Ok(()),
+    }
+    sync_path(parent(&path))
 }
 
 /// The entry is durable on return.
@@ -357,18 +374,22 @@ impl Places {
     }
 }
 
-/// All files that `blocks` have written under `journal`, and that are still there.
+/// All files that `blocks` have written under `journal`, and that may still be there.
 pub(super) fn all(journal: &Journal, blocks: impl Fn(Block) -> bool) -> io::Result<BTreeSet<PathBuf>> {
     let entries = read(journal, |list| blocks(list.block))?.into_values().flatten();
     let paths: BTreeSet<_> = entries.flat_map(|entry| entry.written.into_keys()).collect();
-    Ok(paths.iter().filter(|path| version_at(path).is_some()).map(|path| path.to_path_buf()).collect())
+    if lists(journal, "unlisted")?.iter().any(|it| blocks(it.block)) {
+        return Err(io::Error::other("a disk was full or failing when the last outputs were to be listed"));
+    }
+    let present = paths.iter().filter(|path| !matches!(version_at(path), Ok(None)));
+    Ok(present.map(|path| path.to_path_buf()).collect())
 }
 
 /// Likewise of all blocks, with the version that each of them has listed last.
 pub(super) fn last_versions(journal: &Journal) -> io::Result<Vec<(RawPath, Version)>> {
     let last = |entries: Vec<Entry>| BTreeMap::from_iter(entries.into_iter().flat_map(|it| it.written));
     let all = BTreeSet::from_iter(read(journal, |_| true)?.into_values().flat_map(last));
-    Ok(all.into_iter().filter(|(path, _)| version_at(path).is_some()).collect())
+    Ok(all.into_iter().filter(|(path, _)| matches!(version_at(path), Ok(Some(_)))).collect())
 }
 
 /// What any block has done to each file. One that a rollback has made again is listed under its new identity too.
@@ -463,19 +484,24 @@ pub fn settled_files(
         }
     }
     // A file that is not as the job left it has been taken over by somebody else, or is being written again.
-    let is_settled = |(path, version): &(RawPath, Version)| {
-        !path.ancestors().any(|it| in_use.contains(it)) && version_at(path) == Some(*version)
-    };
-    let mut settled =
-        BTreeSet::from_iter(written.into_iter().filter(is_settled).map(|(path, _)| path.to_path_buf()));
+    let mut settled = BTreeSet::new();
+    for (path, version) in written {
+        if !path.ancestors().any(|it| in_use.contains(it)) && version_at(&path)? == Some(version) {
+            settled.insert(path.to_path_buf());
+        }
+    }
     for (_, journal) in journals(&layout).filter(|(_, it)| it.directory.exists()) {
         let watch = cutline_undo::Watch::read(&journal, incarnation)?;
-        settled.retain(|path| watch.settle(path).is_ok_and(|it| it));
+        for path in std::mem::take(&mut settled) {
+            if answer(|| watch.settle(&path))? == Some(true) {
+                settled.insert(path);
+            }
+        }
     }
     Ok(settled)
 }
 
-fn version_at(path: &Path) -> Option<Version> {
-    let status = Status::at(path).ok().filter(|status| status.kind() == FileType::RegularFile)?;
-    Some((status.size_bytes(), status.modified_ns()))
+fn version_at(path: &Path) -> io::Result<Option<Version>> {
+    let status = answer(|| Status::at(path))?.filter(|status| status.kind() == FileType::RegularFile);
+    Ok(status.map(|it| (it.size_bytes(), it.modified_ns())))
 }

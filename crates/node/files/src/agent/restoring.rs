@@ -555,7 +555,7 @@ impl FileManager {
                 .into_iter()
                 .flat_map(|(it, carried)| carried.paths.iter().map(|path| it.path.join(&**path)))
                 .filter(|path| files.has_arrived == Some(true) || brought.contains(path));
-            let written = outputs::versions(&self.layout, Vec::from_iter(paths).iter(), &BTreeSet::new());
+            let written = outputs::versions(&self.layout, Vec::from_iter(paths).iter(), &BTreeSet::new())?;
             if !written.is_empty() || outputs::exist(&journal, block)? {
                 let entry = outputs::Entry {
                     cut: epoch,

@@ -116,7 +116,13 @@ impl FileManager {
         files.open.clear();
         // The list is a convenience, and must not keep a job from ending on a full disk.
         let alone = self.lock_disks();
-        let _ = self.list_outputs(incarnation, block, &files, &changes);
+        let is_unlisted = self.list_outputs(incarnation, block, &files, &changes).is_err();
+        for (_, journal) in outputs::journals(&self.layout) {
+            match cutline_private::with_retries(|| outputs::note_unlisted(&journal, block, is_unlisted)) {
+                Err(error) if cutline_protocol::is_io_failure(&error) => return Err(error),
+                _ => {}
+            }
+        }
         drop(alone);
         let mut has_results = false;
         for (domain, directory) in self.layout.travelling().filter(|(_, it)| it.role != Role::Temporary) {
@@ -378,7 +384,7 @@ impl FileManager {
         let has_same_open = self.roster().blocks.get(&block).is_some_and(|last| last.open == files.open);
         for (domain, journal) in outputs::journals(&self.layout) {
             let Changes { names, modified, emptied, handled } = &changes[&domain];
-            let mut written = outputs::versions(&self.layout, names.union(modified), names);
+            let mut written = outputs::versions(&self.layout, names.union(modified), names)?;
             for (path, version) in &mut written {
                 let is_refilled = || path.ancestors().skip(1).any(|it| names.contains(it));
                 if emptied.contains(&**path) && !modified.contains(&**path) && !is_refilled() {
