@@ -9,6 +9,7 @@ Redone step 2 or an earlier one sees that, and the job ends with 0. Without a po
 
 **Fix** (`watch/read_back.rs`). The rollback lists how often each rank had used each such file. At each cut a rank names those that it has used less often so far, or still has open for reading or mapped.
 They stay listed, and the agent keeps their size, time, mode and attributes. The run stops if the job uses one that somebody else has changed.
+It also stops if the job finds another file under that name while uses are due. That includes a model that polls its own file until a script replaces it.
 
 **What failed on the way.** A list of more than some 25 files made a second rollback fail for good, for want of a directory. And a file that the job had made just after a cut was stamped as if it were at rest. The random programs found both before it landed.
 Watching every listed file whether or not it is used would have stopped archivers, since a program that polls by the clock may never repeat all its uses.
@@ -16,7 +17,8 @@ Watching every listed file whether or not it is used would have stopped archiver
 **Cost.** While a file is listed, each snapshot takes three more syncs for the agent and for each rank that names it, and reads the logs of reads. None of that was timed. A file that the job keeps open and reads is watched
 until it is closed, so a `chmod` of it stops the run long after a loss. `--if-taken redo` goes on, and a script's `cutline confirm` ends the watch.
 
-**Left open.** The removal or replacement, after such a commit, of a file that the lost work had made or renamed. Its record of that name passes for the cause. `tests/generated/product.txt` has those cases.
+**Left open.** The removal, after such a commit, of a file that the lost work had made or renamed: a stop there would also end a model that polls until a script has taken its file.
+The replacement of one that it had only renamed, which is not listed, or that it holds open. `tests/generated/product.txt` has those cases.
 An edit of mapped bytes (B1030). On a file server, and on a spare's own disk, only files that are still being made again are compared.
 
 **Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.

@@ -170,6 +170,28 @@ fn a_commit_after_it_does() {
     }
 }
 
+/// B1668.
+#[test]
+fn a_new_file_that_is_replaced_after_a_commit_stops_the_run_only_while_uses_of_it_are_due() {
+    let (first, replace) = ("append made 2; stat made", "echo X >t; mv t made");
+    for (redone, script, rest, goes_on) in [
+        (first, replace, "stat made", false),
+        (first, replace, "stat out", true),
+        (first, "true", "rename out made; stat made", true),
+        ("append made 2; stat made; stat made", replace, "stat made", true),
+    ] {
+        let mut scene = Scene::new(Stage::sharing_node, "append out 1", &format!("{first}; stat made"));
+        scene.restore();
+        scene.obey(redone);
+        scene.commit();
+        scene.script(script);
+        scene.commit();
+        scene.obey(rest);
+        let ending = scene.node.file_manager.finish(Block(0));
+        assert_eq!(ending.is_ok(), goes_on, "{redone} | {script} | {rest}");
+    }
+}
+
 /// B1669.
 #[test]
 fn nor_does_a_power_cut_that_takes_the_notes_of_the_writes() {

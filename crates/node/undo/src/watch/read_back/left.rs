@@ -166,7 +166,7 @@ impl Watch {
     /// Comes when all ranks have cut for `cut`, or have ended. It fails if they have used a file that somebody has changed.
     pub(crate) fn check_left(&self, cut: Option<Epoch>, lease: Lease) -> io::Result<()> {
         let (journal, floor) = (&self.journal, self.journal.floor()?);
-        let (paths, _) = self.watched_from(floor)?;
+        let (paths, is_first) = self.watched_from(floor)?;
         if paths.is_empty() || journal.is_remote()? {
             return Ok(());
         }
@@ -192,23 +192,28 @@ impl Watch {
             let Some(listed) = paths.get(&path) else { continue };
             let change =
                 if left.is_changed { Change::OfFile } else { left.change_at(&path, journal, first)? };
-            // Where the notes are whole, redone work is shown the names as they were. And a commit removes records.
+            // Where the notes are whole, a name counts only once a commit has come while uses of it were due.
+            // And a commit removes records.
+            let is_counted_name = change == Change::OfName && !listed.may_lack_uses;
             if change == Change::None
-                || (change == Change::OfName && !listed.may_lack_uses)
+                || (is_counted_name && (is_first || listed.is_open))
                 || journal.floor()? != floor
             {
                 continue;
             }
             let found = found.as_ref().map_err(|it| io::Error::new(it.kind(), it.to_string()))?.get(&path);
             let is_met = match change {
-                Change::OfName => found.is_some_and(|all| all.iter().any(|it| *it != left.file)),
+                // A model that finds no file may have been waiting for a script to take it.
+                Change::OfName => found.is_some_and(|all| {
+                    all.iter().any(|it| *it != left.file && !(is_counted_name && *it == FileId(0)))
+                }),
                 _ => listed.is_open || found.is_some(),
             };
             if is_met {
                 lease().and_then(|()| journal.note_taken(&path))?;
                 return Err(io::Error::other(Taken(path.to_path_buf())));
             }
-            next.insert(path, Left { is_changed: true, ..left });
+            next.insert(path, Left { is_changed: !is_counted_name, ..left });
         }
         let Some(cut) = cut else { return Ok(()) };
         lease().and_then(|()| create_durably(&at_cut(&self.records(), cut), &key(), &next))?;
