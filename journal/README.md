@@ -712,3 +712,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2030](bug-2030-lines-that-end-in-a-carriage-return.md) | Lines that end in a carriage return alone are read as one | fixed |
 | [B1972](bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | fixed |
 | [B1973](bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | fixed |
+| [B2010](bug-2010-given-up-job-resumes.md) | A job that `--fresh` has given up resumes among the new run's files | fixed |
+| [B2011](bug-2011-cluster-appends-to-an-old-job.md) | A cluster starts anew among the files of an earlier release's job of one machine | partly fixed |
+| [B2012](bug-2012-machine-with-an-old-job-never-joins.md) | After an upgrade, a machine that has missed the last job's end stays with the old build | open |
+| [B2013](bug-2013-stand-in-is-missing-on-ssh-hosts.md) | A job of 882756b8 does not resume by ssh while only the launcher is upgraded | partly fixed |

@@ -9,7 +9,7 @@
 **Fix.** In an allocation, `--fresh` discards the command's job in both places (`run/node_count.rs`). A `--dir` can also be out of reach, on another node's disk. So `--fresh` renames the signature
 of a job on one machine to `given-up-by-fresh`, where it used to remove it, and a job with that mark and no signature stops with 65.
 
-**Options.** A missing signature alone proves nothing: a job that was refused before its first commit has none either. A cluster's job gets no mark from another cluster, since a machine that joins late with `--fresh` would put one on the new job.
+**Options.** A missing signature alone proves nothing: a job that was refused before its first commit has none either. A cluster's job gets [another mark](bug-2010-given-up-job-resumes.md) from a cluster, since a machine that joins late with `--fresh` would put this one on the new job.
 
 **Cost.** Whoever means to resume a job after a `--fresh` of the same command in another `--dir` has to remove the mark first.
 

@@ -97,3 +97,6 @@ It goes strictly by what the bug's page shows:
 | [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md) | not reached | No fix has been built. |
 | [B1953](bug-1953-touch-of-a-mapped-file.md) | not reached | No fix has been built. |
 | [B2002](bug-2002-write-of-left-out-memory-is-lost.md) | not reached | No fix has been built. |
+| [B2011](bug-2011-cluster-appends-to-an-old-job.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B2012](bug-2012-machine-with-an-old-job-never-joins.md) | not reached | No fix has been built. |
+| [B2013](bug-2013-stand-in-is-missing-on-ssh-hosts.md) | not reached | Partly fixed. Nothing was built for the rest. |

@@ -361,6 +361,22 @@ fn a_job_of_the_release_that_has_lost_its_dir_is_not_started_again_on_top_of_its
 }
 
 #[test]
+fn a_job_of_the_release_that_fresh_has_given_up_elsewhere_is_not_resumed() {
+    for plan in [local, archived] {
+        let Some(mut job) = suspended_by_the_release(plan()) else { return };
+        let places = [job.sandbox.path("state"), job.sandbox.path("archive")]
+            .map(|it| (it.with_extension("away"), it));
+        places.iter().filter(|(_, it)| it.exists()).for_each(|(away, it)| fs::rename(it, away).unwrap());
+        job.run_instead(&local().options("--fresh"));
+        job.finish().exits_with(0);
+        fs::remove_dir_all(&places[0].1).unwrap();
+        places.iter().filter(|(away, _)| away.exists()).for_each(|(away, it)| fs::rename(away, it).unwrap());
+        job.run_instead(&plan());
+        job.wait().exits_with(65).says("given up by a --fresh");
+    }
+}
+
+#[test]
 fn an_install_with_another_bundled_mpi_leaves_the_last_ones_files_as_they_are() {
     let sandbox = Sandbox::default();
     let built = Path::new(sandbox.cutline().get_program()).with_file_name("");

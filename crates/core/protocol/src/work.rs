@@ -19,6 +19,8 @@ pub enum Task {
         snapshot: Epoch,
         shared: bool,
         precedent: Precedent,
+        /// See [`Launch::is_new_command_everywhere`].
+        is_new_command: bool,
     },
     /// Where the ranks of each block are reached.
     Route(Incarnation, Vec<String>),

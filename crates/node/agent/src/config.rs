@@ -196,6 +196,7 @@ impl Config {
             job,
             undo_key: Secret::default(),
             command: self.signed_command(),
+            released_command: Some(self.ensemble_member()),
             own_folder: self.layout.node(node),
             kept_files: crate::kept_files::directory(self, job),
             stops_if_taken: self.stops_if_taken,
@@ -230,12 +231,16 @@ impl Config {
     /// That follows a NUL, since a cluster that runs the same programs must still recognise them.
     fn signed_command(&self) -> String {
         let shape = &self.settings.shape;
-        let variables =
-            Vec::from_iter(self.programs.iter().map(|it| BTreeMap::from_iter(it.environment.clone())));
         match shape.shares_all_files {
-            true => format!("{}\0{:?}", shape.command, (&shape.command, variables, &self.input_file)),
+            true => format!("{}\0{}", shape.command, self.ensemble_member()),
             false => shape.command.clone(),
         }
+    }
+
+    fn ensemble_member(&self) -> String {
+        let variables =
+            Vec::from_iter(self.programs.iter().map(|it| BTreeMap::from_iter(it.environment.clone())));
+        format!("{:?}", (&self.settings.shape.command, variables, &self.input_file))
     }
 
     /// For a command that knows of no job: why it may not start one, if an unfinished run of it has left its journal.

@@ -315,9 +315,9 @@ impl ActiveWork {
                 job_context.file_manager.extend_lease_until(incarnation, until.0);
                 job_context.forwarder.extend_lease(incarnation, until);
             }
-            Task::Rewind { incarnation, snapshot, shared, precedent } => {
+            Task::Rewind { incarnation, snapshot, shared, precedent, is_new_command } => {
                 self.rewinding = Some(spawn_blocking(move || {
-                    rewind(&job_context, incarnation, snapshot, shared, precedent)
+                    rewind(&job_context, incarnation, snapshot, shared, precedent, is_new_command)
                 }));
             }
             Task::Route(incarnation, addresses) => {
@@ -620,8 +620,23 @@ fn rewind(
     snapshot: Epoch,
     shared: bool,
     precedent: Precedent,
+    is_new_command: bool,
 ) {
     crate::outage::wait_out(job_context);
+    // Not at the command's start, where a machine that has missed the `--fresh` may yet join the new job.
+    let find_mark = || {
+        Unfinished::find_replaced(&job_context.site.config.places(job_context.job, &job_context.site.name))
+    };
+    let objection = match (shared && is_new_command).then(|| cutline_private::with_retries(find_mark)) {
+        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark))),
+        Some(Err(error)) if cutline_protocol::is_io_failure(&error) => {
+            Some(failure::run_failure("cannot read the undo journal", &error))
+        }
+        _ => None,
+    };
+    if let Some(objection) = objection {
+        return job_context.report(Report::RunFailure(incarnation, objection));
+    }
     let file_manager = &job_context.file_manager;
     let rewind = || {
         file_manager.rewind_local(snapshot, incarnation, precedent)?;

@@ -67,7 +67,7 @@ fn is_hash(word: &str) -> bool {
 fn is_ours(part: &str, name: &str) -> bool {
     let is_number = |word: &str| word.parse::<u64>().is_ok();
     match (part, &Vec::from_iter(name.split('.'))[..]) {
-        ("", ["job-is-alive" | "coordinator-is-alive" | "given-up-by-fresh"]) => true,
+        ("", ["job-is-alive" | "coordinator-is-alive" | "given-up-by-fresh" | "replaced-by-fresh"]) => true,
         ("", ["newest-commit"] | ["newest-commit", "new"]) => true,
         ("", ["running" | "serves", one, other]) if is_hash(one) && is_hash(other) => true,
         ("", ["floor" | "incarnation", number]) => is_number(number),
@@ -82,9 +82,8 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("originals", ["list"] | ["list", "new"]) => true,
         ("originals", [hash]) => hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit()),
         // A time in microseconds looks like a hash too, so in a directory that a person may have, its place counts.
-        ("", ["own" | "serves" | "alone" | "unsynced", hash, rest @ ..]) | ("inputs", [hash, rest @ ..]) => {
-            is_hash(hash) && rest.iter().all(|it| is_number(it))
-        }
+        ("", ["own" | "serves" | "served" | "alone" | "unsynced", hash, rest @ ..])
+        | ("inputs", [hash, rest @ ..]) => is_hash(hash) && rest.iter().all(|it| is_number(it)),
         ("", _) => false,
         (_, words) => words.iter().any(|word| is_hash(word)),
     }

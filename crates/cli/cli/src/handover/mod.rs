@@ -6,10 +6,13 @@
 pub(crate) mod peers;
 pub(crate) mod ssh;
 
+use crate::arguments::Run;
 use crate::exit::NotIntact;
 use anyhow::{Context, anyhow};
 use cutline_agent::runtime::{self, Label, Runtime, released, storage};
 use cutline_agent::{Archive, Config, Layout, LedgerChoice, records, say};
+use cutline_files::Unfinished;
+use cutline_protocol::JobId;
 use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
@@ -20,6 +23,10 @@ use std::sync::OnceLock;
 pub(crate) const VERSION: &str = env!("VERSION_AND_COMMIT");
 /// The path of the installed command that has handed over. Builds tell each other this, so the name is frozen.
 pub(crate) const HANDED_OVER_BY: &str = "CUTLINE_HANDED_OVER_BY";
+/// With no archive, 4b149fb3 has no journal among a job's files, but a signature whose name ends so.
+const RELEASED_SIGNATURE: &str = ".serves.mark";
+/// What `--fresh` leaves in its place.
+const RELEASED_GIVEN_UP: &str = ".given-up.mark";
 
 static ORIGIN: OnceLock<Origin> = OnceLock::new();
 
@@ -70,11 +77,11 @@ fn hand_over_if(dir: &Path, needs_its_build: impl Fn(&Label) -> bool) -> anyhow:
         Some(label) => needs_its_build(&label).then(|| label.into()),
         None => find_unrecorded(&layout),
     };
-    build.map_or(Ok(()), |build| hand_over(&build, &[&dir], &[]))
+    build.map_or(Ok(()), |build| hand_over(&build, &[&dir], &[], true))
 }
 
 /// For a `cutline run` that may resume. Returns only if this build is to run the job.
-pub(crate) fn before_running(dirs: &[PathBuf], archive: Option<&Path>) -> anyhow::Result<()> {
+pub(crate) fn before_running(run: &Run, dirs: &[PathBuf], archive: Option<&Path>) -> anyhow::Result<()> {
     let archive = archive.and_then(|it| std::path::absolute(it).ok()).map(Archive);
     let noted = archive.as_ref().and_then(Archive::label);
     let layouts = Vec::from_iter(dirs.iter().filter_map(|it| std::path::absolute(it).ok()).map(Layout));
@@ -88,19 +95,43 @@ pub(crate) fn before_running(dirs: &[PathBuf], archive: Option<&Path>) -> anyhow
     let variables =
         if here.is_some() { crate::run::slurm_queries::uncorrected_variables() } else { Vec::new() };
     let Some((build, place)) = here.or(noted.and_then(unfinished).zip(archive)) else { return Ok(()) };
+    if is_to_answer(&build) {
+        return Ok(());
+    }
+    build.job.map_or(Ok(()), |job| refuse_given_up(job, &run.files.shared))?;
     let places = [place].into_iter().chain(archive).chain(layouts.iter().map(|it| &*it.0));
-    hand_over(&build, &Vec::from_iter(places), &variables)
+    hand_over(&build, &Vec::from_iter(places), &variables, crate::run::may_swap_mpi(run))
         .map_err(|error| anyhow!("{error:#}; --fresh discards the job"))
 }
 
+/// Earlier releases do not know the marks that `--fresh` leaves on another `--dir`'s job.
+fn refuse_given_up(job: JobId, shared: &[PathBuf]) -> anyhow::Result<()> {
+    let usual = [std::env::current_dir().ok(), std::env::var_os("HOME").map(PathBuf::from)];
+    for folder in usual.iter().flatten().chain(shared) {
+        let find = || {
+            let mark = folder.join(format!(".cutline-{job}{RELEASED_GIVEN_UP}"));
+            Ok(Unfinished::find_mark_in(folder, job)?.or(cutline_private::exists(&mark)?.then_some(mark)))
+        };
+        match cutline_private::with_retries(find) {
+            Ok(Some(mark)) => return Err(NotIntact(Unfinished::objection_to_resume(&mark)).into()),
+            Err(error) if cutline_protocol::is_io_failure(&error) => {
+                return Err(error).context("cannot read the undo journal");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 struct Build {
+    job: Option<JobId>,
     digest: String,
     version: String,
 }
 
 impl From<Label> for Build {
     fn from(label: Label) -> Self {
-        Self { digest: label.runtime, version: label.version }
+        Self { job: Some(label.job.id()), digest: label.runtime, version: label.version }
     }
 }
 
@@ -120,23 +151,33 @@ fn find_unrecorded(layout: &Layout) -> Option<Build> {
         return None;
     }
     if let Ok(Runtime { manifest, .. }) = Runtime::open(&layout.runtime()) {
-        return Some(Build { digest: manifest.digest(), version: manifest.version().into() });
+        return Some(Build { job: None, digest: manifest.digest(), version: manifest.version().into() });
     }
     // No later build writes this key.
     read_config(layout)?.get("library_folder")?;
-    Some(Build { digest: released::NAME.into(), version: released::NAME.into() })
+    Some(Build { job: None, digest: released::NAME.into(), version: released::NAME.into() })
 }
 
 fn read_config(layout: &Layout) -> Option<serde_json::Value> {
     serde_json::from_slice(&cutline_private::read_file(&layout.config()).ok()?).ok()
 }
 
+fn is_to_answer(build: &Build) -> bool {
+    origin().is_chosen || runtime::own().is_ok_and(|own| own.manifest.digest() == build.digest)
+}
+
 /// The job is in the first of `places`, and its runtime in any.
-fn hand_over(build: &Build, places: &[&Path], variables: &[(String, OsString)]) -> anyhow::Result<()> {
-    if origin().is_chosen || runtime::own().is_ok_and(|own| own.manifest.digest() == build.digest) {
+fn hand_over(
+    build: &Build,
+    places: &[&Path],
+    variables: &[(String, OsString)],
+    may_swap_mpi: bool,
+) -> anyhow::Result<()> {
+    if is_to_answer(build) {
         return Ok(());
     }
-    let failure = find_command(build, places).map_or_else(|error| error, |command| exec(&command, variables));
+    let failure = find_command(build, places)
+        .map_or_else(|error| error, |command| exec(&command, variables, may_swap_mpi));
     let (place, version) = (places[0].display(), &build.version);
     Err(failure
         .context(format!("the job in {place} needs the version of cutline that started it, {version}")))
@@ -160,7 +201,7 @@ fn find_command(build: &Build, places: &[&Path]) -> anyhow::Result<PathBuf> {
 }
 
 /// Becomes `command`, with the same arguments.
-fn exec(command: &Path, variables: &[(String, OsString)]) -> anyhow::Error {
+fn exec(command: &Path, variables: &[(String, OsString)], may_swap_mpi: bool) -> anyhow::Error {
     let mut arguments = std::env::args_os().skip(1).peekable();
     // `run` tells from the size of a log whether the shell has emptied it, so nothing may be written there before.
     if arguments.peek().is_some_and(|it| it == "run") && std::io::stderr().is_terminal() {
@@ -172,17 +213,23 @@ fn exec(command: &Path, variables: &[(String, OsString)]) -> anyhow::Error {
     if !released::command().is_ok_and(|released| released == command.get_program()) {
         let version =
             || Command::new(command.get_program()).arg("--version").output().ok().map(|it| it.stdout);
-        let installed = installed_command_for(version, installed_command());
+        let installed = installed_command_for(version, installed_command(), may_swap_mpi);
         command.env(HANDED_OVER_BY, installed);
     }
     anyhow!(command.args(arguments).exec()).context(format!("cannot run {}", command.get_program().display()))
 }
 
 /// The release 882756b8 looks for the bundled MPIs beside that command, under a name that later installs do not use.
-fn installed_command_for(version: impl Fn() -> Option<Vec<u8>>, installed: &Path) -> PathBuf {
+/// It also runs that command on other machines, which may lack the stand-in.
+fn installed_command_for(
+    version: impl Fn() -> Option<Vec<u8>>,
+    installed: &Path,
+    may_swap_mpi: bool,
+) -> PathBuf {
     let lib = installed.ancestors().nth(2).unwrap_or("/".as_ref()).join("lib/cutline");
     let stand_in = lib.join("882756b8/bin/cutline");
-    let is_needed = !lib.join("mpi").exists()
+    let is_needed = may_swap_mpi
+        && !lib.join("mpi").exists()
         && stand_in.exists()
         && version().is_some_and(|it| String::from_utf8_lossy(&it).contains("882756b"));
     if is_needed { stand_in } else { installed.into() }
@@ -215,13 +262,29 @@ pub(crate) fn convert_finished_job(config: &Config) -> anyhow::Result<()> {
 
 /// For a job on one machine that starts from the beginning. The release may have left the same command unfinished among
 /// these files, in a `--dir` that is not here. Only that release can tell from its marks.
-pub(crate) fn check_released_marks(config: &Config) -> anyhow::Result<()> {
-    let mut names = std::fs::read_dir(&config.working_folder).into_iter().flatten().flatten();
-    let has_marks = names.any(|it| it.file_name().as_encoded_bytes().ends_with(b".serves.mark"));
-    let Some(Ok(release)) = has_marks.then(released::command) else { return Ok(()) };
+pub(crate) fn check_released_marks(config: &Config, is_fresh: bool) -> anyhow::Result<()> {
+    let names = std::fs::read_dir(&config.working_folder).into_iter().flatten().flatten();
+    let signed = Vec::from_iter(
+        names.filter_map(|it| Some(it.file_name().to_str()?.strip_suffix(RELEASED_SIGNATURE)?.to_owned())),
+    );
+    let Some(Ok(release)) = (!signed.is_empty()).then(released::command) else { return Ok(()) };
     let mut command = Command::new(release);
     command.args(std::env::args_os().skip(1)).env("CUTLINE_ONLY_CHECK_MARKS", "1").stdin(Stdio::inherit());
-    match String::from_utf8_lossy(&command.output()?.stdout).trim() {
+    let output = command.output()?;
+    // With `--fresh`, it has removed this command's signatures. The job that was in `--dir` cannot come back.
+    let own = config.given_up_job().map(|job| format!(".cutline-{job}"));
+    for name in signed.iter().filter(|it| is_fresh && Some(*it) != own.as_ref()) {
+        let path = |suffix| config.working_folder.join(format!("{name}{suffix}"));
+        if path(RELEASED_SIGNATURE)
+            .symlink_metadata()
+            .is_err_and(|it| it.kind() == std::io::ErrorKind::NotFound)
+        {
+            cutline_private::create_file(&path(RELEASED_GIVEN_UP))
+                .and_then(|_| std::fs::File::open(&config.working_folder)?.sync_all())
+                .with_context(|| format!("cannot write in {}", config.working_folder.display()))?;
+        }
+    }
+    match String::from_utf8_lossy(&output.stdout).trim() {
         "" => Ok(()),
         mark => Err(NotIntact(format!(
             "an unfinished run of this command has left its files here, and its --dir is not {}; give that --dir to \
@@ -253,9 +316,10 @@ mod tests {
             ["bin/cutline", "lib/cutline/882756b8/bin/cutline", "lib/cutline/mpi"]
                 .map(|it| prefix.path().join(it));
         std::fs::create_dir_all(&stand_in).unwrap();
-        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed), stand_in);
-        assert_eq!(installed_command_for(|| Some("0.1.0 (1cf96075)".into()), &installed), installed);
+        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed, true), stand_in);
+        assert_eq!(installed_command_for(|| Some("0.1.0 (1cf96075)".into()), &installed, true), installed);
+        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed, false), installed);
         std::fs::create_dir(mpis).unwrap();
-        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed), installed);
+        assert_eq!(installed_command_for(|| Some("0.1.0 (882756b8)".into()), &installed, true), installed);
     }
 }

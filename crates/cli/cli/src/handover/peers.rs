@@ -94,7 +94,7 @@ impl Peers {
             let _ = cutline_private::remove_all(&path);
         }
         let _ = rustix::fs::seek(std::io::stdin(), rustix::fs::SeekFrom::Start(0));
-        Some(exec(&command, &[(cutline_agent::output::INPUT_GOES_ON.into(), "1".into())]))
+        Some(exec(&command, &[(cutline_agent::output::INPUT_GOES_ON.into(), "1".into())], true))
     }
 }
 

@@ -41,5 +41,5 @@ pub(crate) fn before_tether(digest: &str) -> anyhow::Result<()> {
         // The launcher sends nothing more until it is greeted, so the buffer takes nothing from the next command.
         storage::unpack(io::stdin().lock(), digest)
     });
-    Err(exec(&command.context("cannot take over the job's version of cutline")?, &[]))
+    Err(exec(&command.context("cannot take over the job's version of cutline")?, &[], true))
 }

@@ -44,6 +44,7 @@ use cutline_agent::output::{InitialSizes, LogPlaces};
 use cutline_agent::runtime::Label;
 use cutline_agent::{Archive, Layout};
 use cutline_protocol::signals::Recipients;
+pub(crate) use programs::may_swap_mpi;
 use reporter::Reporter;
 use std::path::{Path, PathBuf};
 
@@ -72,7 +73,7 @@ pub(crate) fn run(mut run: Run) -> anyhow::Result<i32> {
         let starts_step = allocation.as_ref().is_some_and(|it| it.starts_step(&run));
         requeue::refuse_to_discard(if starts_step { &[] } else { &dirs }, archive.as_deref())?;
     } else {
-        handover::before_running(&dirs, archive.as_deref())?;
+        handover::before_running(&run, &dirs, archive.as_deref())?;
     }
     if let Some(objection) = run.objection.take()
         && !(run.once && !run.fresh && has_ended(dirs.first().filter(|_| step.is_none()), archive.as_deref()))
@@ -164,7 +165,7 @@ fn run_here(
         }
     };
     if place.is_none() && claim.record.is_none() {
-        handover::check_released_marks(&config)?;
+        handover::check_released_marks(&config, run.fresh)?;
     }
     config.settings.rerun.told = cutline_agent::signals::receipts(&config);
     room::wait_for(&config.layout, run);

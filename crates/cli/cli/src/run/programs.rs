@@ -34,6 +34,13 @@ pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program
     Ok((programs, descriptions.join(" : ")))
 }
 
+/// False if every program is known to run with its own MPI.
+pub(crate) fn may_swap_mpi(run: &Run) -> bool {
+    // That file may be a pipe, which can be read only once.
+    run.placing.multi_prog
+        || check(run, Some(1)).map_or(true, |(programs, _)| programs.iter().any(|it| it.mpi_swap.is_some()))
+}
+
 /// Open MPI 5 gives every program what `-x` sets before the first. Open MPI 4 gives it to the first alone.
 fn share_leading_variables(segments: &mut [Segment], names: &[OsString]) -> anyhow::Result<()> {
     let given = |segment: &Segment, name: &OsString| segment.env.iter().rfind(|it| it.0 == *name).cloned();

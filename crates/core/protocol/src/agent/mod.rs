@@ -331,7 +331,13 @@ impl Agent {
             Stage::Fetch => self.unarchive(desired_state, work),
             Stage::Rewind => {
                 let (snapshot, precedent) = (record.restore_point(), record.history.precedent());
-                work(Task::Rewind { incarnation, snapshot, shared: first.0 == 0, precedent })
+                work(Task::Rewind {
+                    incarnation,
+                    snapshot,
+                    shared: first.0 == 0,
+                    precedent,
+                    is_new_command: record.is_new_command,
+                })
             }
             Stage::Load => {
                 let addresses: BTreeMap<_, _> = desired_state

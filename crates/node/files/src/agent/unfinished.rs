@@ -5,16 +5,21 @@
 
 use super::undo_log::{Journal, sync_path};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
-use cutline_protocol::is_io_failure;
+use cutline_protocol::{JobId, is_io_failure};
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 const SIGNATURE_PREFIX: &str = "serves.";
 /// What `--fresh` makes of a signature if either job is on one machine. The snapshots may be out of its reach.
 const GIVEN_UP: &str = "given-up-by-fresh";
+/// What it makes of one between clusters. That stops no job, since its machine may only be joining that very one.
+const DISOWNED_PREFIX: &str = "served.";
+/// What that becomes once another job has begun among the files.
+const REPLACED: &str = "replaced-by-fresh";
 
 /// The journal that another job has left.
 #[derive(Debug)]
@@ -58,12 +63,16 @@ impl Unfinished {
     }
 
     /// For a job that starts from the beginning, once it has signed. [`Self::find`] may have been unable to sign or to
-    /// look, and here an error counts.
+    /// look, and here an error counts. The files are then its own, and the jobs that were disowned are marked.
     pub(super) fn require_none(places: &Places) -> io::Result<()> {
         let command_marker = CommandMarker::of(places);
         for journal in cutline_private::with_retries(|| journals_of_others(places))? {
             match cutline_private::with_retries(|| command_marker.rivals_in(&journal)) {
                 Ok(rivals) if !rivals.is_empty() => return Err(io::Error::other(Self::objection(&journal))),
+                Err(error) if is_io_failure(&error) => return Err(error),
+                _ => {}
+            }
+            match cutline_private::with_retries(|| command_marker.replace_disowned(&journal)) {
                 Err(error) if is_io_failure(&error) => return Err(error),
                 _ => {}
             }
@@ -92,11 +101,18 @@ impl Unfinished {
     /// Returns the journals that it has disowned. They stay, since another `--dir` may hold a commit that needs them.
     pub fn disown_all(places: &Places, is_fresh: bool) -> Vec<PathBuf> {
         let disown = |signature: &Path| {
-            let hashes = signature.file_name().unwrap_or_default().to_string_lossy().matches('.').count();
-            if !(is_fresh && (hashes > 1 || places.command.contains('\0'))) {
+            if !is_fresh {
                 return fs::remove_file(signature);
             }
-            fs::rename(signature, signature.with_file_name(GIVEN_UP))?;
+            let name = signature.file_name().unwrap_or_default().to_string_lossy();
+            let mark = if name.matches('.').count() > 1 || places.command.contains('\0') {
+                GIVEN_UP.into()
+            } else {
+                // The job has signed since it got these, and they would count again.
+                [GIVEN_UP, REPLACED].iter().for_each(|it| _ = fs::remove_file(signature.with_file_name(it)));
+                name.replace(SIGNATURE_PREFIX, DISOWNED_PREFIX)
+            };
+            fs::rename(signature, signature.with_file_name(mark))?;
             signature.parent().map_or(Ok(()), sync_path)
         };
         let (mut journals, command_marker) =
@@ -110,10 +126,34 @@ impl Unfinished {
 
     /// The mark that says so, if `--fresh` has given this job's files to another, and this one has not run since.
     pub fn find_given_up(places: &Places) -> io::Result<Option<PathBuf>> {
-        let Some(journal) = places.find_shared_journal() else { return Ok(None) };
-        let mark = journal.join(GIVEN_UP);
-        Ok((cutline_private::exists(&mark)? && !is_signed(&journal)).then_some(mark))
+        places.find_shared_journal().map_or(Ok(None), |journal| find_mark(&journal, GIVEN_UP))
     }
+
+    /// Likewise, if that was between clusters, and the other job has begun.
+    pub fn find_replaced(places: &Places) -> io::Result<Option<PathBuf>> {
+        places.find_shared_journal().map_or(Ok(None), |journal| find_mark(&journal, REPLACED))
+    }
+
+    /// Either mark, for a job of which it is only known that its journal may lie in `folder`.
+    pub fn find_mark_in(folder: &Path, job: JobId) -> io::Result<Option<PathBuf>> {
+        let journal = folder.join(format!("{HIDDEN_PREFIX}{job}"));
+        Ok(find_mark(&journal, GIVEN_UP)?.or(find_mark(&journal, REPLACED)?))
+    }
+
+    /// Why a job with that `mark` is not resumed.
+    pub fn objection_to_resume(mark: &Path) -> String {
+        format!(
+            "the job that is saved here has been given up by a --fresh of the same command elsewhere, and its files \
+             are now that run's; to go on with that run, give its --dir and --archive; to resume this one after all, \
+             remove {}",
+            mark.display()
+        )
+    }
+}
+
+fn find_mark(journal: &Path, name: &str) -> io::Result<Option<PathBuf>> {
+    let mark = journal.join(name);
+    Ok((cutline_private::exists(&mark)? && !is_signed(journal)).then_some(mark))
 }
 
 fn is_signed(journal: &Path) -> bool {
@@ -124,39 +164,64 @@ fn is_signed(journal: &Path) -> bool {
 
 /// The name of an empty file, which cannot be half written. It has a hash for each part of [`Places::command`]: one
 /// for the programs, and on one machine another for what tells the members of an ensemble apart.
-pub(super) struct CommandMarker(Vec<String>);
+pub(super) struct CommandMarker {
+    hashes: Vec<String>,
+    /// Of [`Places::released_command`].
+    released: Option<String>,
+    /// The journals that have had the signature while this node was running.
+    signed: Mutex<BTreeSet<PathBuf>>,
+}
 
 impl CommandMarker {
     pub(super) fn of(places: &Places) -> Self {
-        let hash = |part| xxh3_64(format!("{}\0{part}", places.working_folder.display()).as_bytes());
-        Self(places.command.split('\0').map(|part| format!("{:016x}", hash(part))).collect())
+        let hash = |part| {
+            format!("{:016x}", xxh3_64(format!("{}\0{part}", places.working_folder.display()).as_bytes()))
+        };
+        Self {
+            hashes: places.command.split('\0').map(hash).collect(),
+            released: places.released_command.as_deref().map(hash),
+            signed: Mutex::default(),
+        }
     }
 
     /// The signatures in another job's `journal` that nothing tells apart from this one.
     fn rivals_in(&self, journal: &Path) -> io::Result<Vec<PathBuf>> {
+        self.find_in(journal, SIGNATURE_PREFIX)
+    }
+
+    fn replace_disowned(&self, journal: &Path) -> io::Result<()> {
+        let replace = |it| fs::rename(it, journal.join(REPLACED)).and_then(|()| sync_path(journal));
+        self.find_in(journal, DISOWNED_PREFIX)?.into_iter().try_for_each(replace)
+    }
+
+    fn find_in(&self, journal: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
         let is_rival = |hashes: &str| {
-            // The release 882756b8 has signed with the last hash alone.
-            hashes.split('.').zip(&self.0).all(|(theirs, ours)| theirs == ours)
-                || self.0.last().is_some_and(|it| it == hashes)
+            hashes.split('.').zip(&self.hashes).all(|(theirs, ours)| theirs == ours)
+                || self.released.as_ref().is_some_and(|it| it == hashes)
         };
         let mut entries = fs::read_dir(journal)?.collect::<io::Result<Vec<_>>>()?;
-        entries.retain(|it| {
-            it.file_name().to_string_lossy().strip_prefix(SIGNATURE_PREFIX).is_some_and(is_rival)
-        });
+        entries.retain(|it| it.file_name().to_string_lossy().strip_prefix(prefix).is_some_and(is_rival));
         Ok(entries.iter().map(fs::DirEntry::path).collect())
     }
 
     pub(super) fn sign(&self, journal: &Journal) -> io::Result<()> {
         let mark = self.on(&journal.directory);
-        if mark.exists() {
-            Ok(())
-        } else {
-            cutline_undo::disk::open_mark(&mark).and_then(|_| sync_path(&journal.directory))
+        // A journal that is held goes by its descriptor.
+        let path = journal.directory.canonicalize().unwrap_or_default();
+        if !mark.exists() {
+            // A node that has only just started hears of the last commit too, before anybody has looked for the mark.
+            let was_running = self.signed.lock().unwrap().contains(&path);
+            if !was_running && cutline_private::exists(&journal.directory.join(REPLACED))? {
+                return Ok(());
+            }
+            cutline_undo::disk::open_mark(&mark).and_then(|_| sync_path(&journal.directory))?;
         }
+        self.signed.lock().unwrap().insert(path);
+        Ok(())
     }
 
     fn on(&self, journal: &Path) -> PathBuf {
-        journal.join(format!("{SIGNATURE_PREFIX}{}", self.0.join(".")))
+        journal.join(format!("{SIGNATURE_PREFIX}{}", self.hashes.join(".")))
     }
 }
 
@@ -188,7 +253,6 @@ fn journals_of_others(places: &Places) -> io::Result<Vec<PathBuf>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use cutline_protocol::JobId;
 
     /// A node that is still saving makes the journal anew, without its mark, after another has removed it.
     #[test]
@@ -223,12 +287,40 @@ mod tests {
     }
 
     #[test]
+    fn a_clusters_job_is_replaced_only_by_one_that_begins_and_only_until_it_signs_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let (working_folder, shared) = (directory.path().to_owned(), vec![".".into()]);
+        let command = Places { working_folder, shared, ..Places::default() };
+        let [old, new] = [1, 2].map(|job| Places { job: JobId(job), ..command.clone() });
+        cutline_private::directory(&old.find_shared_journal().unwrap(), cutline_private::Missing::Create)
+            .unwrap();
+        let is_replaced = || Unfinished::find_replaced(&old).unwrap().is_some();
+        let (running, journal) =
+            (CommandMarker::of(&old), Layout::find(&old).journal(Domain::Shared).unwrap());
+        for _ in 0..2 {
+            running.sign(&journal).unwrap();
+            assert!(!is_replaced());
+            // As by a machine that joins late.
+            Unfinished::disown_all(&command, true);
+            assert_eq!(Unfinished::find_mark_in(directory.path(), old.job).unwrap(), None);
+            Unfinished::require_none(&Places { command: "other".into(), ..new.clone() }).unwrap();
+            assert!(!is_replaced());
+            Unfinished::require_none(&new).unwrap();
+            CommandMarker::of(&old).sign(&journal).unwrap();
+            assert!(is_replaced());
+        }
+    }
+
+    #[test]
     fn a_cluster_and_one_machine_see_each_others_runs_and_members_of_an_ensemble_do_not() {
         for (earlier, later, is_refused) in [
             ("model", "model\0member 1", true),
             ("model\0member 1", "model", true),
             ("model\0member 1", "model\0member 1", true),
+            // As 882756b8 has signed on one machine.
             ("member 1", "model\0member 1", true),
+            ("member 1", "model", true),
+            ("member 2", "model", false),
             ("model\0member 1", "model\0member 2", false),
             ("model\0member 1", "other", false),
         ] {
@@ -236,6 +328,11 @@ mod tests {
             let [first, second] = [(1, earlier), (2, later)].map(|(job, command)| Places {
                 job: JobId(job),
                 command: command.into(),
+                released_command: command
+                    .split('\0')
+                    .nth(1)
+                    .or((command == "model").then_some("member 1"))
+                    .map(String::from),
                 working_folder: directory.path().into(),
                 shared: vec![".".into()],
                 ..Places::default()
@@ -246,8 +343,9 @@ mod tests {
             assert_eq!(Unfinished::require_none(&second).is_err(), is_refused, "{earlier:?}, {later:?}");
             Unfinished::disown_all(&second, true);
             let is_given_up = Unfinished::find_given_up(&first).unwrap().is_some();
-            assert_eq!(is_given_up, is_refused);
+            assert_eq!(is_given_up, is_refused && [earlier, later].concat().contains('\0'));
             Unfinished::require_none(&second).unwrap();
+            assert_eq!(Unfinished::find_mark_in(directory.path(), first.job).unwrap().is_some(), is_refused);
             assert_eq!(Unfinished::is_claimed(&first).unwrap(), !is_refused);
         }
     }
