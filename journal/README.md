@@ -716,3 +716,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2011](bug-2011-cluster-appends-to-an-old-job.md) | A cluster starts anew among the files of an earlier release's job of one machine | partly fixed |
 | [B2012](bug-2012-machine-with-an-old-job-never-joins.md) | After an upgrade, a machine that has missed the last job's end stays with the old build | open |
 | [B2013](bug-2013-stand-in-is-missing-on-ssh-hosts.md) | A job of 882756b8 does not resume by ssh while only the launcher is upgraded | partly fixed |
+| [B1990](bug-1990-refused-from-gives-up-commits.md) | A `--from` that is refused has given up the newer commits | partly fixed |
+| [B1991](bug-1991-held-signal-vanishes.md) | A signal that waited for a full archive vanished at the end of the job | fixed |
+| [B1992](bug-1992-drain-of-a-lost-node.md) | `drain` returned 0 for a node that had only been lost | fixed |
+| [B1993](bug-1993-notice-on-a-lagging-machine.md) | SIGUSR1 on a machine that has missed a snapshot suspends without saving | open |
+| [B1994](bug-1994-shutdown-aborts-a-signals-snapshot.md) | The move from a machine with SIGTERM aborted a signal's snapshot | fixed |

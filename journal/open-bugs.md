@@ -100,3 +100,5 @@ It goes strictly by what the bug's page shows:
 | [B2011](bug-2011-cluster-appends-to-an-old-job.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B2012](bug-2012-machine-with-an-old-job-never-joins.md) | not reached | No fix has been built. |
 | [B2013](bug-2013-stand-in-is-missing-on-ssh-hosts.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B1990](bug-1990-refused-from-gives-up-commits.md) | not reached | Partly fixed. Its page has the rest. |
+| [B1993](bug-1993-notice-on-a-lagging-machine.md) | not reached | No fix has been built. |

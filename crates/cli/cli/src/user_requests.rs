@@ -104,6 +104,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                 let desired_state = &visit.desired_state;
                 last = desired_state.record.clone();
                 if is_granted(user_request, desired_state) {
+                    check_drained(&then, desired_state)?;
                     break 'granted last;
                 }
                 check_spare(&then, desired_state)?;
@@ -184,6 +185,17 @@ pub(crate) fn announce(about: &About, then: &Then, snapshot: Epoch) {
         Then::Suspend | Then::ShutDown => answer!("suspended at snapshot {snapshot}"),
         Then::Drain(node) => answer!("{node} is drained, at snapshot {snapshot}"),
     }
+}
+
+/// Ranks also move because their node is lost, and that one is an ordinary spare when it comes back.
+fn check_drained(then: &Then, desired_state: &DesiredState) -> anyhow::Result<()> {
+    let Then::Drain(node) = then else { return Ok(()) };
+    let mut drained = desired_state.orders.drained.iter().filter_map(|&life| desired_state.member(life));
+    ensure!(
+        drained.any(|member| member.name == *node),
+        "{node} is not drained, because a failure came in between; it runs no ranks now, but may get some again"
+    );
+    Ok(())
 }
 
 fn check_spare(then: &Then, desired_state: &DesiredState) -> anyhow::Result<()> {

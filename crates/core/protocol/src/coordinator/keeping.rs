@@ -79,6 +79,9 @@ impl Coordinator {
         match self.rehearse(now, since, &trial, dead) {
             Verdict::Pending => {}
             Verdict::Passed => {
+                if let Some(reason) = self.untold_objection_to(snapshot) {
+                    return self.stop(now, Ending::InDoubt(reason));
+                }
                 self.retreat(now, snapshot, format!("the job goes back to snapshot {snapshot}"));
                 self.record.asked_earlier.extend(Some(self.record.retreats.asked).filter(|it| it.0 > 0));
                 // The user may have mended what `--step-back` could not.

@@ -80,6 +80,9 @@ impl Coordinator {
 
     /// A host whose block finished early may have died unnoticed since, with the only copy of its results.
     fn conclude(&mut self, now: Time) {
+        if self.hold_end_for_signal(now) {
+            return;
+        }
         if !self.all_blocks(|block| block.results == Results::Shared) && !self.have_hosts_outlived_exit() {
             return;
         }

@@ -27,8 +27,7 @@ impl Coordinator {
         self.shutdowns = lives.map(|life| (life, *self.shutdowns.get(&life).unwrap_or(&now))).collect();
         for (life, since) in Vec::from_iter(self.lone_shutdowns(now)) {
             let Some(facts) = self.members.any_facts_of(life) else { continue };
-            let is_saved = shutdown_of(facts)
-                .is_some_and(|user_request| user_request.after < self.record.restore_point())
+            let is_saved = shutdown_of(facts).is_some_and(|user_request| self.has_commit_for(user_request))
                 || self.is_beyond_saving();
             let is_host = self.is_working(life);
             let is_running = matches!(self.phase, Phase::Running | Phase::Inheriting { .. });

@@ -3,7 +3,8 @@
 use super::Coordinator;
 use super::phase::Phase;
 use crate::signals::{Note, receipt_for};
-use crate::{Ending, Stage, Then, Time, UserRequest};
+use crate::time::SILENCE;
+use crate::{Ending, Epoch, Stage, Then, Time, UserRequest};
 
 /// How many snapshots a suspension or a drain takes at most, if each is overtaken by a signal.
 const SNAPSHOTS_PER_REQUEST: u64 = 3;
@@ -59,19 +60,37 @@ impl Coordinator {
             notes[..durable].iter_mut().for_each(|note| note.is_released = true);
             self.signal_held_since = None;
         } else if now - *self.signal_held_since.get_or_insert(now) > self.settings.rank_timeout {
-            self.warn("a signal cannot be passed on, because the archive takes no note of it".into());
-            self.stop_for_signal(now);
+            self.stop_for_held_signal(now);
         }
+    }
+
+    fn stop_for_held_signal(&mut self, now: Time) {
+        self.warn("a signal cannot be passed on, because the archive takes no note of it".into());
+        self.stop_for_signal(now);
+    }
+
+    /// Returns true if the job must not end with 0 now. Only a signal of its last moments may reach nobody, as under `mpirun`.
+    pub(super) fn hold_end_for_signal(&mut self, now: Time) -> bool {
+        if self.signal_held_since.is_some_and(|since| now - since > SILENCE) {
+            self.stop_for_held_signal(now);
+        }
+        self.signal_held_since.is_some()
+    }
+
+    /// Why ranks must not start from this snapshot, unless an earlier command has said so.
+    pub(super) fn untold_objection_to(&self, snapshot: Epoch) -> Option<String> {
+        let is_told =
+            |reason: &str| receipt_for(reason).is_some_and(|it| self.settings.rerun.told.contains(&it));
+        self.record.signals.objection_to(snapshot).filter(|reason| !is_told(reason))
     }
 
     /// Stops the run if the newest commit lacks a signal, unless an earlier command has said so.
     pub(super) fn stop_for_signal(&mut self, now: Time) {
         let snapshot = self.record.restore_point();
-        let Some(reason) = self.record.signals.objection_to(snapshot) else { return };
-        if receipt_for(&reason).is_some_and(|receipt| self.settings.rerun.told.contains(&receipt)) {
-            self.record.signals.give_up_after(snapshot);
-        } else {
+        if let Some(reason) = self.untold_objection_to(snapshot) {
             self.stop(now, Ending::InDoubt(reason));
+        } else {
+            self.record.signals.give_up_after(snapshot);
         }
     }
 }
