@@ -709,6 +709,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2001](bug-2001-swap-is-not-atomic-with-fetch-and-op.md) | On Open MPI 5 a compare-and-swap is not atomic with a fetch-and-op | fixed |
 | [B2002](bug-2002-write-of-left-out-memory-is-lost.md) | A write of memory that is left out fails, and does not crash | open |
 | [B2003](bug-2003-threads-lose-a-swap-on-their-own-window.md) | On Open MPI 5, threads lose a swap on their own window | fixed |
+| [B2014](bug-2014-one-read-error-gives-wrong-answers.md) | One read error gives wrong answers about a suspended job | fixed |
 | [B2030](bug-2030-lines-that-end-in-a-carriage-return.md) | Lines that end in a carriage return alone are read as one | fixed |
 | [B1972](bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | fixed |
 | [B1973](bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | fixed |

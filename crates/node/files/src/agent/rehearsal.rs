@@ -21,7 +21,8 @@ impl Places {
         let Some(journal) = layout.journal(Domain::Shared).filter(|it| it.directory.exists()) else {
             return Ok(());
         };
-        let held = Disk::of(&journal).held(snapshot).map_err(RollbackError::at(&journal.directory))?;
+        let held = cutline_private::with_retries(|| Disk::of(&journal).held(snapshot))
+            .map_err(RollbackError::at(&journal.directory))?;
         if snapshot > Epoch(0) && !blocks.all(|block| held.contains(&block)) {
             return Err(RollbackError::Lost(journal.directory));
         }
