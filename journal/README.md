@@ -722,3 +722,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1992](bug-1992-drain-of-a-lost-node.md) | `drain` returned 0 for a node that had only been lost | fixed |
 | [B1993](bug-1993-notice-on-a-lagging-machine.md) | SIGUSR1 on a machine that has missed a snapshot suspends without saving | open |
 | [B1994](bug-1994-shutdown-aborts-a-signals-snapshot.md) | The move from a machine with SIGTERM aborted a signal's snapshot | fixed |
+| [B2015](bug-2015-settled-hangs-with-the-archive.md) | `files --settled` waits without a word while the archive hangs | open |
+| [B2016](bug-2016-no-list-after-a-run-by-ssh.md) | After a run by ssh, `files --settled` has no list | open |
+| [B2020](bug-2020-first-node-is-shut-down.md) | Under `job.sbatch`, shutting the first node down ends the batch job | open |
+| [B2031](bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | open |

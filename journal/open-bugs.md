@@ -102,3 +102,7 @@ It goes strictly by what the bug's page shows:
 | [B2013](bug-2013-stand-in-is-missing-on-ssh-hosts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1990](bug-1990-refused-from-gives-up-commits.md) | not reached | Partly fixed. Its page has the rest. |
 | [B1993](bug-1993-notice-on-a-lagging-machine.md) | not reached | No fix has been built. |
+| [B2015](bug-2015-settled-hangs-with-the-archive.md) | **tried and failed** | A line of progress came after the call that hangs, and was taken out. |
+| [B2016](bug-2016-no-list-after-a-run-by-ssh.md) | not reached | No fix has been built. |
+| [B2020](bug-2020-first-node-is-shut-down.md) | not reached | No fix has been built. |
+| [B2031](bug-2031-journal-grows-with-each-name.md) | not reached | No fix has been built. |
