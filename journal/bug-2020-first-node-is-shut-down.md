@@ -8,4 +8,4 @@
 
 **Not built.** A fix has to tell this from `scancel`, which sends the same signal.
 
-**Test.** None yet.
+**Test.** `open/b2020_first_node_is_shut_down.py`, which is expected to fail.
