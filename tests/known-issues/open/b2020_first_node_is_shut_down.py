@@ -19,7 +19,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 sys.path[:0] = [str(Path(__file__).resolve().parent.parent)]
-from rig import CUTLINE, broken, build, fresh, held, void
+from rig import CUTLINE, SCRATCH, broken, build, fresh, held, void
 
 # Halfway, all ranks wait until the file that the argument names exists.
 STEPS = r"""
@@ -110,9 +110,13 @@ def send(victims, number):
 
 @atexit.register
 def stop():
-    """Nothing may write to the scratch directory while it is removed."""
+    """Nothing may write to the scratch directory while it is removed, and a killed job leaves links to it in /tmp."""
     for _ in range(3):
         send(processes(), signal.SIGKILL)
+    for link in Path("/tmp").glob("cutline-*-tmp*"):
+        with suppress(OSError):
+            if SCRATCH in link.readlink().parents:
+                link.unlink()
 
 
 (top / "state").mkdir()
