@@ -726,3 +726,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2016](bug-2016-no-list-after-a-run-by-ssh.md) | After a run by ssh, `files --settled` has no list | open |
 | [B2020](bug-2020-first-node-is-shut-down.md) | Under `job.sbatch`, shutting the first node down ends the batch job | open |
 | [B2031](bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | open |
+| [B2040](bug-2040-leak-check-that-is-off-is-refused.md) | A sanitized program whose leak check is off is refused | open |
+| [B2050](bug-2050-snapshots-fail-on-slow-nfs.md) | On slow NFS, snapshots after a restore fail again and again | open |
+| [B2051](bug-2051-nfs-names-pass-for-taken-files.md) | On NFS, a loss stops a sound job at its `.nfs` files | open |
+| [B2060](bug-2060-fresh-stops-another-member.md) | A cluster's `--fresh` stops another member of an ensemble | open |

@@ -106,3 +106,7 @@ It goes strictly by what the bug's page shows:
 | [B2016](bug-2016-no-list-after-a-run-by-ssh.md) | not reached | No fix has been built. |
 | [B2020](bug-2020-first-node-is-shut-down.md) | not reached | No fix has been built. |
 | [B2031](bug-2031-journal-grows-with-each-name.md) | not reached | No fix has been built. |
+| [B2040](bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
+| [B2050](bug-2050-snapshots-fail-on-slow-nfs.md) | not reached | No fix has been built. |
+| [B2051](bug-2051-nfs-names-pass-for-taken-files.md) | not reached | No fix has been built. |
+| [B2060](bug-2060-fresh-stops-another-member.md) | not reached | No fix has been built. |

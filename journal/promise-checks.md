@@ -476,3 +476,15 @@ fetching crates, and ran as root in a `chroot`, on the host's kernel. It install
 
 Thirteen of the broken seeds were one needless stop, of an archiver of settled files beside the [archive's history](archive-history.md). The other came from the check, which knew a local node by the end of its
 command line, and so could no longer kill one. That ending is back. No seed gave a wrong result. Trying the new features by hand found B987, B988 and B989, and app files that were split unlike `mpirun`'s.
+
+## The last check of the fixes since 882756b8
+All ran on a loaded machine.
+
+| Check | Build | Result |
+|---|---|---|
+| An independent record of requests and answers | ca7f08d0 | 44 seeds, 350 faults and 174 restores. Three seeds were flagged, each through the check's own scene. It caught all 28 planted errors. Its limit for Q57 was widened from 15 to 60 s, after two delays of over 40 s |
+| The same, with 12 new seeds | 5ab0f8d0 | Passed |
+| 355 independent reproducers, five of them replaced as stale | 5ab0f8d0 | 351 held. The others are of B1130, B984 and B1186 |
+| `make soak` | ca7f08d0 | **Failed** P17 alone: the journal grew ([B2031](bug-2031-journal-grows-with-each-name.md)) |
+| The same, run to trace that | ca7f08d0 | **Failed** P17 alone: "rank memory KiB throughout grew from 12708 to 16432". That is not traced |
+| `make test-nfs` | ca7f08d0 | 12 passed and **14 failed**: two by B96, two by B2050 and ten by B2051 |
