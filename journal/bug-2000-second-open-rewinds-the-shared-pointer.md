@@ -7,9 +7,11 @@
 **Cause.** Ranks share no memory, so Open MPI keeps each shared pointer in a file. That is named after the open file and the process id of the handle's first rank, so both handles had the same one.
 Ranks with equal ids on two machines would have shared one too.
 
-**Fix.** During `MPI_File_open`, Open MPI's own `getpid` is answered with a number made of the rank and its lowest free handle (`errata/shared_pointers.rs`). It lies above the kernel's ids. Other callers get the true id.
+**Fix.** During `MPI_File_open`, Open MPI's own `getpid` is answered with a number made of the job, the rank and its lowest free handle (`errata/shared_pointers.rs`). It lies above the kernel's ids. Other callers get the true id.
 Deleting the file once it is open was no option, since other clients of a file server would lose it.
 
-**Cost.** Each `getpid` reads one more variable. The number has seven digits, so Open MPI may cut the last letter off the file's `.lock`, as it does for a real id of that length.
+**Cost.** Each `getpid` reads one more variable. The number has up to ten digits, so Open MPI may cut the `lock` off the file's name.
+
+**What failed on the way.** The number first left out the job. Independent testing saw that only 16 bits then kept two jobs with one input apart. No collision was shown, and no test covers that.
 
 **Tests.** `b2000_second_open_rewinds_the_shared_pointer.py` and `b2000_handles_keep_their_pointers_through_losses.py` among the known issues. Open MPI 5 was checked by hand.

@@ -55,7 +55,8 @@ intercept!(MPI_File_open(communicator name mode info handle) |real| {
     let Some(this) = crate::THIS_RANK.get().filter(|_| super::is_open_mpi()) else { return open() };
     let number = Number::take();
     let index = number.0 * u64::from(this.world.size) + u64::from(this.world.rank.0);
-    told_id().set((FIRST_ID + index % (1 << 30)) as i32);
+    // Other jobs may open the same file, and Open MPI's own number for a job has only 16 bits.
+    told_id().set((FIRST_ID + index.wrapping_add(this.world.job.0) % (1 << 30)) as i32);
     let result = identity::with_other_pid(id_for, open);
     if result == 0 {
         // Under a profiler this runs twice, and the inner call's number is the one in use.
