@@ -730,3 +730,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2050](bug-2050-snapshots-fail-on-slow-nfs.md) | On slow NFS, snapshots after a restore fail again and again | open |
 | [B2051](bug-2051-nfs-names-pass-for-taken-files.md) | On NFS, a loss stops a sound job at its `.nfs` files | open |
 | [B2060](bug-2060-fresh-stops-another-member.md) | A cluster's `--fresh` stops another member of an ensemble | open |
+| [B2032](bug-2032-ranks-stay-on-a-host-without-holders.md) | Ranks stay on a host that reaches too few disks for their copies | open |

@@ -110,3 +110,4 @@ It goes strictly by what the bug's page shows:
 | [B2050](bug-2050-snapshots-fail-on-slow-nfs.md) | not reached | No fix has been built. |
 | [B2051](bug-2051-nfs-names-pass-for-taken-files.md) | not reached | No fix has been built. |
 | [B2060](bug-2060-fresh-stops-another-member.md) | not reached | No fix has been built. |
+| [B2032](bug-2032-ranks-stay-on-a-host-without-holders.md) | not reached | It has not been traced. |
