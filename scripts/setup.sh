@@ -6,7 +6,7 @@ set -eu
 packages="build-essential pkg-config gfortran openmpi-bin libopenmpi-dev libfabric-dev
           protobuf-compiler libprotobuf-dev etcd-server patchelf python3-venv"
 test_packages="lammps lammps-examples hpcc libnetcdf-mpi-dev libpnetcdf-dev python3-mpi4py python3-numpy
-               nftables iproute2 e2fsprogs mount etcd-client curl strace procps libmpich-dev mpich
+               nftables iproute2 e2fsprogs mount etcd-client curl strace procps tcsh time libmpich-dev mpich
                slurmctld slurmd slurm-client munge chromium gdb prometheus openssh-server
                moosefs-master moosefs-chunkserver moosefs-client bindfs shellcheck"
 [ "${1:-}" = build ] || packages="$packages $test_packages"

@@ -31,9 +31,10 @@ fn names_the_child(job: &mut Job, command: &str) {
     assert_eq!(job.stderr().matches("is waiting for rank").count(), 1);
 }
 
+/// Here and below, the child has a terminal open, and so cannot be saved.
 #[test]
 fn a_snapshot_that_waits_for_tee_names_it() {
-    let mut job = behind_a_filter("tee -a log");
+    let mut job = behind_a_filter("exec tee -a log 3</dev/ptmx");
     names_the_child(&mut job, "tee -a log");
     assert!(job.finish().exits_with(0).stdout.ends_with("step 2999\n"));
     assert_eq!(job.sandbox.read("work/log"), job.stdout());
@@ -41,14 +42,15 @@ fn a_snapshot_that_waits_for_tee_names_it() {
 
 #[test]
 fn a_snapshot_that_waits_for_a_pipe_to_gzip_names_it() {
-    let mut job = parent("popen", "exec gzip -n >steps.gz").protected().start();
+    let mut job = parent("popen", "exec gzip -n >steps.gz 3</dev/ptmx").protected().start();
     names_the_child(&mut job, "gzip -n");
     job.ends_as_a_plain_run();
 }
 
 #[test]
 fn a_snapshot_that_waits_for_a_background_monitor_names_it_and_commits_once_it_has_ended() {
-    let monitor = "(until [ -e $TEST_CUES/enough ]; do sleep 0.1; done) >/dev/null 2>&1 &";
+    let monitor =
+        "(exec 3</dev/ptmx; until [ -e $TEST_CUES/enough ]; do sleep 0.1 3<&-; done) >/dev/null 2>&1 &";
     let mut job = parent("first", monitor).protected().start();
     names_the_child(&mut job, "until [ -e");
     job.cue("enough");
@@ -56,10 +58,54 @@ fn a_snapshot_that_waits_for_a_background_monitor_names_it_and_commits_once_it_h
     job.wait_until("a status without it", |job| !job.cutline("status").stdout.contains("is waiting"));
 }
 
+/// Each child lasts until the cue.
+#[test]
+fn a_snapshot_that_waits_for_a_child_names_it_and_commits_once_it_has_ended() {
+    let wait = "[time.sleep(0.1) for _ in iter(lambda: os.path.exists('$TEST_CUES/enough'), True)]";
+    let python = |holding: &str| {
+        format!("python3 -c \"import ctypes, mmap, os, socket, time; it = {holding}; {wait}\" &")
+    };
+    for (child, command, cause) in [
+        ("../bin/static $TEST_CUES/enough &".into(), "bin/static", "without cutline's library"),
+        (python("socket.create_server(('127.0.0.1', 0))"), "python3 -c", "a socket of its own"),
+        (python("mmap.mmap(-1, 1)"), "python3 -c", "shared memory"),
+        (python("ctypes.CDLL(None).shmdt(0)"), "python3 -c", "calls shmdt"),
+    ] {
+        let workload = parent("first", &child);
+        let sandbox = workload.sandbox();
+        sandbox.write(
+            "bin/static.c",
+            "#include <unistd.h>\nint main(int n, char **a) { while (access(a[1], 0)) usleep(100000); }",
+        );
+        sandbox
+            .run(sandbox.command("cc").args(["-static", "../bin/static.c", "-o", "../bin/static"]))
+            .exits_with(0);
+        let mut job = workload.protected().options("--exclude ../bin/static").start_in(sandbox);
+        names_the_child(&mut job, command);
+        assert!(job.stderr().contains(cause), "{}", job.stderr());
+        job.cue("enough");
+        job.fresh_commit();
+        job.wait_until("a status without it", |job| !job.cutline("status").stdout.contains("is waiting"));
+    }
+}
+
+/// Whether or not its rank waits for it, and in whichever way.
+#[test]
+fn a_lasting_child_is_saved_with_its_rank() {
+    let script = "(sleep 1000 &); while :; do :; done & python3 -c \"import subprocess, threading; \
+                  threading.Thread(target=lambda: subprocess.run(['sh', '-c', 'echo begun >&2; sleep 1000'], stdout=-1, timeout=600)).start()\" 2>&1";
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).protected().start();
+    job.prints("begun");
+    let saved = job.fresh_commit();
+    job.kill_rank(0);
+    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    job.fresh_commit();
+}
+
 /// B92.
 #[test]
 fn a_job_that_a_child_keeps_from_being_saved_again_stops_and_can_be_resumed() {
-    let plan = parent("popen", "exec gzip -n >steps.gz").arg("pack").protected();
+    let plan = parent("popen", "exec gzip -n >steps.gz 3</dev/ptmx").arg("pack").protected();
     let mut job = plan.clone().options("--rank-timeout 2s").start();
     job.fresh_commit();
     job.cue("pack");

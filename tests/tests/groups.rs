@@ -21,11 +21,14 @@ fn a_mistake_ends_the_job_and_says_what_it_was() {
     relay().arg("stranger").protected().run().exits_with(1).says("no rank 1 in a group of 1");
     relay().arg("long").protected().run().exits_with(1).says("8 bytes came from rank 0 for a buffer of 4");
     relay().plain().0.says("start it with `cutline run`");
+}
 
-    let wrapper = Workload::new(2, "bash").arg("-c").arg("../bin/relay; true");
-    let sandbox = wrapper.sandbox();
-    sandbox.install(&program("groups/relay"));
-    wrapper.protected().start_in(sandbox).finish().exits_with(2).says("let it do so with `exec`");
+#[test]
+fn a_wrappers_child_is_a_member_of_the_group() {
+    let script = format!("{}; true", program("groups/relay").display());
+    let mut job =
+        Workload::new(4, "bash").arg("-c").arg(&script).protected().interval("off").start_and_lose_nodes(1);
+    assert_eq!(job.finish().exits_with(0).stdout, "4 ranks, whose numbers add up to 6\n");
 }
 
 #[test]

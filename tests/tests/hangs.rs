@@ -357,23 +357,32 @@ fn piped_input_that_is_too_long_to_keep_is_refused() {
 fn a_job_that_a_lasting_child_keeps_from_ever_being_saved_is_refused() {
     let shell =
         |script: &str| Workload::new(1, "sh").arg("-c").arg(script).protected().options("--rank-timeout 1s");
-    // The first snapshot is not to come before the child.
-    let outcome = shell("sleep 1000 & exec sleep 1001").interval("3s").start().wait();
+    // No process with a terminal can be saved. The first snapshot is not to come before the child.
+    let outcome = shell("sleep 1000 3</dev/ptmx & exec sleep 1001").interval("3s").start().wait();
     outcome.exits_with(2).says("`sleep 1000`").says("--interval off");
     // A rank that waits for its child will be rid of it.
-    shell("sleep 10; echo done").interval("3s").start().wait().exits_with(0);
+    shell("sleep 10 3</dev/ptmx; echo done").interval("3s").start().wait().exits_with(0);
+}
+
+/// B92. The wrapper waits for a child all along, but not for that one.
+#[test]
+fn so_is_one_whose_wrapper_has_started_that_child_beside_the_model() {
+    let script =
+        "sleep 1000 3</dev/ptmx & /usr/bin/python3 -c 'from mpi4py import MPI\nwhile True: pass'; true";
+    let plan = Workload::new(1, "sh").arg("-c").arg(script).protected().options("--rank-timeout 1s");
+    plan.interval("3s").start().wait().exits_with(2).says("has never been saved").says("`sleep 1000`");
 }
 
 #[test]
 fn a_busy_child_beside_a_rank_that_goes_its_own_way_is_refused_too() {
-    let script = "while :; do :; done & while :; do :; done";
+    let script = "while :; do :; done 3</dev/ptmx & while :; do :; done";
     let plan = Workload::new(1, "sh").arg("-c").arg(script).protected().options("--rank-timeout 1s");
     plan.interval("3s").start().wait().exits_with(2).says("has never been saved");
 }
 
 #[test]
 fn a_sleeping_child_that_its_rank_keeps_asking_after_does_not_end_the_job() {
-    let script = "import subprocess, time\nchild = subprocess.Popen(['sleep', '11'])\nwhile child.poll() is None: time.sleep(0.7)";
+    let script = "import subprocess, time\nchild = subprocess.Popen(['sh', '-c', 'exec sleep 11 3</dev/ptmx'])\nwhile child.poll() is None: time.sleep(0.7)";
     let plan = Workload::new(1, "python3").arg("-c").arg(script).protected().options("--rank-timeout 2s");
     plan.interval("1s").start().wait().exits_with(0);
 }
@@ -382,9 +391,9 @@ fn a_sleeping_child_that_its_rank_keeps_asking_after_does_not_end_the_job() {
 fn a_child_that_is_waited_for_in_other_ways_or_is_at_work_does_not_end_the_job() {
     let python = |call: &str| ("python3", format!("import subprocess; subprocess.run({call})"));
     let jobs = [
-        ("dash", "sleep 12 & wait".into()),
-        python("['sleep', '12'], capture_output=True"),
-        python("['timeout', '12', 'sh', '-c', 'while :; do :; done'], timeout=600"),
+        ("dash", "sleep 12 3</dev/ptmx & wait".into()),
+        python("['sh', '-c', 'exec sleep 12 3</dev/ptmx'], capture_output=True"),
+        python("['timeout', '12', 'sh', '-c', 'while :; do :; done 3</dev/ptmx'], timeout=600"),
     ];
     let start = |(program, script): (&str, String)| {
         let plan = Workload::new(1, program).arg("-c").arg(&script).protected();
@@ -403,10 +412,10 @@ fn a_child_that_a_thread_waits_for_or_that_is_to_leave_a_file_does_not_end_the_j
         )
     };
     let scripts = [
-        in_thread("subprocess.run(['sleep', '10'], capture_output=True)"),
-        in_thread("subprocess.run(['sleep', '10'], timeout=600)"),
-        in_thread("(c := subprocess.Popen(['sleep', '10'], stdout=-1), select.select([c.stdout], [], []), c.wait())"),
-        "c = subprocess.Popen('sleep 10; : >done', shell=True)\nwhile not os.path.exists('done'): time.sleep(0.2)\nc.wait()".into(),
+        in_thread("subprocess.run(['sh', '-c', 'exec sleep 10 3</dev/ptmx'], capture_output=True)"),
+        in_thread("subprocess.run(['sh', '-c', 'exec sleep 10 3</dev/ptmx'], timeout=600)"),
+        in_thread("(c := subprocess.Popen(['sh', '-c', 'exec sleep 10 3</dev/ptmx'], stdout=-1), select.select([c.stdout], [], []), c.wait())"),
+        "c = subprocess.Popen('sleep 10 3</dev/ptmx; : >done', shell=True)\nwhile not os.path.exists('done'): time.sleep(0.2)\nc.wait()".into(),
     ];
     let start = |script: String| {
         let script = format!("import os, select, subprocess, threading, time\n{script}");

@@ -240,7 +240,7 @@ macro_rules! promises {
             }
 
             #[test] $(#[$attribute])?
-            fn a_wrapper_script_must_exec_its_program() {
+            fn a_wrapper_script_may_exec_its_program_or_start_it() {
                 let wrapped = |script: &str| {
                     let workload = Workload::new(RANKS, "bash").on($mpi).arg("-c").arg(script);
                     let sandbox = workload.sandbox();
@@ -249,7 +249,7 @@ macro_rules! promises {
                 };
                 let outcome = wrapped("echo $PMI_RANK of $OMPI_COMM_WORLD_SIZE; exec ../bin/misdeeds none").exits_with(0);
                 assert!(outcome.stdout.contains("2 of 3\n"));
-                wrapped("../bin/misdeeds none; true").exits_with(REFUSED).says("let it do so with `exec`");
+                assert_eq!(wrapped("../bin/misdeeds none; echo code $?").exits_with(0).stdout.matches("code 0\n").count(), RANKS);
             }
         }
     };

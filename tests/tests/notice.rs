@@ -275,5 +275,8 @@ fn a_notice_does_not_cut_a_childs_sleep_short() {
     job.prints("ready");
     job.sandbox.processes().into_iter().for_each(|it| _ = rustix::process::kill_process(it, Signal::TERM));
     job.wait().exits_with(75);
+    // The child is saved in its sleep, and ends that after the resume.
+    job.run_again();
+    job.finish().exits_with(0);
     assert_eq!(job.stdout(), "ready\n0\n");
 }

@@ -35,6 +35,14 @@ fn a_statically_linked_program() {
 }
 
 #[test]
+fn a_container_runtime() {
+    let workload = Workload::new(2, "./apptainer").args("exec image.sif ./model");
+    let sandbox = workload.sandbox();
+    sandbox.run(sandbox.command("cp").args(["/bin/true", "apptainer"])).exits_with(0);
+    is_refused(workload.protected().start_in(sandbox), &["starts a container", "inside the container"]);
+}
+
+#[test]
 fn an_mpi_that_we_cannot_sit_beneath() {
     let own_mpi = "void PMPI_Comm_create_group() {} void MPI_Init() {} int main() { MPI_Init(); }";
     is_refused(compiled(own_mpi, &[]), &["its MPI", "shared libmpi"]);
@@ -132,18 +140,5 @@ fn habits_from_other_tools() {
         ("resume", "the `cutline run` that started a job resumes it"),
     ] {
         sandbox.run(sandbox.cutline().args(words.split(' '))).exits_with(2).says(cure);
-    }
-}
-
-#[test]
-fn doctor_warns_of_a_wrapper_without_exec() {
-    let sandbox = Sandbox::default();
-    for (line, verdict) in [("./model", "warning"), ("exec ./model", "ok")] {
-        sandbox.write("work/wrap.sh", format!("#!/bin/sh\n{line}\n"));
-        fs::set_permissions(sandbox.path("work/wrap.sh"), Permissions::from_mode(0o755)).unwrap();
-        let findings =
-            sandbox.run(sandbox.cutline().args(["doctor", "--json", "./wrap.sh"]).env("PATH", "")).json();
-        let program = findings.as_array().unwrap().iter().find(|finding| finding["check"] == "program");
-        assert_eq!(program.unwrap()["verdict"], verdict);
     }
 }

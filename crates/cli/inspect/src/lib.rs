@@ -88,6 +88,11 @@ pub enum Flaw {
          into it; run a plain copy of it"
     )]
     Privileged,
+    #[error(
+        "it starts a container, which no snapshot could restore; start cutline inside the container, as in \
+         `apptainer exec IMAGE cutline run ...`"
+    )]
+    ContainerRuntime,
     #[error("it needs {0}, which the loader cannot find; load its module or set LD_LIBRARY_PATH")]
     MissingLibrary(String),
     #[error("its MPI is linked into it, out of cutline's reach; link it against a shared libmpi")]
@@ -124,6 +129,9 @@ pub enum Flaw {
 pub fn inspect(launch: Launch) -> Result<Option<Mpi>, Unsuitable> {
     let program = launch.program;
     let first = locate(program).ok_or(Unsuitable { program: program.into(), flaw: Flaw::Missing })?;
+    if starts_container(program, launch.arguments) {
+        return Err(Unsuitable { program: first, flaw: Flaw::ContainerRuntime });
+    }
     let mut path = first.clone();
     for _ in 0..=INTERPRETERS_MAX {
         match inspect_file(&path, launch).map_err(|flaw| Unsuitable { program: path, flaw })? {
@@ -133,6 +141,12 @@ pub fn inspect(launch: Launch) -> Result<Option<Mpi>, Unsuitable> {
         }
     }
     Err(Unsuitable { program: program.into(), flaw: Flaw::EndlessInterpreters })
+}
+
+/// Only for the message's sake. Any other container is refused when it is made.
+fn starts_container(program: &Path, arguments: &[OsString]) -> bool {
+    ["apptainer", "singularity", "podman", "docker"].iter().any(|name| program.ends_with(name))
+        && arguments.iter().any(|word| word == "exec" || word == "run")
 }
 
 /// For a wrapper, such as `numactl` or a script: the MPI of the programs that its arguments or its text name. It may start

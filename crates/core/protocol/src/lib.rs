@@ -26,6 +26,7 @@ mod inputs;
 mod left_files;
 mod names;
 mod node;
+pub mod processes;
 pub mod rank;
 mod rates;
 mod record;

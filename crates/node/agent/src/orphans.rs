@@ -1,11 +1,15 @@
 //! Processes that the agent did not start but must answer for: whatever its ranks have started.
 
+use cutline_files::TreeState;
+use cutline_protocol::{Rank, RunFailure};
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, kill_process, test_kill_process_group, waitid,
-    waitpid,
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, kill_process, test_kill_process,
+    test_kill_process_group, waitid, waitpid,
 };
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 /// A shell may have started children in this process before it became the agent, as for `2> >(tee log)`.
 static INHERITED: OnceLock<Vec<Pid>> = OnceLock::new();
@@ -36,12 +40,77 @@ pub(crate) fn reap() {
         // The ledger waits for its own member.
         let is_etcd = |pid: &Pid| std::fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"etcd\n");
         let Some(orphan) = Pid::from_raw(pid).filter(|pid| !is_etcd(pid)) else { return };
+        let mut killed = reaped_as_killed();
+        killed.extend(fatal_signal(pid).map(|signal| (pid, signal)));
         if waitpid(Some(orphan), WaitOptions::NOHANG | WaitOptions::from_bits_retain(libc::__WALL as u32))
             .is_err()
         {
             return;
         }
     }
+}
+
+/// Those that no rank has claimed yet, each with its signal. No orphan is reaped while this is held.
+fn reaped_as_killed() -> MutexGuard<'static, BTreeMap<i32, i32>> {
+    static PIDS: Mutex<BTreeMap<i32, i32>> = Mutex::new(BTreeMap::new());
+    PIDS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// What a zombie has died of, unless it is the clone that writes an image, which has no exit signal.
+fn fatal_signal(pid: i32) -> Option<i32> {
+    let stat = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let stat = String::from_utf8_lossy(&stat);
+    // They are numbered as in proc(5).
+    let field = |number: usize| stat.rsplit_once(") ")?.1.split_whitespace().nth(number - 3);
+    let status = field(52).filter(|_| field(3) == Some("Z") && field(38) != Some("0"))?.parse().ok()?;
+    libc::WIFSIGNALED(status).then(|| libc::WTERMSIG(status))
+}
+
+/// The rank's failure, if it has lost a process for which none of its others can wait any more.
+pub(crate) fn find_loss(rank: Rank, tree: &TreeState, has_finished: bool) -> Option<RunFailure> {
+    if has_lost_one(tree, has_finished) {
+        return Some(RunFailure::Signalled(rank, libc::SIGKILL));
+    }
+    let pid = tree.may_reap_unseen.load(SeqCst).then(|| find_vanished(tree))??;
+    Some(RunFailure::Interrupted(format!(
+        "pid {pid} of rank {rank} has died of an unknown signal, perhaps a kill for want of memory; if that death is \
+         meant, give it a dynamically linked parent that does not ignore SIGCHLD"
+    )))
+}
+
+/// A process that is gone, though it has not exited, and nobody has seen what it died of.
+fn find_vanished(tree: &TreeState) -> Option<i32> {
+    let (reaped, watched) = (reaped_as_killed(), [&tree.root, &tree.leader].map(|it| it.load(SeqCst)));
+    let is_gone =
+        |pid: &i32| Pid::from_raw(*pid).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
+    let mut gone = tree.unaccounted.iter().filter(|pid| !watched.contains(pid)).filter(is_gone);
+    // It may have signed off since it was listed.
+    gone.find(|&pid| {
+        !reaped.contains_key(&pid) && !tree.killed.contains(pid) && tree.unaccounted.contains(pid)
+    })
+}
+
+/// Whether a `SIGKILL` from outside has ended a process of this rank for which none of the others can wait any more.
+fn has_lost_one(tree: &TreeState, has_finished: bool) -> bool {
+    if !tree.has_branched.load(SeqCst) {
+        return false;
+    }
+    let (root, leader) = (tree.root.load(SeqCst), tree.leader.load(SeqCst));
+    let is_member = |pid: &i32| tree.ever_enrolled.contains(*pid) && ![root, leader].contains(pid);
+    let mut reaped = reaped_as_killed();
+    let has_lost_child = |parent: i32| {
+        let list =
+            std::fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap_or_default();
+        let mut members = list.split_whitespace().filter_map(|pid| pid.parse().ok()).filter(is_member);
+        members.any(|pid| fatal_signal(pid) == Some(libc::SIGKILL) && !tree.killed.contains(pid))
+    };
+    let is_harmless = |pid: &i32, signal: &mut i32| {
+        is_member(pid) && (tree.killed.remove(*pid) || *signal != libc::SIGKILL)
+    };
+    reaped.extract_if(.., is_harmless).for_each(|(pid, _)| _ = tree.unaccounted.remove(pid));
+    reaped.keys().any(is_member)
+        || has_lost_child(getpid().as_raw_pid())
+        || (has_finished && has_lost_child(root))
 }
 
 /// Ends what dead ranks left behind, so that nothing of theirs changes a file after a rollback.
@@ -51,6 +120,7 @@ pub(crate) fn end_all() {
         orphans.iter().for_each(|&orphan| _ = kill_process(orphan, Signal::KILL));
         orphans.iter().for_each(|&orphan| _ = waitpid(Some(orphan), WaitOptions::empty()));
     }
+    reaped_as_killed().clear();
 }
 
 /// The agent's children, but for the ledger's member and those that it inherited.

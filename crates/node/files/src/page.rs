@@ -10,6 +10,7 @@ use cutline_protocol::{Block, Epoch, FileVersion, Incarnation, Rank};
 use cutline_undo::identity::{FileId, RawPath};
 use rustix::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::fs::MemfdFlags;
+use rustix::thread::CpuSet;
 use rustix::time::ClockId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,7 @@ pub(crate) struct Page {
     pub child_polls_by_threads: AtomicU64,
     /// How often it has looked for a file that was not there.
     pub vain_looks: AtomicU64,
+    pub tree: TreeState,
     /// The descendants that run without our library, each in the slot of its id, until they are waited for.
     pub unguarded: [AtomicI32; 256],
     /// When one of those was last found to have ended, by `CLOCK_BOOTTIME`.
@@ -73,6 +75,8 @@ pub(crate) struct Page {
     pub standard: [AtomicU64; 3],
     /// A bit for each file that a child has mapped lately, which other files share.
     pub mapped_by_children: [AtomicU64; 256],
+    /// A flag for each file that a process of the rank has locked in this incarnation, which other files share.
+    pub locked: [AtomicBool; 4096],
     /// Large files that were being written at the last cut, which the agent may copy before they are closed.
     pub open_outputs: FileQueue,
     /// Files that have been closed, whose copies the agent has to make or to sync.
@@ -85,6 +89,70 @@ pub(crate) struct Page {
     /// A descendant has found that as much again would not fit.
     pub is_short_of_room: AtomicBool,
     pub reads: Reads,
+}
+
+/// What the processes of a rank know of each other. Their ids are the kernel's.
+#[repr(C)]
+pub struct TreeState {
+    pub root: AtomicI32,
+    pub leader: AtomicI32,
+    /// The rank has had a second process in this incarnation.
+    pub has_branched: AtomicBool,
+    /// Odd while the leader wants the others to stop. Each summons has a number of its own.
+    pub summons: AtomicU64,
+    /// The newest epoch that any of them has met in a shared file.
+    pub cut_wanted: AtomicU64,
+    /// One of them cannot be saved, and the open snapshot waits for that.
+    pub is_obstructed: AtomicBool,
+    /// All that have enrolled in this incarnation.
+    pub ever_enrolled: PidSet,
+    /// Those to which the rank itself has sent `SIGKILL`, until they are reaped.
+    pub killed: PidSet,
+    /// Those with our library that have neither said that they end, nor been waited for by one with our library.
+    pub unaccounted: PidSet,
+    /// One of them ignores `SIGCHLD` or lacks our library, so its children can go without a `wait` that we see.
+    pub may_reap_unseen: AtomicBool,
+    /// Those that the agent has given the rank in this incarnation.
+    processors: [AtomicBool; CpuSet::MAX_CPU],
+}
+
+impl TreeState {
+    /// For the leader, with the agent's word.
+    pub fn set_processors(&self, given: &[usize]) {
+        self.processors.iter().enumerate().for_each(|(cpu, it)| it.store(given.contains(&cpu), SeqCst));
+    }
+
+    pub fn processors(&self) -> Vec<usize> {
+        (0..CpuSet::MAX_CPU).filter(|&cpu| self.processors[cpu].load(SeqCst)).collect()
+    }
+}
+
+/// A bit for each id that the kernel can give. Only the pages that are used take memory.
+#[repr(C)]
+pub struct PidSet([AtomicU64; (1 << 22) / 64]);
+
+impl PidSet {
+    fn place(&self, pid: i32) -> Option<(&AtomicU64, u64)> {
+        Some((self.0.get(pid as usize / 64)?, 1 << (pid as usize % 64)))
+    }
+
+    pub fn insert(&self, pid: i32) {
+        self.place(pid).map(|(word, bit)| word.fetch_or(bit, SeqCst));
+    }
+
+    pub fn contains(&self, pid: i32) -> bool {
+        self.place(pid).is_some_and(|(word, bit)| word.load(SeqCst) & bit != 0)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = i32> {
+        let used = (0..).step_by(64).zip(&self.0).filter(|(_, word)| word.load(SeqCst) != 0);
+        used.flat_map(|(first, _)| first..first + 64).filter(|&pid| self.contains(pid))
+    }
+
+    /// Returns whether it was there.
+    pub fn remove(&self, pid: i32) -> bool {
+        self.place(pid).is_some_and(|(word, bit)| word.fetch_and(!bit, SeqCst) & bit != 0)
+    }
 }
 
 const _: () = assert!(std::mem::offset_of!(Page, has_notice) == cutline_guest::NOTICE_OFFSET);
@@ -158,7 +226,7 @@ pub(crate) fn now_ns(clock: ClockId) -> u64 {
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
     /// [`Settings`], from the agent.
-    Settings = 4,
+    Settings = 5,
     /// Why the snapshot is spoiled, for the rank.
     Spoiled,
     /// What the rank is waiting for, if anything, for the agent.

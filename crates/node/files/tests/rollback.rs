@@ -412,6 +412,7 @@ fn a_rank_that_cannot_cut_spoils_the_snapshot_only_by_a_real_conflict() {
     ranks.iter_mut().for_each(|rank| drop(rank.ask("prepare 1")));
     ranks[0].ask("cut 1");
     ranks[0].ask("append common early");
+    ranks.iter_mut().for_each(|rank| drop(rank.ask("obstruct")));
     ranks[1].ask("child append own late");
     assert_eq!(ranks[1].ask("close 1"), "ok");
     ranks[2].ask("child append common late");

@@ -8,7 +8,7 @@ use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::collections::BTreeSet;
 use std::io;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Epoll(Vec<Watch>);
 
 #[derive(Debug)]
@@ -70,7 +70,11 @@ impl Epoll {
             // SAFETY: the kernel writes at most one event.
             unsafe { call(libc::SYS_epoll_wait, [fd.as_raw_fd() as usize, &raw mut event as usize, 1, 0]) }?;
         }
-        others.into_iter().try_for_each(|watch| watch.control(fd, EPOLL_CTL_ADD))
+        others.into_iter().try_for_each(|watch| match watch.control(fd, EPOLL_CTL_ADD) {
+            // Another process that shares the epoll has been quicker.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            result => result,
+        })
     }
 }
 

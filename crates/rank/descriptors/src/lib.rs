@@ -1,6 +1,6 @@
 //! Saves and restores the descriptors of a rank that are not files.
 //!
-//! Only what real programs hold is supported, and only if it lies wholly inside the process: pipes, stream socket
+//! Only what real programs hold is supported, and only if it lies wholly inside the rank: pipes, stream socket
 //! pairs, `eventfd`, `timerfd`, `signalfd` and `epoll`. Everything else is [`Unsupported`] when it is saved, so that
 //! no restore finds a descriptor that it cannot make again.
 //!
@@ -20,5 +20,7 @@ mod timer;
 
 pub use error::{CaptureError, Unsupported};
 pub use proc_path::path_after_restore;
-pub use saved::Saved;
-pub use socket::{describe_socket, note_socket_pair};
+pub use saved::{Saved, Share};
+pub use socket::{
+    describe_socket, forget_socket_pairs, note_socket_pair, note_socket_pairs, socket_pairs, while_locked,
+};

@@ -1,4 +1,4 @@
-//! A pipe whose ends are both in this process, or whose other end is closed everywhere.
+//! A pipe whose ends are both in this rank, or whose other end is closed everywhere.
 
 use crate::error::{CaptureError, Unsupported};
 use crate::kernel::{poll_now, proc_link};
@@ -18,17 +18,20 @@ pub(crate) struct Pipe {
 }
 
 impl Pipe {
+    /// What one end shows by itself.
+    pub(crate) fn vet(fd: BorrowedFd) -> Result<(), CaptureError> {
+        if rustix::fs::fcntl_getfl(fd)?.contains(OFlags::DIRECT) {
+            return Err(Unsupported::descriptor(fd, "a pipe of packets", "make it without O_DIRECT").into());
+        }
+        Ok(())
+    }
+
     /// `fds` are all that lead to the pipe, and at least one.
     pub(crate) fn capture(fds: &[BorrowedFd]) -> Result<Self, CaptureError> {
         let (mut ends, mut reader, mut has_writer) = (Vec::new(), None, false);
         for &fd in fds {
-            let flags = rustix::fs::fcntl_getfl(fd)?;
-            if flags.contains(OFlags::DIRECT) {
-                return Err(
-                    Unsupported::descriptor(fd, "a pipe of packets", "make it without O_DIRECT").into()
-                );
-            }
-            let access = flags & (OFlags::RWMODE | OFlags::PATH);
+            Self::vet(fd)?;
+            let access = rustix::fs::fcntl_getfl(fd)? & (OFlags::RWMODE | OFlags::PATH);
             reader = reader.or([OFlags::RDONLY, OFlags::RDWR].contains(&access).then_some(fd));
             has_writer |= access.intersects(OFlags::RWMODE);
             ends.push((fd.as_raw_fd(), access));

@@ -16,6 +16,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 /// The inode of the other end, by the inode of each end. The kernel does not say which two sockets form a pair.
 static PEERS: Mutex<BTreeMap<u64, u64>> = Mutex::new(BTreeMap::new());
 
+const USER_DAEMON: &str = "/sss/pipes/nss";
 const DNS_PORT: u16 = 53;
 /// The highest `SOL_SOCKET` option that Linux 6.17 has.
 const OPTION_MAX: c_int = 84;
@@ -42,15 +43,30 @@ fn inode(fd: BorrowedFd) -> io::Result<u64> {
     Ok(rustix::fs::fstat(fd)?.st_ino)
 }
 
-/// Call it after each `socketpair` of the rank, behind a shield. A forked child must not: the lock may be held.
+/// Call it after each `socketpair` of the rank, behind a shield.
 pub fn note_socket_pair([one, other]: [BorrowedFd; 2]) -> io::Result<()> {
     let (one, other) = (inode(one)?, inode(other)?);
     peers().extend([(one, other), (other, one)]);
     Ok(())
 }
 
+/// The inodes of the pairs that this process has made, for the one that saves them.
+pub fn socket_pairs() -> Vec<(u64, u64)> {
+    peers().clone().into_iter().collect()
+}
+
+pub fn note_socket_pairs(pairs: &[(u64, u64)]) {
+    peers().extend(pairs.iter().copied());
+}
+
+/// Runs `work` while no other thread holds a lock of this crate's, as `fork` needs.
+pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    let _peers = peers();
+    work()
+}
+
 /// Inode numbers from before a restore mean nothing after it.
-pub(crate) fn forget_all_pairs() {
+pub fn forget_socket_pairs() {
     peers().clear();
 }
 
@@ -67,6 +83,16 @@ struct End {
 }
 
 impl SocketPair {
+    /// What one end shows by itself.
+    pub(crate) fn vet(fd: BorrowedFd) -> Result<(), CaptureError> {
+        let is_nameless = |peer: SocketAddrAny| peer.addr_len() as usize == size_of::<libc::sa_family_t>();
+        match rustix::net::getpeername(fd) {
+            Ok(Some(peer)) if is_nameless(peer.clone()) => End::capture(fd).map(drop),
+            _ if is_connected_to(fd, USER_DAEMON) => Ok(()),
+            _ => Err(refusal_of_unpaired(fd)),
+        }
+    }
+
     /// `sockets` are all that the program has, by inode.
     pub(crate) fn capture_all(mut sockets: BTreeMap<u64, BorrowedFd>) -> Result<Vec<Self>, CaptureError> {
         let mut peers = peers();
@@ -75,7 +101,7 @@ impl SocketPair {
         while let Some((inode, one)) = sockets.pop_first() {
             // Most clusters look users up through this daemon. Its client stays connected after one `getpwuid`, and
             // connects again if it finds that the daemon has hung up. So that is what a restore shows it.
-            if is_connected_to(one, "/sss/pipes/nss") {
+            if is_connected_to(one, USER_DAEMON) {
                 pairs.push(Self([End { number: Some(one.as_raw_fd()), ..End::default() }, End::default()]));
                 continue;
             }

@@ -14,7 +14,11 @@ pub type Arguments = [usize; 6];
 pub unsafe fn syscall<const N: usize>(number: c_long, arguments: [usize; N]) -> isize {
     let arguments = std::array::from_fn(|index| arguments.get(index).copied().unwrap_or(0));
     // SAFETY: the caller's promise.
-    unsafe { crate::fence::calls::make(number, arguments) }
+    unsafe {
+        crate::fence::calls::make(number, arguments, |number, arguments| {
+            crate::syscall::bare(number, arguments)
+        })
+    }
 }
 
 /// Likewise for a call that writes to no shared mapping. It uses no thread-local storage.

@@ -13,27 +13,44 @@ const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// Long enough for several looks.
 const REST_MIN: Duration = Duration::from_millis(1);
 
-/// Odd while the checkpointer works.
-static TURN: AtomicU64 = AtomicU64::new(0);
+#[derive(Clone, Copy)]
+pub enum OurThread {
+    Checkpointer,
+    StandIn,
+}
+
+/// By [`OurThread`]. Odd while it works.
+static TURNS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; _];
 /// These count the calls of [`borrowing_numbers`].
 static LOANS_BEGUN: AtomicU64 = AtomicU64::new(0);
 static LOANS_ENDED: AtomicU64 = AtomicU64::new(0);
-/// The process that has that thread, or 0. A child has descriptors of its own.
+/// The process that has those threads, or 0. A child has descriptors of its own.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 static IS_REST_WANTED: AtomicBool = AtomicBool::new(false);
 /// The numbers that are known to be the program's.
 static GIVEN: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
 
-/// For the checkpointer, before it opens anything.
-pub fn work() {
-    PROCESS.store(own_pid(), SeqCst);
-    TURN.fetch_or(1, SeqCst);
+impl OurThread {
+    /// Comes before the thread opens anything.
+    pub fn work(self) {
+        if PROCESS.swap(own_pid(), SeqCst) != own_pid() {
+            // A forked child has its parent's list, and has not kept it up.
+            GIVEN.iter().filter(|it| it.load(SeqCst)).for_each(|it| it.store(false, SeqCst));
+        }
+        TURNS[self as usize].fetch_or(1, SeqCst);
+    }
+
+    /// All that it still has open is [private](crate::private), until it works again.
+    pub fn rest(self) {
+        TURNS[self as usize].update(SeqCst, SeqCst, |turn| turn.next_multiple_of(2));
+        IS_REST_WANTED.swap(false, SeqCst).then(|| sleep(REST_MIN));
+    }
 }
 
-/// All that the checkpointer still has open is [private](crate::private), until it works again.
-pub fn rest() {
-    TURN.update(SeqCst, SeqCst, |turn| turn.next_multiple_of(2));
-    IS_REST_WANTED.swap(false, SeqCst).then(|| sleep(REST_MIN));
+/// A forked child has none of our threads, nor one that is borrowing numbers.
+pub fn begin_in_child() {
+    PROCESS.store(0, SeqCst);
+    TURNS.iter().chain([&LOANS_BEGUN, &LOANS_ENDED]).for_each(|it| it.store(0, SeqCst));
 }
 
 fn sleep(time: Duration) {
@@ -79,12 +96,13 @@ pub fn is_unclaimed(fd: RawFd) -> bool {
     if is_given || fd < 0 || !has_our_threads() || crate::CriticalSection::is_raised() {
         return false;
     }
+    let turns = || TURNS.each_ref().map(|turn| turn.load(SeqCst));
     while !crate::private::is_ours(fd) {
-        let (turn, loans) = (TURN.load(SeqCst), LOANS_ENDED.load(SeqCst));
+        let (before, loans) = (turns(), LOANS_ENDED.load(SeqCst));
         // SAFETY: the call takes no pointer, and changes nothing.
         let flags = unsafe { bare(libc::SYS_fcntl, [fd as usize, libc::F_GETFD as usize]) };
-        let is_at_rest =
-            turn.is_multiple_of(2) && (turn, loans) == (TURN.load(SeqCst), LOANS_BEGUN.load(SeqCst));
+        let is_at_rest = before.iter().all(|turn| turn.is_multiple_of(2))
+            && (before, loans) == (turns(), LOANS_BEGUN.load(SeqCst));
         if flags <= 0 || is_at_rest {
             (flags > 0).then(|| note_given(fd));
             return flags < 0;
@@ -104,8 +122,8 @@ mod tests {
     fn a_descriptor_is_proved_once_and_a_childs_close_does_not_undo_that() {
         let file = std::fs::File::open("/dev/null").unwrap();
         let is_known = || GIVEN[file.as_raw_fd() as usize].load(SeqCst);
-        work();
-        rest();
+        OurThread::Checkpointer.work();
+        OurThread::Checkpointer.rest();
         assert!(!is_unclaimed(file.as_raw_fd()) && is_known());
         // As a child of `vfork` sees it.
         PROCESS.store(own_pid() + 1, SeqCst);

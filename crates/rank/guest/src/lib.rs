@@ -6,7 +6,7 @@
 //! - [`private`] descriptors and mappings are ours: they stay out of the image and out of the program's way.
 //! - [`fd_owner`] tells the program's descriptors from those that we have open for a moment.
 //! - a [`fence`] holds writes to a shared mapping back until its old bytes have been saved.
-//! - [`identity`] is the process id that the program keeps through restores.
+//! - [`identity`] has the process ids that the program keeps through restores, and [`unsavable`] why it cannot have one.
 //! - [`interruptions`] counts the signals that would have failed a system call.
 //! - work in the [`background`] takes short turns with the program.
 //! - [`delays`] adds up for how long our code keeps the program's threads.
@@ -32,6 +32,9 @@ pub mod private;
 mod shield;
 pub mod stack;
 mod syscall;
+pub mod taken;
+pub mod unsavable;
+pub mod vfork;
 
 pub use heap::Heap;
 pub use origin::{Origin, is_system_file};
@@ -58,6 +61,8 @@ pub const SENDERS: std::ops::Range<usize> = (16 << 20)..(20 << 20);
 pub const SHARED_COPY_FD: i32 = 1003;
 /// The job's library, which a rank and all that it starts preload from [`LIBRARY_PATH`].
 pub const LIBRARY_FD: i32 = 1004;
+/// A socket on which any process of a rank can send to the one that leads it.
+pub const TREE_FD: i32 = 1005;
 /// This path stays in the image, and leads to the job's own library on any machine, wherever cutline is installed.
 pub const LIBRARY_PATH: &str = "/proc/self/fd/1004";
 /// The flags with which a `timerfd` is switched off. Alone, this one means nothing to the kernel, which shows it in `fdinfo`.

@@ -50,7 +50,7 @@ pub fn begin_new_life() {
 }
 
 pub fn is_ours(fd: RawFd) -> bool {
-    [crate::AGENT_FD, crate::JOURNAL_FD, crate::LIBRARY_FD].contains(&fd)
+    [crate::AGENT_FD, crate::JOURNAL_FD, crate::LIBRARY_FD, crate::TREE_FD].contains(&fd)
         || (fd >= LOWEST_FD.load(Relaxed) && with_registry(|registry| registry.fds.contains(&fd)))
 }
 

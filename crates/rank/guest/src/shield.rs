@@ -5,9 +5,7 @@
 
 use rustix::process::{Pid, getpid};
 use std::marker::PhantomData;
-use std::sync::atomic::{
-    AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed, Ordering::SeqCst, compiler_fence,
-};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed, Ordering::SeqCst, compiler_fence};
 
 /// Asks a thread to stop for a cut. The C library reserves this signal for `setuid`, so it lets no program
 /// block it, wait for it or handle it, and leaves it open in its own helper threads.
@@ -17,8 +15,6 @@ pub const PARK_SIGNAL: i32 = 33;
 struct ThreadState {
     depth: AtomicU32,
     park_owed: AtomicBool,
-    /// Signals that stay blocked until the shield is lowered.
-    held: AtomicU64,
     /// The signal whose handler has interrupted our code, or 0, and the depth at which it did.
     interruption: [AtomicU32; 2],
 }
@@ -78,16 +74,6 @@ impl CriticalSection {
         let [signal, depth] = state.interruption.each_ref().map(|word| word.load(Relaxed));
         (signal != 0 && depth == state.depth.load(Relaxed)).then_some(signal as i32)
     }
-
-    /// Has these signals unblocked when the shield is lowered. For a process that may have no handler for [`PARK_SIGNAL`].
-    pub fn hold(signals: u64) {
-        this_thread().held.fetch_or(signals, Relaxed);
-    }
-
-    /// Takes back all that [`CriticalSection::hold`] was given.
-    pub fn take_held() -> u64 {
-        this_thread().held.swap(0, Relaxed)
-    }
 }
 
 impl Drop for CriticalSection {
@@ -101,17 +87,7 @@ impl Drop for CriticalSection {
         if depth == 0 && state.park_owed.load(Relaxed) {
             ask_to_park(rustix::thread::gettid());
         }
-        if depth == 0 && state.held.load(Relaxed) != 0 {
-            unblock(Self::take_held());
-        }
     }
-}
-
-#[cold]
-fn unblock(signals: u64) {
-    let arguments = [libc::SIG_UNBLOCK as usize, &raw const signals as usize, 0, size_of::<u64>()];
-    // SAFETY: the kernel only reads `signals`.
-    unsafe { crate::detour::syscall(libc::SYS_rt_sigprocmask, arguments) };
 }
 
 /// Sends [`PARK_SIGNAL`] to a thread of this process, as `SI_QUEUE`; the C library's own come as `SI_TKILL`.

@@ -37,20 +37,25 @@ pub fn note_signal_stack(stack: &libc::stack_t) {
 #[inline]
 pub fn with_room<T>(work: impl FnOnce() -> T) -> T {
     let (mut work, mut result) = (Some(work), None);
-    run_on_own(&mut || result = work.take().map(|work| work()));
+    run_on_own(&mut || result = work.take().map(|work| work()), false);
     result.expect("it has run")
+}
+
+/// Likewise for a handler of ours, which may be on the signal stack. This thread may take its process's image meanwhile.
+pub fn with_room_in_handler(work: &mut dyn FnMut()) {
+    run_on_own(work, true)
 }
 
 /// Not inlined, or the frame of `work` could become part of the caller's.
 #[inline(never)]
-fn run_on_own(work: &mut dyn FnMut()) {
+fn run_on_own(work: &mut dyn FnMut(), is_in_handler: bool) {
     let thread = this_thread();
     let (here, outer) = (&raw const thread as usize, thread.own.load(Relaxed));
     if outer != 0 && here.wrapping_sub(outer) < STACK_BYTES {
         return std::hint::black_box(work)();
     }
-    let is_in_handler =
-        here.wrapping_sub(thread.signal_start.load(Relaxed)) < thread.signal_bytes.load(Relaxed);
+    let is_in_handler = is_in_handler
+        || here.wrapping_sub(thread.signal_start.load(Relaxed)) < thread.signal_bytes.load(Relaxed);
     let start = take();
     thread.own.store(start, Relaxed);
     let mut call = Call { work, mask: is_in_handler.then(|| set_mask(u64::MAX)) };

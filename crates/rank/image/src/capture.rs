@@ -60,8 +60,14 @@ static MACHINE: Mutex<Option<Machine>> = Mutex::new(None);
 /// A rank that has never been cloned is refused after this many. One that has may have a commit, and never is.
 static CLONE_ATTEMPTS_LEFT: AtomicU32 = AtomicU32::new(3);
 
-pub(crate) fn install() {
-    *MACHINE.lock().unwrap() = Some(Machine::here());
+/// Comes before a process's first capture, behind a shield.
+pub fn note_machine() {
+    MACHINE.lock().unwrap().get_or_insert_with(Machine::here);
+}
+
+pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    let _machine = MACHINE.lock();
+    work()
 }
 
 /// Lies on the checkpointer's stack, and so in the image.
@@ -85,9 +91,12 @@ impl Frozen {
         let memory = Memory::note(leave_out);
         // Even after a failure, there may be fences.
         handlers::expect_faults().map_err(io::Error::from)?;
-        let (memory, timers) = (memory?, Timers::note()?);
+        let (memory, timers) = (memory?, Timers::note(self.is_by_program)?);
         threads::note_pending_signals()?;
         let notes = Notes { checkpointer: Thread::this(), process: Process::note()?, memory };
+        if self.is_by_program {
+            notes.checkpointer.note_pending_signals();
+        }
         let waking_stack = Vec::<u128>::with_capacity(WAKING_STACK_BYTES / 16);
         let header = Header {
             magic: MAGIC,
@@ -125,7 +134,8 @@ impl Frozen {
         change_signal_mask(libc::SIG_SETMASK, keepers_mask);
         // This includes the waking thread, whose stack is about to be freed.
         threads::await_all().unwrap_or_else(|error| give_up("count the threads", error));
-        Thread::bind_again(park::parked());
+        let own = self.is_by_program.then_some(&notes.checkpointer);
+        Thread::bind_again(park::parked().map(|thread| thread as &Thread).chain(own));
         self.stopped_timers = Some(timers);
         Ok(Captured::Restored(notes.memory.into_backings()))
     }
@@ -148,11 +158,11 @@ extern "C" fn wake(notes: &Notes, vdso: usize) -> ! {
     notes.process.put_back(vdso);
 
     ARRIVALS.store(0, SeqCst);
-    let main = park::parked().find(|thread| thread.is_main);
+    let threads = || park::parked().map(|thread| thread as &Thread).chain([&notes.checkpointer]);
+    let main = threads().find(|thread| thread.is_main);
     // SAFETY: each thread of the image is made exactly once. Without a main thread this one just ends.
     unsafe {
-        park::parked().filter(|thread| !thread.is_main).for_each(|thread| thread.respawn());
-        notes.checkpointer.respawn();
+        threads().filter(|thread| !thread.is_main).for_each(|thread| thread.respawn());
         match main {
             Some(main) => main.take_over(),
             None => loop {

@@ -1,15 +1,16 @@
 //! This crate's share of the program's `fork`.
 
-use crate::continuity::deadlines;
+use crate::continuity::{deadlines, ids};
 use crate::memory::scratch;
-use crate::threads::lease_stop;
 use crate::threads::thread::{id_address, robust_list};
+use crate::threads::{lease_stop, park};
 use cutline_guest::detour::syscall;
 use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, SIGCHLD, pid_t};
 
-/// Runs `work` while no other thread holds a lock of this crate's that a child may need.
-pub fn while_locked<T>(work: impl FnOnce() -> T) -> T {
-    scratch::while_locked(|| deadlines::while_locked(|| lease_stop::while_locked(work)))
+/// Runs `fork` while no other thread holds a lock of this crate's that a child may need.
+pub fn while_locked(fork: impl FnOnce() -> pid_t) -> pid_t {
+    let innermost = || crate::capture::while_locked(|| ids::while_locked(|| park::around_fork(fork)));
+    scratch::while_locked(|| deadlines::while_locked(|| lease_stop::while_locked(innermost)))
 }
 
 /// What the C library's `_Fork` does, except that an error comes back negated.

@@ -16,15 +16,16 @@ mod process;
 mod rounding;
 mod threads;
 
-pub use capture::{CaptureError, Captured};
+pub use capture::{CaptureError, Captured, note_machine};
 pub use machine::{Lacking, Machine};
 pub use memory::{
-    Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, is_memory_short, madvise,
-    memory_limit_bytes, note_mapping, scratch,
+    Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, find_sharing, is_memory_short,
+    madvise, memory_limit_bytes, note_mapping, scratch,
 };
+pub use process::retitle;
 pub use threads::{
-    FreezeError, Frozen, freeze, lease_stop, lease_timer, note_processors, on_thread_restored, rseq,
-    sched_setaffinity, spawn_checkpointer,
+    FreezeError, Frozen, forbid_parking_in, freeze, lease_stop, lease_timer, note_processors, on_summons,
+    on_thread_restored, rseq, sched_setaffinity, spawn_checkpointer,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -33,20 +34,10 @@ pub enum InstallError {
     Kernel(std::io::Error),
 }
 
-/// For the programs that a rank starts. They are never saved, but a snapshot waits for their work.
-pub fn install_in_descendant() {
-    continuity::host_name::install();
-    cutline_guest::identity::inherit();
-    loader::thread_local_bytes();
-    process::vdso::install();
-    continuity::handlers::install_in_descendant();
-}
-
 /// Prepares this process for being saved. Call it once, while there is only one thread.
 pub fn install() -> Result<(), InstallError> {
     threads::install().map_err(InstallError::Kernel)?;
     process::vdso::install();
-    capture::install();
     loader::install();
     process::libraries::install();
     memory::install();

@@ -96,7 +96,12 @@ fn refuse_unknown(number: c_long) {
 fn refuse_if_needed(number: c_long, arguments: &Arguments, group: &Group, row: &Row) {
     let Rule::Refused { scope, cure, unless } = group.rule else { return };
     let is_exempt = unless.is_some_and(|exception| (exception.applies)(number, arguments));
-    if !is_exempt && (scope == Scope::Everywhere || (hooks().is_rank)()) && !(hooks().has_job_ended)() {
-        refuse(table::describe(number, arguments, row), group.note, cure);
+    if is_exempt || (hooks().has_job_ended)() {
+        return;
     }
+    let call = || table::describe(number, arguments, row);
+    if scope == Scope::Everywhere || (hooks().is_rank)() {
+        refuse(call(), group.note, cure);
+    }
+    cutline_guest::unsavable::note(|| format!("calls {}, which {}; {cure}", call(), group.note));
 }

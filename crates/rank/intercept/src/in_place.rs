@@ -1,4 +1,4 @@
-//! Makes a trapped call with the caller's own registers and stack, after the signal handler has returned.
+//! Makes a call with the caller's own registers and stack, after the signal handler has returned.
 //!
 //! `rt_sigreturn` reads the stack, returning from a handler would undo `sigaltstack`, and the child of `vfork` or a new
 //! thread cannot return through the handler. The instruction has to lie in our code, and what follows it has to find the
@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 const TRAMPOLINES: usize = 256;
 /// `syscall`, `mov rcx, [rip + ...]`, and a `jmp` with a displacement of four bytes.
 const TRAMPOLINE_BYTES: usize = 2 + 7 + 5;
+/// The code that all of them go on with.
+const TAIL_BYTES: usize = 192;
 
 /// Where each trampoline goes on, or zero if it is free. None is ever given back.
 static DESTINATIONS: [AtomicUsize; TRAMPOLINES] = [const { AtomicUsize::new(0) }; _];
@@ -33,6 +35,14 @@ pub(crate) fn trampoline_to(destination: usize) -> usize {
     trampolines as *const () as usize + index * TRAMPOLINE_BYTES
 }
 
+/// No restore may come between a call and the translation of its result.
+pub(crate) fn install() {
+    let start = trampolines as *const () as usize;
+    cutline_image::forbid_parking_in(start..start + TRAMPOLINES * TRAMPOLINE_BYTES + TAIL_BYTES);
+}
+
+/// A child's id is turned into the one that the program is to know.
+///
 /// A result of zero may mean that this is a new thread or process, whose calls are not trapped yet and whose handlers
 /// may have been reset. Seeing to that does no harm otherwise. `rcx` and `r11` are lost in any system call.
 #[unsafe(naked)]
@@ -50,18 +60,27 @@ extern "C" fn trampolines() {
         "2: xchg rax, rcx",
         "jrcxz 3f",
         "xchg rax, rcx",
+        "lea rsp, [rsp - 128]; pushfq",
+        "mov r11, [rip + {ids}]",
+        "4: cmp dword ptr [r11], 0; je 5f",
+        "add r11, 8; cmp eax, [r11 - 8]; jne 4b",
+        "mov eax, [r11 - 4]",
+        "5: popfq; lea rsp, [rsp + 128]",
         "jmp rcx",
         "3: lea rsp, [rsp - 128]",
         "push rax; push rdi; push rsi; push rdx; push r10; push r8",
         "mov eax, {sigaction}; mov edi, {sigsys}; lea rsi, [rip + {action}]; mov edx, 0; mov r10d, 8",
         "syscall",
-        "mov eax, {prctl}; mov edi, {dispatch}; mov esi, 1; mov r8d, 0",
+        "mov eax, {prctl}; mov edi, {dispatch}; mov rsi, [rip + {own_code} + 16]; mov r8d, 0",
         "mov rdx, [rip + {own_code}]; mov r10, [rip + {own_code} + 8]",
         "syscall",
         "pop r8; pop r10; pop rdx; pop rsi; pop rdi; pop rcx",
         "lea rsp, [rsp + 128]",
         "mov eax, 0",
         "jmp rcx",
+        ".org 2b + {tail}, 0xcc",
+        tail = const TAIL_BYTES,
+        ids = sym cutline_guest::identity::TABLE,
         count = const TRAMPOLINES,
         destinations = sym DESTINATIONS,
         sigaction = const libc::SYS_rt_sigaction,

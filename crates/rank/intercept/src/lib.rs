@@ -60,6 +60,7 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
     let _shield = cutline_guest::CriticalSection::raise();
     hooks::set(hooks);
     exec::install();
+    in_place::install();
     let parts = object::Object::c_library()?;
     let replacements = functions::locate(&parts)?;
     let replaced = Vec::from_iter(replacements.iter().map(|replacement| replacement.entry));

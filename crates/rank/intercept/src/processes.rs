@@ -7,7 +7,7 @@ use crate::hooks::hooks;
 use crate::refusal::refuse;
 use crate::{hot_sites, sigsys, user_dispatch};
 use cutline_guest::detour::{Arguments, syscall};
-use cutline_guest::{CriticalSection, pointers};
+use cutline_guest::{CriticalSection, identity, pointers};
 use libc::*;
 
 const CLEAR_SIGHAND: u64 = 1 << 32;
@@ -54,6 +54,7 @@ pub(crate) unsafe fn start(number: c_long, mut arguments: Arguments) -> Start {
     };
     let essence = flags & !HARMLESS;
     if essence & !CLEAR_SIGHAND == VFORK || (essence & !(CLONE_SYSVSEM as u64) == THREAD && is_pthread(tls)) {
+        (essence & !CLEAR_SIGHAND == VFORK).then(cutline_guest::vfork::announce);
         return Start::SharesMemory;
     }
     if essence != 0 {
@@ -61,7 +62,7 @@ pub(crate) unsafe fn start(number: c_long, mut arguments: Arguments) -> Start {
         refuse(
             format_args!("{name} with the flags {flags:#x}"),
             reason,
-            "use pthread_create, fork or posix_spawn",
+            "use pthread_create, fork or posix_spawn; if it makes a container, start cutline inside that",
         );
     }
     // The child returns through our frames, and only then moves to its own stack.
@@ -87,13 +88,15 @@ fn is_pthread(tls: usize) -> bool {
 /// `clone` makes the system call. The kernel does not trap a child's calls until the child asks for that.
 pub(crate) fn fork_with(clone: impl Fn() -> pid_t) -> pid_t {
     let _shield = CriticalSection::raise();
-    (hooks().around_fork)(&|| {
+    let child = (hooks().around_fork)(&|| {
         let child = clone();
         if child == 0 {
+            identity::begin_in_child();
             hot_sites::stop_rewriting();
             sigsys::begin_process();
             user_dispatch::enable_in_this_thread();
         }
         child
-    })
+    });
+    identity::known_pid_of(child)
 }

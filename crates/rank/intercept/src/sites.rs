@@ -148,6 +148,14 @@ unsafe extern "C" fn make_call(caller: &mut Registers) {
     match if is_cancellable { unsafe { waits::cancellable(call) } } else { call() } {
         Outcome::Done(result) => caller.number_then_result = result,
         Outcome::ChildOnStack(stack) => (caller.number_then_result, caller.stack) = (0, stack),
+        Outcome::InPlace
+            if matches!(
+                caller.number_then_result as i64,
+                libc::SYS_vfork | libc::SYS_clone | libc::SYS_clone3
+            ) =>
+        {
+            caller.next_instruction = crate::in_place::trampoline_to(caller.next_instruction)
+        }
         // The instruction itself is still there.
         Outcome::InPlace => caller.next_instruction -= SYSCALL.len(),
     }

@@ -16,8 +16,8 @@ pub(crate) const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
 /// Set to anything, this makes cutline work as on a kernel before 5.11. It is for tests, and for debuggers.
 const PRETEND_OLD_KERNEL: &str = "CUTLINE_NO_SYSCALL_DISPATCH";
 
-/// The start and the length of our own code. The length stays zero if the kernel is not to be asked.
-pub(crate) static OWN_CODE: [AtomicUsize; 2] = [const { AtomicUsize::new(0) }; 2];
+/// The start and the length of our own code, and the mode for `prctl`. All stay zero if the kernel is not to be asked.
+pub(crate) static OWN_CODE: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
 
 /// Whether this kernel can trap system calls. Asking turns that off for the calling thread, so a rank asks only at its start.
 pub fn is_available() -> bool {
@@ -33,6 +33,7 @@ pub(crate) fn prepare() -> bool {
         let code = Object::around(prepare as *const () as usize).expect("our own code is loaded").code;
         OWN_CODE[0].store(code.start, SeqCst);
         OWN_CODE[1].store(code.len(), SeqCst);
+        OWN_CODE[2].store(1, SeqCst);
     }
     is_available
 }
@@ -40,7 +41,7 @@ pub(crate) fn prepare() -> bool {
 /// A process that relies on the trap has not had its code checked, so it must not be restored on an older kernel.
 pub(crate) fn enable_in_this_thread() {
     let (_shield, sigsys) = (CriticalSection::raise(), 1_u64 << (libc::SIGSYS - 1));
-    let [start, len_bytes] = OWN_CODE.each_ref().map(|word| word.load(SeqCst));
+    let [start, len_bytes, _] = OWN_CODE.each_ref().map(|word| word.load(SeqCst));
     // SAFETY: the kernel reads one set of signals, and the handler for `SIGSYS` is installed.
     let is_enabled = unsafe {
         syscall(libc::SYS_rt_sigprocmask, [libc::SIG_UNBLOCK as usize, &raw const sigsys as usize, 0, 8]);

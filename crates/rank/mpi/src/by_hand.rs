@@ -34,7 +34,7 @@ struct Route {
 }
 
 unsafe extern "C" fn route(library: *mut c_void, name: *const c_char) -> Route {
-    let is_by_hand = ![RTLD_DEFAULT, RTLD_NEXT].contains(&library) && crate::THIS_RANK.get().is_some();
+    let is_by_hand = ![RTLD_DEFAULT, RTLD_NEXT].contains(&library) && crate::HOST.get().is_some();
     // SAFETY: these are the arguments of the program's own call.
     let ours = is_by_hand.then(|| unsafe { stand_in(library, CStr::from_ptr(name)) }).flatten();
     Route { look_up: loaders_dlsym(), library: ours.unwrap_or(library) }

@@ -54,6 +54,8 @@ pub struct World {
 /// What the runtime does for this crate.
 #[derive(Clone, Copy)]
 pub struct Host {
+    /// Gives this process the rank's channels, or ends the job if another has used them.
+    pub join: fn() -> (&'static Endpoint, World),
     /// The program called `MPI_Abort` with this code.
     pub abort: fn(i32) -> !,
     /// The program did something that cannot be protected. The message names the cure.
@@ -75,27 +77,20 @@ struct ThisRank {
 }
 
 static THIS_RANK: OnceLock<ThisRank> = OnceLock::new();
-static REFUSAL: OnceLock<fn(&str) -> !> = OnceLock::new();
+static HOST: OnceLock<Host> = OnceLock::new();
 static IS_FORKED_CHILD: AtomicBool = AtomicBool::new(false);
 static STARTED: AtomicBool = AtomicBool::new(false);
 static FINALIZED: AtomicBool = AtomicBool::new(false);
 static OWN_THREADS: AtomicUsize = AtomicUsize::new(0);
 
-/// Makes this process a rank. Call it once, before `main`: it changes the environment.
-pub fn install(endpoint: &'static Endpoint, world: World, host: Host) {
-    extern "C" fn note_fork() {
-        IS_FORKED_CHILD.store(true, Relaxed);
-    }
-    assert!(THIS_RANK.set(ThisRank { endpoint, world, host }).is_ok(), "a process is one rank");
-    install_in_child(host.refuse);
-    // SAFETY: the handler only stores to an atomic.
-    unsafe { libc::pthread_atfork(None, None, Some(note_fork)) };
-    settings::apply(&world);
+/// Call it in each process of a rank, before `main`.
+pub fn install(host: Host) {
+    HOST.get_or_init(|| host);
 }
 
-/// Lets a program that a rank has started end the job, should it call `MPI_Init`.
-pub fn install_in_child(refuse: fn(&str) -> !) {
-    REFUSAL.get_or_init(|| refuse);
+/// For a rank's first process, from which the others inherit the result. Call it before `main`.
+pub fn set_environment(world: &World) {
+    settings::apply(world);
 }
 
 /// How many threads the MPI has started for itself in `MPI_Init`.
@@ -111,22 +106,35 @@ pub fn phase() -> Phase {
     }
 }
 
-/// A rank's children inherit this library but not its channels, so their use of MPI ends here.
 #[inline]
 fn this_rank() -> &'static ThisRank {
     match THIS_RANK.get() {
         Some(rank) if !IS_FORKED_CHILD.load(Relaxed) => rank,
-        _ => refuse(
-            "MPI was started in a child of the rank, where it cannot be protected; if a script starts the \
-             program, let it do so with `exec`, as in `exec ./model \"$@\"`",
-        ),
+        _ => join(),
     }
+}
+
+/// The first process of a rank that uses MPI gets the rank's channels. For any other, this is the end.
+#[cold]
+fn join() -> &'static ThisRank {
+    extern "C" fn note_fork() {
+        IS_FORKED_CHILD.store(true, Relaxed);
+    }
+    let Some(&host) = HOST.get() else {
+        refuse("MPI was started in a process that is no part of a running job")
+    };
+    let (endpoint, world) = (host.join)();
+    THIS_RANK.get_or_init(|| {
+        // SAFETY: the handler only stores to an atomic.
+        unsafe { libc::pthread_atfork(None, None, Some(note_fork)) };
+        ThisRank { endpoint, world, host }
+    })
 }
 
 #[cold]
 fn refuse(reason: &str) -> ! {
-    if let Some(refuse) = REFUSAL.get() {
-        refuse(reason);
+    if let Some(host) = HOST.get() {
+        (host.refuse)(reason);
     }
     // A child that has closed its way to the agent.
     cutline_guest::complain(format_args!("{reason}"));

@@ -4,39 +4,61 @@
 //! It is then saved and restored like any other, and no snapshot needs a rule for the departed.
 
 use crate::agent::{self, Relation};
+use crate::tree::{self, member, succession};
 use cutline_guest::CriticalSection;
 use cutline_guest::detour;
 use cutline_mpi::Phase;
+use cutline_protocol::processes::TreeNews;
 use cutline_protocol::rank::FromRank;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 
 static HAS_FINISHED: AtomicBool = AtomicBool::new(false);
+static EXIT_CODE: AtomicI32 = AtomicI32::new(0);
 
 pub(crate) fn has_finished() -> bool {
     HAS_FINISHED.load(SeqCst)
 }
 
+pub(crate) fn exit_code() -> i32 {
+    EXIT_CODE.load(SeqCst)
+}
+
 /// Reached after the exit handlers have run and every stream is flushed.
 pub(crate) fn exit(code: i32) -> ! {
-    if !CriticalSection::is_raised() && !matches!(agent::relation(), Relation::Rank) {
+    let (is_orderly, is_root) = (!CriticalSection::is_raised(), tree::is_root());
+    let leads = matches!(agent::relation(), Relation::Rank) && succession::keep_lead();
+    if is_orderly && !(leads && is_root) {
         cutline_files::leave_files();
     }
-    if code & 0xff != 0 || CriticalSection::is_raised() || !matches!(agent::relation(), Relation::Rank) {
-        exit_now(code);
-    }
-    if cutline_mpi::phase() == Phase::Running {
-        let _ = rustix::io::write(
-            rustix::stdio::stderr(),
-            b"cutline: this rank exited without calling MPI_Finalize\n",
-        );
-        exit_now(1);
-    }
-    if cutline_mpi::phase() == Phase::NotStarted {
-        cutline_mpi::stay_away();
+    let is_success = is_orderly && code & 0xff == 0;
+    match (leads, is_root, cutline_mpi::phase()) {
+        (false, true, _) if is_success => {
+            cutline_files::check_all_redone();
+            HAS_FINISHED.store(true, SeqCst);
+            member::linger()
+        }
+        (false, ..) => member::between_cuts(|| exit_now(code)),
+        (true, true, _) if !is_success => exit_now(code),
+        (true, true, Phase::Running) => {
+            let _ = rustix::io::write(
+                rustix::stdio::stderr(),
+                b"cutline: this rank exited without calling MPI_Finalize\n",
+            );
+            exit_now(1)
+        }
+        (true, _, Phase::NotStarted) if is_success => cutline_mpi::stay_away(),
+        // What a failure means is for the wrapper to say.
+        (true, _, Phase::Finalized) if is_orderly => {}
+        (true, ..) => {
+            let _shield = CriticalSection::raise();
+            tree::tell(TreeNews::LeaderLeft);
+            exit_now(code)
+        }
     }
     cutline_files::check_all_redone();
+    EXIT_CODE.store(code, SeqCst);
     HAS_FINISHED.store(true, SeqCst);
-    crate::endpoint().wake_checkpointer();
+    crate::wake_checkpointer();
     wait_for_ever()
 }
 
@@ -62,7 +84,7 @@ pub(crate) fn fail(reason: impl ToString) -> ! {
 }
 
 /// Behind a shield, so that no image can hold a rank that has already said its last words.
-fn part_with(last_words: &FromRank) -> ! {
+pub(crate) fn part_with(last_words: &FromRank) -> ! {
     let _shield = CriticalSection::raise();
     agent::tell(last_words);
     wait_for_ever()
@@ -75,6 +97,7 @@ fn wait_for_ever() -> ! {
 }
 
 pub(crate) fn exit_now(code: i32) -> ! {
+    tree::sign_off();
     loop {
         // SAFETY: ends the process.
         unsafe { detour::syscall(libc::SYS_exit_group, [code as usize]) };

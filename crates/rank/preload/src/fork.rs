@@ -5,13 +5,6 @@
 //! may be waiting for ours. So this runs around its innermost step.
 
 use cutline_guest::{CriticalSection, fence, private};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
-static IS_CHILD: AtomicBool = AtomicBool::new(false);
-
-pub(crate) fn is_child() -> bool {
-    IS_CHILD.load(Relaxed)
-}
 
 pub(crate) fn install() {
     // SAFETY: the handler is sound in any forked child.
@@ -27,7 +20,8 @@ pub(crate) fn around(clone: &dyn Fn() -> libc::pid_t) -> libc::pid_t {
     let innermost = || private::while_locked(|| crate::HEAP.while_locked(clone));
     let child = cutline_files::around_fork(|| cutline_image::fork::while_locked(innermost));
     if child == 0 {
-        IS_CHILD.store(true, Relaxed);
+        cutline_guest::fd_owner::begin_in_child();
+        crate::tree::member::begin_in_child();
         cutline_image::lease_stop::begin_in_child();
     }
     child

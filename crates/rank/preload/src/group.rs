@@ -3,7 +3,8 @@
 //! `crates/api/group` has the other side, for C, Fortran and Rust, and says what each call promises. It finds these
 //! functions while the program runs, so that nothing has to be linked.
 
-use crate::{checkpointer, ending, endpoint, fork};
+use crate::tree::succession;
+use crate::{checkpointer, ending, endpoint};
 use cutline_channel::{Completion, Lane, Outcome};
 use cutline_protocol::Rank;
 use std::ffi::c_int;
@@ -14,18 +15,11 @@ use std::sync::OnceLock;
 const LANE: Lane = Lane(4);
 const ANY: c_int = -1;
 
-/// This rank, and how many there are.
-static PLACE: OnceLock<(Rank, u32)> = OnceLock::new();
-
 #[repr(C)]
 struct Envelope {
     from: c_int,
     tag: c_int,
     len: usize,
-}
-
-pub(crate) fn install(rank: Rank, size: u32) {
-    PLACE.get_or_init(|| (rank, size));
 }
 
 #[unsafe(no_mangle)]
@@ -70,7 +64,7 @@ unsafe extern "C" fn cutline_v1_receive(
 
 #[unsafe(no_mangle)]
 extern "C" fn cutline_v1_snapshot() {
-    if is_rank() {
+    if succession::leads() {
         checkpointer::want_snapshot();
     }
 }
@@ -108,18 +102,10 @@ fn complete(name: &'static &'static str, post: impl FnOnce(usize)) -> Outcome {
     })
 }
 
-fn is_rank() -> bool {
-    PLACE.get().is_some() && !fork::is_child()
-}
-
-/// A rank's children inherit this library but not its channels.
+/// This rank, and how many there are.
 fn place() -> (Rank, u32) {
-    *PLACE.get().filter(|_| is_rank()).unwrap_or_else(|| {
-        ending::refuse(
-            "a child of the rank called cutline's functions, but is no member of the group; if a script starts \
-             the program, let it do so with `exec`, as in `exec ./model \"$@\"`",
-        )
-    })
+    let (_, world) = succession::join();
+    (world.rank, world.size)
 }
 
 fn checked_rank(number: c_int) -> Rank {

@@ -4,7 +4,6 @@ use super::Finding;
 use crate::nfs::Nfs4Mount;
 use crate::units;
 use rustix::process::{Resource, getrlimit};
-use std::io::Read;
 use std::path::Path;
 
 /// The last commit and the next, each of this machine and of a partner.
@@ -37,22 +36,7 @@ pub(super) fn program(path: &Path) -> Finding {
         Err(flaw) => (None, Some(flaw)),
     };
     Finding::new("program", format!("{}{}", path.display(), mpi.unwrap_or_default()))
-        .warns_if(
-            is_wrapper_without_exec(path),
-            "if this script starts the MPI program, it must do so with `exec`, as in `exec ./model \"$@\"`",
-        )
         .fails_if(flaw.is_some(), flaw.map_or(String::new(), |flaw| flaw.to_string()))
-}
-
-/// Only a guess, since what a script does shows when it runs.
-fn is_wrapper_without_exec(path: &Path) -> bool {
-    const SCRIPT_BYTES_MAX: u64 = 1 << 20;
-    let read = |file: std::fs::File| std::io::read_to_string(file.take(SCRIPT_BYTES_MAX));
-    let text = std::fs::File::open(path).and_then(read).unwrap_or_default();
-    let is_shell = |line: &str| line.starts_with("#!") && line.split(' ').any(|word| word.ends_with("sh"));
-    let mut code =
-        text.lines().filter(|line| !line.trim_start().starts_with('#')).flat_map(str::split_whitespace);
-    text.lines().next().is_some_and(is_shell) && !code.any(|word| word == "exec")
 }
 
 /// As `[2, 28]` of "2.28", or `[4, 18]` of "4.18.0-553.el8".

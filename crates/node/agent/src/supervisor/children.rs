@@ -32,12 +32,10 @@ pub(super) struct Inodes {
 
 /// A descendant of a rank.
 pub(super) struct Child {
-    pub(super) rank: Rank,
-    pid: u32,
+    rank: Rank,
+    pub(super) pid: u32,
     start_ticks: u64,
     command: String,
-    /// It has exited, and the rank has not waited for it.
-    is_zombie: bool,
     /// It is running, or waiting for a disk.
     is_at_work: bool,
     can_print: bool,
@@ -115,7 +113,6 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
         pid,
         start_ticks: fields.get(19)?.parse().ok()?,
         command: command.chars().take(COMMAND_CHARS_MAX).collect(),
-        is_zombie: state == "Z",
         is_at_work: matches!(state, "R" | "D"),
         can_print: open.any(|file| rank.inodes.outputs.contains(&file)),
     })
@@ -243,20 +240,6 @@ impl Child {
 
     pub(super) fn can_print(&self) -> bool {
         self.can_print
-    }
-
-    pub(super) fn why_no_snapshot(&self) -> String {
-        let Self { pid, command, .. } = self;
-        let cure = match self.is_zombie {
-            true => "it has exited, but the program must also wait for it (wait, pclose)",
-            false => {
-                "let it end, or run it outside the job: write to a file instead of a pipe (`> log`, not \
-                 `> >(tee log)`), and start a monitor from the job script"
-            }
-        };
-        format!(
-            "it has a child process, pid {pid} (`{command}`), and cannot be saved while that is there; {cure}"
-        )
     }
 
     pub(super) fn why_no_end(&self) -> String {

@@ -36,6 +36,12 @@ impl Finishing {
             end_ranks();
             self.wait_for_printing_children().await;
         }
+        let find_loss = |rank| {
+            self.job_context.file_manager.with_tree(rank, |it| crate::orphans::find_loss(rank, it, true))
+        };
+        if let Some(run_failure) = self.ranks.iter().find_map(|it| find_loss(it.rank)?) {
+            return self.job_context.report(Report::RunFailure(self.launch.incarnation, run_failure));
+        }
         let (job_context, block) = (self.job_context.clone(), self.launch.block);
         self.streams.iter().for_each(|streams| streams.drain());
         let logs = Vec::from_iter(self.streams.iter().flat_map(|streams| streams.logs()));

@@ -2,13 +2,14 @@
 
 use super::pipe::{Widening, ranks_per_machine};
 use super::process::{LaunchResources, Process};
-use super::saving::{FILES_PART, StreamOffsets, part_name};
+use super::saving::{FILES_PART, StreamOffsets, member_parts, part_name};
 use super::streams::{Input, Streams};
 use super::{Inbox, News};
 use crate::failure;
 use crate::input_check::{self, InputRecord};
 use crate::output::{Log, Stream};
 use crate::worker::JobContext;
+use cutline_protocol::processes::Tree;
 use cutline_protocol::{
     BlockNews, InputCheck, Launch, Rank, Report, RunFailure, describe_changed_inputs, is_io_failure,
 };
@@ -31,6 +32,8 @@ struct RankResources {
     journal: OwnedFd,
     temporary_directory: Option<PathBuf>,
     snapshot: Option<(PartReader, PartReader)>,
+    tree: Tree,
+    members: Vec<PartReader>,
 }
 
 /// Adds each process as it is made, so that the caller can end them even if a later one fails.
@@ -79,6 +82,10 @@ pub(super) async fn load(
                     .snapshot
                     .map(|(image, record)| io::Result::Ok((pour(image)?, pour(record)?)))
                     .transpose()?,
+                tree: (
+                    rank_resources.tree,
+                    rank_resources.members.into_iter().map(pour).collect::<io::Result<_>>()?,
+                ),
                 shared_copy: shared_copy.as_ref().map(OwnedFd::try_clone).transpose()?,
             };
             Process::spawn(config, rank, launch_resources, processes.len(), inbox)
@@ -182,7 +189,10 @@ fn gather(
             }
             Ok::<_, Failure>(Arc::new(log))
         };
+        let members = member_parts(rank, &bookmark.tree).filter_map(|name| part(&name).transpose());
         Ok(RankResources {
+            members: members.collect::<Result<_, _>>()?,
+            tree: bookmark.tree.clone(),
             logs: [log(Stream::Out)?, log(Stream::Err)?],
             input_bytes: bookmark.input_bytes,
             journal: job_context.file_manager.attach(rank, launch.block, launch.incarnation, launch.epoch)?,
@@ -242,7 +252,9 @@ mod fuzz {
     #[test]
     fn bookmark_and_log() {
         let folder = cutline_fuzz::scratch_folder();
-        let bookmark = postcard::to_stdvec(&StreamOffsets { input_bytes: 3, printed_bytes: [8, 0] }).unwrap();
+        let bookmark =
+            postcard::to_stdvec(&StreamOffsets { input_bytes: 3, printed_bytes: [8, 0], tree: Tree::new() })
+                .unwrap();
         cutline_fuzz::check("bookmark_and_log", &[[&bookmark[..], b"day 1\nday 2\n"].concat()], |bytes| {
             let Ok((bookmark, saved)) = postcard::take_from_bytes::<StreamOffsets>(bytes) else {
                 return false;

@@ -1,16 +1,19 @@
 //! One rank's process: the program, or the restorer that will become it.
 
 use super::children::RankProcess;
-use super::socket::Socket;
+use super::forking::Forking;
+use super::socket::{Socket, tree_socket};
 use super::streams::Streams;
+use super::tree::Branches;
 use super::{Inbox, News};
 use crate::Config;
 use crate::binding::Processors;
 use crate::runtime::{self, Runtime};
 use cutline_guest::{
-    AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, LIBRARY_FD, LIBRARY_PATH, SHARED_COPY_FD,
+    AGENT_FD, HOST_NAME_VARIABLE, IMAGE_FD, JOURNAL_FD, LIBRARY_FD, LIBRARY_PATH, SHARED_COPY_FD, TREE_FD,
 };
 use cutline_protocol::Rank;
+use cutline_protocol::processes::{Role, Tree};
 use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getppid, getrlimit, setrlimit};
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -29,6 +32,9 @@ pub(super) struct Process {
     pub(super) streams: Arc<Streams>,
     /// The recorded messages, until a restored rank has been handed them.
     pub(super) record: Option<OwnedFd>,
+    /// The new ids of a restored tree's processes, until its leader has been told them.
+    pub(super) restored_pids: Option<Vec<i32>>,
+    pub(super) branches: Branches,
     pub(super) is_loaded: bool,
     pub(super) has_finished: bool,
     /// The newest snapshot that it has taken its cut for.
@@ -50,6 +56,8 @@ pub(super) struct LaunchResources {
     pub(super) processors: Option<Arc<Processors>>,
     /// Pipes with the image and the recorded messages.
     pub(super) snapshot: Option<(OwnedFd, OwnedFd)>,
+    /// For a restore: the rank's processes, if it has several, and the images of the members.
+    pub(super) tree: (Tree, Vec<OwnedFd>),
     /// For a restore: where the block's ranks share their programs and libraries.
     pub(super) shared_copy: Option<OwnedFd>,
 }
@@ -68,9 +76,10 @@ impl Process {
             temporary_directory,
             processors,
             snapshot,
+            tree: (tree, members),
             shared_copy,
         } = launch_resources;
-        let (image, record) = snapshot.unzip();
+        let (mut image, record) = snapshot.unzip();
         let (socket, their_socket) = Socket::pair()?;
         let runtime = runtime::own()?;
         let mut command =
@@ -82,6 +91,9 @@ impl Process {
         let [stdin, stdout, stderr] = streams.pipes();
         command.stdin(stdin.try_clone()?).stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
         let inodes = RankProcess::inodes(&their_socket, [stdout, stderr])?;
+        let leader = tree.iter().position(|branch| branch.role == Role::Leader);
+        let forking = image.take_if(|_| leader.is_some()).map(|image| Forking::new(tree, image, members));
+        let (forking, roll) = forking.transpose()?.unzip();
         pass_descriptors(
             &mut command,
             [
@@ -90,15 +102,25 @@ impl Process {
                 (image, IMAGE_FD),
                 (shared_copy, SHARED_COPY_FD),
                 (Some(runtime.library().try_clone_to_owned()?), LIBRARY_FD),
+                (Some(tree_socket()?), TREE_FD),
             ],
         )?;
+        if let Some(forking) = forking {
+            // SAFETY: between `fork` and `exec` this makes only system calls, and allocates nothing.
+            unsafe { command.pre_exec(move || forking.run()) };
+        }
         let mut child = command.spawn()?;
+        drop(command);
+        let (restored_pids, mut branches) = (roll.map(|roll| roll.call()).transpose()?, Branches::default());
+        if let Some((pids, leader @ 1..)) = restored_pids.as_ref().zip(leader) {
+            branches.set_leader(pids[leader], rank);
+        }
         let pid = child.id().expect("it has not been waited for");
 
         let (listening, listener) = (socket.clone(), inbox.clone());
         helpers.spawn(async move {
-            while let Some(message) = listening.receive().await {
-                listener.send(News::Said(index, message));
+            while let Some((message, descriptors)) = listening.receive().await {
+                listener.send(News::Said(index, message, descriptors));
             }
         });
         let ((lifeline, cut_loose), inbox) = (oneshot::channel(), inbox.clone());
@@ -118,6 +140,8 @@ impl Process {
             socket,
             streams,
             record,
+            restored_pids,
+            branches,
             is_loaded,
             has_finished,
             last_cut: Default::default(),
@@ -219,10 +243,10 @@ fn number(word: &OsStr, rank: Rank, range_start: i64) -> OsString {
 }
 
 /// Gives the child each descriptor under its fixed number, and ties its life to the agent's.
-fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 5]) -> io::Result<()> {
+fn pass_descriptors(command: &mut Command, descriptors: [(Option<OwnedFd>, i32); 6]) -> io::Result<()> {
     // Out of the way first, in case one of them has another's number.
     let aside = |(fd, number): (Option<OwnedFd>, i32)| {
-        Some(rustix::io::fcntl_dupfd_cloexec(fd?, LIBRARY_FD + 1).map(|fd| (fd, number)))
+        Some(rustix::io::fcntl_dupfd_cloexec(fd?, TREE_FD + 1).map(|fd| (fd, number)))
     };
     let descriptors = descriptors.into_iter().filter_map(aside).collect::<Result<Vec<_>, _>>()?;
     let agent = getpid();

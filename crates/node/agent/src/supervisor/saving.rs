@@ -15,6 +15,7 @@ use crate::worker::JobContext;
 use crate::yielding::Yielding;
 use cutline_files::ChunkHash;
 use cutline_protocol::audit::Tally;
+use cutline_protocol::processes::{Role, Tree};
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
 use cutline_protocol::{
     Block, Epoch, PieceName, Rank, RunFailure, Saving, SnapshotStats, causes, is_io_failure,
@@ -22,8 +23,8 @@ use cutline_protocol::{
 use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
 use std::error::Error;
-use std::io::{self, PipeWriter};
-use std::os::fd::AsFd;
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, mpsc};
 use std::thread;
 
@@ -37,12 +38,24 @@ pub(super) fn part_name(rank: Rank, what: &str) -> String {
     format!("rank-{rank}.{what}")
 }
 
+/// The names of the images of a rank's members, in the tree's order.
+pub(super) fn member_parts(rank: Rank, tree: &Tree) -> impl Iterator<Item = String> {
+    let members = tree.iter().enumerate().filter(|(_, branch)| branch.role == Role::Member);
+    members.map(move |(index, _)| part_name(rank, &format!("image.{index}")))
+}
+
 /// How far a rank's input had been read, and its output and error printed.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct StreamOffsets {
     pub(super) input_bytes: u64,
     pub(super) printed_bytes: [u64; 2],
+    pub(super) tree: Tree,
 }
+
+/// A rank's processes at its cut, and the images of the members.
+type Members = (Tree, Vec<Absorption>);
+/// Begins to fill the part of this name from a stream that a rank has made.
+type Receiver = Box<dyn Fn(&str, OwnedFd) -> Result<Absorption, Failure> + Send + Sync>;
 
 /// Collects what the ranks say. Dropping it abandons the piece.
 pub(super) struct Saver {
@@ -52,6 +65,8 @@ pub(super) struct Saver {
     /// For each rank's image, until there is a hurry.
     limits: Vec<Limit>,
     all_cut: mpsc::Sender<Vec<CutFacts>>,
+    receiver: Receiver,
+    members: mpsc::Sender<(Rank, Members)>,
     /// Signalled when the order to seal comes, and again when the ranks have sealed, with their pauses so far.
     sealing: mpsc::Sender<Vec<u64>>,
 }
@@ -71,7 +86,8 @@ struct Assembly {
     job_context: Arc<JobContext>,
     inbox: Inbox,
     name: PieceName,
-    draft: Draft,
+    draft: Arc<Draft>,
+    members: mpsc::Receiver<(Rank, Members)>,
     inputs: InputRecord,
     is_relayed: bool,
     ranks: Vec<RankParts>,
@@ -102,12 +118,14 @@ impl Saver {
         let Storage { store, overflow, .. } = &*job_context.storage;
         let is_relayed = overflow.should_relay(block, || store.room_bytes())
             || job_context.site.is_relaying.load(std::sync::atomic::Ordering::SeqCst);
+        let (members, their_images) = mpsc::channel();
         let mut assembly = Assembly {
             job_context: job_context.clone(),
             inbox: inbox.clone(),
             name,
             inputs: inputs.clone(),
-            draft: if is_relayed { store.relay(name) } else { store.draft(name)? },
+            draft: Arc::new(if is_relayed { store.relay(name) } else { store.draft(name)? }),
+            members: their_images,
             is_relayed,
             ranks: Vec::new(),
         };
@@ -123,6 +141,7 @@ impl Saver {
             socket.send(&ToRank::Prepare(epoch), &[image_pipe.as_fd(), record_pipe.as_fd()])?;
             assembly.ranks.push(RankParts { rank: *rank, streams: streams.clone(), image, record });
         }
+        let receiver = assembly.receiver();
         let ((all_cut, cuts), (sealing, seal), inbox) = (mpsc::channel(), mpsc::channel(), inbox.clone());
         thread::Builder::new().name("assemble".into()).spawn(move || {
             let saving =
@@ -136,8 +155,20 @@ impl Saver {
             streams,
             limits,
             all_cut,
+            receiver,
+            members,
             sealing,
         })
+    }
+
+    /// Comes before the rank's word of its cut.
+    pub(super) fn add_members(&self, rank: Rank, tree: Tree, streams: Vec<OwnedFd>) -> Result<(), Failure> {
+        let mut streams = streams.into_iter();
+        let receive = |name: String| {
+            (self.receiver)(&name, streams.next().ok_or("too few descriptors; raise `ulimit -n`")?)
+        };
+        let images = member_parts(rank, &tree).map(receive).collect::<Result<_, _>>()?;
+        Ok(self.members.send((rank, (tree, images))).map_err(|_| "the piece has been given up")?)
     }
 
     /// The order to seal shows that every rank of the job has cut.
@@ -210,14 +241,34 @@ impl Saver {
 }
 
 impl Assembly {
+    fn receiver(&self) -> Receiver {
+        let (draft, piece) = (Arc::downgrade(&self.draft), self.name);
+        let (job_context, inbox) = (self.job_context.clone(), self.inbox.clone());
+        Box::new(move |name, stream| {
+            let part = draft.upgrade().ok_or("the piece has been given up")?.part(name);
+            Ok(begin_at_once(absorb_from(
+                stream.into(),
+                part,
+                Limit::default(),
+                piece,
+                &job_context,
+                inbox.clone(),
+            ))?)
+        })
+    }
+
     fn finish(
         self,
         cuts: &mpsc::Receiver<Vec<CutFacts>>,
         seal: &mpsc::Receiver<Vec<u64>>,
     ) -> Result<Saving, Failure> {
         let cuts = cuts.recv()?;
+        let (mut members, mut member_images) =
+            (std::collections::BTreeMap::from_iter(self.members.try_iter()), Vec::new());
         for (parts, cut) in self.ranks.iter().zip(&cuts) {
-            self.save_streams(parts.rank, &parts.streams, cut)?;
+            let (tree, images) = members.remove(&parts.rank).unwrap_or_default();
+            member_images.extend(images);
+            self.save_streams(parts.rank, &parts.streams, cut, tree)?;
         }
         let PieceName { snapshot, block } = self.name;
         // Until then, a rank elsewhere may still be writing to a file that this block has open too.
@@ -242,8 +293,12 @@ impl Assembly {
                 ..SnapshotStats::default()
             });
         }
+        for image in member_images {
+            figures.state_bytes += image()?;
+        }
+        let draft = Arc::into_inner(self.draft).expect("no rank adds a part after its cut");
         let storage = &self.job_context.storage;
-        let digest = self.draft.seal().inspect_err(|error| storage.handle_save_error(block, error))?;
+        let digest = draft.seal().inspect_err(|error| storage.handle_save_error(block, error))?;
         if self.is_relayed {
             storage.overflow.handle_relayed(self.name, figures.state_bytes + figures.channel_bytes);
         }
@@ -262,7 +317,7 @@ impl Assembly {
         })
     }
 
-    fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts) -> Result<(), Failure> {
+    fn save_streams(&self, rank: Rank, streams: &Streams, cut: &CutFacts, tree: Tree) -> Result<(), Failure> {
         let ([input_bytes, output_bytes @ ..], logs) = (streams.positions(cut.stream_bytes), streams.logs());
         for (log, len_bytes) in logs.iter().zip(output_bytes) {
             if log.len_bytes() < len_bytes {
@@ -274,7 +329,8 @@ impl Assembly {
         if rank == Rank(0) {
             self.inputs.note_standard_input(input_bytes)?;
         }
-        let bookmark = StreamOffsets { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()) };
+        let bookmark =
+            StreamOffsets { input_bytes, printed_bytes: logs.map(|log| log.printed_bytes()), tree };
         self.save_part(&part_name(rank, "bookmark"), |part| Ok(part.write(&postcard::to_stdvec(&bookmark)?)?))
     }
 
@@ -314,16 +370,27 @@ impl cutline_files::Sink for Part<'_> {
 
 /// Returns a pipe, and the work of putting its chunks into `part`.
 fn absorb(
-    mut part: PartWriter,
+    part: PartWriter,
     limit: Limit,
     piece: PieceName,
     job_context: &JobContext,
     inbox: Inbox,
 ) -> io::Result<(PipeWriter, Absorption)> {
     let (reader, writer) = io::pipe()?;
+    Ok((writer, absorb_from(reader, part, limit, piece, job_context, inbox)))
+}
+
+fn absorb_from(
+    reader: PipeReader,
+    mut part: PartWriter,
+    limit: Limit,
+    piece: PieceName,
+    job_context: &JobContext,
+    inbox: Inbox,
+) -> Absorption {
     let mut reader = Widening::new(reader, ranks_per_machine(&job_context.site.config));
     let storage = job_context.storage.clone();
-    let absorbing = Box::new(move || {
+    Box::new(move || {
         // Said before the pipe closes, since the rank would know only that it broke.
         let complain = |error: &StoreError| {
             storage.handle_save_error(piece.block, error);
@@ -334,8 +401,7 @@ fn absorb(
         part.absorb(Yielding::new(Throttled::new(&mut reader, limit)))
             .and_then(|()| part.finish())
             .inspect_err(complain)
-    });
-    Ok((writer, absorbing))
+    })
 }
 
 fn begin_at_once(absorption: Absorption) -> io::Result<Absorption> {

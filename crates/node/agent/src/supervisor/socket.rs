@@ -1,10 +1,12 @@
 //! The agent's end of its connection to one rank.
 
+use cutline_protocol::processes::PROCESSES_MAX;
 use cutline_protocol::rank::{FromRank, PACKET_BYTES_MAX, ToRank};
 use rustix::net::{
-    AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
 };
-use std::io::{self, IoSlice};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -40,12 +42,36 @@ impl Socket {
     }
 
     /// `None` once the rank is gone.
-    pub(super) async fn receive(&self) -> Option<FromRank> {
-        let mut packet = [0; PACKET_BYTES_MAX];
-        let receiving = |socket: &OwnedFd| Ok(rustix::net::recv(socket, &mut packet, RecvFlags::DONTWAIT)?.0);
+    pub(super) async fn receive(&self) -> Option<(FromRank, Vec<OwnedFd>)> {
+        let (mut packet, mut descriptors) = ([0; PACKET_BYTES_MAX], Vec::new());
+        let receiving = |socket: &OwnedFd| {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(PROCESSES_MAX))];
+            let mut extras = RecvAncillaryBuffer::new(&mut space);
+            let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+            let received =
+                rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut packet)], &mut extras, flags)?;
+            for extra in extras.drain() {
+                if let RecvAncillaryMessage::ScmRights(passed) = extra {
+                    descriptors.extend(passed);
+                }
+            }
+            Ok(received.bytes)
+        };
         let len = self.0.async_io(Interest::READABLE, receiving).await.ok()?;
-        postcard::from_bytes(&packet[..len]).ok()
+        Some((postcard::from_bytes(&packet[..len]).ok()?, descriptors))
     }
+}
+
+/// For [`TREE_FD`](cutline_guest::TREE_FD). It is connected to itself, so only those who have it can send to it.
+pub(super) fn tree_socket() -> io::Result<OwnedFd> {
+    let socket =
+        rustix::net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?;
+    // The kernel picks a name, which is no file.
+    rustix::net::bind(&socket, &rustix::net::SocketAddrUnix::new_unnamed())?;
+    rustix::net::connect(&socket, &rustix::net::getsockname(&socket)?)?;
+    // Anybody could have sent something in between.
+    while rustix::net::recv(&socket, &mut [0_u8; 0], RecvFlags::DONTWAIT).is_ok() {}
+    Ok(socket)
 }
 
 /// Makes a descriptor non-blocking, and hands it to the event loop.

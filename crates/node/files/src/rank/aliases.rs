@@ -15,10 +15,10 @@ use std::path::PathBuf;
 
 pub(super) static ALIASES: Part<BTreeMap<FileId, PathBuf>> = Part::new(BTreeMap::new());
 /// The kernel's names that a file server has confirmed for the coming cut. Only the checkpointer uses these.
-static CONFIRMED: Part<BTreeSet<(FileId, PathBuf)>> = Part::new(BTreeSet::new());
+pub(super) static CONFIRMED: Part<BTreeSet<(FileId, PathBuf)>> = Part::new(BTreeSet::new());
 
 /// The job's own names of the watched files. The kernel's may be what a script has made of them. Likewise the checkpointer's.
-static WATCHED: Part<BTreeMap<FileId, PathBuf>> = Part::new(BTreeMap::new());
+pub(super) static WATCHED: Part<BTreeMap<FileId, PathBuf>> = Part::new(BTreeMap::new());
 
 pub(super) fn forget_confirmed() {
     CONFIRMED.lock().clear();

@@ -5,11 +5,13 @@
 
 use super::captured::{Busy, CAPTURED, CaptureError};
 use super::kernel::open_descriptors;
+use super::lending::Borrowed;
 use super::operation::Standstill;
-use super::process::{CHECKPOINTER_WAITS, has_descendants, journal_fd, page};
+use super::process::{journal_fd, page};
 use super::views::{self, MAPPED};
 use super::{aliases, known, mapped_reads, mappings, survey, unseen};
 use crate::page::{Note, Orphans};
+use cutline_descriptors::Share;
 use cutline_guest::{CriticalSection, private};
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
@@ -25,15 +27,14 @@ const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
 /// While this exists, no thread is in a file operation.
 pub struct Hold {
     _standstill: Standstill,
+    pub(super) borrowed: Borrowed,
 }
 
 pub fn hold() -> Result<Hold, Busy> {
     let _shield = CriticalSection::raise();
-    if has_descendants() {
-        CHECKPOINTER_WAITS.store(true, SeqCst);
-        return Err(Busy::Child);
-    }
-    Standstill::reach(STANDSTILL_PATIENCE_NS).map(|_standstill| Hold { _standstill }).ok_or(Busy::Operation)
+    Standstill::reach(STANDSTILL_PATIENCE_NS)
+        .map(|_standstill| Hold { _standstill, borrowed: Borrowed::default() })
+        .ok_or(Busy::Operation)
 }
 
 /// Comes just before the pause, while the program still runs, because it may have to wait for a file server.
@@ -54,24 +55,19 @@ fn refresh_aliases() -> io::Result<()> {
     links.chain([".".into()]).filter_map(open).try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
 }
 
-impl Drop for Hold {
-    fn drop(&mut self) {
-        CHECKPOINTER_WAITS.store(false, SeqCst);
-    }
-}
-
 impl Hold {
     /// Cuts, with all other threads frozen. Returns the mappings that the image must leave out.
     /// After an error, nothing has been cut.
     pub fn capture(&mut self, epoch: Epoch) -> Result<Vec<Range<usize>>, CaptureError> {
         let _shield = CriticalSection::raise();
-        if has_descendants() {
-            return Err(Busy::Child.into());
-        }
+        let borrowed = std::mem::take(&mut self.borrowed);
         super::children::handle_cut();
-        let mut captured = survey::take()?;
+        let numbers = borrowed.descriptors.iter().map(AsRawFd::as_raw_fd).collect();
+        let mut captured = survey::take(Share::Objects { borrowed: &numbers })?;
+        captured.borrowed = numbers;
+        captured.files.extend(borrowed.files);
         captured.rights = super::exchanged::note_rights(&captured);
-        super::open_files::announce(&captured, epoch)?;
+        super::open_files::announce(&captured, borrowed.open, epoch)?;
         let files =
             captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();
         Note::Orphans.write(
@@ -85,6 +81,7 @@ impl Hold {
         known::forget_all();
         mapped_reads::handle_cut();
         unseen::handle_cut();
+        page().has_had_child.fetch_or(!borrowed.descriptors.is_empty(), SeqCst);
         super::former_temporary::handle_cut();
         super::input_replay::handle_cut();
         page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);

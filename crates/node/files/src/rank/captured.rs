@@ -29,8 +29,6 @@ pub(super) struct OpenFile {
 /// The rank cannot cut at the moment.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 pub enum Busy {
-    #[error("it has a child process, and cannot be saved until it has waited for that to end")]
-    Child,
     #[error("it is in the middle of a long file operation")]
     Operation,
     #[error("it is waiting for a name server")]
@@ -125,6 +123,8 @@ pub(super) struct Descriptor {
 #[derive(Default)]
 pub(super) struct Captured {
     pub descriptors: Vec<Descriptor>,
+    /// The numbers among them that stand for the descriptors of the rank's other processes.
+    pub borrowed: std::collections::BTreeSet<RawFd>,
     pub non_files: descriptors::Saved,
     pub views: Vec<(View, Whereabouts)>,
     pub working_directory: Option<Whereabouts>,

@@ -3,10 +3,11 @@
 //! Our library keeps the notice from a program. One that runs without the library dies of it, or winds up early, and the
 //! last snapshot would hold that for good. So a rank that had such a child at the notice goes back to its last commit.
 
-use super::kernel::{Arguments, blocking, nap_ns};
-use super::process::{hooks, is_rank, page, yield_to_checkpointer};
+use super::kernel::{Arguments, cancellable, nap_ns};
+use super::process::{has_job_ended, hooks, is_rank, page, yield_to_checkpointer};
 use crate::page::now_ns;
-use cutline_guest::CriticalSection;
+use cutline_guest::identity::{Ids, known_pid_of};
+use cutline_guest::{CriticalSection, pointers};
 use rustix::time::ClockId;
 use std::ffi::{c_int, c_long};
 use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
@@ -38,42 +39,102 @@ fn forget(pid: i32) -> bool {
 }
 
 /// `wait4` or `waitid`.
-pub(super) fn wait(number: c_long, mut arguments: Arguments) -> isize {
+pub(super) fn wait(number: c_long, given: Arguments) -> isize {
     let is_old = number == libc::SYS_wait4;
+    let (status_at, usage_at) = if is_old { (1, 3) } else { (2, 4) };
     // The status is needed even if the program has no use for it. Either kind fits.
-    let (mut own, at) = ([0 as c_int; 32], if is_old { 1 } else { 2 });
-    if arguments[at] == 0 {
-        arguments[at] = own.as_mut_ptr() as usize;
-    }
-    let result = blocking(number, arguments);
-    // SAFETY: the call has succeeded, and so has stored a status or a `siginfo_t`, as far as there is one to tell.
-    let word = |index: usize| unsafe { (arguments[at] as *const c_int).add(index).read_unaligned() };
-    let (pid, has_ended, code) = match (result, is_old) {
-        (..0, _) => return result,
-        (0, true) => (0, false, 0),
-        (pid, true) if libc::WIFEXITED(word(0)) => (pid as i32, true, libc::WEXITSTATUS(word(0))),
-        (pid, true) => (pid as i32, libc::WIFSIGNALED(word(0)), 128 + libc::WTERMSIG(word(0))),
-        (_, false) if word(2) == libc::CLD_EXITED => (word(4), true, word(6)),
-        (_, false) => (word(4), matches!(word(2), libc::CLD_KILLED | libc::CLD_DUMPED), 128 + word(6)),
+    let (mut words, mut usage) = ([0 as c_int; 32], [0_u8; size_of::<libc::rusage>()]);
+    let (ids, result) = loop {
+        let (ids, mut arguments) = (Ids::now(), given);
+        match (is_old, given[0] as c_int) {
+            (true, group @ ..-1) => arguments[0] = ids.real(group.wrapping_neg()).wrapping_neg() as usize,
+            (true, child) => arguments[0] = ids.real(child) as usize,
+            (false, kind) if kind == libc::P_PIDFD as c_int => {}
+            (false, _) => arguments[1] = ids.real(given[1] as c_int) as usize,
+        }
+        (arguments[status_at], arguments[usage_at]) =
+            (words.as_mut_ptr() as usize, usage.as_mut_ptr() as usize);
+        // SAFETY: the program's own call, with room for what it stores.
+        if let Some(result) = cancellable(|| unsafe { ids.call(number, arguments) }) {
+            break (ids, result);
+        }
     };
-    if pid == 0 {
+    let (status, kind) = (words[0], words[2]);
+    let (pid, code, signal) = match (result, is_old) {
+        (..0, _) => return result,
+        (0, true) => {
+            note_vain_poll();
+            return 0;
+        }
+        (pid, true) => (
+            pid as i32,
+            libc::WIFEXITED(status).then(|| libc::WEXITSTATUS(status)),
+            libc::WIFSIGNALED(status).then(|| libc::WTERMSIG(status)),
+        ),
+        (_, false) => (
+            words[4],
+            (kind == libc::CLD_EXITED).then_some(words[6]),
+            matches!(kind, libc::CLD_KILLED | libc::CLD_DUMPED).then_some(words[6]),
+        ),
+    };
+    (pid == 0).then(note_vain_poll);
+    if let Some(signal) = signal {
         let _shield = CriticalSection::raise();
-        page().child_polls.fetch_add(is_rank().into(), SeqCst);
-        let is_main = rustix::thread::gettid() == rustix::process::getpid();
-        page().child_polls_by_threads.fetch_add((is_rank() && !is_main).into(), SeqCst);
-        return result;
+        if ids.known(pid) == known_pid_of(page().tree.leader.load(SeqCst)) {
+            (hooks().leader_killed)(signal);
+        } else if signal == libc::SIGKILL
+            && ids == Ids::now()
+            && !page().tree.killed.contains(pid)
+            && !has_job_ended()
+        {
+            // It has come from outside, as for want of memory, and fails the rank as its leader's death would.
+            (hooks().leader_killed)(libc::SIGKILL);
+        }
     }
-    if has_ended {
+    if let Some(code) = code.or(signal.map(|signal| 128 + signal)) {
+        if is_old || given[3] as c_int & libc::WNOWAIT == 0 {
+            let _shield = CriticalSection::raise();
+            if ids == Ids::now() {
+                page().tree.unaccounted.remove(pid);
+                page().tree.killed.remove(pid);
+            }
+        }
         handle_end(pid, code);
+        yield_to_checkpointer();
     }
-    yield_to_checkpointer();
-    result
+    words[4] = ids.known(pid);
+    // `waitid` fills in no more than the fields up to the status.
+    let status = &words.map(c_int::to_ne_bytes)[..if is_old { 1 } else { 7 }];
+    match hand_over(status.as_flattened(), given[status_at])
+        && (pid == 0 || hand_over(&usage, given[usage_at]))
+    {
+        true if is_old => ids.known(pid) as isize,
+        true => 0,
+        false => -libc::EFAULT as isize,
+    }
+}
+
+fn note_vain_poll() {
+    let _shield = CriticalSection::raise();
+    page().child_polls.fetch_add(is_rank().into(), SeqCst);
+    let is_main = rustix::thread::gettid() == rustix::process::getpid();
+    page().child_polls_by_threads.fetch_add((is_rank() && !is_main).into(), SeqCst);
 }
 
 /// A rank may wait for its child by looking for a file that the child is to leave.
 pub(super) fn note_vain_look() {
     let _shield = CriticalSection::raise();
     page().vain_looks.fetch_add(is_rank().into(), SeqCst);
+}
+
+/// False if the program's `address` is neither null nor writable.
+fn hand_over(bytes: &[u8], address: usize) -> bool {
+    let is_wanted = address != 0 && pointers::is_writable(address, bytes.len());
+    if is_wanted {
+        // SAFETY: the program has given that room for this.
+        unsafe { (address as *mut u8).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+    }
+    is_wanted || address == 0
 }
 
 /// `code` is as a shell gives it.
@@ -88,7 +149,7 @@ fn handle_end(pid: i32, code: c_int) {
     }
 }
 
-/// The rank has no children now. Some may have ended unseen, as those do whose own parents lack the library.
+/// The rank has no such child now. Some may have ended unseen, as those do whose own parents lack the library.
 pub(super) fn handle_cut() {
     let unseen = page().unguarded.iter().filter(|slot| slot.swap(0, SeqCst) != 0).count();
     // One that has wound up by itself gives no sign, and may have had the signal before the agent.

@@ -62,6 +62,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
         {
             locks::claim(subject, &(0..u64::MAX))?;
         }
+        lockable.map_or(Ok(()), |it| super::mapped_locks::note_closing(fd, it.file))?;
         if let Some(subject) = known::subject(fd)?.filter(|_| is_writable) {
             // It may have been open at the cut, and the checkpointer would come too late to pin it.
             let is_unsealed = page().epoch().0 > 0 && page().prepared.load(SeqCst) == page().epoch().0;
@@ -97,8 +98,7 @@ pub(super) fn is_temporary(domain: crate::places::Domain) -> bool {
 /// Copies the next part of a large output.
 fn has_more_to_copy(fd: RawFd) -> io::Result<bool> {
     let is_output = |it: &Subject| {
-        is_rank()
-            && !is_temporary(it.domain)
+        !is_temporary(it.domain)
             && recorders::open_output(it.domain, it.file).is_some()
             && !readers::is_kept(it.file, Reason::Mapped)
     };

@@ -3,7 +3,7 @@
 //! Where the first use shows that something could not be restored, it is refused then. The cut finds the rest.
 
 use super::kernel::{Arguments, blocking, borrow, raw};
-use super::process::{hooks, is_rank};
+use super::process::{hooks, is_rank, owns_memory};
 use cutline_descriptors::{describe_socket, note_socket_pair};
 use cutline_guest::CriticalSection;
 use cutline_undo::identity::{Status, kernel_name};
@@ -13,7 +13,7 @@ use rustix::net::{SocketType, sockopt};
 use std::ffi::CStr;
 use std::net::SocketAddr;
 
-/// What a rank's children use is no concern, since no snapshot holds them.
+/// The rank's other processes may use anything. Snapshots wait while they do.
 fn refuse(what: impl FnOnce() -> String) {
     let _shield = CriticalSection::raise();
     if is_rank() {
@@ -68,7 +68,7 @@ pub(super) fn connect(arguments: Arguments) -> isize {
 pub(super) fn socketpair(arguments: Arguments) -> isize {
     let _shield = CriticalSection::raise();
     let result = raw(libc::SYS_socketpair, arguments);
-    if result == 0 && is_rank() {
+    if result == 0 && owns_memory() {
         // SAFETY: the kernel has just stored two descriptors there.
         let ends = unsafe { *(arguments[3] as *const [RawFd; 2]) }.map(borrow);
         // A pair that is not noted is refused at the next snapshot, if it is still open.

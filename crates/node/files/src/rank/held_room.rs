@@ -4,7 +4,7 @@
 //! if `--dir` is on it too, no snapshot can be stored. So the rank asks for the snapshot now, and waits while there is room.
 
 use super::kernel::nap_ns;
-use super::process::{has_descendants, hooks, is_rank, page, settings};
+use super::process::{hooks, is_rank, page, settings};
 use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use rustix::fd::BorrowedFd;
@@ -39,9 +39,9 @@ fn may_ask() -> bool {
     !settings().is_unprotected && !HAS_GIVEN_UP.load(SeqCst)
 }
 
-/// A child has ended. The rank can be saved once it has none.
+/// A child has ended. Only the leader can ask for a snapshot.
 pub(super) fn take_over_from_children() {
-    if page().is_short_of_room.load(SeqCst) && is_rank() && !has_descendants() {
+    if page().is_short_of_room.load(SeqCst) && is_rank() {
         page().is_short_of_room.store(false, SeqCst);
         IS_SHORT.store(may_ask(), SeqCst);
     }
@@ -59,9 +59,6 @@ pub(super) fn await_commit() {
 fn wait() {
     let shield = CriticalSection::raise();
     let (epoch, incarnation) = (page().epoch(), settings().incarnation);
-    if has_descendants() {
-        return;
-    }
     (hooks().snapshot_wanted)();
     drop(shield);
     let mut looks = 0;
@@ -70,6 +67,7 @@ fn wait() {
         let _shield = CriticalSection::raise();
         let mut journals = settings().layout.journals().filter(|(domain, _)| *domain != Domain::Local);
         if settings().incarnation != incarnation
+            || page().tree.is_obstructed.load(SeqCst)
             || journals.any(|(_, it)| it.floor().is_ok_and(|it| it > epoch))
         {
             return;

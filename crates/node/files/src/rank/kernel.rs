@@ -21,6 +21,11 @@ pub(super) fn raw(number: c_long, arguments: Arguments) -> isize {
 
 /// Makes a call that may wait for ever, and so is one at which `pthread_cancel` must work.
 pub(super) fn blocking(number: c_long, arguments: Arguments) -> isize {
+    // SAFETY: as in `raw`.
+    cancellable(|| delays::excuse(|| unsafe { cutline_guest::taken::syscall(number, arguments) }))
+}
+
+pub(super) fn cancellable<T: Copy>(call: impl Fn() -> T + Copy) -> T {
     unsafe extern "C" {
         fn pthread_setcanceltype(kind: c_int, old: *mut c_int) -> c_int;
     }
@@ -28,7 +33,7 @@ pub(super) fn blocking(number: c_long, arguments: Arguments) -> isize {
     let mut old = 0;
     // SAFETY: this is what the C library's own wrappers do. No frame of ours above has anything to drop.
     unsafe { pthread_setcanceltype(ASYNCHRONOUS, &mut old) };
-    let result = raw(number, arguments);
+    let result = call();
     // SAFETY: it puts back the type that the first call has stored.
     unsafe { pthread_setcanceltype(old, &mut old) };
     result

@@ -105,6 +105,7 @@ pub(super) fn change(number: c_long, arguments: Arguments, bytes: Range<u64>, wa
 /// Comes before the first lock on a file. `file` is None for an excluded one, whose old bytes are never read.
 pub(super) fn note_locking(fd: BorrowedFd, file: Option<FileId>) {
     page().has_locked.store(true, SeqCst);
+    file.into_iter().for_each(super::mapped_locks::note_locking);
     // Without the mark, a restore at worst waits for this process's locks.
     let _ = gates::mark_lock_holder();
     if let Some(file) = file.filter(|_| owns_memory()) {

@@ -50,6 +50,11 @@ pub(super) fn note_in_child(file: FileId) {
     marks()[word].fetch_or(bit, SeqCst);
 }
 
+/// For a child whose marks a cut or a restore has taken.
+pub(super) fn note_all_in_child() {
+    super::views::MAPPED.lock().keys().copied().for_each(note_in_child);
+}
+
 /// When a snapshot is announced. What children have mapped is forgotten too, unless one is still there.
 pub(super) fn forget() {
     MAPPED_READS.lock().own.clear();

@@ -18,8 +18,13 @@ use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 
+/// `others` are those of the rank's other processes.
+pub(super) fn announce(captured: &Captured, others: Vec<OpenFile>, epoch: Epoch) -> io::Result<()> {
+    Note::OpenFiles.write(journal_fd(), &(epoch, [list(captured), others].concat()))
+}
+
 /// This is part of the pause, so it asks no file server.
-pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
+pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
     let describe = |fd: BorrowedFd, whereabouts: &Whereabouts, purpose| match whereabouts {
         Whereabouts::Named(path)
             if !is_system_file(path.as_os_str().as_bytes()) && !settings().layout.excludes(path) =>
@@ -29,7 +34,8 @@ pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
         }
         _ => None,
     };
-    let opened = captured.descriptors.iter().filter_map(|descriptor| {
+    let own = captured.descriptors.iter().filter(|it| !captured.borrowed.contains(&it.number));
+    let opened = own.filter_map(|descriptor| {
         let Object::File { whereabouts, output, .. } = &descriptor.object else { return None };
         let purpose = match descriptor.flags.intersects(OFlags::WRONLY | OFlags::APPEND | OFlags::PATH) {
             _ if output.is_some() => OpenFor::Writing,
@@ -49,5 +55,5 @@ pub(super) fn announce(captured: &Captured, epoch: Epoch) -> io::Result<()> {
         let file = describe(readers::kept(view.file)?, whereabouts, purpose)?;
         Some(OpenFile { is_mapped: !code.contains(&view.file), ..file })
     });
-    Note::OpenFiles.write(journal_fd(), &(epoch, Vec::from_iter(opened.chain(mapped))))
+    opened.chain(mapped).collect()
 }

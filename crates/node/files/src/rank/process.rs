@@ -1,12 +1,11 @@
 //! What this process is: a rank or one of its children, with its settings and the page that it shares with its agent.
 
-use super::kernel::nap_ns;
-use crate::page::{Note, Page, Settings};
+use super::kernel::{nap_ns, raw};
+use crate::page::{Note, Page, Settings, TreeState};
 use cutline_guest::private::Mapping;
 use cutline_guest::{CriticalSection, JOURNAL_FD};
 use cutline_protocol::Epoch;
 use rustix::fd::BorrowedFd;
-use rustix::fs::FlockOperation;
 use rustix::process::{Flock, FlockType, WaitId, WaitIdOptions};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::SeqCst};
@@ -37,6 +36,8 @@ pub struct Hooks {
     pub known_id: fn(i32) -> i32,
     /// A checksum of the messages that the process has received.
     pub received: fn() -> u64,
+    /// The program has waited for the process that led the rank, which has died of this signal.
+    pub leader_killed: fn(i32),
 }
 
 /// What the agent gives a process for one incarnation. It is never freed, so references to it stay valid.
@@ -100,11 +101,11 @@ pub fn lease_end_ns() -> u64 {
 
 /// True in a child that has outlived a job which ended with 0. It may be called before the library is installed.
 pub fn has_job_ended() -> bool {
-    // Only a rank can be restored, so only there would the page need a shield.
     if IS_RANK.load(SeqCst) {
         return false;
     }
     if is_attached() {
+        let _shield = CriticalSection::raise();
         return page().has_job_ended.load(SeqCst) != 0;
     }
     let (mut flag, offset) = ([0; 8], std::mem::offset_of!(Page, has_job_ended));
@@ -112,10 +113,21 @@ pub fn has_job_ended() -> bool {
 }
 
 /// False in a child that still runs in its parent's memory, as between `vfork` and `exec`.
-pub(super) fn owns_memory() -> bool {
-    PROCESS.load(SeqCst) == rustix::process::getpid().as_raw_pid()
+pub fn owns_memory() -> bool {
+    !cutline_guest::vfork::has_happened() || PROCESS.load(SeqCst) == rustix::process::getpid().as_raw_pid()
 }
 
+/// For a process that comes to lead its rank, or ceases to.
+pub fn set_leading(leads: bool) {
+    if leads {
+        IS_RANK.store(true, SeqCst);
+    } else {
+        become_descendant();
+        super::mapped_reads::note_all_in_child();
+    }
+}
+
+/// True in the process that leads the rank.
 pub(super) fn is_rank() -> bool {
     IS_RANK.load(SeqCst) && owns_memory()
 }
@@ -126,12 +138,14 @@ pub(super) fn become_descendant() {
     IS_RANK.store(false, SeqCst);
     page().has_had_child.store(true, SeqCst);
     page().reads.may_read_unseen.store(true, SeqCst);
-    // Nobody takes this lock exclusively, so it is always granted.
-    let _ = rustix::fs::fcntl_lock(journal_fd(), FlockOperation::NonBlockingLockShared);
+    page().tree.has_branched.store(true, SeqCst);
+    // Nobody locks the first byte exclusively, so this is always granted. The others are for turns to append.
+    let lock = libc::flock { l_type: libc::F_RDLCK as i16, l_whence: 0, l_start: 0, l_len: 1, l_pid: 0 };
+    raw(libc::SYS_fcntl, [JOURNAL_FD as usize, libc::F_SETLK as usize, &raw const lock as usize, 0, 0, 0]);
 }
 
-/// A child that has ended counts until the program has waited for it: a restored one could not.
-pub(super) fn has_descendants() -> bool {
+/// Whether the rank has another process. A child that has ended counts until the program has waited for it.
+pub fn has_descendants() -> bool {
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     rustix::process::waitid(WaitId::All, options).is_ok()
         || matches!(
@@ -140,18 +154,19 @@ pub(super) fn has_descendants() -> bool {
         )
 }
 
-/// Set while the checkpointer waits for the rank to have no children.
-pub(super) static CHECKPOINTER_WAITS: AtomicBool = AtomicBool::new(false);
+/// The reference lasts as long as that of [`page`].
+pub fn tree_state() -> &'static TreeState {
+    &page().tree
+}
 
-/// After `wait4`. A program that starts one child right after another leaves the checkpointer a moment in between.
+/// After `wait4`. A program that starts one child right after another, none of which can be saved, leaves the
+/// checkpointer a moment in between.
 pub(super) fn yield_to_checkpointer() {
-    let is_childless = || {
+    let is_awaited = || {
         let _shield = CriticalSection::raise();
-        is_rank() && !has_descendants()
+        page().tree.is_obstructed.load(SeqCst) && is_rank() && !has_descendants()
     };
-    if CHECKPOINTER_WAITS.load(SeqCst) && is_childless() {
-        (0..100).take_while(|_| CHECKPOINTER_WAITS.load(SeqCst)).for_each(|_| nap_ns(200_000));
-    }
+    (0..100).take_while(|_| is_awaited()).for_each(|_| nap_ns(200_000));
 }
 
 /// Keeps snapshot `epoch` from committing. `reason` goes on from "it".

@@ -7,7 +7,7 @@ use super::process::page;
 use super::views::{self, MAPPED};
 use super::{foreign, known, locks, recorders, unseen, virtual_stat};
 use crate::places::Domain;
-use cutline_descriptors::{self as descriptors, Unsupported, path_after_restore};
+use cutline_descriptors::{self as descriptors, Share, Unsupported, path_after_restore};
 use cutline_guest::private::{self, Fd};
 use cutline_undo::identity::{Inode, Medium, Status, kernel_name, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -30,7 +30,7 @@ struct Survey {
     found: Captured,
 }
 
-pub(super) fn take() -> Result<Captured, CaptureError> {
+pub(super) fn take(share: Share) -> Result<Captured, CaptureError> {
     let mut survey = Survey { open: Vec::new(), found: Captured::default() };
     for fd in open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd())) {
         survey.open.push(Open { fd, status: Status::glance(fd)?, flags: rustix::fs::fcntl_getfl(fd)? });
@@ -38,12 +38,14 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
     for index in 0..survey.open.len() {
         let Open { fd, flags, .. } = survey.open[index];
         let closes_on_exec = rustix::io::fcntl_getfd(fd)?.contains(FdFlags::CLOEXEC);
-        let object = survey.object(index)?;
+        let object = survey.object(index, share)?;
         survey.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
     }
     let views = views::list(&mut MAPPED.lock())?;
     let mut sizes = std::collections::BTreeMap::new();
     for (view, fd) in views {
+        let open = survey.found.descriptors.iter().filter(|it| matches!(it.object, Object::File { .. }));
+        super::mapped_locks::check(view.file, fd, open.map(|it| it.number))?;
         sizes.insert(view.file, Status::cached(fd)?.size_bytes());
         let whereabouts = survey.whereabouts(&Inode::new(fd)?)?;
         survey.found.views.push((view, whereabouts));
@@ -51,7 +53,7 @@ pub(super) fn take() -> Result<Captured, CaptureError> {
     super::input_replay::note_mapped(sizes);
     let non_files = survey.found.descriptors.iter().filter(|it| matches!(it.object, Object::NonFile));
     survey.found.non_files =
-        descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))))?;
+        descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))), share)?;
 
     // A directory of a process that has ended cannot even be opened.
     path_after_restore(std::fs::read_link("/proc/thread-self/cwd")?)?;
@@ -96,9 +98,11 @@ fn restorable_seals(fd: BorrowedFd, name: &Path) -> Result<SealFlags, CaptureErr
 }
 
 impl Survey {
-    fn object(&mut self, index: usize) -> Result<Object, CaptureError> {
+    fn object(&mut self, index: usize, share: Share) -> Result<Object, CaptureError> {
         let this @ Open { fd, status, flags } = self.open[index];
-        let mut earlier = self.open[..index].iter().filter(|it| it.status.inode() == status.inode());
+        // The search for duplicates changes a flag for an instant, which other processes would see.
+        let searched = if matches!(share, Share::Watches) { 0 } else { index };
+        let mut earlier = self.open[..searched].iter().filter(|it| it.status.inode() == status.inode());
         if let Some(original) = earlier.find(|it| it.flags == flags && share_description(it.fd, this)) {
             return Ok(Object::Duplicate(original.fd.as_raw_fd()));
         }
@@ -199,6 +203,11 @@ impl Survey {
 fn stream_key(status: Status) -> u64 {
     let (device, number) = status.inode();
     xxhash_rust::xxh3::xxh3_64_with_seed(&number.to_le_bytes(), device)
+}
+
+/// Whether the process prints straight to its rank's standard output.
+pub fn is_standard_output() -> bool {
+    Status::glance(borrow(1)).is_ok_and(|it| stream_key(it) == page().standard[1].load(SeqCst))
 }
 
 /// Only the first call for a page counts.

@@ -7,7 +7,7 @@ use cutline_guest::fence;
 use cutline_undo::identity::{FileId, Status, identify, kernel_name};
 use rustix::fd::BorrowedFd;
 use rustix::mm::ProtFlags;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
@@ -19,6 +19,8 @@ pub(super) struct MappedFile {
     pub only_view: Option<Range<usize>>,
     /// The program could make a shared mapping of it writable, whatever the file's mode is by now.
     pub may_write: bool,
+    /// The locks of descriptors that the program has closed meanwhile, which a mapping may still hold.
+    pub closed_with: BTreeSet<String>,
 }
 
 /// The files that the program may have mapped. Each has a reader.
@@ -60,7 +62,8 @@ pub(super) fn add(
     readers::keep(file, fd, Reason::Mapped)?;
     let earlier = mapped.remove(&file);
     let may_write = may_write || earlier.as_ref().is_some_and(|it| it.may_write);
-    mapped.insert(file, MappedFile { only_view: None, may_write });
+    let closed_with = earlier.as_ref().map(|it| it.closed_with.clone()).unwrap_or_default();
+    mapped.insert(file, MappedFile { only_view: None, may_write, closed_with });
     Ok((file, earlier.is_none()))
 }
 

@@ -215,14 +215,14 @@ fn an_append_by_a_flag_is_the_jobs_own_wherever_its_offset_points() {
     });
 }
 
-/// B1045. A rank with a child cannot cut, so its write comes after one that another has made past its own cut.
+/// B1045. A rank with a child that cannot be saved cannot cut, so its write comes after one that another has made past its own cut.
 #[test]
 fn a_snapshot_that_is_given_up_makes_no_write_of_the_jobs_pass_for_an_edit() {
     for [first, late] in [["append hist 2", "append hist 3"], ["patch hist 1 2", "patch hist 2 3"]] {
         let mut scene = Scene::on(Stage::with_inputs(0), &["append hist 1"], &[first, late, first, late]);
         scene.ranks = scene.node.start(2, Epoch(1));
         let [ahead, behind] = &mut scene.ranks[..] else { unreachable!() };
-        ["fork", "prepare 2"].iter().for_each(|it| drop(behind.ask(it)));
+        ["fork", "prepare 2", "obstruct"].iter().for_each(|it| drop(behind.ask(it)));
         ["prepare 2", "cut 2", first].iter().for_each(|it| drop(ahead.ask(it)));
         [late, "reap", "cut 2"].iter().for_each(|it| drop(behind.ask(it)));
         assert!(ahead.ask("close 2") == "ok" && behind.ask("close 2").contains("before its cut"));

@@ -188,6 +188,7 @@ const MAPPED_BYTES: usize = 1 << 20;
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
     let hooks = Hooks {
+        leader_killed: |_| {},
         snapshot_wanted: || (),
         cut_wanted: |epoch| CUT_WANTED.store(epoch.0, SeqCst),
         storing_begun: || (),
@@ -208,6 +209,7 @@ extern "C" fn play_role() {
     };
     let (input, output, errors) = (std::io::stdin(), std::io::stdout(), std::io::stderr());
     let standard = (role == "rank").then(|| [input.as_fd(), output.as_fd(), errors.as_fd()]);
+    cutline_image::install().unwrap();
     cutline_files::install(standard, hooks).unwrap();
     cutline_intercept::install(cutline_intercept::Hooks {
         file_call: cutline_files::file_call,
@@ -281,6 +283,7 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
             let status = name.first().map_or_else(|| open[0].metadata(), std::fs::metadata).unwrap();
             return format!("{}.{}", status.ctime(), status.ctime_nsec());
         }
+        ["obstruct"] => cutline_files::tree_state().is_obstructed.store(true, SeqCst),
         ["wants", "cut"] => return (CUT_WANTED.load(SeqCst) > 0).to_string(),
         ["read"] => drop(open[0].read_at(&mut [0], 0).unwrap()),
         ["list", name] => {

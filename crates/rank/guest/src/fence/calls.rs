@@ -47,20 +47,26 @@ impl CallInProgress {
     }
 }
 
+/// `enter` enters the kernel.
+///
 /// # Safety
 /// The arguments must be right for the call.
 #[inline]
-pub(crate) unsafe fn make(number: c_long, arguments: Arguments) -> isize {
+pub(crate) unsafe fn make(
+    number: c_long,
+    arguments: Arguments,
+    enter: impl Fn(c_long, Arguments) -> isize,
+) -> isize {
     // SAFETY: the caller's promise.
     unsafe {
         if matches!(number, SYS_mmap | SYS_munmap | SYS_mremap | SYS_mprotect | SYS_madvise) {
             return rearrange(number, arguments);
         }
         if !is_repeatable(number) {
-            return make_once(number, arguments);
+            return make_once(number, arguments, enter);
         }
         loop {
-            let result = bare(number, arguments);
+            let result = enter(number, arguments);
             if result != -EFAULT as isize || !is_in_use() || only_reads(number) || !admit(&arguments) {
                 return result;
             }
@@ -69,7 +75,7 @@ pub(crate) unsafe fn make(number: c_long, arguments: Arguments) -> isize {
 }
 
 #[inline]
-unsafe fn make_once(number: c_long, arguments: Arguments) -> isize {
+fn make_once(number: c_long, arguments: Arguments, enter: impl Fn(c_long, Arguments) -> isize) -> isize {
     // If this is a signal handler, the kernel may restart the call that it has interrupted.
     let interrupted = call_in_progress().get();
     let begin = |call| {
@@ -79,8 +85,7 @@ unsafe fn make_once(number: c_long, arguments: Arguments) -> isize {
         }
     };
     begin(Some((number, arguments)));
-    // SAFETY: the caller's promise.
-    let result = unsafe { bare(number, arguments) };
+    let result = enter(number, arguments);
     // No cut comes behind a shield, and our own code may be taking a panel down.
     if CriticalSection::is_raised() {
         call_in_progress().set(interrupted)

@@ -10,9 +10,33 @@ use super::ids::{getpid, gettid, look_up};
 use cutline_guest::detour::{Arguments, c_result, syscall};
 use cutline_guest::{CriticalSection, identity};
 use libc::{c_long, pid_t, sigval};
+use std::sync::OnceLock;
 
 /// `IOPRIO_WHO_PROCESS`
 const IO_PRIORITY_OF_THREAD: u32 = 1;
+
+static ON_KILL: OnceLock<fn(pid_t)> = OnceLock::new();
+
+/// `hook` is called behind a shield before the program sends `SIGKILL`, with the target as the kernel's `kill` takes it.
+pub fn on_kill(hook: fn(pid_t)) {
+    ON_KILL.get_or_init(|| hook);
+}
+
+pub(super) fn note_signal(target: pid_t, signal: i32) {
+    if let Some(hook) = ON_KILL.get().filter(|_| signal == libc::SIGKILL) {
+        let _shield = CriticalSection::raise();
+        hook(target);
+    }
+}
+
+/// A negative id names a group by its leader.
+fn real_target(known: pid_t) -> pid_t {
+    if known < -1 {
+        identity::real_pid(known.wrapping_neg()).wrapping_neg()
+    } else {
+        identity::real_pid(known)
+    }
+}
 
 /// `getpid`, `getppid` or `gettid`.
 pub fn own_id(number: c_long, _: Arguments) -> isize {
@@ -35,12 +59,14 @@ pub unsafe fn about_thread(number: c_long, mut arguments: Arguments) -> isize {
 /// one of them by now.
 pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
     let (_shield, known) = (CriticalSection::raise(), arguments[0] as pid_t);
-    // A negative id names a group by its leader.
-    arguments[0] = if known < -1 {
-        identity::real_pid(known.wrapping_neg()).wrapping_neg()
-    } else {
-        identity::real_pid(known)
-    } as usize;
+    arguments[0] = real_target(known) as usize;
+    match number {
+        libc::SYS_rt_sigqueueinfo => note_signal(arguments[0] as pid_t, arguments[1] as i32),
+        libc::SYS_tgkill | libc::SYS_rt_tgsigqueueinfo => {
+            note_signal(arguments[0] as pid_t, arguments[2] as i32)
+        }
+        _ => {}
+    }
     // SAFETY: the caller's arguments.
     unsafe { syscall(number, arguments) }
 }
@@ -49,6 +75,7 @@ pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
 pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
     let (_shield, known, signal) = (CriticalSection::raise(), arguments[0] as pid_t, arguments[1] as u32);
     super::notice::note_sender(signal as i32);
+    note_signal(real_target(known), signal as i32);
     let is_for_a_group = (known == 0 || known < -1) && (1..=64).contains(&signal);
     if is_for_a_group
         && super::group_signal::signal_share(identity::real_pid(known.wrapping_neg()), signal as usize)
@@ -80,7 +107,7 @@ pub unsafe fn about_leader(number: c_long, arguments: Arguments) -> isize {
     let _shield = CriticalSection::raise();
     // SAFETY: the caller's arguments. The calls that have none ignore the first.
     let leader = unsafe { about_process(number, arguments) };
-    if leader == rustix::process::getpid().as_raw_pid() as isize { getpid() as isize } else { leader }
+    identity::known_pid_of(leader as pid_t) as isize
 }
 
 /// For the calls about priorities, whose first argument says whether the second is a thread's id.

@@ -176,6 +176,9 @@ pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
 /// The arguments must be right for the call.
 pub unsafe fn timer_create(number: c_long, [clock, event, timer, ..]: Arguments) -> isize {
     let (shield, clock) = (CriticalSection::raise(), clock as clockid_t);
+    if !crate::lease_timer::reserve() {
+        return -libc::EAGAIN as isize;
+    }
     // SAFETY: the caller's promise. The kernel has set the timer's id if the call succeeds.
     unsafe {
         let mut event = (event as *const sigevent).as_ref().copied();

@@ -4,7 +4,7 @@
 //! locks held. So a signal that finds a shield up is queued again, and stays blocked until it is lowered.
 //! And a [`notice`] to the whole job reaches neither a handler nor the default action.
 
-use super::{cancel, faults, notice, restart};
+use super::{cancel, deaths, faults, notice, restart};
 use crate::kernel;
 use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
@@ -30,8 +30,6 @@ const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
 const PARKING_STACK_BYTES: usize = 12 << 10;
 
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
-/// False in a program that a rank has started. A forked child inherits it.
-static IS_RANK: AtomicBool = AtomicBool::new(false);
 /// False in a process that is no part of the job, whose handlers are not counted.
 static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
 
@@ -42,22 +40,8 @@ struct Signals {
 
 cutline_guest::per_thread!(unsafe fn this_thread() -> &Signals = "cutline_signals");
 
-pub(super) fn install() {
-    IS_RANK.store(true, SeqCst);
-    wrap_existing();
-}
-
-/// Such a process is never parked, and has no fences.
-pub(crate) fn install_in_descendant() {
-    wrap_existing();
-}
-
-pub(crate) fn is_in_rank() -> bool {
-    IS_RANK.load(SeqCst)
-}
-
 /// `SIGSYS` belongs to whoever traps system calls.
-fn wrap_existing() {
+pub(super) fn install() {
     IS_INSTALLED.store(true, SeqCst);
     for signal in catchable_signals().filter(|&signal| signal != libc::SIGSYS) {
         if let Some(action) =
@@ -77,15 +61,13 @@ fn wrap_existing() {
 /// interrupted code would have: under its mask, and so with cuts and restores possible. The mask that `call` leaves is
 /// the one that the code goes on with. The context must be complete when `call` returns, since this may not return.
 pub fn outside_handler(context: &mut ucontext_t, call: impl FnOnce(&mut ucontext_t)) {
-    let stamp = is_in_rank().then(Stamp::now);
+    let stamp = Stamp::now();
     stack::note_signal_stack(&context.uc_stack);
     let added = if vectors::holds_tiles(context) { bit(PARK_SIGNAL) & !*mask_of(context) } else { 0 };
     kernel::change_signal_mask(libc::SIG_SETMASK, *mask_of(context) | added);
     call(context);
     *mask_of(context) = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX) & !added;
-    if let Some(stamp) = stamp {
-        vectors::leave_handler(context, stamp);
-    }
+    vectors::leave_handler(context, stamp);
 }
 
 /// Whether the interrupted code is the vDSO's, in which no thread may be parked.
@@ -156,7 +138,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal);
     }
-    notice::unmark(info);
+    notice::unmark(info, cutline_guest::identity::Ids::now());
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
     let handler = HANDLERS[signal as usize].load(SeqCst);
@@ -173,31 +155,6 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     vectors::leave_handler(context, stamp);
 }
 
-extern "C" fn on_signal_in_descendant(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
-    if faults::is_caught_fetch(signal, info, context) {
-        return;
-    }
-    if notice::is_for_the_job(info) {
-        return rearm(signal, on_signal_in_descendant);
-    }
-    if CriticalSection::is_raised() && can_wait(signal, info) {
-        CriticalSection::hold(bit(signal));
-        return defer(signal, info, context, on_signal_in_descendant);
-    }
-    this_thread().handled.fetch_add(1, SeqCst);
-    // If the shield has come down just now, these are for the interrupted code to unblock: a handler's mask does not last.
-    let held = CriticalSection::take_held();
-    notice::unmark(info);
-    kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
-    let handler = HANDLERS[signal as usize].load(SeqCst);
-    interrupt_call(handler, context);
-    let action = Action::raw(handler & !MARKS, 0, 0);
-    stack::note_signal_stack(&context.uc_stack);
-    CriticalSection::run_handler(signal, || action.run(signal, info, context));
-    CriticalSection::hold(held);
-    keep_faults_open(context);
-}
-
 /// Has the interrupted call fail with `EINTR` if the program's `handler` asks for that, where the kernel does not see to it.
 fn interrupt_call(handler: usize, context: &mut ucontext_t) {
     if handler & INTERRUPTS != 0 {
@@ -211,6 +168,7 @@ fn interrupt_call(handler: usize, context: &mut ucontext_t) {
 /// Stands in for the default action, which is to die.
 extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     if !notice::is_for_the_job(info) && !faults::is_ours(signal, info, context) {
+        notice::SIGNALS.contains(&signal).then(deaths::note_dying);
         let _ = Action::default().set(signal);
         pending::queue_for_this_thread(info);
     }
@@ -250,7 +208,7 @@ fn rearm(signal: i32, ours: Handler) {
 fn can_park_within(context: &ucontext_t) -> bool {
     let room_bytes = (&raw const *context as usize).wrapping_sub(context.uc_stack.ss_sp as usize);
     let is_on_small_stack = room_bytes < context.uc_stack.ss_size.min(PARKING_STACK_BYTES);
-    !is_on_small_stack && !vdso::was_interrupted(context) && !vectors::holds_tiles(context)
+    !is_on_small_stack && crate::threads::park::is_possible(context)
 }
 
 /// Installs the program's action, if any, and returns the one before as the program knows it.
@@ -261,8 +219,8 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         .ok_or(Errno::INVAL)?;
     let _shield = CriticalSection::raise();
     let (mut old, handler) = (Action::of(signal)?, slot.load(SeqCst));
-    let (is_notice, is_rank) = (notice::SIGNALS.contains(&signal), is_in_rank());
-    let ours: Handler = if is_rank { on_signal } else { on_signal_in_descendant };
+    let is_notice = notice::SIGNALS.contains(&signal);
+    let ours: Handler = on_signal;
     let was_used_up = old.handler == libc::SIG_DFL && old.mask & bit(PARK_SIGNAL) != 0;
     if old.handler == on_unhandled as *const () as usize {
         old = Action::default();
@@ -273,6 +231,7 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         old.flags &= if handler & INTERRUPTS != 0 { !SA_RESTART } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);
     }
+    new.inspect(|new| deaths::note_action(signal, new));
     let is_for_fences = bit(signal) & faults::kept_open() != 0;
     match new {
         Some(new) if new.has_handler() => {

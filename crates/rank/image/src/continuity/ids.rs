@@ -33,7 +33,6 @@ pub(super) fn install() {
 /// Gives the program that a restored rank has turned into by `exec` the id that the rank had. Call it in the main
 /// thread, once ids are translated, and while the thread holds no lock of the C library's.
 pub fn keep_across_exec() {
-    identity::inherit();
     if identity::is_restored() {
         // SAFETY: this thread's own descriptor.
         unsafe { known_id(libc::pthread_self()).store(identity::known_pid(), SeqCst) };
@@ -41,7 +40,7 @@ pub fn keep_across_exec() {
     }
 }
 
-/// `None` until the first restore, and in a child of the rank.
+/// `None` until the first restore, and in a child that has been forked since.
 fn with_table<T>(work: impl FnOnce(&mut BTreeMap<pid_t, Renumbered>) -> T) -> Option<T> {
     let _shield = CriticalSection::raise();
     identity::is_restored().then(|| work(&mut RENUMBERED.lock().unwrap_or_else(PoisonError::into_inner)))
@@ -72,8 +71,23 @@ pub(crate) fn avoid_taken_id() {
 /// The answer holds only as long as the caller keeps a shield up.
 pub(crate) fn look_up(known: pid_t) -> Renumbered {
     let found = with_table(|table| table.get(&known).copied()).flatten();
-    let real = if known == identity::known_pid() { identity::real_pid(known) } else { known };
-    found.unwrap_or(Renumbered { real, spent_before: Spent::default() })
+    found.unwrap_or_else(|| {
+        let of_process = identity::real_pid(known);
+        let real = if of_process != known && is_own_thread(known) { known } else { of_process };
+        Renumbered { real, spent_before: Spent::default() }
+    })
+}
+
+/// The kernel may have given a new thread the old id of another of the rank's processes.
+fn is_own_thread(real: pid_t) -> bool {
+    let process = rustix::process::getpid().as_raw_pid();
+    // SAFETY: signal 0 is not sent.
+    unsafe { crate::kernel::call(libc::SYS_tgkill, [process as usize, real as usize, 0]) }.is_ok()
+}
+
+pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {
+    let _table = RENUMBERED.lock();
+    work()
 }
 
 pub fn real_id_of_thread(known: pid_t) -> pid_t {

@@ -5,11 +5,12 @@
 //! that rank's. So one that comes from outside the job is held for a moment, and dropped if the agent has had
 //! it too. The agent shows that in the page that it shares with each rank and its children.
 
-use super::cancel;
 use super::handlers::bit;
+use super::{cancel, senders};
 use crate::kernel;
 use crate::threads::vectors;
-use cutline_guest::{CriticalSection, PARK_SIGNAL, identity};
+use cutline_guest::identity::Ids;
+use cutline_guest::{CriticalSection, PARK_SIGNAL};
 use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET, SENDERS};
 use libc::siginfo_t;
 use rustix::io;
@@ -59,12 +60,18 @@ pub(super) fn was_taken_for_the_job(info: &siginfo_t, life: Life) -> bool {
 /// translates the senders of the other signals. Returns how many bytes are left.
 #[inline]
 pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
-    let could_be = |record: &[u8]| SIGNALS.contains(&word(record, 0)) && word(record, 2) == libc::SI_USER;
-    let sender = |record: &[u8]| known_sender(word(record, 2), word(record, 3));
-    let has_candidate = || {
-        let mut records = bytes.chunks_exact(RECORD_BYTES).take_while(|it| begins_like_a_record(it));
-        records.any(|it| could_be(it) || sender(it) != word(it, 3))
+    let kept_bytes = remove_notices(fd, bytes, life);
+    senders::show_in_read(&mut bytes[..kept_bytes], || is_signalfd(fd));
+    kept_bytes
+}
+
+#[inline]
+fn remove_notices(fd: usize, bytes: &mut [u8], life: Life) -> usize {
+    let could_be = |record: &[u8]| {
+        SIGNALS.contains(&word(record, 0)) && (word(record, 1), word(record, 2)) == (0, libc::SI_USER)
     };
+    let has_candidate =
+        || bytes.chunks_exact(RECORD_BYTES).take_while(|it| begins_like_a_record(it)).any(could_be);
     if !bytes.len().is_multiple_of(RECORD_BYTES) || !has_candidate() || !is_signalfd(fd) {
         return bytes.len();
     }
@@ -76,9 +83,6 @@ pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
         // SAFETY: its fifth `int` is the sender.
         unsafe { (&raw mut info).cast::<i32>().add(4).write(word(&bytes[start..], 3)) };
         if !(could_be(&bytes[start..]) && was_taken_for_the_job(&info, life)) {
-            let _shield = CriticalSection::raise();
-            let known = sender(&bytes[start..]);
-            bytes[start..].as_chunks_mut().0[3] = known.to_ne_bytes();
             bytes.copy_within(start..start + RECORD_BYTES, kept_bytes);
             kept_bytes += RECORD_BYTES;
         }
@@ -86,13 +90,13 @@ pub fn remove_from_read(fd: usize, bytes: &mut [u8], life: Life) -> usize {
     kept_bytes
 }
 
-/// A record of a `signalfd` begins with the signal, an error number that is always 0, the code and the sender.
+/// A record of a `signalfd` begins with the signal, an error number that only we ever set, the code and the sender.
 fn word(record: &[u8], index: usize) -> i32 {
     i32::from_ne_bytes(record.as_chunks().0[index])
 }
 
 fn begins_like_a_record(bytes: &[u8]) -> bool {
-    (1..=64).contains(&word(bytes, 0)) && word(bytes, 1) == 0
+    (1..=64).contains(&word(bytes, 0)) && matches!(word(bytes, 1), 0 | senders::TRANSLATED)
 }
 
 /// Likewise, for `len` bytes that were read into `pieces`.
@@ -165,28 +169,13 @@ impl Drop for Blocked {
 pub(crate) fn leave_out_of(saved: &mut Vec<siginfo_t>) {
     saved.retain(|info| !may_be_one(info));
     saved.iter_mut().for_each(|info| set_mark(info, THE_JOBS_OWN));
-    saved.iter_mut().for_each(translate_sender);
+    saved.iter_mut().for_each(senders::keep);
 }
 
 /// For a signal that is about to be shown to the program.
-pub(super) fn unmark(info: &mut siginfo_t) {
+pub(super) fn unmark(info: &mut siginfo_t, taken_under: Ids) {
     set_mark(info, 0);
-    translate_sender(info);
-}
-
-/// Names a restored rank, and its parent, by the ids that the program knows. It may have been restored once more since
-/// the signal was taken.
-fn known_sender(code: i32, id: i32) -> i32 {
-    match code {
-        libc::SI_USER | libc::SI_TKILL if id > 0 => identity::known_pid_of(identity::real_pid_in_proc(id)),
-        _ => id,
-    }
-}
-
-fn translate_sender(info: &mut siginfo_t) {
-    let _shield = CriticalSection::raise();
-    // SAFETY: its fifth `int` is the sender, or is written back as it was.
-    unsafe { (&raw mut *info).cast::<i32>().add(4).write(known_sender(info.si_code, info.si_pid())) };
+    senders::show(info, taken_under);
 }
 
 fn set_mark(info: &mut siginfo_t, mark: u64) {

@@ -112,6 +112,7 @@ pub unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> i32 {
 
 fn signal_thread(real: pid_t, signal: i32) -> io::Result<()> {
     let process = rustix::process::getpid().as_raw_pid();
+    addressed::note_signal(process, signal);
     // SAFETY: sending a signal touches no memory.
     unsafe { call(libc::SYS_tgkill, [process as usize, real as usize, signal as usize]) }.map(drop)
 }

@@ -10,7 +10,7 @@
 use super::clocks::{self, from_ns, is_valid, now_ns, to_ns};
 use super::handlers;
 use super::notice::{self, Life};
-use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::detour::Arguments;
 use cutline_guest::{CriticalSection, PARK_SIGNAL};
 use libc::{CLOCK_MONOTONIC, EINTR, EINVAL, c_long, clockid_t, timespec, timeval};
 use std::cell::Cell;
@@ -69,7 +69,7 @@ impl Countdown {
         loop {
             let arguments = arguments(self);
             // SAFETY: the caller's promise.
-            let result = unsafe { cancellable(|| syscall(number, arguments)) };
+            let result = unsafe { cancellable(|| cutline_guest::taken::syscall(number, arguments)) };
             if result != -EINTR as isize {
                 return result;
             }
@@ -258,7 +258,7 @@ pub unsafe fn sigtimedwait(number: c_long, [wanted, info, timeout, set_bytes, ..
             countdown.update();
         };
         if result > 0 {
-            notice::unmark(&mut *info);
+            notice::unmark(&mut *info, cutline_guest::taken::ids());
         }
         result
     }

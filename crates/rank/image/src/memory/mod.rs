@@ -211,6 +211,15 @@ fn refuse_mirrors(maps: &[u8]) -> Result<(), CaptureError> {
     }
 }
 
+/// What this process has mapped, if that could not be saved or may be shared with another process of its rank.
+pub fn find_sharing() -> io::Result<Option<String>> {
+    let (maps, ours) = (kernel::read(c"/proc/thread-self/maps")?, cutline_guest::private::mappings());
+    let mut regions =
+        maps::regions(&maps).filter(|it| maps::outside(it.range.clone(), &ours).next().is_some());
+    Ok(regions
+        .find_map(|it| it.is_shared_anonymous().then(|| "mapped shared memory".into()).or(unsupported(&it))))
+}
+
 /// Names the resource, if the region is more than bytes that belong to this process alone.
 fn unsupported(region: &Region) -> Option<String> {
     let name = region.name;

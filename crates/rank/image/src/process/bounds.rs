@@ -3,6 +3,7 @@
 //! Left at the restorer's values, the next `brk` would hand `malloc` memory in another place altogether.
 
 use crate::kernel::{self, call};
+use std::ffi::CStr;
 use std::io;
 
 pub(super) struct Bounds {
@@ -22,6 +23,19 @@ struct Request {
 /// The field of `stat` for each address of a request. The break, which is not there, starts as its lower end.
 const STAT_FIELDS: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
 const BREAK: usize = 5;
+const ARGUMENTS_START: usize = 7;
+const ARGUMENTS_END: usize = 8;
+
+/// Makes `name` the calling thread's name, and the process's whole command line.
+pub fn retitle(name: &CStr) -> io::Result<()> {
+    // The kernel reads a command line only from anonymous memory.
+    let line = name.to_bytes_with_nul().to_vec().leak().as_ptr_range();
+    let mut bounds = Bounds::note()?;
+    bounds.addresses[ARGUMENTS_START] = line.start as usize;
+    bounds.addresses[ARGUMENTS_END] = line.end as usize;
+    bounds.put_back()?;
+    Ok(rustix::thread::set_name(name)?)
+}
 
 impl Bounds {
     pub(super) fn note() -> io::Result<Self> {
@@ -47,7 +61,7 @@ impl Bounds {
             executable: -1,
         };
         let (option, part) = (libc::PR_SET_MM as usize, libc::PR_SET_MM_MAP as usize);
-        // SAFETY: the addresses describe the memory that has just been restored.
+        // SAFETY: the addresses describe this process's memory.
         unsafe { call(libc::SYS_prctl, [option, part, &raw const request as usize, size_of::<Request>()]) }
             .map(drop)
     }

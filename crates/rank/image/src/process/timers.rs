@@ -35,10 +35,11 @@ struct PosixTimer {
 }
 
 impl Timers {
-    pub(crate) fn note() -> Result<Self, CaptureError> {
+    /// `is_by_program` says that the calling thread is one of the program's.
+    pub(crate) fn note(is_by_program: bool) -> Result<Self, CaptureError> {
         let mut timers = Self { interval: [[0; 4]; 3], posix: posix_timers()?, pending: Vec::new() };
         // The checkpointer's own, such as a `SIGPIPE`, are not the program's.
-        pending::take_for_this_thread();
+        let own = pending::take_for_this_thread();
         // Read until none has fired meanwhile, or its signal would come twice.
         for _ in 0..READINGS_MAX {
             timers.read();
@@ -53,6 +54,7 @@ impl Timers {
             }
         }
         timers.pending.iter().for_each(pending::queue_for_the_process);
+        own.iter().filter(|_| is_by_program).for_each(pending::queue_for_this_thread);
         crate::continuity::notice::leave_out_of(&mut timers.pending);
         Ok(timers)
     }

@@ -51,6 +51,7 @@ pub fn spawn_checkpointer(work: fn() -> !) -> io::Result<()> {
         unsafe { transmute::<*mut c_void, fn() -> !>(work)() }
     }
 
+    crate::note_machine();
     // SAFETY: the sets are plain data, and the new thread inherits the mask that it is created under.
     let error = unsafe {
         let (mut all, mut before) = (zeroed(), zeroed());

@@ -92,8 +92,10 @@ pub(crate) fn begin_new_life() {
 
 /// For the checkpointer of a restored process, before the thaw.
 pub(crate) fn resume() {
-    keep();
-    take_in_all();
+    if is_imposed() {
+        keep();
+        take_in_all();
+    }
 }
 
 fn take_in_all() {

@@ -6,7 +6,7 @@
 
 use super::lease_stop::{self, Timer};
 use super::park;
-use crate::continuity::handlers::{bit, is_in_rank};
+use crate::continuity::handlers::bit;
 use crate::kernel::change_signal_mask;
 use crate::process::actions::Action;
 use cutline_guest::PARK_SIGNAL;
@@ -53,7 +53,10 @@ pub fn arm(deadline_ns: fn() -> u64, owns_memory: bool) -> bool {
 /// It also takes the process's first number for a timer. So none of the program's needs that number after a restore,
 /// and the checkpointer may have it while it opens the files again.
 pub fn reserve() -> bool {
-    kept_timer().is_some()
+    static RESERVED_IN: AtomicU64 = AtomicU64::new(0);
+    let generation = GENERATION.load(SeqCst);
+    RESERVED_IN.load(SeqCst) == generation
+        || kept_timer().inspect(|_| RESERVED_IN.store(generation, SeqCst)).is_some()
 }
 
 pub fn disarm(owns_memory: bool) {
@@ -78,10 +81,6 @@ pub fn disarm(owns_memory: bool) {
 fn kept_timer() -> Option<i32> {
     let generation = GENERATION.load(SeqCst);
     if this_thread().kept.get().1 != generation {
-        // A program that a rank has started has no handler yet.
-        if !is_in_rank() {
-            park::install().ok()?;
-        }
         this_thread().kept.set((lease_stop::add_lease_timer(gettid().as_raw_pid())?, generation));
     }
     Some(this_thread().kept.get().0)

@@ -15,9 +15,11 @@ pub use affinity::{note_processors, sched_setaffinity};
 pub use checkpointer::spawn_checkpointer;
 pub use freeze::{FreezeError, Frozen, freeze};
 pub(crate) use freeze::{await_all, note_pending_signals};
+pub use park::{forbid_parking_in, on_summons};
 pub use thread::{on_thread_restored, rseq};
 
 pub(crate) fn install() -> std::io::Result<()> {
     vectors::install();
+    park::install()?;
     thread::install()
 }

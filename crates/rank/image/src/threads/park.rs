@@ -14,6 +14,7 @@ use libc::{siginfo_t, ucontext_t};
 use rustix::process::getpid;
 use rustix::thread::futex::{self, Flags, Timespec};
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
@@ -34,8 +35,7 @@ unsafe impl Send for Lot {}
 
 /// Only the checkpointer and handlers with every signal blocked take this lock.
 static LOT: Mutex<Lot> = Mutex::new(Lot { open: false, first: std::ptr::null(), thaws: 0 });
-/// The process that has opened the lot. A child that is forked during a freeze inherits the request to park and an
-/// open lot, but no checkpointer to thaw it.
+/// The process that has opened the lot. A child of `vfork` sees its parent's, but has no checkpointer to thaw it.
 static OPENED_BY: AtomicI32 = AtomicI32::new(0);
 /// What parked threads sleep on.
 static CALLS: AtomicU32 = AtomicU32::new(0);
@@ -44,6 +44,27 @@ pub(crate) static ARRIVALS: AtomicU32 = AtomicU32::new(0);
 /// Counts the times that a thread could not park where the signal found it.
 pub(super) static REFUSALS: AtomicU32 = AtomicU32::new(0);
 static C_LIBRARY_ACTION: OnceLock<Action> = OnceLock::new();
+static ON_SUMMONS: OnceLock<fn()> = OnceLock::new();
+static NO_PARKING: OnceLock<Range<usize>> = OnceLock::new();
+
+/// Has `hook` called whenever the signal finds a thread that could park. It runs in the handler, behind a shield, and
+/// may [`freeze`](super::freeze) the other threads and take an image.
+pub fn on_summons(hook: fn()) {
+    ON_SUMMONS.get_or_init(|| hook);
+}
+
+/// For a few instructions that cannot raise a shield.
+pub fn forbid_parking_in(code: Range<usize>) {
+    NO_PARKING.get_or_init(|| code);
+}
+
+pub(crate) fn is_possible(context: &ucontext_t) -> bool {
+    let next = context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
+    // The next kernel's vDSO may be other code, and a thread could not go on in the middle of it.
+    !(vdso::was_interrupted(context)
+        || vectors::holds_tiles(context)
+        || NO_PARKING.get().is_some_and(|code| code.contains(&next)))
+}
 
 pub(super) fn install() -> rustix::io::Result<()> {
     note_c_library_action(Action::of(PARK_SIGNAL)?);
@@ -69,8 +90,7 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
         return;
     }
     handlers::admit_deferred(context);
-    // The next kernel's vDSO may be other code, and a thread could not go on in the middle of it.
-    if vdso::was_interrupted(context) || vectors::holds_tiles(context) {
+    if !is_possible(context) {
         REFUSALS.fetch_add(1, SeqCst);
         return;
     }
@@ -78,6 +98,10 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     // SAFETY: each thread has its own `errno`, which a contended lock may overwrite.
     let errno = unsafe { libc::__errno_location().read() };
     park();
+    if let Some(hook) = ON_SUMMONS.get() {
+        let _shield = CriticalSection::raise();
+        hook();
+    }
     faults::make_way_for_interrupted_call();
     // SAFETY: as above.
     unsafe { libc::__errno_location().write(errno) };
@@ -128,6 +152,17 @@ fn wait_for_thaw(mut held: MutexGuard<'static, Lot>, thread: &Thread) {
 
 fn lot() -> MutexGuard<'static, Lot> {
     LOT.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Runs `fork`. Its child has none of the threads that may be parked here.
+pub(crate) fn around_fork(fork: impl FnOnce() -> libc::pid_t) -> libc::pid_t {
+    let mut lot = lot();
+    let child = fork();
+    if child == 0 {
+        (lot.open, lot.first) = (false, std::ptr::null());
+        ARRIVALS.store(0, SeqCst);
+    }
+    child
 }
 
 pub(super) fn open() {

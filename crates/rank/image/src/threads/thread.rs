@@ -40,9 +40,7 @@ pub unsafe fn rseq(number: libc::c_long, arguments: detour::Arguments) -> isize 
     unsafe {
         let own_area =
             RSEQ.get().map(|(offset, _)| (libc::pthread_self() as usize).wrapping_add_signed(*offset));
-        // A process that is never saved has not looked the area up.
-        let is_allowed =
-            !crate::continuity::handlers::is_in_rank() || (own_area == Some(area) && flags as u32 == 0);
+        let is_allowed = own_area == Some(area) && flags as u32 == 0;
         if is_allowed { detour::syscall(number, arguments) } else { -libc::ENOSYS as isize }
     }
 }
@@ -118,7 +116,7 @@ impl Thread {
     }
 
     /// Only the thread itself can read the signals that wait for it.
-    pub(super) fn note_pending_signals(&self) {
+    pub(crate) fn note_pending_signals(&self) {
         let mut signals = pending::take_for_this_thread();
         signals.iter().for_each(pending::queue_for_this_thread);
         crate::continuity::notice::leave_out_of(&mut signals);

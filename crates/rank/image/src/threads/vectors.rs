@@ -4,6 +4,7 @@
 //! does not fit its own, the kernel does not complain: it zeroes the upper halves of the registers.
 
 use crate::kernel::call;
+use cutline_guest::taken::Interruption;
 use libc::ucontext_t;
 use std::arch::asm;
 use std::arch::x86_64::{__cpuid, __cpuid_count, _xgetbv};
@@ -53,6 +54,7 @@ pub(crate) fn enabled_components() -> u64 {
 pub(crate) struct Stamp {
     restores: u64,
     layout: &'static Layout,
+    interruption: Interruption,
 }
 
 #[inline]
@@ -62,8 +64,12 @@ pub(crate) fn restores() -> u64 {
 
 impl Stamp {
     pub(crate) fn now() -> Self {
-        // SAFETY: set before any handler is installed, to a value that is never freed.
-        Self { restores: RESTORES.load(SeqCst), layout: unsafe { &*LAYOUT.load(SeqCst) } }
+        Self {
+            restores: RESTORES.load(SeqCst),
+            // SAFETY: set before any handler is installed, to a value that is never freed.
+            layout: unsafe { &*LAYOUT.load(SeqCst) },
+            interruption: Interruption::begin(),
+        }
     }
 }
 
@@ -124,6 +130,10 @@ pub(crate) fn holds_tiles(context: &ucontext_t) -> bool {
 /// Ends a signal handler that began at `then`. Returns if the usual way out will do.
 pub(crate) fn leave_handler(context: &mut ucontext_t, then: Stamp) {
     let now = Stamp::now();
+    then.interruption.end(context);
+    if then.restores != now.restores {
+        cutline_guest::identity::reconsider_call(context);
+    }
     let has_room_for_tiles = || saved(context).is_some_and(|(note, _)| note.components >> TILE_DATA & 1 == 1);
     if then.restores != now.restores && (then.layout != now.layout || has_room_for_tiles()) {
         leave_with_new_area(context, then.layout);

@@ -51,7 +51,7 @@ pub enum Rule {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scope {
-    /// A rank's children may make the call: it changes no file, and no snapshot holds them.
+    /// A rank's children may make the call: it changes no file. Snapshots then wait for their end.
     Rank,
     Everywhere,
 }

@@ -16,7 +16,7 @@ intercept!(MPI_Init(argc argv) |real| start(false, real));
 intercept!(MPI_Init_thread(argc argv level provided) |real| start(level as c_int == MPI_THREAD_MULTIPLE, real));
 
 fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
-    // Again, in case the program has changed them. In a rank's child, this is as far as it gets.
+    // Again, in case the program has changed them.
     settings::apply(&this_rank().world);
     crate::swapped::prepare();
     if is_mpich_without_libfabric() {

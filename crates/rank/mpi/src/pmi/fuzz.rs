@@ -1,7 +1,7 @@
 //! Whatever an MPI writes to its process manager is answered, or ends the job with a reason.
 
 use super::{keys, wire};
-use crate::{Host, REFUSAL, THIS_RANK, ThisRank, World};
+use crate::{HOST, Host, THIS_RANK, ThisRank, World};
 use cutline_channel::Endpoint;
 use cutline_guest::private::Fd;
 use cutline_link_broker::LinkBroker;
@@ -25,11 +25,12 @@ fn pmi_text() {
     let plug = Fd::adopt(link_broker.connect(world.rank).unwrap()).unwrap();
     let endpoint = Box::leak(Box::new(Endpoint::new(world.rank, 1, Epoch(0), plug).unwrap()));
     let host = Host {
+        join: || unreachable!("it has joined"),
         abort: |_| resume_unwind(Box::new(Ended)),
         refuse: |_| resume_unwind(Box::new(Ended)),
         count_threads: || None,
     };
-    assert!(THIS_RANK.set(ThisRank { endpoint, world, host }).is_ok() && REFUSAL.set(host.refuse).is_ok());
+    assert!(THIS_RANK.set(ThisRank { endpoint, world, host }).is_ok() && HOST.set(host).is_ok());
 
     let is_answered = |bytes: &[u8]| match catch_unwind(|| wire::write(bytes)) {
         Err(panic) if !panic.is::<Ended>() => resume_unwind(panic),

@@ -191,7 +191,7 @@ pub(in super::super) fn check_unmapped(file: FileId) {
 
 /// Before a commit, and at the exit. A commit drops the records that show which files the job has itself written, so
 /// the watch on those ends here.
-pub(super) fn check_all() -> io::Result<()> {
+pub(in super::super) fn check_all() -> io::Result<()> {
     let mut unseen = BTreeSet::from_iter(WATCH.lock().files.keys().copied());
     // Our own descriptors lead to the mapped files.
     for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
