@@ -301,3 +301,24 @@ fn children_that_are_being_stopped_as_the_job_ends_go_on() {
             .exits_with(0);
     }
 }
+
+/// A restored process that finds a new file at a name that it polls asks whether the snapshot has been committed. That
+/// snapshot may still be waiting for this very process. The leader hears the sleepers first, which widens the moment.
+#[test]
+fn a_member_that_polls_for_a_flag_does_not_wait_for_its_own_snapshot() {
+    const POLL: &str = "until [ -e $TEST_CUES/hurry ]; do
+        for n in 1 2 3 4 5 6; do [ -e flag ]; : >out$n; done; mv out1 flag; [ -e flag ] && rm flag out?; done";
+    let script = "sh poll & poller=$!; for n in $(seq 20); do sleep 1000 & all=\"$all $!\"; done
+        echo up; wait $poller; kill $all";
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).input("poll", POLL).protected().start();
+    job.prints("up");
+    for _ in 0..3 {
+        job.fresh_commit();
+        job.next("snapshot_started");
+        job.kill_rank(0);
+        job.next("restore_finished");
+        (0..2).for_each(|_| _ = job.fresh_commit());
+    }
+    job.cue("hurry");
+    job.wait().exits_with(0);
+}

@@ -35,6 +35,8 @@ pub(crate) struct Page {
     pub newest_ended: AtomicU64,
     /// The last snapshot that was sealed or abandoned after this rank had cut for it.
     pub all_have_cut: AtomicU64,
+    /// The last snapshot that needs nothing more from any process of the rank. No later one can have been committed.
+    pub newest_sealed: AtomicU64,
     /// The snapshot that was last prepared, until it is closed.
     pub prepared: AtomicU64,
     /// The last snapshot that must not commit.

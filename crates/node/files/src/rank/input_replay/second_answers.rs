@@ -70,8 +70,10 @@ fn last_commit() -> Epoch {
 
 /// A script may hear of a commit before the rank does. So this waits until each snapshot that the rank has done its part
 /// for has been committed or aborted.
+///
+/// It must not wait for any other. It sleeps behind a shield, where a member cannot tell its leader that its image is whole.
 fn true_last_commit() -> Epoch {
-    let sealed = page().all_have_cut.load(SeqCst);
+    let sealed = page().newest_sealed.load(SeqCst);
     while sealed > page().reads.newest_decided.load(SeqCst) && page().has_job_ended.load(SeqCst) == 0 {
         super::super::kernel::nap_ns(1_000_000);
     }
