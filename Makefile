@@ -74,7 +74,7 @@ test-quick: setup-tests
 test-nfs: setup-tests
 	@scripts/unpack-guest.sh
 	cargo build --locked --workspace
-	cargo test --locked -p cutline-tests --test nfs --test nfs_late_requests --test many_clients --no-fail-fast -- \
+	cargo test --locked -p cutline-tests --test nfs --no-fail-fast -- \
 	    --ignored --skip only_the_server_could_fence --test-threads $(TESTS_AT_ONCE) $(ONLY)
 
 known-issues: setup-tests

@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `961cb86771b8ce267d2bbdd48e6ed89390129d13` is the version that later ones are measured against. It survives the
-death of a rank or a node in every phase (`tests/tests/phases.rs`), replays recorded messages, carries LAMMPS through
+death of a rank or a node in every phase (`tests/tests/cluster/phases.rs`), replays recorded messages, carries LAMMPS through
 ten node losses, and measures itself with `cutline bench` ([how](../docs/benchmarks.md)).
 
 **On a quiet machine the baseline missed the 100 ms pause gate in one snapshot of six, with 112 ms. The later commit

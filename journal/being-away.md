@@ -1,6 +1,6 @@
 # A machine that was away
 
-Three cases left a command waiting for ever. Each was first written as a test on real processes (`tests/tests/absence.rs`),
+Three cases left a command waiting for ever. Each was first written as a test on real processes (`tests/tests/cluster/absence.rs`),
 and seven of those ran into the tests' limit of 180 s.
 
 ## The end

@@ -16,7 +16,7 @@ either.
 
 ## The test
 `large_appends_of_several_ranks_are_not_mixed` and `large_transfers_of_threads_that_share_a_descriptor_are_not_mixed` in
-`tests/tests/undo_journal.rs`.
+`tests/tests/files/undo_journal.rs`.
 
 ## What it cost
 A rank cannot cut in the middle of an append, so a snapshot waits for a long one. Other long transfers make one or two more `lseek` calls.

@@ -23,7 +23,7 @@ even a new file is pinned when the job deletes it. Its inode number then stays t
 Wherever an identity is given out again all the same, a commit no longer takes the note of a deletion on trust: it syncs a file that one of the noted names still leads to.
 
 ## The test
-`tests/tests/overlays.rs`: a power cut after a commit, a rollback with an input in the lower layer, and both refusals. `a_file_that_has_been_given_a_deleted_ones_identity_is_synced` in `crates/node/undo/src/changes.rs`.
+`tests/tests/files/overlays.rs`: a power cut after a commit, a rollback with an input in the lower layer, and both refusals. `a_file_that_has_been_given_a_deleted_ones_identity_is_synced` in `crates/node/undo/src/changes.rs`.
 
 ## What it cost
 A job cannot write to an overlay before Linux 6.6, nor to those disks in a container that forbids `name_to_handle_at`. That includes `/tmp`.

@@ -14,7 +14,7 @@ Only `cutline` itself, as a child, sees everything.
 That first made `mkdir` of `--dir` or the archive fail with `EACCES` too. A model whose output directory is the archive, or lies below it, accepts only
 `EEXIST`, and now gets that again.
 
-**The tests.** All of `tests/tests/housekeeping.rs`.
+**The tests.** All of `tests/tests/files/housekeeping.rs`.
 
 **What it cost.** One more `readlink` for each file that is opened for writing. A job cannot remove a directory that holds its own journal or `--dir`.
 A program that is started under `--exclude` because it is static still sees everything.

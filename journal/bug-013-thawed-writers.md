@@ -16,7 +16,7 @@ instruction.
   every change fails. The node lives on, and at worst the restore begins again. Where the kernel has no such filters, the node ends.
 - The agent was given its lease as a remaining time, so a freeze between two readings of the clock lengthened it. It now gets the end itself.
 
-**The tests.** `tests/tests/stale_writers.rs` freezes a rank, a thread, a forked child, a shell, a child of `posix_spawn` and a rollback on the instruction of their
+**The tests.** `tests/tests/files/stale_writers.rs` freezes a rank, a thread, a forked child, a shell, a child of `posix_spawn` and a rollback on the instruction of their
 call. The agent's timer has unit tests.
 
 **What it cost.** Two more system calls for each change of a file, and one POSIX timer for each thread that makes any. With the notes of B101, one of 200,000 writes

@@ -22,7 +22,7 @@ That adds a reading of the block's notes to each stop on a file server, and two 
 To stop at all lines without a note was not chosen. A job that is alone leaves such lines at an ordinary loss.
 
 ## The test
-`on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next two, in `tests/tests/undo_journal.rs`, and
+`on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next two, in `tests/tests/files/undo_journal.rs`, and
 `a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed` in `crates/node/undo/tests/interruptions.rs`.
 
 ## What it cost

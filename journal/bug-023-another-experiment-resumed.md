@@ -10,7 +10,7 @@ have another path, and nothing else was compared.
 `config.json`. The command that uses ssh does the same before `--once` returns a code.
 
 **Tests.** `a_command_with_another_wdir_does_not_resume_the_job` and `a_job_on_own_disks_is_not_resumed_in_another_directory`, in
-`tests/tests/identity.rs`.
+`tests/tests/cluster/identity.rs`.
 
 **By another route.** With `--wdir current`, a link that was pointed from `../member1` at `../member2` still resumed member 1, and returned 0. Links that
 leave the working directory are not followed in the description, since they may differ between machines. So each machine now keeps in its `config.json`

@@ -11,7 +11,7 @@ the command had started. Otherwise the machine goes on waiting. In a site's etcd
 running. That job starts only once a majority of the machines is there, so a late spare does not run the model again by itself.
 
 **Tests.** `an_early_machine_of_the_next_run_does_not_return_the_last_runs_code` and
-`new_machines_run_the_job_again_on_a_sites_etcd_but_a_late_spare_alone_does_not`, in `tests/tests/identity.rs`.
+`new_machines_run_the_job_again_on_a_sites_etcd_but_a_late_spare_alone_does_not`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** A spare that is started after the job has ended with 0 waits, until `--wait` ends that with 69.
 

@@ -12,7 +12,7 @@ or if the job has gone on since the note that it resumes. Unless the last owner 
 that one has seen the claim and its lease has ended. A run that cannot write its note touches its claim, which needs no room. `--fresh` on one
 machine and by ssh now watches for a running job too. A claim whose owner died before its first note is watched for 10 s, and passed.
 
-**Tests.** In `tests/tests/identity.rs`: `of_two_allocations_that_have_read_the_same_suspension_one_is_refused`,
+**Tests.** In `tests/tests/cluster/identity.rs`: `of_two_allocations_that_have_read_the_same_suspension_one_is_refused`,
 `fresh_on_one_machine_does_not_take_the_archive_from_a_running_job`, and the guard
 `a_claim_whose_owner_died_before_its_first_note_holds_nobody_out`. The unit tests in `node/claim.rs` have the other orders of events.
 

@@ -13,7 +13,7 @@ does not take a sibling's note of its end for its own.
 
 **Tests.** `a_waiting_job_is_not_given_up_for_the_same_command_in_another_directory`, `nor_for_one_on_other_machines_own_disks` and
 `a_waiting_job_on_own_disks_does_not_take_a_siblings_end_for_its_own`, in
-`tests/tests/identity.rs`.
+`tests/tests/cluster/identity.rs`.
 
 **Cost.** On own disks, a machine that missed a `--fresh` waits until it is given `--fresh` itself, if the new job was founded by a
 machine that never held the old one.

@@ -15,7 +15,7 @@ data, and the job waited for ever with the advice to start again.
 `cutline_private::exists` is the rule, with the usual retries. A command whose `--dir` keeps failing stops with 69.
 
 **Tests.** `etcds_members_keep_their_data_when_a_look_at_it_fails` and
-`a_host_that_cannot_look_at_its_key_does_not_discard_the_job`, in `tests/tests/identity.rs`.
+`a_host_that_cannot_look_at_its_key_does_not_discard_the_job`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** A machine whose record of the job stays unreadable does not start; before, it joined as if it were new.
 

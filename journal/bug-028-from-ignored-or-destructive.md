@@ -10,7 +10,7 @@ pieces. A machine with no record did not pass the option on, and a ledger that w
 with everything as it was. An N that was not kept gives 2. So does a `--from` on a machine that joins a job which is running without having gone
 back there. Before its node starts, each command reads every byte of its own copies of N.
 
-**Tests.** The four `from_*` tests in `tests/tests/identity.rs`. The simulator's
+**Tests.** The four `from_*` tests in `tests/tests/cluster/identity.rs`. The simulator's
 oracle now protects the newest commit until the ledger records the retreat, not only until the user asks.
 
 **Cost.** One more reading of snapshot N, and one more write of the ledger.

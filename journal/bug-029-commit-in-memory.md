@@ -8,7 +8,7 @@
 the loss of a machine but no power cut, whichever node's store it is. Where cutline chooses the directory, under Slurm and ssh, it takes
 `/var/tmp` if `$TMPDIR` is in memory and that is not. `doctor`'s trial and `bench` pass the option, since they keep nothing.
 
-**Test.** `a_store_in_memory_is_refused_unless_asked_for_and_status_says_what_it_survives`, in `tests/tests/identity.rs`.
+**Test.** `a_store_in_memory_is_refused_unless_asked_for_and_status_says_what_it_survives`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** Diskless machines need the option.
 

@@ -29,4 +29,4 @@ this side, and printing everything again would double it for all who append. On 
 
 **Found by** the review of hangs, at 493d1ef.
 
-**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/process/kept_logs.rs`.

@@ -21,4 +21,4 @@ in the middle of a write may leave part of a line in front of its repetition.
 
 **Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.
 
-**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/process/kept_logs.rs`.

@@ -24,7 +24,7 @@ A command that resumed the job still returned 0.
 
 **Found by** the review of Slurm, ssh and other set-ups, at 493d1ef.
 
-**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/process/kept_logs.rs`.
 
 **Logs that nothing takes.** If neither the archive nor `--dir` took a block's logs, there was only a warning. Now each receipt of the printer says whether a reader has refused lines, or whether an earlier
 printer has had some, of whose fate nothing is known. A block with such a receipt and no kept logs stops the job with 65 in place of reporting its end, so the last commit stays. A full disk alone stops nothing while the one

@@ -8,7 +8,7 @@ once more, and it returned 0 with every line of its history doubled.
 **Fix.** The host sends the record first, and removes the directory only when the command answers that the record is on its disk. Otherwise the next
 call finds the finished job, and returns its code.
 
-**Test.** `hosts_that_end_the_job_unheard_do_not_run_it_again`, in `tests/tests/identity.rs`.
+**Test.** `hosts_that_end_the_job_unheard_do_not_run_it_again`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** After such a break a directory with the record and the logs may stay on a host, until the next run from the same `--dir`.
 

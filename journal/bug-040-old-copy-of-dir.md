@@ -11,7 +11,7 @@ with the snapshots.
 
 A first version wrote the number as text. That took a block, and broke a test of a full working directory.
 
-**Test.** `an_old_copy_of_dir_is_refused_unless_the_files_are_as_old`, in `tests/tests/identity.rs`.
+**Test.** `an_old_copy_of_dir_is_refused_unless_the_files_are_as_old`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** One small synced write for each write of the ledger, in the background.
 

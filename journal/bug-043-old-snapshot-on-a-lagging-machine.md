@@ -8,7 +8,7 @@ there, and the work since was lost.
 **Fix.** The command first has the node read the ledger. A snapshot's number is written there before it begins, so any higher one begins after the
 request. `drain` does the same.
 
-**Test.** `a_snapshot_that_is_asked_for_on_a_machine_that_lags_begins_after_the_request`, in `tests/tests/identity.rs`.
+**Test.** `a_snapshot_that_is_asked_for_on_a_machine_that_lags_begins_after_the_request`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** One read of the ledger for each such command.
 

@@ -11,7 +11,7 @@ write the same files. The command says so at the start. (b) `--replicas 3` or mo
 nodes. It warns at the start that no other allocation can resume it. It is not refused, because it still survives the loss of machines, which is what a
 run that fits into one allocation needs.
 
-**Tests.** In `tests/tests/identity.rs`: `a_job_with_one_machine_and_one_spare_is_told_that_it_cannot_lose_either`,
+**Tests.** In `tests/tests/cluster/identity.rs`: `a_job_with_one_machine_and_one_spare_is_told_that_it_cannot_lose_either`,
 `three_copies_are_refused_on_machines_whose_ledger_would_not_survive_two_losses` and
 `a_slurm_step_with_no_archive_is_resumed_by_the_next_on_the_same_nodes`.
 

@@ -9,7 +9,7 @@ their bytes, that mode, and the job's user as its owner.
 travel. Root gives the file to its old owner. If the owner or the group cannot be set, a file loses both set-ID bits; if
 the group cannot, the new group gets no more than all others had.
 
-**Test.** `a_colleagues_set_id_program_does_not_come_back_as_the_users` in `tests/tests/security.rs`, and
+**Test.** `a_colleagues_set_id_program_does_not_come_back_as_the_users` in `tests/tests/launch/security.rs`, and
 `a_set_id_program_that_root_makes_again_keeps_its_owner` in `crates/node/files/tests/other_users`.
 
 **Cost.** Undo records have one more field. A colleague's file that is made again may have a narrower mode than before.

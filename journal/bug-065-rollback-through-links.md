@@ -17,7 +17,7 @@ on the way, and for what it writes, the owner that it had or the user.
 `lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log` and
 `a_private_directory_that_has_been_moved_away_is_neither_made_again_in_public_nor_replaced_by_theirs` in
 `crates/node/files/tests/other_users`; `a_restored_rank_writes_neither_through_a_colleagues_link_nor_into_their_file` and
-`a_restored_rank_does_not_go_on_in_a_colleagues_directory` in `tests/tests/security.rs`.
+`a_restored_rank_does_not_go_on_in_a_colleagues_directory` in `tests/tests/launch/security.rs`.
 
 **Cost.** A few more system calls for each step of a rollback, and one for each open file in the pause. A job stops with
 65 if a colleague's script has replaced one of its directories by a new one.

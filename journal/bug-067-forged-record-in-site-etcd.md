@@ -9,7 +9,7 @@ no result, and removed its snapshots.
 sequence number. A record that does not open stops the job with 65, and nothing is deleted. Testimony that does not open is ignored.
 
 **Tests.** `a_ledger_that_others_can_write_is_believed_only_under_the_seal` in `node/records.rs`, and
-`a_sites_etcd_shows_nothing_of_the_job_and_what_others_write_there_is_not_believed` in `tests/tests/identity.rs`.
+`a_sites_etcd_shows_nothing_of_the_job_and_what_others_write_there_is_not_believed` in `tests/tests/cluster/identity.rs`.
 
 **Cost.** A key under which an older cutline has left a record in that etcd cannot be used there again.
 

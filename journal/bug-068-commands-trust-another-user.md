@@ -12,7 +12,7 @@ Nor is anything in a state directory or an archive removed as a whole through an
 (`nothing_is_removed_through_a_link_that_has_taken_the_state_directorys_place`).
 
 **Test.** `no_command_believes_another_users_directory` and
-`the_doctor_builds_its_program_where_no_colleague_can_exchange_it` in `tests/tests/security.rs`.
+`the_doctor_builds_its_program_where_no_colleague_can_exchange_it` in `tests/tests/launch/security.rs`.
 
 **Cost.** Root can no longer look at a user's job, other than as that user.
 

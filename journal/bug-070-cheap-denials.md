@@ -18,7 +18,7 @@ own start.
 **Test.** `an_idle_caller_is_hung_up_on_and_one_that_has_been_served_is_not` in `crates/node/ledger`;
 `a_postcard_that_is_replayed_to_a_later_run_is_known_to_be_old` in `crates/node/net`;
 `callers_at_the_metrics_port_get_no_thread_and_little_memory`, `a_host_whose_folder_is_taken_uses_another` and
-`a_notice_saves_the_job_whatever_names_another_user_has_bound` in `tests/tests/security.rs`.
+`a_notice_saves_the_job_whatever_names_another_user_has_bound` in `tests/tests/launch/security.rs`.
 
 **Cost.** A waiting node whose clock is ahead of the others' may miss the word that the job has stopped, and then waits.
 

@@ -15,7 +15,7 @@ the job's file systems meanwhile: if they hang too, the job waits. That saves sp
 landing after a rollback. A first version took the list of file systems from the journal's notes, which are written
 *after* a change, and so missed the one that the rank was stuck in. It now comes from the undo records.
 
-**The tests.** `tests/tests/hangs.rs`, `tools/sim/tests/promises/hangs.rs` with 2,000 storms, and
+**The tests.** `tests/tests/cluster/hangs.rs`, `tools/sim/tests/promises/hangs.rs` with 2,000 storms, and
 `a_rank_and_a_disk_that_hang_break_no_promise` in `tests/tests/chaos.rs`.
 
 **What it cost.** Wire version 5. A thread on each node. One `fsync` every few seconds while something waits for a disk.

@@ -11,7 +11,7 @@ journal is left out while another is idle; the last one stops the run, and names
 at. A machine in another directory is refused by the fix of B26.
 
 **The tests.** `a_death_that_repeats_on_one_machine_is_tried_on_another` in the simulator, and
-`a_spare_that_has_lost_its_mount_is_left_out` in `tests/tests/hangs.rs`. Two older scripts crashed one fixed machine three
+`a_spare_that_has_lost_its_mount_is_left_out` in `tests/tests/cluster/hangs.rs`. Two older scripts crashed one fixed machine three
 times and expected the job to end, which is this bug. They now crash one block three times, wherever it runs.
 
 **What it cost.** A journal that is really gone costs one restore for each spare before the run stops.

@@ -10,7 +10,7 @@ panic aborts the process. Some thirty other places used the same macros, four of
 such as `status` has to tell; if that fails, the command says so and returns 69 instead of 0. Clippy now refuses the
 standard macros everywhere but in tests and in the tools that no job depends on.
 
-**The test.** `a_warning_that_cannot_be_written_does_not_end_the_job` in `tests/tests/io_errors.rs`.
+**The test.** `a_warning_that_cannot_be_written_does_not_end_the_job` in `tests/tests/files/io_errors.rs`.
 
 **What it cost.** Nothing.
 

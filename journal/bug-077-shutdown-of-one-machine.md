@@ -9,7 +9,7 @@ before. Otherwise, after five seconds, those machines give their ranks to spares
 for a machine, as after any loss. A host that leaves so is called again by ssh.
 
 **The tests.** `a_machine_that_is_shut_down_alone_leaves_and_no_work_is_lost` and the two after it in the simulator, and
-`sigterm_to_one_machine_costs_that_machine_only` in `tests/tests/notice.rs`.
+`sigterm_to_one_machine_costs_that_machine_only` in `tests/tests/launch/notice.rs`.
 
 **What it cost.** SIGTERM to one machine's command no longer suspends the job. SIGUSR1 and `cutline suspend` do.
 

@@ -11,7 +11,7 @@ been told to suspend.
 says so. Nor does it wait for an archive on which a node has hung for `--rank-timeout`. The command remembers the signal.
 
 **The tests.** `a_suspension_that_can_get_no_snapshot_ends_on_the_last_commit` in the simulator, and
-`a_suspension_ends_the_command_even_if_it_ends_the_nodes_first` in `tests/tests/hangs.rs`.
+`a_suspension_ends_the_command_even_if_it_ends_the_nodes_first` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** A `system()` that lasts for more than a minute after the signal now costs the work since the last commit.
 

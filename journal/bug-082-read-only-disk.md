@@ -9,7 +9,7 @@ full disk. Scripts take 2 as final. On a read-only disk a rank blocked for good 
 rank is restored, and the second time on a spare. A log that could not be created is tried again before its rank has to wait.
 
 **The tests.** `a_disk_that_is_full_or_read_only_at_the_start_is_not_called_bad_usage` and
-`a_node_whose_logs_have_gone_read_only_does_not_hold_its_rank` in `tests/tests/hangs.rs`.
+`a_node_whose_logs_have_gone_read_only_does_not_hold_its_rank` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** Nothing.
 

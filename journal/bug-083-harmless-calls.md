@@ -9,7 +9,7 @@ that met a connection to a data server, after months of model time in which none
 connection costs the snapshots that meet it. It is refused only after 30 s in a rank that has never been saved.
 
 **The tests.** `a_request_for_tapes_that_tar_tries_on_a_file_does_not_end_the_run` and
-`a_connection_costs_only_the_snapshots_that_meet_it` in `tests/tests/hangs.rs`.
+`a_connection_costs_only_the_snapshots_that_meet_it` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** A request that a parallel file system would have served now fails, as it does on other file systems.
 

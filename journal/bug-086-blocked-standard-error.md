@@ -8,7 +8,7 @@ healthy machines given up, and no restore. An events file on a file server that 
 **The fix.** Each has a thread and a bounded queue. A write is still waited for, so that it is on record before the next
 step, but for no more than 0.7 s in ten.
 
-**The test.** `a_standard_error_that_nobody_reads_holds_up_no_coordinator` in `tests/tests/hangs.rs`.
+**The test.** `a_standard_error_that_nobody_reads_holds_up_no_coordinator` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** Two threads. Events that are still unwritten 30 s after the job's end are lost.
 

@@ -10,7 +10,7 @@ can start no thread and its pool is empty, which it is after ten quiet seconds.
 queues in a shortage. The progress line and the archive's copier take a refused thread as an error.
 
 **The tests.** `commands_that_a_rank_leaves_in_the_background_do_not_stay_as_zombies` and
-`a_shortage_of_threads_does_not_end_the_job` in `tests/tests/hangs.rs`.
+`a_shortage_of_threads_does_not_end_the_job` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** Idle threads stay, as many as were ever busy at once.
 

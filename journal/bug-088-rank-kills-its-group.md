@@ -8,7 +8,7 @@ and then each spare. With SIGTERM the job returned 75, which a batch script requ
 **The fix.** A signal from inside a rank to the node's group goes only to that rank and what it has started, which are known by
 the socket to the agent that they inherit.
 
-**The test.** `a_signal_to_a_ranks_process_group_reaches_its_children_and_spares_its_node` in `tests/tests/hangs.rs`.
+**The test.** `a_signal_to_a_ranks_process_group_reaches_its_children_and_spares_its_node` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** Such a call reads `/proc`. A program given to `--exclude` is not intercepted, and can still reach the node.
 

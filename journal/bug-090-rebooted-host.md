@@ -7,7 +7,7 @@ hosts than `--spares` had done so, the command ended the job with 2.
 
 **The fix.** A host that has answered before is called again after a refusal, as after a broken line. The reason is given once.
 
-**The test.** `a_host_that_comes_back_before_its_mounts_is_called_again` in `tests/tests/ssh.rs`.
+**The test.** `a_host_that_comes_back_before_its_mounts_is_called_again` in `tests/tests/launch/ssh.rs`.
 
 **What it cost.** Nothing.
 

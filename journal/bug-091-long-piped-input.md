@@ -6,7 +6,7 @@
 
 **The fix.** When rank 0 has been fed all that was kept, the run stops with 2, and says to use `< file`, which has no limit.
 
-**The test.** `piped_input_that_is_too_long_to_keep_is_refused` in `tests/tests/hangs.rs`.
+**The test.** `piped_input_that_is_too_long_to_keep_is_refused` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** Nothing.
 

@@ -7,7 +7,7 @@
 **The fix.** If the job has no commit, and one child has held up a snapshot for twice `--rank-timeout` while its rank was not
 waiting for it, the run stops with 2. The message names the child and the cures.
 
-**The test.** `a_job_that_a_lasting_child_keeps_from_ever_being_saved_is_refused` in `tests/tests/hangs.rs`.
+**The test.** `a_job_that_a_lasting_child_keeps_from_ever_being_saved_is_refused` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** Such a job, which used to run to its end if no machine failed, now needs `--interval off`.
 

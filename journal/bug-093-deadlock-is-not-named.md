@@ -7,7 +7,7 @@
 **The fix.** The keeper looks now and then whether its rank is still in the same blocking call, and has found nothing there. It says for how long with each cut.
 If that is `--stall-timeout` or more for every rank that has not exited, the commit is followed by `job_stalled` and a line on standard error. The job is left running.
 
-**The test.** `a_deadlock_is_named_and_a_wait_for_a_rank_that_is_at_work_is_not` in `tests/tests/hangs.rs`.
+**The test.** `a_deadlock_is_named_and_a_wait_for_a_rank_that_is_at_work_is_not` in `tests/tests/cluster/hangs.rs`.
 
 **What it cost.** One store for each poll of a wait that has begun to drag, and one more number in a commit's figures.
 

@@ -22,7 +22,7 @@ One thread at a time trims the journal, and one more at most waits to do so with
 
 ## The test
 `crates/node/files/tests/outputs/mod.rs`, and `commits_that_come_while_the_journal_is_being_trimmed_do_not_each_take_a_thread` in
-`tests/tests/undo_journal.rs`.
+`tests/tests/files/undo_journal.rs`.
 
 ## What it cost
 A snapshot that folds a list looks at each file on it once. A finished file that somebody moves away, and later back, may no longer be

@@ -5,7 +5,7 @@ All three were found by reading.
 **`--fresh --etcd` replaced a running job. Reproduced, and fixed.** A replacement that reached the site's etcd but none of the nodes took 9 s without a
 write for a stopped job, and overwrote its record and so its commit. A job writes nothing between snapshots. Now such a machine knocks under a key beside the
 record, and the coordinator answers there (`absence/knock.rs`). After an answer it is an ordinary replacement. It costs the coordinator two small reads a second,
-with `--etcd` only. The test is `fresh_on_a_machine_that_is_cut_off_does_not_replace_the_job_that_runs_on_a_sites_etcd`, in `tests/tests/identity.rs`.
+with `--etcd` only. The test is `fresh_on_a_machine_that_is_cut_off_does_not_replace_the_job_that_runs_on_a_sites_etcd`, in `tests/tests/cluster/identity.rs`.
 
 A job whose own nodes could not reach etcd for those 9 s still looked stopped. So its machines are now called too (`roll_call.rs`). A commit of a job that was not suspended is given up only if none of them runs it,
 and most are there to say so or to refuse the call. Otherwise the command waits, and joins the job when it turns up. The cost: `--fresh` needs a new `--key` if half of a killed job's machines are gone for good.

@@ -3,7 +3,7 @@
 This page has the first attempt. [The fence without a clock](fence-without-a-clock.md) has replaced its gate, and has closed what it leaves open, but for the shared log and a late creation.
 
 **How it shows.** A client that was cut off sends its cached writes, or an unanswered rename or delete, after the rollback, and the job ends with 0.
-[`nfs_late_requests.rs`](../tests/tests/nfs_late_requests.rs) shows it on Linux's own NFS: it unplugs a client just as a rank enters a call, lets the job end on the
+[`nfs_late_requests.rs`](../tests/tests/nfs/late_requests.rs) shows it on Linux's own NFS: it unplugs a client just as a rank enters a call, lets the job end on the
 other machines, and plugs the client in again. The case in `tests/known-issues` needs no file server. It holds an `unlink` inside the kernel, as a hung disk would.
 
 **The cause.** A request that is queued in the client's kernel runs no code of ours again, even if its process has been killed. The survivors cannot wait for it, since a

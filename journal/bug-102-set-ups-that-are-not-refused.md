@@ -22,7 +22,7 @@ kept their old times (`cp -p`).
 virtual machines, so it is not refused, and a record cannot be made durable there without a sync of the whole disk. Instead the undo journal gets a synced mark, which names the
 mount. A rollback that finds the mark of an earlier mount stops with 65; a machine with its own disk is left out. When the job is suspended or fails, the notes are synced and the mark
 is removed, since a lost record is then missed. The test is `a_power_cut_under_an_ext4_without_a_journal_stops_the_resume_and_a_reboot_after_a_suspension_does_not` in
-`tests/tests/undo_journal.rs`. The cost is that on such a disk every power cut is a stop, and so is a clean reboot after the job was killed. The message says how to go on after the latter.
+`tests/tests/files/undo_journal.rs`. The cost is that on such a disk every power cut is a stop, and so is a clean reboot after the job was killed. The message says how to go on after the latter.
 
 **Surviving that power cut was tried** outside cutline, on such a file system in a loop device. Forty links were made and their directories synced, as is done for records on other unordered disks. After the cut and `e2fsck`,
 two were left, since a link's inode cannot be synced. A record in a synced file took 0.8 ms against 0.03, and a change of a name makes about ten. A pin's count of links would need a sync too. So the stop stays,

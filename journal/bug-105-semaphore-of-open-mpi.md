@@ -14,7 +14,7 @@ A plain run in the tests gets an empty `/dev/shm` of its own, and is otherwise a
 files lie in `/dev/shm`, it locks a file for the shared pointer instead.
 
 ## The test
-`a_plain_run_does_not_meet_another_users_semaphores` in `tests/tests/undo_journal.rs`.
+`a_plain_run_does_not_meet_another_users_semaphores` in `tests/tests/files/undo_journal.rs`.
 
 ## What it cost
 Nothing.

@@ -15,7 +15,7 @@ whose place holds zeros counts as found there, and a line is looked for elsewher
 people's lines are kept, since the notes are whole.
 
 ## The test
-`a_log_of_equal_lines_outlives_a_power_cut_of_a_disk_that_is_not_the_journals` in `tests/tests/undo_journal.rs`, and
+`a_log_of_equal_lines_outlives_a_power_cut_of_a_disk_that_is_not_the_journals` in `tests/tests/files/undo_journal.rs`, and
 `a_line_that_the_logs_disk_has_lost_is_not_taken_for_an_older_one_like_it` in `crates/node/files/tests/power_cuts`.
 
 ## What it cost

@@ -12,7 +12,7 @@ synced.
 It syncs through the descriptor by which it has identified the file, or else syncs the whole file system.
 
 ## The test
-`a_file_that_is_renamed_away_and_back_during_a_commit_is_synced` in `tests/tests/undo_journal.rs`.
+`a_file_that_is_renamed_away_and_back_during_a_commit_is_synced` in `tests/tests/files/undo_journal.rs`.
 
 ## What it cost
 Nothing.

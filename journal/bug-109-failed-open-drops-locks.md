@@ -12,7 +12,7 @@ close drops those locks.
 The permission is checked before the file is opened.
 
 ## The test
-`locks_are_held_again_and_locked_updates_happen_once` in `tests/tests/files.rs`, whose program now makes such a call.
+`locks_are_held_again_and_locked_updates_happen_once` in `tests/tests/files/habits.rs`, whose program now makes such a call.
 
 ## What it cost
 Nothing.

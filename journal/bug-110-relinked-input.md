@@ -12,7 +12,7 @@ For the paths that may have been renamed lately, the snapshot asks the journal w
 left out of its record.
 
 ## The test
-`an_input_that_the_job_removes_before_a_cut_and_links_again_after_it_does_not_stop_a_resume` in `tests/tests/undo_journal.rs`, and
+`an_input_that_the_job_removes_before_a_cut_and_links_again_after_it_does_not_stop_a_resume` in `tests/tests/files/undo_journal.rs`, and
 `an_input_that_the_job_has_moved_away_at_the_cut_and_back_before_it_is_saved_is_not_missed` in `replaced_inputs.rs`.
 
 ## What it cost

@@ -15,4 +15,4 @@ Independent testing of launching found these, by comparing with the real launche
 
 **Cost.** A coupled line of Python programs with a leading `-x NAME=VALUE` needs `--genv` or `--env` in its place.
 
-**Tests.** `tests/tests/launch_lines.rs` runs a table of lines under Open MPI 4 and 5, Hydra and `srun`, and under cutline. The test of B1121 looks for `DISPLAY_EVERY`.
+**Tests.** `tests/tests/launch/launch_lines.rs` runs a table of lines under Open MPI 4 and 5, Hydra and `srun`, and under cutline. The test of B1121 looks for `DISPLAY_EVERY`.

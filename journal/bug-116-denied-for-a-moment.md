@@ -8,7 +8,7 @@ just then cannot be searched until its mode has been set. Another rank that look
 
 **The fix.** A call is tried again until it has been denied for five seconds.
 
-**The test.** `a_journal_that_cannot_be_searched_for_a_moment_does_not_end_the_job`, in `tests/tests/housekeeping.rs`.
+**The test.** `a_journal_that_cannot_be_searched_for_a_moment_does_not_end_the_job`, in `tests/tests/files/housekeeping.rs`.
 
 **What it cost.** A change that really cannot be journalled is refused five seconds later.
 

@@ -8,7 +8,7 @@ kills what is left. A node that is still waiting for a sync then never finishes 
 
 **The fix.** A node says when it begins to clear up, and the command gives it up to a minute.
 
-**The test.** `a_node_that_is_slow_to_remove_the_journals_is_waited_for`, in `tests/tests/housekeeping.rs`.
+**The test.** `a_node_that_is_slow_to_remove_the_journals_is_waited_for`, in `tests/tests/files/housekeeping.rs`.
 
 **What it cost.** A node that freezes just then holds the command's exit up for a minute.
 

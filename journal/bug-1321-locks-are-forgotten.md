@@ -21,4 +21,4 @@ An excluded file's locks are ordered in the shared journal.
 
 **Cost.** Once a rank has locked anything, each close of a file reads one file in `/proc`. It was not timed.
 
-**Tests.** Those of `tests/tests/locks.rs`, and `a_lock_that_passes_to_a_rank_that_has_not_cut_has_one_holder_in_the_snapshot`.
+**Tests.** Those of `tests/tests/files/locks.rs`, and `a_lock_that_passes_to_a_rank_that_has_not_cut_has_one_holder_in_the_snapshot`.

@@ -19,4 +19,4 @@
 - **Fix.** etcd changes a member's address only with a quorum, but it honours `HTTPS_PROXY`. If any member has moved, each node gives its etcd a proxy on loopback, which leads to where the members are now.
   It asks for a password, and connects to nothing else. TLS still runs from etcd to etcd. Clients call the new addresses, which the supervisors pass round.
 - **Cost.** After such a resume, the members' traffic passes through their nodes. Other jobs have no proxy.
-- **Tests.** `a_job_that_was_killed_resumes_on_another_network`, in `tests/tests/network.rs`, and `b1347_resume_without_the_old_network_waits.py`. Only etcd 3.4 was run.
+- **Tests.** `a_job_that_was_killed_resumes_on_another_network`, in `tests/tests/cluster/network.rs`, and `b1347_resume_without_the_old_network_waits.py`. Only etcd 3.4 was run.

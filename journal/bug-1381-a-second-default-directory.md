@@ -20,4 +20,4 @@ Independent testing of launching found two more. A finished command was repeated
 
 **Cost.** B1130 and B1343, which are needless stops, are open again.
 
-**Tests.** Both of `tests/tests/one_node_jobs.rs`.
+**Tests.** Both of `tests/tests/launch/one_node_jobs.rs`.

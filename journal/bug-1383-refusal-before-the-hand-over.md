@@ -9,4 +9,4 @@
 **Fix.** What an earlier release has run is read as it read it, and the reader returns its objection beside the words. `run` raises that once it is clear that no other build takes the job.
 This covers all six new refusals of the reader. Those of `--multi-prog`, of a leading `-x` and of `--from` already came later. It costs nothing.
 
-**Test.** `a_job_of_the_release_resumes_with_a_line_that_is_now_refused_and_with_the_variables_that_it_inherits`, in `tests/tests/upgrades.rs`.
+**Test.** `a_job_of_the_release_resumes_with_a_line_that_is_now_refused_and_with_the_variables_that_it_inherits`, in `tests/tests/lifecycle/upgrades.rs`.

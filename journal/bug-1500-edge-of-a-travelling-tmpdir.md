@@ -12,4 +12,4 @@
 
 **Cost.** A program that makes such links needs `--shared "$TMPDIR"`. Letting one file have two journals was not tried.
 
-**Tests.** The three in `tests/tests/real_temporary.rs`.
+**Tests.** The three in `tests/tests/files/real_temporary.rs`.

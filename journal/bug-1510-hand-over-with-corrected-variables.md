@@ -9,4 +9,4 @@ It started from the beginning on three nodes, doubled its output, and returned 0
 
 **Fix.** A job that is found in a `--dir` is handed over with the variables as they were inherited. One that is found in an archive gets the corrected ones, since the stale ones would keep the old build from that. It costs nothing.
 
-**Test.** `a_job_of_the_release_resumes_with_a_line_that_is_now_refused_and_with_the_variables_that_it_inherits`, in `tests/tests/upgrades.rs`.
+**Test.** `a_job_of_the_release_resumes_with_a_line_that_is_now_refused_and_with_the_variables_that_it_inherits`, in `tests/tests/lifecycle/upgrades.rs`.

@@ -17,4 +17,4 @@ One node resumes from the default archive. Several stop with 65 at a job that be
 Another build's job from several nodes is not resumed on one, since that build would not look in the archive.
 `tests/known-issues/open/b1511_job_from_one_node_stops_on_several.py` shows the first.
 
-**Tests.** `a_suspended_job_is_not_begun_again_when_it_comes_from_one_node_to_several_or_back` in `tests/tests/slurm_state.rs`, `tests/known-issues/fixed/b1511_job_from_several_nodes_does_not_resume_on_one.py`, and the table in `crates/node/files/src/agent/unfinished.rs`.
+**Tests.** `a_suspended_job_is_not_begun_again_when_it_comes_from_one_node_to_several_or_back` in `tests/tests/launch/slurm_state.rs`, `tests/known-issues/fixed/b1511_job_from_several_nodes_does_not_resume_on_one.py`, and the table in `crates/node/files/src/agent/unfinished.rs`.

@@ -13,4 +13,4 @@
 
 **What remains.** Slurm opens its own output file.
 
-**Tests.** `events_and_a_report_follow_ones_own_link_and_no_other_users` and `the_ranks_own_output_files_follow_no_other_users_link` in `tests/tests/security.rs`, and `on_nfs_the_nodes_standard_error_does_not_follow_a_link` in `tests/tests/slurm.rs`, where a stand-in for `stat` reports NFS.
+**Tests.** `events_and_a_report_follow_ones_own_link_and_no_other_users` and `the_ranks_own_output_files_follow_no_other_users_link` in `tests/tests/launch/security.rs`, and `on_nfs_the_nodes_standard_error_does_not_follow_a_link` in `tests/tests/launch/slurm.rs`, where a stand-in for `stat` reports NFS.

@@ -9,4 +9,4 @@ That log was lost, so the cause is inferred. Under a load of about 200 on 32 cor
 
 **Cost.** A firewall that lets the nodes meet and blocks only etcd's ports is warned of after forty seconds in place of ten.
 
-**Test.** `an_etcd_that_starts_slowly_is_no_cause_for_a_warning_and_one_that_never_does_is`, in `tests/tests/slurm.rs`. The test that first failed is unchanged.
+**Test.** `an_etcd_that_starts_slowly_is_no_cause_for_a_warning_and_one_that_never_does_is`, in `tests/tests/launch/slurm.rs`. The test that first failed is unchanged.

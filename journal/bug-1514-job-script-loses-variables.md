@@ -10,7 +10,7 @@
 
 **Cost.** A chain that was suspended under the old script with such a list sees new variables, and may ask for `--resume` once.
 
-**Test.** `the_ranks_get_the_segments_number_also_if_sbatch_exports_only_some_variables`, in `tests/tests/slurm_state.rs`.
+**Test.** `the_ranks_get_the_segments_number_also_if_sbatch_exports_only_some_variables`, in `tests/tests/launch/slurm_state.rs`.
 
 **Two other leads were run.** `#SBATCH --distribution=cyclic` is passed over, where `srun` obeys it. It is not refused, since the line may have been `mpirun`'s.
 A script that gives one program two inputs in turn, and is suspended in the second, stops with 2 at its first line when it is submitted again. Nothing is lost; each line needs `--once` and an archive of its own.

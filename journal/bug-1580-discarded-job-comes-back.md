@@ -13,4 +13,4 @@ of a job on one machine to `given-up-by-fresh`, where it used to remove it, and 
 
 **Cost.** Whoever means to resume a job after a `--fresh` of the same command in another `--dir` has to remove the mark first.
 
-**Tests.** `a_job_that_fresh_has_given_up_on_another_number_of_nodes_does_not_come_back` in `tests/tests/slurm_state.rs`, and `tests/known-issues/fixed/b1580_discarded_job_comes_back.py`.
+**Tests.** `a_job_that_fresh_has_given_up_on_another_number_of_nodes_does_not_come_back` in `tests/tests/launch/slurm_state.rs`, and `tests/known-issues/fixed/b1580_discarded_job_comes_back.py`.

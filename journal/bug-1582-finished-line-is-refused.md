@@ -8,4 +8,4 @@
 
 **Fix.** The objection is dropped if the line has `--once` and its job has ended with 0, since no rank will start. It costs nothing.
 
-**Test.** `a_line_that_once_finds_finished_is_not_refused_for_a_launchers_option` in `tests/tests/slurm_state.rs`.
+**Test.** `a_line_that_once_finds_finished_is_not_refused_for_a_launchers_option` in `tests/tests/launch/slurm_state.rs`.

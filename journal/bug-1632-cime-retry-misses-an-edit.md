@@ -10,4 +10,4 @@
 
 **Cost.** `--retry` over edited settings is refused.
 
-**Test.** `the_cime_recipe_retries_a_failed_run_only_with_its_old_settings` in `tests/tests/examples.rs`.
+**Test.** `the_cime_recipe_retries_a_failed_run_only_with_its_old_settings` in `tests/tests/mpi/examples.rs`.

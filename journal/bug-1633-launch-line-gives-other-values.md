@@ -10,4 +10,4 @@
 
 **Cost.** Such a line of the second kind was right for Open MPI 4, and now needs one `-x` taken out.
 
-**Tests.** The table in `tests/tests/launch_lines.rs`, and the unit tests in `mpirun/mod.rs`.
+**Tests.** The table in `tests/tests/launch/launch_lines.rs`, and the unit tests in `mpirun/mod.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The answer says that the archive's older ones stay, and how to drop them. It costs nothing.
 
-**Test.** `a_later_allocation_goes_back_to_an_older_snapshot_of_the_archive_with_its_files` in `tests/tests/archive.rs`.
+**Test.** `a_later_allocation_goes_back_to_an_older_snapshot_of_the_archive_with_its_files` in `tests/tests/lifecycle/archive.rs`.

@@ -14,4 +14,4 @@ An archive of 882756b8 has noted no path. There a `--once` line on one node stop
 
 **Failed on the way.** The record alone did not do for a `--dir` on each node's own disk. Its test is [B1860](bug-1860-once-skips-a-segment.md)'s.
 
-**Tests.** `tests/known-issues/fixed/b1710_fresh_trial_destroys_another_run.py`, and `a_line_that_has_finished_on_several_nodes_is_not_repeated_on_one` in `tests/tests/slurm_state.rs`.
+**Tests.** `tests/known-issues/fixed/b1710_fresh_trial_destroys_another_run.py`, and `a_line_that_has_finished_on_several_nodes_is_not_repeated_on_one` in `tests/tests/launch/slurm_state.rs`.

@@ -12,6 +12,6 @@
 
 **Cost.** Such a `--dir` gets the stop too. `$TMPDIR`, the node's name and a job's number of four digits or more are recognised in the path.
 
-**Test.** `once_knows_its_segment_though_the_nodes_have_taken_their_directories_with_them`, in `tests/tests/slurm_state.rs`.
+**Test.** `once_knows_its_segment_though_the_nodes_have_taken_their_directories_with_them`, in `tests/tests/launch/slurm_state.rs`.
 
 **B1938.** Independent testing of this fix found that one node also stopped where the finished job had had no `--dir`. It now doubts only another build's archive. No release had that.

@@ -11,4 +11,4 @@ A program that gives Open MPI's hint `acc_single_intrinsic` was not tried.
 
 **Cost.** A compare-and-swap also takes and releases that lock, unless the rank has the window locked exclusively. This was not timed.
 
-**Test.** `a_compare_and_swap_is_atomic_with_a_fetch_and_op` in `tests/tests/mpis.rs`. The `Mutex` was checked by hand.
+**Test.** `a_compare_and_swap_is_atomic_with_a_fetch_and_op` in `tests/tests/mpi/mpis.rs`. The `Mutex` was checked by hand.

@@ -16,4 +16,4 @@ Before a handover, the command looks for either mark. With no archive, 4b149fb3 
 **Cost.** A cluster's signature has no `--env`. So if members of an ensemble differ only in that and share a directory, one's `--fresh` marks the others, and one that has not committed since needs its mark removed before it resumes.
 A machine that holds another build's marked job stops with 65, and needs `--fresh` to join the new one. `verify` does not look for the marks.
 
-**Tests.** `tests/known-issues/fixed/b2010_job_given_up_by_fresh_resumes.py`, the unit tests in `unfinished.rs`, and `a_job_of_the_release_that_fresh_has_given_up_elsewhere_is_not_resumed` in `tests/tests/upgrades.rs`. A job of 882756b8 was tried by hand.
+**Tests.** `tests/known-issues/fixed/b2010_job_given_up_by_fresh_resumes.py`, the unit tests in `unfinished.rs`, and `a_job_of_the_release_that_fresh_has_given_up_elsewhere_is_not_resumed` in `tests/tests/lifecycle/upgrades.rs`. A job of 882756b8 was tried by hand.

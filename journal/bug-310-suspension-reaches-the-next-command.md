@@ -10,7 +10,7 @@ one's nodes got the request. `snapshot`, `drain` and `prune` went on in the same
 **The fix.** A request is for one command. Each `cutline run` makes the lock file a byte longer before it opens a socket.
 The asking command holds the file open, and takes another length for the end of the command that it has asked.
 
-**The test.** `a_suspension_does_not_reach_the_next_command` in `tests/tests/commands.rs` stops `suspend` from the snapshot
+**The test.** `a_suspension_does_not_reach_the_next_command` in `tests/tests/lifecycle/commands.rs` stops `suspend` from the snapshot
 until the next command has restored the job. Without the fix it fails.
 
 **What it cost.** Nothing.

@@ -11,7 +11,7 @@ one whole command. If the commands took more than a second, no snapshot could ev
 ask for them. So a rank with a child now puts its cut off for up to 30 s, and gives up after the first second only
 when the program polls for messages. Holding the next child back instead would not do: another rank may need any time to get prepared.
 
-**The test.** `a_rank_that_runs_one_slow_command_after_another_is_saved` in `tests/tests/children.rs`. Without the fix it waits
+**The test.** `a_rank_that_runs_one_slow_command_after_another_is_saved` in `tests/tests/process/children.rs`. Without the fix it waits
 three minutes in vain.
 
 **What it cost.** A snapshot that meets such a child stays open for longer. Commands of more than 30 s each, with nothing between them, still keep a rank

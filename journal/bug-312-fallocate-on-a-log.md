@@ -10,7 +10,7 @@ were taken for another writer's, and the redone work appended after them. The ca
 
 **The fix.** Such a call counts as a change at the file's end, as `ftruncate` does.
 
-**The test.** `room_that_is_allocated_at_the_end_of_a_log_is_not_taken_for_another_writers_lines` in `tests/tests/files.rs`. Without the fix it fails.
+**The test.** `room_that_is_allocated_at_the_end_of_a_log_is_not_taken_for_another_writers_lines` in `tests/tests/files/habits.rs`. Without the fix it fails.
 
 **What it cost.** In an epoch in which the job does this to a log, that file is not treated as one that others may share.
 

@@ -11,7 +11,7 @@ watch on a name that it removes itself. But the job had deleted `z/a`, kept it o
 **The fix.** A rename of a directory notes that in the marks below its new name. There, a deleted file is believed to be the watched one only if the
 journal knows it by its identity.
 
-**The test.** `a_file_that_the_job_has_deleted_does_not_come_back_in_a_directory_that_it_then_renames` in `tests/tests/files.rs`. Without the fix it fails.
+**The test.** `a_file_that_the_job_has_deleted_does_not_come_back_in_a_directory_that_it_then_renames` in `tests/tests/files/habits.rs`. Without the fix it fails.
 
 **What it cost.** In such a directory, a script that removes a file between the redone work's `open` and its first write is not noticed, as in a plain run.
 

@@ -7,7 +7,7 @@ another's `fsetxattr` then succeeded, where the plain run's is denied. Seed 1 di
 
 **The fix.** They all open it under one name in the journal, and remove that when they are told to run, which is when all have been loaded.
 
-**The test.** `ranks_that_hold_one_deleted_directory_still_share_it_after_a_restore` in `tests/tests/files.rs`. Without the fix it fails.
+**The test.** `ranks_that_hold_one_deleted_directory_still_share_it_after_a_restore` in `tests/tests/files/habits.rs`. Without the fix it fails.
 
 **A deleted working directory** was still made for each rank, since `..` has to lead to its old parent. It also lost its mode, and making it moved that parent's time.
 Now the first rank that is in it moves the common directory to its old place, deletes it there and sets the parent's time back. Ranks that are loaded later reach it

@@ -8,7 +8,7 @@
 is still in the queue, and begins a new one. A segment gets `--fresh` in place of the other two options only while no run has started in its archive. With a
 `CHAIN_DIR` that holds another job's chain, it stops with 2.
 
-**Test.** `the_job_script_starts_anew_with_fresh_and_keeps_its_work_through_a_requeue`, in `tests/tests/slurm.rs`.
+**Test.** `the_job_script_starts_anew_with_fresh_and_keeps_its_work_through_a_requeue`, in `tests/tests/launch/slurm.rs`.
 
 **Cost.** None.
 

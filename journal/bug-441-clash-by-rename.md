@@ -7,7 +7,7 @@ So it did after `mkdir logs/model`, whose files then failed with `ENOENT`.
 
 **Fix.** It is made for every call that gives such a name: `rename`, `link`, `symlink`, `mkdir` and `mknod`. Making a directory that is there still gives `EEXIST`.
 
-**Test.** `a_model_that_comes_to_one_of_cutlines_names_in_another_way_is_refused_too`, in `tests/tests/housekeeping.rs`.
+**Test.** `a_model_that_comes_to_one_of_cutlines_names_in_another_way_is_refused_too`, in `tests/tests/files/housekeeping.rs`.
 
 **Cost.** None for a call that succeeds.
 

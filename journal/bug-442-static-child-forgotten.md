@@ -8,7 +8,7 @@ for a moment. So one command in 256 took the converter's slot, and then cleared 
 
 **Fix.** A slot that two processes want at once is marked as crowded until the next cut, and whoever belongs there counts as unguarded.
 
-**Test.** `a_static_child_is_not_forgotten_for_the_commands_that_run_beside_it`, in `tests/tests/notice.rs`.
+**Test.** `a_static_child_is_not_forgotten_for_the_commands_that_run_beside_it`, in `tests/tests/launch/notice.rs`.
 
 **Cost.** If the notice comes before that cut, the rank goes back to its last commit, though the child may have ended in time.
 

@@ -17,4 +17,4 @@ with a writer that has been noted has stayed open, so nothing is printed again. 
 
 The case that shows what is left is `b450_resume_misjudges_its_log.py`.
 
-**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/process/kept_logs.rs`.

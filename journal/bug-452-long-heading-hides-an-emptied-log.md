@@ -16,4 +16,4 @@ to files of their own, since none of those is expected to have all lines.
 
 The case that shows what is left is `b450_resume_misjudges_its_log.py`.
 
-**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/kept_logs.rs`.
+**Closed** by [keeping-the-whole-log.md](keeping-the-whole-log.md). What a reader does to its own file is a limit, and the case above has made way for `tests/tests/process/kept_logs.rs`.

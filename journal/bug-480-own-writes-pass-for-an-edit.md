@@ -11,7 +11,7 @@ a close on one client, a second one gave the new size with the time from before 
 When two clients write one file, the last to close it may itself see an old time, and the true one then looks like an edit.
 
 **The tests.** `fortran_units_come_back_on_a_network_file_system` and `all_clients_of_a_network_file_system_may_overwrite_one_file`, in
-`tests/tests/files_across_machines.rs`. Without the fix they fail in some runs, since it takes a look within a second of the write.
+`tests/tests/files/across_machines.rs`. Without the fix they fail in some runs, since it takes a look within a second of the write.
 
 **What it cost.** On other shared file systems an edit in place of such a file is noticed only by its size, and only if one process writes it. That is listed under B3.
 

@@ -9,7 +9,7 @@ another version. But the first open had made the file, with a mode that the seco
 
 **The fix.** The rank asks again what the open is to find, and keeps its descriptor if that is the right version. It is closed only if another one has to take its place.
 
-**The test.** `an_open_that_has_made_a_read_only_file_is_not_made_again_after_a_restore`, in `tests/tests/files.rs`. Without the fix it failed four times in four.
+**The test.** `an_open_that_has_made_a_read_only_file_is_not_made_again_after_a_restore`, in `tests/tests/files/habits.rs`. Without the fix it failed four times in four.
 
 **Cost.** None that we know of.
 

@@ -11,7 +11,7 @@ made it where it had been. That part of the journal had gone, so it got another 
 
 **The fix.** What has no link is never cutline's own, whatever it was called.
 
-**The test.** `a_deleted_directory_that_is_entered_between_two_restores_can_still_be_changed` in `tests/tests/files.rs`. Without the fix it fails.
+**The test.** `a_deleted_directory_that_is_entered_between_two_restores_can_still_be_changed` in `tests/tests/files/habits.rs`. Without the fix it fails.
 
 **What it cost.** Nothing.
 

@@ -9,7 +9,7 @@ closed and the file opened again, which its mode forbids.
 
 **The fix.** The descriptor is kept for as long as the name leads to its file. A second open would find nothing else.
 
-**The test.** `nor_is_it_if_the_files_time_of_change_moves_while_it_is_compared_with_what_the_lost_work_found` in `tests/tests/files.rs`. Without the fix it failed three times of three.
+**The test.** `nor_is_it_if_the_files_time_of_change_moves_while_it_is_compared_with_what_the_lost_work_found` in `tests/tests/files/habits.rs`. Without the fix it failed three times of three.
 
 **What it cost.** Nothing.
 

@@ -7,7 +7,7 @@ What the job has changed is no input, but that was looked up by path.
 
 **The fix.** A changed input with several names is also dropped if it is the same file as one in the lists of outputs.
 
-**The test.** `an_input_that_the_job_has_changed_under_another_of_its_names_does_not_stop_a_resume` in `tests/tests/redone_inputs.rs`.
+**The test.** `an_input_that_the_job_has_changed_under_another_of_its_names_does_not_stop_a_resume` in `tests/tests/files/redone_inputs.rs`.
 
 **What it cost.** A `stat` of each output at a restore, if such an input has changed.
 

@@ -6,7 +6,7 @@
 
 **The fix.** If the directory has been deleted, the kernel answers.
 
-**The test.** `a_move_into_a_restored_deleted_directory_fails_as_in_a_plain_run` in `tests/tests/files.rs`.
+**The test.** `a_move_into_a_restored_deleted_directory_fails_as_in_a_plain_run` in `tests/tests/files/habits.rs`.
 
 **What it cost.** Nothing.
 

@@ -7,7 +7,7 @@
 
 **The fix.** An append goes by the allowance with which it began.
 
-**The test.** `so_it_does_if_the_server_is_slow_to_take_the_jobs_first_line_after_the_snapshot` in `tests/tests/undo_journal.rs`.
+**The test.** `so_it_does_if_the_server_is_slow_to_take_the_jobs_first_line_after_the_snapshot` in `tests/tests/files/undo_journal.rs`.
 
 **Cost.** On a slow server, one more line than the allowance of 1% would pay for can wait for up to three requests.
 

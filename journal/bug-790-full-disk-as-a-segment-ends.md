@@ -14,7 +14,7 @@ knew of the last run, a block could start on another machine, without its restar
 keep the others from their notes. If two nodes share a directory, the later adds what the earlier had missed. A machine that has files of the job and still cannot note it, for want of room or
 for an I/O error, ends with 65 and says how to go on.
 
-**Tests.** In `tests/tests/rerun.rs`, `a_segment_that_ends_on_full_disks_still_tells_the_next_where_its_files_are` and `or_does_not_end_with_0_if_even_the_journal_makes_no_room_for_that`.
+**Tests.** In `tests/tests/lifecycle/rerun.rs`, `a_segment_that_ends_on_full_disks_still_tells_the_next_where_its_files_are` and `or_does_not_end_with_0_if_even_the_journal_makes_no_room_for_that`.
 In `crates/node/files/src/agent/earlier_runs.rs`, `of_two_nodes_that_share_a_directory_the_one_that_saw_more_blocks_counts`.
 
 **Cost.** Such a machine ends with 65 also where no later run needs its files.

@@ -6,7 +6,7 @@
 
 **Fix.** Such a job has the mark too. The ranks name their latest undo record in it, and its length is the newest commit that the archive has noted. A resume stops with 65 if the archive lacks either. The limits of [B40](bug-040-old-copy-of-dir.md) hold here too, and are listed under that number: a working directory that cannot be written has no mark, and one without extended attributes has only its length.
 
-**Test.** `an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_files_are_as_old`, in `tests/tests/identity.rs`.
+**Test.** `an_old_copy_of_an_archive_that_holds_the_undo_records_is_refused_unless_the_files_are_as_old`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** For such a job, a hidden file in the working directory, one sync of it for each commit, and an attribute that is set when undo records are synced.
 

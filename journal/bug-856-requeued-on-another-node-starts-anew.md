@@ -6,7 +6,7 @@
 
 **Fix.** Such a job signs the working directory with `.cutline-JOB.serves.mark` (`crates/node/agent/src/signature.rs`). The same command, with the same variables, standard input and place in a job array, then stops with 65, as on a cluster. A job that has ended removes its signature, and so does one that is interrupted before any commit. One that is still running, or was interrupted or refused later, or differs in one of those respects, causes at most a warning.
 
-**Test.** `a_job_on_one_machine_does_not_start_anew_among_its_files_when_its_dir_is_not_there`, in `tests/tests/identity.rs`. The two tests after it show what is not stopped.
+**Test.** `a_job_on_one_machine_does_not_start_anew_among_its_files_when_its_dir_is_not_there`, in `tests/tests/cluster/identity.rs`. The two tests after it show what is not stopped.
 
 **Cost.** After `rm -r .cutline` of a job that was suspended or killed, the same command needs `--fresh`. One more hidden file while the job is unfinished, and one more listing of the working directory at a start.
 

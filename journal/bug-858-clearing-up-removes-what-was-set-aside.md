@@ -6,7 +6,7 @@
 
 **Fix.** Both first rename each `set-aside` that has a file to `set-aside-N` at the top of `--dir`, and say so. A directory that has one of those, or `unprinted.out`, stays, with nothing else in it.
 
-**Test.** `what_has_been_set_aside_outlives_the_next_jobs` and `what_has_been_set_aside_or_not_printed_outlives_a_slurm_steps_directory`, in `tests/tests/rerun.rs`.
+**Test.** `what_has_been_set_aside_outlives_the_next_jobs` and `what_has_been_set_aside_or_not_printed_outlives_a_slurm_steps_directory`, in `tests/tests/lifecycle/rerun.rs`.
 
 **Cost.** These copies stay until the user removes them, also in a node's `$TMPDIR`. Spare copies may take 4 GiB for each job that was restored.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It knows `--ntasks N` and `--ntasks=N`. With only `--ntasks-per-node`, the options end at the first word that none of them takes.
 
-**Test.** `the_job_script_leaves_the_programs_own_fresh_to_it_however_the_ranks_are_given`, in `tests/tests/slurm.rs`.
+**Test.** `the_job_script_leaves_the_programs_own_fresh_to_it_however_the_ranks_are_given`, in `tests/tests/launch/slurm.rs`.
 
 **Cost.** A chain that an older script has begun with `--ntasks` is not found by a new submission. Give it `CHAIN_DIR`.
 

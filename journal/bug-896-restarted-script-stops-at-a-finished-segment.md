@@ -6,7 +6,7 @@
 
 **Fix.** With `--once`, a finished note of the same command gives the exit code at once, if `--dir` holds an unfinished job that has another archive. That job is left as it is.
 
-**Test.** `a_restarted_script_gets_past_a_segment_whose_archive_alone_says_that_it_is_done`, in `tests/tests/identity.rs`.
+**Test.** `a_restarted_script_gets_past_a_segment_whose_archive_alone_says_that_it_is_done`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The command tells the hosts of the newest record that it remembers, if that has no exit code. A host whose own is older starts its node, which asks the ledger.
 
-**Test.** `a_host_that_has_missed_a_retry_does_not_end_the_job_with_the_old_code`, in `tests/tests/identity.rs`.
+**Test.** `a_host_that_has_missed_a_retry_does_not_end_the_job_with_the_old_code`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** The first message to a host has one more field.
 

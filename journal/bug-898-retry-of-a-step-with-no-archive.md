@@ -6,7 +6,7 @@
 
 **Fix.** It also takes over those of a job that has failed after a commit.
 
-**Test.** `a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry`, in `tests/tests/identity.rs`.
+**Test.** `a_step_with_no_archive_that_has_failed_after_a_commit_is_resumed_by_retry`, in `tests/tests/cluster/identity.rs`.
 
 **Cost.** Without `--retry`, the next step returns the failed job's code and says that nothing was run, as everywhere else. It used to stop with 65.
 

@@ -12,4 +12,4 @@ In the first, rank 2's node had been killed, and the restore began within 0.2 s.
 **Found by** the test suite under load.
 
 **The cause, found later, was another.** `Watch::save` writes two links, and a rank that was killed between them left a file that pointed to a path which did not keep it. The next rollback followed
-that link before it swept it. It now sweeps first. 427 restores after kills timed by the clock had never shown this; killing at the Nth call does at once. The test is `tests/tests/killed_at_each_call.rs`, of which two sweeps fail without the fix.
+that link before it swept it. It now sweeps first. 427 restores after kills timed by the clock had never shown this; killing at the Nth call does at once. The test is `tests/tests/files/killed_at_each_call.rs`, of which two sweeps fail without the fix.

@@ -14,4 +14,4 @@ A later allocation has only the archive's note, which lags behind the ledger. So
 
 **Options that lost.** Dropping the commit, as `prune` does: the archive lets go of it only with the next commit, which `--interval off` never makes. Refusing every such `--from`: the commit would be kept for nothing.
 
-**Test.** `going_back_to_before_a_wait_never_undoes_what_was_vouched_for`, in `tests/tests/stalls.rs`.
+**Test.** `going_back_to_before_a_wait_never_undoes_what_was_vouched_for`, in `tests/tests/mpi/stalls.rs`.

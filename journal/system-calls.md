@@ -119,7 +119,7 @@ two losses in each. In between we moved the restart files to `INPUT` and edited 
 the other two were `CPU_stats` and the log, which hold timings.
 
 ## An error is not an answer
-`tests/tests/classification.rs` makes each call fail in turn by which cutline finds out what a file is, while a program overwrites, appends,
+`tests/tests/files/classification.rs` makes each call fail in turn by which cutline finds out what a file is, while a program overwrites, appends,
 maps and renames, and then rolls the job back. Before the file journal's classification returned errors, a failed `fstatfs` left a write
 out of the journal. Afterwards all 236 such jobs ended with the plain run's files.
 

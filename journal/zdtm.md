@@ -33,7 +33,7 @@ The three listed differences are all in what `/proc` shows: the process id in a 
 address of the vDSO's data (`vdso-proxy`). The missing features are kernel AIO, `kcmp`, `pidfd_getfd`, file leases (five tests), guard pages and a
 second `rseq` area. Some of those ten were among the 28 before, so they were made loud and not made to work.
 
-The suite found four things that our own [comparison of `/proc`](../tests/tests/process_state.rs) had not: holes next to data were filled, a
+The suite found four things that our own [comparison of `/proc`](../tests/tests/process/process_state.rs) had not: holes next to data were filled, a
 `memfd` could not be executed, `MAP_DROPPABLE` memory came back as ordinary memory, and a working directory in a dead process's part of `/proc`
 held up every snapshot without being refused.
 

@@ -36,7 +36,8 @@ fn lose_ranks(job: &mut Job, losses: usize) {
 #[track_caller]
 fn survives(shell: &str, model: &str) {
     let script = format!("sh stage before\n{model}\nsh stage after");
-    let workload = wrapped(shell, &script).input("family.py", include_str!("../programs/process/family.py"));
+    let workload =
+        wrapped(shell, &script).input("family.py", include_str!("../../programs/process/family.py"));
     let mut job = workload.protected().spares(1).start();
     std::fs::create_dir_all(job.sandbox.path("cues/model")).unwrap();
     job.prints("at before");

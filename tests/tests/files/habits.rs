@@ -168,7 +168,7 @@ fn what_the_cpp_library_does_comes_out_the_same() {
 
 #[test]
 fn what_pythons_library_does_comes_out_the_same() {
-    let script = include_str!("../programs/files/workflow.py");
+    let script = include_str!("../../programs/files/workflow.py");
     survives(
         &Workload::new(4, "/usr/bin/python3").arg("workflow.py").arg("60").input("workflow.py", script),
         4,

@@ -189,7 +189,7 @@ fn regions(process: &Path) -> Vec<Region> {
 
 /// The names in the first column of the document's table. A `*` at the end stands for anything.
 fn is_listed(name: &str) -> bool {
-    let rows = include_str!("../../docs/proc.md")
+    let rows = include_str!("../../../docs/proc.md")
         .lines()
         .filter_map(|line| line.strip_prefix("| `")?.split('|').next());
     let mut listed = rows.flat_map(|cell| cell.split('`').step_by(2));

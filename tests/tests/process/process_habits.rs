@@ -74,7 +74,7 @@ fn a_child_goes_its_way_whatever_the_checkpointer_was_doing_at_the_fork() {
 
 #[test]
 fn python_with_numpy_computes_the_same_bits() {
-    let script = include_str!("../programs/process/arrays.py");
+    let script = include_str!("../../programs/process/arrays.py");
     let python = Workload::new(2, "/usr/bin/python3").arg("arrays.py").input("arrays.py", script);
     python.comparing(sorted).survives_node_losses(LOSSES);
 }

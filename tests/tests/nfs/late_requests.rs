@@ -112,14 +112,14 @@ macro_rules! on_both_versions {
             #[ignore = "it boots four machines"]
             $(#[$attribute])*
             fn version_3() {
-                crate::$test(crate::V3);
+                $crate::late_requests::$test($crate::late_requests::V3);
             }
 
             #[test]
             #[ignore = "it boots four machines"]
             $(#[$attribute])*
             fn version_4_2() {
-                crate::$test(crate::V4_2);
+                $crate::late_requests::$test($crate::late_requests::V4_2);
             }
         }
     )*};

@@ -1,0 +1,8 @@
+//! Jobs on several machines, whose machines, disks and networks fail.
+
+mod absence;
+mod hangs;
+mod identity;
+mod machines;
+mod network;
+mod phases;

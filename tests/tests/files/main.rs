@@ -1,0 +1,30 @@
+//! The job's files end as in a plain run, or the run stops and says why.
+
+mod across_machines;
+mod at_random;
+mod calls_in_flight;
+mod changed_inputs;
+mod classification;
+mod confirm;
+mod generated;
+mod habits;
+mod housekeeping;
+mod io_errors;
+mod journals;
+mod killed_at_each_call;
+mod large_outputs;
+mod late_archiver;
+mod locks;
+mod old_disks;
+mod outsiders;
+mod overlays;
+mod real_temporary;
+mod redone_inputs;
+mod redone_uses;
+mod replaced_inputs;
+mod settled;
+mod spares_inputs;
+mod stale_writers;
+mod taken_output;
+mod undo_journal;
+mod unproved_inputs;

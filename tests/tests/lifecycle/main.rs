@@ -1,0 +1,9 @@
+//! A job's life: the commands that steer it, its end, its archive, and running it again.
+
+mod archive;
+mod commands;
+mod endings;
+mod going_back;
+mod rerun;
+mod upgrades;
+mod views;

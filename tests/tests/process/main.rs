@@ -1,0 +1,13 @@
+//! A rank's processes, threads, memory and system calls come through a restore unchanged.
+
+mod children;
+mod kept_logs;
+mod mapped_memory;
+mod memory;
+mod process_habits;
+mod process_state;
+mod redone_output;
+mod shared_offsets;
+mod streams;
+mod system_calls;
+mod trees;
