@@ -12,7 +12,7 @@ Going back to a snapshot undoes the files that were written since, and a script 
 | **A script's question gives up the history before its answer** | As prompt as without history | Next to none beside such a script |
 | Go back anyway, with a warning | Prompt | A wrong result with exit code 0 |
 
-The second is the default, and uses what [B981](bug-981-from-undoes-confirmed-files.md) built: the ledger and the archive note how far a script has been
+The second is the default, and uses what [B981](bugs/bug-981-from-undoes-confirmed-files.md) built: the ledger and the archive note how far a script has been
 vouched to. `--settle-after` gives the first, for a chosen time. It needs two snapshots: with only the held one pinned, no other would ever grow old enough to take its place.
 
 A stopped job cannot note anything in its ledger, and a mark in the archive alone would race with the next allocation's `--from`. So it lists no more than it could before.

@@ -3,9 +3,9 @@
 ## The problem
 
 A job on one machine kept its undo journal in `--dir`, or with `--local` in its archive. Whatever took that directory away, or back in time, took the journal along. What was left
-agreed with itself, so the job appended to its own output and returned 0 ([B40](bug-040-old-copy-of-dir.md), [B856](bug-856-requeued-on-another-node-starts-anew.md)).
+agreed with itself, so the job appended to its own output and returned 0 ([B40](bugs/bug-040-old-copy-of-dir.md), [B856](bugs/bug-856-requeued-on-another-node-starts-anew.md)).
 Four marks in the working directory tried to show it: a count, a time of change, an extended attribute and a signature with a lock. Each had a gap, and two caused false stops
-([B451](bug-451-chmod-makes-dir-pass-for-a-copy.md), [B953](bug-953-running-twin-has-lost-its-lock.md)). Clusters never had these bugs.
+([B451](bugs/bug-451-chmod-makes-dir-pass-for-a-copy.md), [B953](bugs/bug-953-running-twin-has-lost-its-lock.md)). Clusters never had these bugs.
 
 ## The decision
 

@@ -1,6 +1,6 @@
 # Keeping every file that is made again
 
-**The problem.** A script that has seen a file finished copies it while it is half made again, and removes it later ([B1](bug-001-archiver-takes-half-a-file.md)).
+**The problem.** A script that has seen a file finished copies it while it is half made again, and removes it later ([B1](bugs/bug-001-archiver-takes-half-a-file.md)).
 A spare copy depended on the file's time of access, on an hour and on 4 GiB, and seven kinds of file were exempt. A reader with `O_NOATIME` lost data with exit code 0.
 
 ## Options

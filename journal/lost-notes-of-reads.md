@@ -1,6 +1,6 @@
 # Notes of reads that a crash can lose
 
-**The problem.** Redone work must get the answers that the lost work got, or stop ([B21](bug-021-redone-work-reads-other-inputs.md)). That needs a note of
+**The problem.** Redone work must get the answers that the lost work got, or stop ([B21](bugs/bug-021-redone-work-reads-other-inputs.md)). That needs a note of
 each use of a path, and a power cut takes the notes that are not synced. So does the death of a file server's client. Release 4b149fb3 synced within allowances
 of time, and its agent synced the rest every 50 ms. A flag that was polled in those 50 ms gave a wrong result with exit code 0, and a rank that polled caused about 30 syncs a second.
 

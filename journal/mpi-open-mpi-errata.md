@@ -29,7 +29,7 @@ One-way microseconds, two ranks on one busy machine, each figure the better of t
 
 **Choice.** Real halos are 1 to 15 KB, where `ob1` is up to five times slower. So `cm` stays, five of the bugs are cured
 in `crates/rank/mpi/src/errata/`, and `MPI_Bsend_init` is refused. The price is the bug that nobody has found yet.
-Several were found later, from [B49](bug-049-sends-among-threads.md) on, and [`MPI_Bsend_init` now works](bug-053-bsend-init.md).
+Several were found later, from [B49](bugs/bug-049-sends-among-threads.md) on, and [`MPI_Bsend_init` now works](bugs/bug-053-bsend-init.md).
 
 **Looking for that one.** The C tests of MPICH 4.0.2's suite that compile (point-to-point, collectives, one-sided,
 communicators, datatypes, topologies, I/O, threads) were run over the channels, on up to 8 ranks and two nodes, with 25 s

@@ -14,11 +14,11 @@ failed in three ways: a program with a handler got it anyway, wound the run up a
 
 Chosen: the process waits in the handler, for up to a second, to see whether the agent has been signalled too. The agent
 shows that by binding an abstract socket named after its process group, which needs no descriptor, path or variable that
-would have to survive a restore. (Since [B70](bug-070-cheap-denials.md) it sets a flag in a shared page instead.) Signals from within the group are not delayed.
+would have to survive a restore. (Since [B70](bugs/bug-070-cheap-denials.md) it sets a flag in a shared page instead.) Signals from within the group are not delayed.
 
 Children matter as much as ranks. A `gzip` that dies of the notice, or removes its output in its handler, would be *saved* as
 having failed. So the library stands in front of these two signals in them too. Between its `exec` and our constructor
-they are blocked ([B41](bug-041-notice-gets-through.md)).
+they are blocked ([B41](bugs/bug-041-notice-gets-through.md)).
 
 etcd does die, since Go takes the signal whatever it inherits. Its tender restarts it, as after any crash, and the snapshot
 starts about two seconds later than it otherwise would. We left it at that.

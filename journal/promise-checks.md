@@ -68,7 +68,7 @@ In this order they are B121 (fixed), B122, B119, B137 (fixed), B123 twice, B118,
 | What | Code | Result |
 |---|---|---|
 | The simulator: seeds 7,000,000 to 7,099,999, and the eight exhaustive searches | Stage 1b | No seed failed; 3,720,510 states passed |
-| `make test-nfs` | Stage 1c | 14 of 15 passed. The other is [B96](bug-096-first-write-on-a-file-server.md) |
+| `make test-nfs` | Stage 1c | 14 of 15 passed. The other is [B96](bugs/bug-096-first-write-on-a-file-server.md) |
 | `files_at_random on_machines_own_disks`, under load | After the fixes of B135 to B139 | 25 of 25 passed. One earlier run had failed after 192 s; its output was lost, and it is not explained |
 | `make soak` | Stage 1d | Passed: 84 restores and 3,214 commits |
 | GROMACS and OpenFOAM, through two or three restores | Stage 1a | OpenFOAM's files were the plain run's. So were GROMACS's, but for its log and two checkpoints, whose differences were not examined |
@@ -78,8 +78,8 @@ Three to twelve tests at a time shared four cores of a busy machine. The aim was
 
 | Test | Runs | Result |
 |---|---|---|
-| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | 143, and 200 after [B315](bug-315-rename-moves-another-file.md) | Two failures before the fix, and none after |
-| chaos `files_on_the_machines_own_disks...` | 161, before B312 to B315 and most other fixes of this batch | All passed. [B114](bug-114-backup-across-a-commit.md) can still fail it, if a commit overtakes its `cp` |
+| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | 143, and 200 after [B315](bugs/bug-315-rename-moves-another-file.md) | Two failures before the fix, and none after |
+| chaos `files_on_the_machines_own_disks...` | 161, before B312 to B315 and most other fixes of this batch | All passed. [B114](bugs/bug-114-backup-across-a-commit.md) can still fail it, if a commit overtakes its `cp` |
 | `mpi_io_comes_out_the_same` | 12, at 100 s each | All passed |
 | `remembered_ids...`, the purged records, the old copy of `--dir`, the copy of a run's directory | 44 each | All passed. Their earlier failures are not explained |
 | `through_power_cuts` | 11, and 4 with seed 7121 | One ran out of its 180 s on a saturated disk, a second before the job ended. Its earlier failures are not explained |
@@ -99,9 +99,9 @@ what was not synced, but syncs were quick. **No seed ended with exit code 0 and 
 | Extended | Stage 2c | 43001-43041 | 20 | 35 | 1 | 5 | 256 | 88 |
 | Unchanged, before B496 and B497 | Stage 2d | 44001-44032 | 14 | 27 | 4 | 1 | 239 | 89 |
 
-- The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bug-121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
+- The 17 are one bug, a false stop after a power cut that a new fix had brought ([B121](bugs/bug-121-own-file-taken-for-a-delivery.md)). Nine of them were printed as void, because
   the check cannot `stat` some links in a journal. Four more scripted seeds at stage 2a were broken by that, B79, B80 and B122, before their fixes.
-- At stage 2c the unchanged check found [B490](bug-490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
+- At stage 2c the unchanged check found [B490](bugs/bug-490-stale-files-listed-at-the-end.md), which is partly fixed. The extension found B491 to B494, which are open. The last run found B499.
 - At stage 2b short copies from an own disk that was then destroyed were not named (40211). That is part of B1.
 - Eight seeds are void because they ask for three copies on four machines, one for a mistake of the extension's, and two because the check itself failed.
 - The simulator's seeds 0 to 99,999 passed after the last change to the protocol. `make soak` and the whole of `make test-nfs` have not been run on this batch.
@@ -119,7 +119,7 @@ Each but the last was read by somebody who had not written the change.
 | `proc_shows_no_difference...` | **Narrower:** an output may gain `O_NOATIME`, which is a cost of B1's fix and is listed in docs/proc.md |
 | `a_brief_cut...`, the programs of `habit.h` | The cut lasts just 3 s, and the job outlasts its faults; see [pacing](system-test-pacing.md) |
 | The harness | It waits for the event that names a rank, and skips no event while it kills a machine |
-| `a_cluster_whose_machines_have_new_files...` | [B155](bug-155-test-joined-two-files.md) |
+| `a_cluster_whose_machines_have_new_files...` | [B155](bugs/bug-155-test-joined-two-files.md) |
 
 ## The third batch of fixes
 The check was run, and extended once more, by one who had written none of the code. The code was read only to trace what the check had found. The machine was heavily loaded,
@@ -189,7 +189,7 @@ Two more runs are void: they put programs that need a shared file on own disks, 
 
 | What | Code | Result |
 |---|---|---|
-| All reproducers of the bugs at 493d1ef | Before | 192 of 193 cases hold, and so 93 of 94 bugs. The other is [B4](bug-004-directory-archived-twice.md)'s `directory_archived_twice.py files`, which is a known issue |
+| All reproducers of the bugs at 493d1ef | Before | 192 of 193 cases hold, and so 93 of 94 bugs. The other is [B4](bugs/bug-004-directory-archived-twice.md)'s `directory_archived_twice.py files`, which is a known issue |
 | Their controls | Before | All 154 hold. Two were void at first, for being started outside the project's root |
 | The simulator, seeds 100,000 to 149,999 | Before | No seed failed, in 300,244 faults |
 
@@ -204,7 +204,7 @@ Two more runs are void: they put programs that need a shared file on own disks, 
 - 55001 asks for three copies on four machines. In 56001 the extension typed the command again just after the job had ended with 0, which has been mended. Two seeds had a loud 65 that the check allows.
 - The broken seeds show B642 (six), B644 or B645 (three, one of them with B642), B649 (56006), B648 (56038), B493 (56036) and B494 (two, which also fail P9 as above). They were sorted by their messages.
 - **56017 ended with 0 on a wrong input,** after a warning. An open input was replaced, it lay on another file system than the journal, and the command had `--resume`.
-  Q26 does not allow that. It is [B700](bug-700-resume-reads-on-in-another-file.md).
+  Q26 does not allow that. It is [B700](bugs/bug-700-resume-reads-on-in-another-file.md).
 - With the fix of B498 alone, LAMMPS, GROMACS, OpenFOAM, parallel NetCDF and both Python programs gave the plain run's data in one more run each, through 25 restores in all. The program of B643 met no power cut in it.
   The simulator's seeds 5,500,100 to 5,520,099 passed.
 - With their fixes, the reproducers of B641, B643, B644, B645 and B647 held, once each, and the program of B643 gave the plain run's data through six power cuts. B646's seed held twice, but it had also held in one
@@ -218,12 +218,12 @@ Both ran on six cores, beside each other and beside builds, on a machine whose l
 |---|---|---|
 | `make soak` | Before this batch | Passed: 84 restores and 3,024 commits, in 39 minutes |
 | `make soak` | With most of B13, B96, B100 and B600 | **Failed** P17 alone, after 84 restores and 3,024 commits: "rank memory KiB throughout grew from 12404 to 16948". The cause is not known (B601) |
-| `nfs.rs` | Before this batch | Three passed. The fourth failed by [B600](bug-600-spare-left-out-for-a-flag.md), and the run was then stopped |
+| `nfs.rs` | Before this batch | Three passed. The fourth failed by [B600](bugs/bug-600-spare-left-out-for-a-flag.md), and the run was then stopped |
 | `nfs.rs`, the seven on version 4.2 | With B600 and most of the others | All passed |
 | `nfs.rs`, on version 3 | With all four | Five passed, and the test of B660. `a_frozen_client_wakes...` **failed**, see below |
 | `nfs_late_requests.rs` | Before this batch | Both cases failed on version 3, with wrong files |
 | The same | With B100 | Both passed on both versions, and the two that are expected to fail did. One earlier run failed because the new test compared the client's `.nfs` files too |
-| `the_pause_does_not_grow_with_the_ranks_on_each_client` | Before, and as [B96](bug-096-first-write-on-a-file-server.md) was mended | Failed three times, passed once with all the fixes, narrowly, and **failed** again with the rest of the batch |
+| `the_pause_does_not_grow_with_the_ranks_on_each_client` | Before, and as [B96](bugs/bug-096-first-write-on-a-file-server.md) was mended | Failed three times, passed once with all the fixes, narrowly, and **failed** again with the rest of the batch |
 | `the_pause_does_not_grow_with_the_number_of_clients` | Before, and with B96 | **Failed** both times |
 
 In the failure on version 3 the starved guests lost their coordinator before the first commit, and the job began again and was saved at once. After the test's own fault it stopped, because
@@ -235,7 +235,7 @@ Twenty minutes each, side by side, at a load of 90 to 150. The fixes of B648, B6
 
 | Run | Result |
 |---|---|
-| Unchanged, seeds 60001 to 60022 | 20 held, 1 void, 1 broken: 60011 ([B499](bug-499-full-disk-names-no-path.md)'s exit code) |
+| Unchanged, seeds 60001 to 60022 | 20 held, 1 void, 1 broken: 60011 ([B499](bugs/bug-499-full-disk-names-no-path.md)'s exit code) |
 | Extended, seeds 61001 to 61041 | 30 held, 11 broken: B18 four times, B494 three times, B493, B740, B741, and 61023 |
 | Real programs, seven runs | Each gave the plain run's data, through two to six restores |
 | Simulator, 20,000 seeds from 6,000,100 | None failed |
@@ -250,7 +250,7 @@ Twenty minutes each, at a load of about 100. Only the last line of B665's fix ca
 | Run | Result |
 |---|---|
 | Unchanged, seeds 70001 to 70028 | 24 held, 3 void, 1 broken: 70010, a mistake of the check's that is traced below |
-| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bug-668-line-inside-another-on-a-full-disk.md), and twice the check's own `--fresh --resume` |
+| Extended, seeds 71001 to 71043 | 27 held, 16 broken: B18 six times, B494 or a hung archive four times, B493, B741, two of [B668](bugs/bug-668-line-inside-another-on-a-full-disk.md), and twice the check's own `--fresh --resume` |
 | The reproducers | 91 of 94 bugs hold. Not B4 `files`; one case of B1 failed once (B765); one of B20 was void, and held alone |
 | `make soak`'s test | Passed |
 
@@ -270,9 +270,9 @@ In each row one seed that held had a loud 65 that the check allows.
 
 | Seeds | Cause |
 |---|---|
-| 80011, 80015 | **New:** [B790](bug-790-full-disk-as-a-segment-ends.md). An own disk was full as the job ended, and a draft of cutline's stayed in the working directory. A reproducer shows that the next segment can then end with 0 and a wrong result. |
-| 82021 | A false stop at every resume after a power cut, [B766](bug-766-own-file-in-a-swapped-directory.md). The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
-| 81005, 81015, 81016, 81018, 81025, 81026, 81034 | [B18](bug-018-colleagues-lines.md), which is open. Each of the missing lines of a colleague's was appended between the cut and the end of a restore after a power cut. Each time a warning named a copy; the copies were not read. |
+| 80011, 80015 | **New:** [B790](bugs/bug-790-full-disk-as-a-segment-ends.md). An own disk was full as the job ended, and a draft of cutline's stayed in the working directory. A reproducer shows that the next segment can then end with 0 and a wrong result. |
+| 82021 | A false stop at every resume after a power cut, [B766](bugs/bug-766-own-file-in-a-swapped-directory.md). The rank had opened an old `d1/f0`, made `d0/f0`, and swapped the directories. Those three calls alone show it. It is the stop of 71018. |
+| 81005, 81015, 81016, 81018, 81025, 81026, 81034 | [B18](bugs/bug-018-colleagues-lines.md), which is open. Each of the missing lines of a colleague's was appended between the cut and the end of a restore after a power cut. Each time a warning named a copy; the copies were not read. |
 | 80003, and 70010 above | The check's mistake. It had sent SIGTERM to all, and took the suspension's own commit for a recovery. So its next fault met commands that had left with 75, and it blamed that fault for the code, or for the resume. The freeze in 70010 cost no rollback. |
 | 81002, 81006 | The extension's mistake: it gave `--fresh` together with `--resume`, which is refused. It has been mended, and both seeds then held. |
 | 80014 | Void: it asks for three copies on four machines. So did 70003, 70026 and 70027. |
@@ -306,8 +306,8 @@ Those of B540, B666, B750 to B752, B775, B790 and B805 were in. The load was abo
 | Unchanged | 83001-83022 | 12 | 19 | 2 | 1 | 138 | 63 |
 | Extended a third time | 85001-85011 | 12 | 10 | 0 | 1 | 68 | 40 |
 
-- 83014 is **new**, [B793](bug-793-unsynced-old-bytes-pass-for-damage.md): after a power cut every resume called the journal damaged. It was printed as void, because the check cannot `stat` some links in a journal.
-- 85011 is **new**, [B792](bug-792-own-file-is-delivered-again.md): redone work found a file of the lost work's, and computed other bits before it stopped with 65. Its case **ends with 0 and a wrong result**.
+- 83014 is **new**, [B793](bugs/bug-793-unsynced-old-bytes-pass-for-damage.md): after a power cut every resume called the journal damaged. It was printed as void, because the check cannot `stat` some links in a journal.
+- 85011 is **new**, [B792](bugs/bug-792-own-file-is-delivered-again.md): redone work found a file of the lost work's, and computed other bits before it stopped with 65. Its case **ends with 0 and a wrong result**.
 - Both cases fail on the code of the third batch too. The two void seeds ask for three copies on four machines.
 - With their fixes, the reproducers of B790 and B766 held in three runs of three. If another program takes the journal's room as soon as it is free, the machine with B790's files returns 65 and names the cure, and the other returns 0.
 
@@ -427,7 +427,7 @@ A tester who had written none of the code ran the check on three builds, mostly 
 
 A repeat of seed 880012 failed in the check itself, and so does not show its fix. By hand, a run outlasts a disk that is full for 10 s, and stops at 75 s.
 The tester's own cases found four wrong results. Two now stop the run: an emptied file, and a `mkdir` that had failed.
-The others are [B138](bug-138-answer-to-a-repeated-request.md) and [B982](bug-982-open-input-grows.md). B979 to B984 come from this check.
+The others are [B138](bugs/bug-138-answer-to-a-repeated-request.md) and [B982](bugs/bug-982-open-input-grows.md). B979 to B984 come from this check.
 
 ## Which tests hold Q22 to Q49
 The check does not judge these rows, or only in part. The tests are in `tests/tests`, under the name before each colon. They were matched to the rows by their names, and cover each row's main clauses, not all of them.
@@ -485,6 +485,6 @@ All ran on a loaded machine.
 | An independent record of requests and answers | ca7f08d0 | 44 seeds, 350 faults and 174 restores. Three seeds were flagged, each through the check's own scene. It caught all 28 planted errors. Its limit for Q57 was widened from 15 to 60 s, after two delays of over 40 s |
 | The same, with 12 new seeds | 5ab0f8d0 | Passed |
 | 355 independent reproducers, five of them replaced as stale | 5ab0f8d0 | 351 held. The others are of B1130, B984 and B1186 |
-| `make soak` | ca7f08d0 | **Failed** P17 alone: the journal grew ([B2031](bug-2031-journal-grows-with-each-name.md)) |
+| `make soak` | ca7f08d0 | **Failed** P17 alone: the journal grew ([B2031](bugs/bug-2031-journal-grows-with-each-name.md)) |
 | The same, run to trace that | ca7f08d0 | **Failed** P17 alone: "rank memory KiB throughout grew from 12708 to 16432". That is not traced |
 | `make test-nfs` | ca7f08d0 | 12 passed and **14 failed**: two by B96, two by B2050 and ten by B2051 |

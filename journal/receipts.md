@@ -1,8 +1,8 @@
 # Receipts instead of times and sizes
 
 **The problem.** A rollback told the job's bytes from other people's by the spans that a process had noted, by times of modification and by sizes, and kept at most 16 MiB a file and
-64 pieces of the rest. Six open bugs ended with exit code 0 and lost or wrong bytes: [B3](bug-003-model-writes-into-converted-file.md), [B18](bug-018-colleagues-lines.md),
-[B101](bug-101-others-bytes-in-an-open-file.md), [B834](bug-834-lines-during-a-rollback.md), [B901](bug-901-written-file-is-emptied.md) and [B973](bug-973-log-comes-after-the-last-copy.md).
+64 pieces of the rest. Six open bugs ended with exit code 0 and lost or wrong bytes: [B3](bugs/bug-003-model-writes-into-converted-file.md), [B18](bugs/bug-018-colleagues-lines.md),
+[B101](bugs/bug-101-others-bytes-in-an-open-file.md), [B834](bugs/bug-834-lines-during-a-rollback.md), [B901](bugs/bug-901-written-file-is-emptied.md) and [B973](bugs/bug-973-log-comes-after-the-last-copy.md).
 Each had a reproducer, and each earlier fix had added one more guess.
 
 **The decision.** Each write logs checksums, and only what they prove is destroyed. [The manual](../docs/receipts.md) has the rules. A throwaway prototype came first. The alternatives

@@ -120,12 +120,12 @@ None that finished found anything.
 ## Sieges
 
 100,000 seeds from 3,000,000,000 on were run with the fixes of B1540 to B1544 that exist, and before those of B1490 and B1492. 99 failed the check of liveness:
-58 as [B1543](bug-1543-host-reaches-too-few-disks.md), and 41 otherwise. Seventeen of those were looked at, and gave [B1545 to B1547](bug-1545-sieges-that-stop-the-commits.md).
+58 as [B1543](bugs/bug-1543-host-reaches-too-few-disks.md), and 41 otherwise. Seventeen of those were looked at, and gave [B1545 to B1547](bugs/bug-1545-sieges-that-stop-the-commits.md).
 
 That check excused any siege in which only faulty machines held some piece. It now does so only if the piece is not archived and out of every healthy machine's reach,
 and going back may be refused only for a piece that is really lost. With those checks and the fixes, a second run of the same seeds was stopped after 50,000, for want of time.
-59 failed, all because nothing committed. In 33 of the first 39 the commit was archived, as in [B1692](bug-1692-restore-waits-for-a-poor-holder.md). One is B1693, and the rest were not traced.
-With those two fixed, 4 of the 50,000 failed, all as [B1880](bug-1880-restore-takes-the-slower-holder.md).
-With that fixed too, 3 of the next 50,000 failed: [B1881, B1882](bug-1881-commit-counts-a-machine-that-has-left.md) and [B1883](bug-1883-slow-host-waits-for-an-avoided-spare.md).
+59 failed, all because nothing committed. In 33 of the first 39 the commit was archived, as in [B1692](bugs/bug-1692-restore-waits-for-a-poor-holder.md). One is B1693, and the rest were not traced.
+With those two fixed, 4 of the 50,000 failed, all as [B1880](bugs/bug-1880-restore-takes-the-slower-holder.md).
+With that fixed too, 3 of the next 50,000 failed: [B1881, B1882](bugs/bug-1881-commit-counts-a-machine-that-has-left.md) and [B1883](bugs/bug-1883-slow-host-waits-for-an-avoided-spare.md).
 
 The ledger's votes are not simulated, only older commits are damaged in the archive, and no bug was planted to prove the checks of a drain and of going back.

@@ -1,7 +1,7 @@
 # Stopping when a script has taken lost output
 
 **The problem.** A rollback cannot undo what a script has done. With losses soon after a commit, a monthly packer lost days with exit code 0 in 20 runs
-of 20 ([B4](bug-004-directory-archived-twice.md)), and a model took a script's second answer for the next ([B138](bug-138-answer-to-a-repeated-request.md)).
+of 20 ([B4](bugs/bug-004-directory-archived-twice.md)), and a model took a script's second answer for the next ([B138](bugs/bug-138-answer-to-a-repeated-request.md)).
 A harmless archiver makes the same calls as the packer, so only the user can tell them apart. Hence `--if-taken stop|redo`, with `stop` as the default.
 
 A stop needs better evidence than a warning. It must come when a script has taken a file, also after a power cut, and never when the job has removed the file itself.
@@ -43,7 +43,7 @@ At first such a name was marked `contested` and judged by the excuses alone, whi
 - **A rank that dies in its call** leaves `changing`. The rollback claims the name if a new file is there. A file that was being renamed has one of its two names, so if it has neither, it was taken.
 - **A record that fails after its call** used to leave `changing` for the epoch, while the rank went on. Now the rank waits for room, for 50 s as a rollback does, and then fails.
   It cannot wait for ever: no snapshot is cut in the middle of a call, and it may take a commit or a restore to make room.
-- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one [after it has taken that name away](bug-004-directory-archived-twice.md#a-rollbacks-own-removals), and claims what it has put back.
+- **An interrupted rollback** used to void all claims before its first change. Now it withdraws each one [after it has taken that name away](bugs/bug-004-directory-archived-twice.md#a-rollbacks-own-removals), and claims what it has put back.
   It deletes a file by renaming it to a hidden name first, which is the removal and its record at once. It used to skip its records on a full disk, and now waits for room.
 - **A file that was cut short** lacks a write that the [receipts](receipts.md) show to have been made, beyond its end or as zeros. A log lacks one of the job's runs at any offset.
   The runs are exact, since [appends take turns](#appends-take-turns).
@@ -84,5 +84,5 @@ So the rule now needs an answer that came with no snapshot since the rank last p
 - A script that has only *seen* a trigger before the rollback, and afterwards removes only files that a commit has, makes the calls of an archiver of settled files. Those must not stop the run.
 - A script that leaves the request in place is not noticed if it answers only after a later snapshot, as one does that waits for `confirm`,
   or if the model treats the answer like a steering file.
-  A file that is always there, and is answered in place, is a steering file too. [B138](bug-138-answer-to-a-repeated-request.md) has the rule for answers that nobody was waiting for.
-- What an interrupted call or a power cut hides is argued on [B4's page](bug-004-directory-archived-twice.md#what-no-record-can-show).
+  A file that is always there, and is answered in place, is a steering file too. [B138](bugs/bug-138-answer-to-a-repeated-request.md) has the rule for answers that nobody was waiting for.
+- What an interrupted call or a power cut hides is argued on [B4's page](bugs/bug-004-directory-archived-twice.md#what-no-record-can-show).

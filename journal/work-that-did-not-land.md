@@ -9,8 +9,8 @@ It does not ship, because it adds features, and process trees brought three new 
 |---|---|
 | B986, B987, B989, B990, B999, B1025, B1027, B1029, B1035, B1045, B1046, B1050, B1051 | Fixed again. B999 is with B1164, B1035 with B1200, and B1046 with B1141 |
 | B3, B4, B982, B1030 | Open. Its fixes have not been carried over |
-| [B991](bug-991-edit-under-a-duplicated-descriptor.md), [B1031](bug-1031-delivery-into-a-removed-directory.md) | Reproduced: a wrong result with exit code 0 |
-| [B992](bug-992-sender-of-a-signal.md) | Reproduced in a wider form, and fixed except for a `signalfd` |
+| [B991](bugs/bug-991-edit-under-a-duplicated-descriptor.md), [B1031](bugs/bug-1031-delivery-into-a-removed-directory.md) | Reproduced: a wrong result with exit code 0 |
+| [B992](bugs/bug-992-sender-of-a-signal.md) | Reproduced in a wider form, and fixed except for a `signalfd` |
 | B1000: a restore undoes a wrapper's `taskset` | Reproduced, and open. The fix needs the agent to tell a rank its processors |
 | B1015: a variable that differs between machines stops a resume. B1016: a link with 3 s of delay costs a restore | Open, by reading. They had no fix there |
 | B1026: a forwarded signal misses a rank's other processes | Open, by reading: only the rank gets it, where `mpirun` signals its group |

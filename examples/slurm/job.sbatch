@@ -28,8 +28,8 @@ for name in $(env | sed -n 's/^\(SQUEUE_[A-Z0-9_]*\)=.*/\1/p'); do unset "$name"
 patience=45
 # SEGMENTS, BEFORE and AFTER only describe a chain. CHAIN_DIR goes on with one whose submission differs, and
 # --fresh discards one; neither has a gain to measure. Both are off because a guess could repeat or skip a
-# segment: give them for a mended submission, or to begin again. See journal/bug-036-chain-submitted-again.md
-# and journal/bug-375-job-script-refuses-fresh.md.
+# segment: give them for a mended submission, or to begin again. See journal/bugs/bug-036-chain-submitted-again.md
+# and journal/bugs/bug-375-job-script-refuses-fresh.md.
 # The programs do not get these, since cutline would take a change in them for a changed input.
 before=${BEFORE:-} after=${AFTER:-} state=${CHAIN_DIR:-} hooks_write_in=${HOOKS_WRITE_IN:-}
 unset BEFORE AFTER CHAIN_DIR HOOKS_WRITE_IN

@@ -100,7 +100,7 @@ pub(crate) enum Command {
     Metrics {
         // Lets Prometheus fetch the figures itself; the gain was not measured. It answers anybody
         // (docs/security.md), so it is off: turn it on to be alerted when commits stop. See
-        // journal/bug-070-cheap-denials.md.
+        // journal/bugs/bug-070-cheap-denials.md.
         /// Serve them over HTTP instead, to whoever can reach this address
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
@@ -228,7 +228,7 @@ pub(crate) struct Run {
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
     // Lets a job run with no disk; the gain was not measured. Off because a commit that is called saved must
-    // outlast a power cut. Turn it on for diskless machines. See journal/bug-029-commit-in-memory.md.
+    // outlast a power cut. Turn it on for diskless machines. See journal/bugs/bug-029-commit-in-memory.md.
     /// Accept a --dir in memory, such as on tmpfs. Its commits survive the loss of a machine, but no power cut
     #[arg(long, env = "CUTLINE_ALLOW_MEMORY_STORE", value_parser = clap::builder::FalseyValueParser::new())]
     pub(crate) allow_memory_store: bool,
@@ -251,7 +251,7 @@ pub(crate) struct Run {
     pub(crate) spares: Option<u32>,
     // A third copy survives a second loss before the repair; the gain was not measured. Off because it takes
     // half as much disk again, and five machines or `--etcd`. Ask for it if machines fail together. See
-    // docs/sizing.md and journal/bug-044-promises-that-cannot-be-kept.md.
+    // docs/sizing.md and journal/bugs/bug-044-promises-that-cannot-be-kept.md.
     /// Copies that a commit needs
     #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
     pub(crate) replicas: u32,
@@ -287,19 +287,19 @@ pub(crate) struct Run {
     pub(crate) step_back: bool,
     // Goes on when the newest commit is damaged, out of reach or not wanted; the gain was not measured. Off
     // because it gives up work, which only the user may decide. See journal/archive.md and
-    // journal/bug-028-from-ignored-or-destructive.md.
+    // journal/bugs/bug-028-from-ignored-or-destructive.md.
     /// Go back to this kept snapshot; or `archive`, to resume from the archive even if it is not the newest
     #[arg(long, value_name = "SNAPSHOT|archive", value_parser = parse_from, conflicts_with = "fresh")]
     pub(crate) from: Option<Origin>,
     // Goes on where the job would wait for a machine; the gain was not measured. Off because the job then
     // runs more slowly, and stops if packed blocks use one path on an own disk. Turn it on if no replacement
-    // will come soon. See journal/files-strangers.md and journal/bug-440-packed-scratch-files.md.
+    // will come soon. See journal/files-strangers.md and journal/bugs/bug-440-packed-scratch-files.md.
     /// With no spare left, put lost ranks on survivors that have the memory
     #[arg(long)]
     pub(crate) pack: bool,
     // Ends a wait for machines with 69; the gain was not measured. Off, the job goes on by itself whenever
     // they come. Turn it on in scripts that must not wait for ever. See
-    // journal/bug-420-loop-one-segment-behind.md.
+    // journal/bugs/bug-420-loop-one-segment-behind.md.
     /// How long to wait for enough machines [default: for ever]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub(crate) wait: Option<Duration>,
@@ -349,7 +349,7 @@ pub(crate) struct Run {
     // Keeps the work done before an input changed; the gain was not measured. Off because the job would end
     // with 0 on the old input, as if it had read the new. Turn it on if you know that the change is harmless,
     // or the inputs are staged. See journal/changed-inputs.md and
-    // journal/bug-700-resume-reads-on-in-another-file.md.
+    // journal/bugs/bug-700-resume-reads-on-in-another-file.md.
     /// Resume although files that the job had read, or its environment, have been changed since
     #[arg(long, conflicts_with = "fresh")]
     pub(crate) resume: bool,
@@ -360,8 +360,8 @@ pub(crate) struct Run {
     pub(crate) ignore_env: Vec<String>,
     // Ends the wait for the last run's machines; the gain was not measured. Off because a chain could go on
     // from stale restart files, and end with 0. Turn it on if such a machine is gone for good, or the job has
-    // moved to another path. See journal/bug-038-chain-without-its-files.md and
-    // journal/bug-023-another-experiment-resumed.md.
+    // moved to another path. See journal/bugs/bug-038-chain-without-its-files.md and
+    // journal/bugs/bug-023-another-experiment-resumed.md.
     /// Start even without the machines on whose own disks the last run has left its files, or in directories
     /// there whose names are not the job's
     #[arg(long)]
@@ -383,8 +383,8 @@ pub(crate) struct Run {
     pub(crate) ledger: Option<LedgerKind>,
     // Lets two machines survive one loss, and fewer than five keep three copies; the gain was not measured.
     // Off because it needs the site's etcd, where whoever can write can stop the job. Turn it on for such
-    // small groups. See journal/bug-044-promises-that-cannot-be-kept.md and
-    // journal/bug-067-forged-record-in-site-etcd.md.
+    // small groups. See journal/bugs/bug-044-promises-that-cannot-be-kept.md and
+    // journal/bugs/bug-067-forged-record-in-site-etcd.md.
     /// Use an etcd that the site runs
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(crate) etcd: Vec<String>,
@@ -494,7 +494,7 @@ pub(crate) struct Files {
     pub(crate) local: Vec<PathBuf>,
     // Lets through a file or a static program that would be refused; the gain was not measured. Off because
     // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/files.md). It
-    // has no journal entry of its own; journal/bug-041-notice-gets-through.md has one of its costs.
+    // has no journal entry of its own; journal/bugs/bug-041-notice-gets-through.md has one of its costs.
     /// A file or folder that is neither rolled back nor carried along; may be repeated
     #[arg(long, value_name = "PATH")]
     pub(crate) exclude: Vec<PathBuf>,

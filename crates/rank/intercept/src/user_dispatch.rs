@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 pub(crate) const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
 // It spares a debugger every `SIGSYS`, and lets a job move to an older kernel; the gain was not measured. Off
 // because code that makes its own system calls is then refused, and so is generated code. See
-// journal/bug-113-raw-calls-on-old-kernels.md.
+// journal/bugs/bug-113-raw-calls-on-old-kernels.md.
 /// Set to anything, this makes cutline work as on a kernel before 5.11. It is for tests, and for debuggers.
 const PRETEND_OLD_KERNEL: &str = "CUTLINE_NO_SYSCALL_DISPATCH";
 

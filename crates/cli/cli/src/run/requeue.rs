@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 /// For a command with `--fresh`, before it discards anything in `dirs` or the archive.
 pub(super) fn refuse_to_discard(dirs: &[PathBuf], archive: Option<&Path>) -> anyhow::Result<()> {
     // For a driver that has swept the run's output away, so that nothing could be resumed; there is no gain to
-    // measure. Off because any other script would lose its work. See journal/bug-1482-payu-after-a-requeue.md.
+    // measure. Off because any other script would lose its work. See journal/bugs/bug-1482-payu-after-a-requeue.md.
     if variable("CUTLINE_OUTPUT_IS_SWEPT").is_some_and(|it| it == "1") {
         return Ok(());
     }

@@ -1,22 +1,0 @@
-# B834: A colleague's lines that came during a rollback were neither in the log nor in a copy (partly fixed)
-
-**How it showed.** The power was cut before the note of the job's last line was synced, and a colleague appended a line every millisecond while the job resumed. Some 200 were lost, and the job ended with 0.
-
-**Cause.** Without its notes, the log counts as the job's own. The rollback copied its end ([B18](bug-018-colleagues-lines.md)), and cut it back several syncs later without looking whether it had grown.
-Nor did it look before it deleted a log that the job had begun, or one that it had rebuilt.
-
-**Fix.** Just before it shortens or deletes a file that may be a log, the rollback reads what has been appended since it first looked. It keeps that as another copy, `NAME.HASH`, with the usual warning.
-
-**Test.** `lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_in_a_copy`, in `crates/node/undo/tests/interruptions.rs`.
-
-**Cost.** One more `stat` for each such file, and three syncs if it has grown.
-
-**The last instant.** No call shortens a file only if it has a given size, so a line between the last look and the truncation was still lost. On a local disk the rollback now holds a write lease
-across the two (`rollback/tails/alone.rs`), and a colleague's `open` waits. It tries for that lease for up to 0.2 s in all. An `open` with `O_NONBLOCK` in that instant fails with `EAGAIN`,
-and if the node freezes just then, the log cannot be opened for 45 s. The tests are the forms `opens` and `shared` of `b834_line_in_the_instant_of_the_truncation.py`.
-
-**Left open.** The kernel grants no lease while anybody keeps the log open, as a daemon or `tail -f` does, and none that holds for other clients of a file server. The form `held` shows that.
-
-The late lines were also lost if the machine died before their copy was synced, which came after the truncation. Now it comes first, and is repeated until the log has stopped growing ([receipts](receipts.md)).
-
-**Found by** an independent tester, with the extended check of the promises (seed 91249).

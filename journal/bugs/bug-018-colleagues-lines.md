@@ -1,0 +1,39 @@
+# B18: On a network file system a colleague's log lines vanished
+
+## How it showed
+Somebody appended to a log after the job's last line, while the job held it open. After a loss that line was gone, with no warning. So was,
+on any disk, a line that was appended between two attempts at one rollback.
+
+## The cause
+A lost client takes the notes of its last lines with it, so all that followed the last noted line was taken for the job's. A repeated
+rollback goes by the verdicts of its first attempt.
+
+## The fix
+In both cases the rollback first copies the bytes that no note explains. The agent moves the copy to `nodes/NODE/set-aside/` in `--dir`, and
+names it in a warning. They do not stay in the log or beside it, since an ordinary loss leaves such bytes too.
+
+To leave the line in the log, the rollback has to know that the job's notes are complete. So after an append a process may have the server take the log's bytes, and then a note
+that says so. It withdraws that note, on the server, before it appends again. What follows such a note is somebody else's, and stays. That takes three requests for a line, so it is done for about
+five lines at once, then for one in two seconds, and within 1% of the process's time. It is not done while a snapshot is being taken. A log that is open across a cut begins with such a note, which is not synced.
+
+Most losses spare the machine that writes the log. Once its ranks have stopped, its agent syncs their notes and marks them as whole. In a log with one writer, what they do not explain then stays, also after a burst.
+That adds a reading of the block's notes to each stop on a file server, and two requests for each process with an open log. The test is `after_a_burst_of_the_jobs_lines_it_stays_if_their_machine_lives_on`.
+
+To stop at all lines without a note was not chosen. A job that is alone leaves such lines at an ordinary loss.
+
+## The test
+`on_a_file_server_a_colleagues_line_after_the_jobs_last_stays_in_the_log` and the next two, in `tests/tests/files/undo_journal.rs`, and
+`a_line_that_another_writer_adds_between_two_attempts_at_a_rollback_is_not_destroyed` in `crates/node/undo/tests/interruptions.rs`.
+
+## What it cost
+On a file server an ordinary loss may bring such a warning and a small file for each open log.
+
+## What is left open
+- If the writer's own node is lost after a burst of its lines, or the job has several writers there, the colleague's is still taken out of the log and kept (`limits/b018_line_after_a_burst_is_taken_out_of_the_log.py`). To vouch for every line would cost three
+  requests for each line of every rank's log. The burst's last line is not known for the last until time has passed, and a process has no thread of its own that could wait for that.
+- So it is within two minutes of a power cut of a local disk, even if it is appended after the power has come back (`limits/b018_power_cut_hides_whose_lines_they_are.py`). The job's last lines may have
+  reached the disk without their notes, and a file's one time does not say where they end. Left in the log, they would be doubled.
+
+Since [receipts](../receipts.md), a named copy always has those lines, and outlives the node. None of this has been run on real NFS.
+
+**Found by** the review of the rollback beside other programs, at 493d1ef.

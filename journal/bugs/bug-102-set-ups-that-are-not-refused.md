@@ -1,0 +1,38 @@
+# B102: Some set-ups can give wrong files, and are not refused
+
+**How it showed.** A line was doubled, with exit code 0, in three ways: undo records were purged together with the notes that list them; a machine whose disk has no
+extended attributes came back with the job's files, but without its journal and `--dir`; and the power was cut under an ext4 without a journal. Kernels before 5.11 are now
+[B113](bug-113-raw-calls-on-old-kernels.md).
+
+**The cause.** In each, the rollback had no way to notice what was missing.
+
+**The fix.** A process that makes its notes also makes an empty directory for them, outside the epoch's own. A purge deletes files and leaves directories, so a rollback
+now misses the notes, and stops with 65.
+
+Before the first commit, a disk that cannot keep the attribute of its first use is searched. If it has a file that was written between the job's founding and this
+agent's start, the machine is left out.
+
+**The tests.** `records_that_are_purged_together_with_their_notes_are_missed` in `crates/node/undo/tests/interruptions.rs`, and
+`so_is_one_without_extended_attributes_and_a_spare_with_only_its_inputs_is_not` in `crates/node/files/tests/disks`.
+
+**What it cost.** One `mkdir` for each process that writes, in each epoch. Before the first commit, a replacement without extended attributes needs inputs that have
+kept their old times (`cp -p`).
+
+**An ext4 without a journal** writes names and inodes in any order, so a synced line can outlast a power cut that takes its record. Such a file system is the root of many
+virtual machines, so it is not refused, and a record cannot be made durable there without a sync of the whole disk. Instead the undo journal gets a synced mark, which names the
+mount. A rollback that finds the mark of an earlier mount stops with 65; a machine with its own disk is left out. When the job is suspended or fails, the notes are synced and the mark
+is removed, since a lost record is then missed. The test is `a_power_cut_under_an_ext4_without_a_journal_stops_the_resume_and_a_reboot_after_a_suspension_does_not` in
+`tests/tests/files/undo_journal.rs`. The cost is that on such a disk every power cut is a stop, and so is a clean reboot after the job was killed. The message says how to go on after the latter.
+
+**Surviving that power cut was tried** outside cutline, on such a file system in a loop device. Forty links were made and their directories synced, as is done for records on other unordered disks. After the cut and `e2fsck`,
+two were left, since a link's inode cannot be synced. A record in a synced file took 0.8 ms against 0.03, and a change of a name makes about ten. A pin's count of links would need a sync too. So the stop stays,
+and `b102_power_cut_under_an_ext4_without_a_journal.py` shows it. Still untried is to withdraw the mark whenever the whole disk has been synced and no record has been made since.
+
+**The wiped machine, once there is a commit,** is now searched too. It is left out if a file from the job's time lies beside something that is older than the job. A directory
+that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/node/files/tests/disks`.
+
+**Later,** the search by times was deleted, and a hidden ext4 came to count as one without a journal; see [what-a-moved-rank-may-use.md](../what-a-moved-rank-may-use.md).
+
+**A limit.** If somebody removes an epoch's records, notes and those directories, and leaves the rest of the journal, nothing is left to object.
+
+**Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

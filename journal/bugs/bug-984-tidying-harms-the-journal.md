@@ -1,0 +1,28 @@
+# B984: Tidying the working directory harms the journal (partly fixed)
+
+**How it showed.** After `chmod -R g+rwX .`, the next loss stopped the run with 65, and the message named no cure. After a restore and
+`find . -type d -empty -delete`, every snapshot aborted. `find . -xtype l -delete` removed undo records.
+
+**Cause.** The journal [lies beside the files](../journal-beside-the-files.md), also on one machine. 4b149fb3 kept it in `--dir` there, and was not harmed.
+
+**Fix.** The only empty directory that mattered was the gate, which now holds a link. A rollback first takes others' right to write from each of the journal's directories in which all is the user's own.
+The general check had refused them for their pins, which are hard links. The tests are the forms `empty` and `chmod` of `b984_tidying_loses_the_run.py`.
+
+`find . -empty -delete` took the empty files that say which blocks have run, and the lock files. Each now has a length of one byte, which is a hole and takes no block. The test is the form `files`.
+
+**Cost.** Each such file takes two more calls. A rollback lists the journal once more. A colleague who may write to the job's files can also change the journal's copies of them until then.
+
+**Left open.** `find -xtype l -delete` still removes the records, so the next loss stops the run. A record is a symbolic link because that alone is made whole, and in order with the job's next change,
+without a sync or a free block. Three other forms were tried outside cutline, on ext4 under load and with GNU `find` 4.9:
+
+| A record as | Making one, µs | `find -xtype l` |
+|---|---|---|
+| A short link, as today | 28 | Takes it |
+| A synced file | 813 | Leaves it. A change of a name makes about ten. |
+| A link whose target is too long to be a name | 43, and a block each | Leaves it, with a line of error for each, and returns 1 |
+| A link through a loop | Not timed | The same |
+
+The last two rest on how one version of one program treats an error, and a test with `-e` takes them all the same. They would also have to reach some thirty kinds of link at once, since a journal that keeps its records
+and loses the mark of a rollback is worse than one that is seen to be gone. So neither was built. A target that leads somewhere has room for one bit in two or three bytes, which is too little.
+
+**Found by** independent testing of the files.
