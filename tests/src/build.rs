@@ -58,6 +58,12 @@ pub(crate) fn cutline() -> [PathBuf; 3] {
     static BUILT: Once = Once::new();
     let folder = profile_folder();
     BUILT.call_once(|| {
+        // nextest gives each test a process of its own, and only the first of a run has to ask Cargo.
+        let (this_run, built_for) = (env::var("NEXTEST_RUN_ID").ok(), folder.join("built-for-run"));
+        let _lock = lock(&built_for);
+        if this_run.is_some() && this_run == fs::read_to_string(&built_for).ok() {
+            return;
+        }
         let mut cargo = Command::new(env!("CARGO"));
         cargo.current_dir(repository()).args(["build", "--quiet", "--workspace"]);
         cargo.args(folder.ends_with("release").then_some("--release"));
@@ -66,6 +72,7 @@ pub(crate) fn cutline() -> [PathBuf; 3] {
             cargo.env_remove(name);
         }
         run(cargo.env_remove("CARGO_MANIFEST_DIR").env_remove("CARGO_MANIFEST_PATH"));
+        fs::write(built_for, this_run.unwrap_or_default()).unwrap();
     });
     ["cutline", "libcutline.so", "cutline-restorer"].map(|name| folder.join(name))
 }
