@@ -221,7 +221,7 @@ class Lab:
         said = [
             it.replace(str(rig.SCRATCH), "")[:600]
             for it in self.job.said().splitlines()
-            if "files that are made again" not in it and "has copies of" not in it
+            if "will be made again after this failure" not in it and "has copies of" not in it
         ]
         [print("  ", it) for it in list(dict.fromkeys(it for it in said if "warning" in it and "/work" in it))[:5]]
         if code != 0:

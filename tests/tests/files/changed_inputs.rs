@@ -31,7 +31,7 @@ fn an_edited_namelist_is_named_in_a_later_allocation_and_resume_goes_on_with_the
     job.wait().exits_with(2).says("other inputs: ").says("work/input.nml has been changed; --resume");
     // A rollback names the finished files that are made again. Nothing else may speak of the job's own.
     let said = job.stderr();
-    let mut lines = said.lines().filter(|line| !line.contains("had finished files that are made again"));
+    let mut lines = said.lines().filter(|line| !line.contains("will be made again after this failure"));
     assert!(!lines.any(|line| line.contains("pointer") || line.contains("counter")), "{said}");
 
     job.run_instead(&plan.clone().options("--resume"));

@@ -148,9 +148,9 @@ fn with_nobody_else_there_a_loss_only_names_the_finished_files_that_are_made_aga
     let said = job.stderr();
     let about_files = said.lines().filter(|line| line.contains("/work") || line.contains("work/"));
     let notices = BTreeSet::from_iter(about_files.map(|line| line.rsplit("/work").next().unwrap()));
-    let words = "had finished files that are made again, so a copy of one that is taken meanwhile is short:";
-    let expected = [format!(" {words} alone"), format!("/month {words} later")];
-    assert_eq!(notices, BTreeSet::from_iter(expected.iter().map(String::as_str)), "{said}");
+    let expected = "/alone and 1 more file will be made again after this failure, so a copy that is made now may be \
+                    incomplete; let scripts copy only what `cutline files --settled` lists";
+    assert_eq!(notices, BTreeSet::from([expected]), "{said}");
 }
 
 /// A job that has done all its work since its only snapshot.

@@ -466,9 +466,14 @@ impl ActiveWork {
         }
         // A node that is in doubt may be leaving while others go on.
         if has_commit && !matches!(ending, Ending::Finished(0) | Ending::InDoubt(_)) {
-            let job_context = job_context.clone();
+            let (job_context, suspended) =
+                (job_context.clone(), (ending == Ending::Suspended).then(|| blocks.clone()));
             // If this fails, a resume after a reboot is only more wary.
-            let _ = spawn_blocking(move || job_context.file_manager.rest()).await;
+            let _ = spawn_blocking(move || {
+                let _ = suspended.map(|it| job_context.file_manager.note_suspended(&it));
+                job_context.file_manager.rest()
+            })
+            .await;
         }
         let remove = move || match ending {
             Ending::Finished(code) if code == 0 || !has_commit => {

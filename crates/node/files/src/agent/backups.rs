@@ -101,7 +101,7 @@ impl FileManager {
         cutline_private::directory(parent(&kept), Missing::Create)?;
         // Another node that shares the disk may be doing the same.
         if unless_absent(move_file(&anchor, &kept))?.is_some() {
-            self.add_notices(vec![Notice::Unrecorded { path, now: kept }]);
+            self.add_notices(vec![Notice::Unrecorded { path, more: 0, now: kept }]);
         }
         Ok(())
     }

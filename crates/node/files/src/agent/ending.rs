@@ -139,6 +139,14 @@ impl FileManager {
         self.layout.journals().try_for_each(|(_, journal)| journal.rest())
     }
 
+    /// When it has stopped for a suspension, so that the resume does not warn as after a failure.
+    pub fn note_suspended(&self, hosted: &[Block]) -> io::Result<()> {
+        let is_ours = |domain| hosted.iter().any(|block| super::watch_poller::is_patrolled(domain, *block));
+        let mut journals =
+            outputs::journals(&self.layout).filter(|it| is_ours(it.0) && it.1.directory.exists());
+        journals.try_for_each(|it| it.1.note_suspended())
+    }
+
     /// When the program has failed by itself after a commit. The user may mend an input, so redone work has to ask.
     pub fn give_up_reads(&self) -> io::Result<()> {
         self.layout.journals().try_for_each(|(_, journal)| journal.give_up_reads())

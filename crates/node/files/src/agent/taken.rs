@@ -3,14 +3,18 @@
 use super::file_manager::FileManager;
 use super::outputs;
 use super::undo_log::Journal;
+use super::watch_poller::SURVEYED_SNAPSHOTS;
 use crate::places::{Domain, Layout, Places};
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::identity::RawPath;
-use cutline_undo::{Notice, Output, RedoneList, RollbackError, Survey, TakenFiles};
+use cutline_undo::{Lease, Notice, Output, RedoneList, RollbackError, Survey, TakenFiles};
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
+
+/// Each taken file that is noted costs a sync, and the message names no more.
+const NOTED_MAX: usize = 20;
 
 impl Places {
     /// Comes before a script hears of `commit`, and so may answer the requests that it has.
@@ -32,6 +36,7 @@ impl FileManager {
         let taken = TakenFiles(survey.taken());
         // Without a lease, it may have seen the work of the next rollback.
         taken.0.first().map_or(Ok(()), |_| self.permit(incarnation))?;
+        note_unasked(&self.places, (journal, incarnation), &list, &|| self.permit(incarnation))?;
         check(journal, stops, (&survey, &list))?;
         if let Some(first) = taken.0.first().filter(|_| may_warn) {
             self.has_warned_of_taking.store(true, SeqCst);
@@ -83,14 +88,44 @@ impl FileManager {
             journal.taken_outputs((incarnation, epoch), outputs)
         };
         let failed = RollbackError::at::<io::Error>(&journal.directory);
-        // Each takes a sync, and the message names no more.
-        for path in find().map_err(&failed)?.iter().take(20) {
+        for path in find().map_err(&failed)?.iter().take(NOTED_MAX) {
             // Without a lease, it may have seen the work of the next rollback.
             self.await_lease(incarnation)?;
             journal.note_taken(path).map_err(&failed)?;
         }
         Ok(())
     }
+}
+
+/// Likewise for a script that takes them only after the rollback, before a commit has all that the lost work had shown it.
+/// The next [`check`] then fails.
+pub(super) fn note_unasked(
+    places: &Places,
+    (journal, incarnation): (&Journal, Incarnation),
+    list: &RedoneList,
+    lease: Lease,
+) -> io::Result<()> {
+    if !places.stops_if_taken || list.is_empty() || journal.was_asked()? {
+        return Ok(());
+    }
+    let (restored, floor) = (journal.last_target()?, journal.floor()?);
+    let first = floor.max(restored);
+    // Some files never come again, as when their names have the time of day.
+    let is_redoing = first.0 < restored.0 + SURVEYED_SNAPSHOTS
+        && list.values().any(|it| it.done_at.is_none_or(|done| first < done));
+    if !is_redoing {
+        return Ok(());
+    }
+    // A commit may be removing the lists and the records. The next look then does this.
+    let find = || journal.gone_outputs((incarnation.next(), first), outputs::present_at(journal, first)?);
+    let gone = find().unwrap_or_default();
+    if gone.is_empty() || journal.floor()? != floor || journal.was_asked()? {
+        return Ok(());
+    }
+    let layout = Layout::find(places);
+    let is_shared = layout.journal(Domain::Shared).is_some_and(|it| it.directory == journal.directory);
+    let mut gone = gone.iter().filter(|it| is_shared && !layout.excludes(it)).take(NOTED_MAX);
+    gone.try_for_each(|path| lease().and_then(|()| journal.note_taken(path)))
 }
 
 /// Fails if the job `stops` for a file that was taken while it was being made again.

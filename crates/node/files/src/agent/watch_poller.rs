@@ -20,7 +20,7 @@ use std::time::{Duration, Instant, SystemTime};
 const POLL_MIN: Duration = Duration::from_millis(200);
 const POLL_MAX: Duration = Duration::from_secs(10);
 /// For so many snapshots after a restore, a taken file stops the job at once. Later the next snapshot finds it.
-const SURVEYED_SNAPSHOTS: u64 = 4;
+pub(super) const SURVEYED_SNAPSHOTS: u64 = 4;
 
 impl FileManager {
     /// For [`Settings`](crate::page::Settings).
@@ -83,6 +83,7 @@ impl FileManager {
             {
                 let survey = Survey::of_running_job(&journal, incarnation)?;
                 permit()?;
+                taken::note_unasked(&self.places, (&journal, incarnation), &list, &permit)?;
                 taken::check(&journal, self.places.stops_if_taken, (&survey, &list))?;
                 self.keep_made_again(&journal, (incarnation, THE_END), &survey)?;
             } else if list.is_empty() {
@@ -122,7 +123,7 @@ fn keep_brought_back(places: &Places, news: &[Notice]) -> io::Result<()> {
     Ok(())
 }
 
-fn is_patrolled(domain: Domain, block: Block) -> bool {
+pub(super) fn is_patrolled(domain: Domain, block: Block) -> bool {
     domain != Domain::Shared || block == Block(0)
 }
 
@@ -193,6 +194,7 @@ impl WatchPoller {
             survey = Survey::of_running_job(journal, self.incarnation)?;
         }
         let list = journal.read_redone()?;
+        taken::note_unasked(&self.places, (journal, self.incarnation), &list, &|| self.lease())?;
         // Without a lease, it may have seen the work of the next rollback.
         let checked = self.lease().and_then(|()| taken::check(journal, true, (&survey, &list)));
         if let Some(run_failure) = checked.as_ref().err().and_then(run_failure_behind) {

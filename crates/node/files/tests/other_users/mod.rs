@@ -190,11 +190,12 @@ fn lines_are_set_aside_in_a_new_file_that_is_as_private_as_their_log() {
     ranks[0].ask("append log ours");
     drop(ranks);
     stage.lose_power(Duration::ZERO, false);
-    symlink(private.path("a"), stage.path("log.set-aside-2.new")).unwrap();
-    node.rewind(Epoch(0)).unwrap();
+    assert!(matches!(node.rewind(Epoch(0)), Err(cutline_files::RollbackError::Taken(_))));
+    symlink(private.path("a"), stage.path("log.set-aside-3.new")).unwrap();
+    node.redoing().rewind(Epoch(0)).unwrap();
     assert_eq!(private.tree(), before);
-    assert_eq!(fs::read(stage.path("log.set-aside-2")).unwrap(), b"theirs");
-    assert_eq!(mode(&stage.path("log.set-aside-2")), 0o660);
+    assert_eq!(fs::read(stage.path("log.set-aside-3")).unwrap(), b"theirs");
+    assert_eq!(mode(&stage.path("log.set-aside-3")), 0o660);
 }
 
 #[test]

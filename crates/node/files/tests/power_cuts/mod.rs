@@ -174,7 +174,7 @@ fn a_log_whose_noted_bytes_were_lost_and_whose_later_ones_were_kept_is_the_jobs(
 }
 
 #[test]
-fn lines_that_another_writer_has_added_to_a_log_just_before_a_power_cut_are_set_aside() {
+fn lines_that_another_writer_has_added_to_a_log_just_before_a_power_cut_stop_the_run_or_are_set_aside() {
     let stage = Stage::with_inputs(0);
     let (inputs, mut node) = (stage.tree(), stage.sharing_node());
     let mut rank = node.start(1, Epoch(0)).remove(0);
@@ -184,9 +184,12 @@ fn lines_that_another_writer_has_added_to_a_log_just_before_a_power_cut_are_set_
     }
     drop(rank);
     stage.lose_power(Duration::from_secs(30), false);
-    node.rewind(Epoch(0)).unwrap();
-    assert_eq!(fs::read_to_string(stage.path("a.set-aside-2")).unwrap(), "firstsecond");
-    fs::remove_file(stage.path("a.set-aside-2")).unwrap();
+    let before = stage.tree();
+    assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::Taken(_))));
+    assert_eq!(stage.tree(), before);
+    node.redoing().rewind(Epoch(0)).unwrap();
+    assert_eq!(fs::read_to_string(stage.path("a.set-aside-3")).unwrap(), "firstsecond");
+    fs::remove_file(stage.path("a.set-aside-3")).unwrap();
     assert_eq!(stage.tree(), inputs);
 }
 

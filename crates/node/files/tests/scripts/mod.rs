@@ -306,7 +306,8 @@ fn files_that_a_power_cut_may_have_left_short_are_named_although_their_notes_are
     stage.lose_power(Duration::from_secs(30), true);
     fs::remove_file(stage.path("taken")).unwrap();
     node.rewind(Epoch(0)).unwrap();
-    assert!(node.file_manager.take_notices().concat().contains("may be short: copied taken"));
+    let warning = format!("{} and 1 more file will be made again", stage.path("copied").display());
+    assert!(node.file_manager.take_notices().concat().contains(&warning));
 }
 
 #[test]

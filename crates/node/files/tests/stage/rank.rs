@@ -306,6 +306,12 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
         ["map"] => MAPPED.store(map(&open[0], libc::MAP_SHARED), SeqCst),
         ["map", "privately"] => MAPPED.store(map(&open[0], libc::MAP_PRIVATE), SeqCst),
+        ["store", name] => {
+            let file = File::options().read(true).write(true).open(name).unwrap();
+            let (access, fd) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
+            // SAFETY: the kernel chooses the place, and the file has a first byte.
+            unsafe { *libc::mmap(std::ptr::null_mut(), 1, access, libc::MAP_SHARED, fd, 0).cast::<u8>() += 1 }
+        }
         ["map", name] => MAPPED.store(map(&File::open(name).unwrap(), libc::MAP_SHARED), SeqCst),
         // SAFETY: nothing refers to the mapping.
         ["unmap"] => assert_eq!(unsafe { libc::munmap(MAPPED.load(SeqCst), MAPPED_BYTES) }, 0),

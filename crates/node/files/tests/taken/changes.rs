@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 /// Waits for the next tick of the clock that stamps files.
-const LATER: &str = "touch t; until touch u; [ u -nt t ]; do :; done; rm t u";
+pub(super) const LATER: &str = "touch t; until touch u; [ u -nt t ]; do :; done; rm t u";
 
 /// What the job does before the snapshot and after it, and what the script then does to `out`.
 const CHANGES: [(&str, &str, &str); 10] = [
@@ -128,7 +128,7 @@ fn an_open_file_that_is_read_back_can_still_be_made_again_after_an_edit_in_redon
 }
 
 /// What redone work does before a commit, and what it has still to repeat then.
-const HALVES: [(&str, &str); 6] = [
+pub(super) const HALVES: [(&str, &str); 6] = [
     ("append out 2; stat out", "append out 3; stat out"),
     ("patch out 0 2; stat out", "stat out"),
     ("patch out 0 2", "consult out; read; shut"),

@@ -3,6 +3,7 @@
 mod changes;
 mod logs;
 mod proofs;
+mod seals;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::RollbackError;
@@ -41,7 +42,7 @@ impl Scene {
         self.commit = Epoch(self.commit.0 + 1);
         stage::cut(&mut self.ranks, self.commit);
         self.piece = self.node.save(self.commit);
-        self.node.file_manager.committed(self.commit).unwrap();
+        self.stage.trim(&self.node, self.commit);
     }
 
     fn script(&self, line: &str) {

@@ -31,15 +31,16 @@ pub enum Notice {
     },
     /// Somebody else had put it where the job was making a file again.
     Displaced(PathBuf),
-    /// The lost work had finished these files of a directory. Nobody can see who reads them while they are made again.
-    Unfinished(PathBuf, Vec<PathBuf>),
-    /// The lost work had begun or changed these files of a directory, and a power cut has cost the notes of how far it got.
-    CutShort(PathBuf, Vec<PathBuf>),
-    /// Somebody had taken so many of them already, perhaps to pack them together with earlier ones.
+    /// The lost work had finished this file and so many more, or may have before a power cut. Nobody can see who reads them
+    /// while they are made again.
+    Unfinished(PathBuf, usize),
+    /// Somebody had taken this file and so many more, perhaps to pack them together with earlier ones.
     TakenBefore(PathBuf, usize),
-    /// The job had made it, on a disk that has since been put back from a backup.
+    /// The snapshot does not have this file and so many `more` as they were found, on a disk that is a copy of the job's.
+    /// They have been moved to `now`, or into it.
     Unrecorded {
         path: PathBuf,
+        more: usize,
         now: PathBuf,
     },
     LinesKept(PathBuf),
@@ -52,6 +53,14 @@ pub enum Notice {
     NotTrimmed(PathBuf, String),
     /// This directory for kept files.
     NoRoom(PathBuf),
+}
+
+fn and_more(count: usize) -> String {
+    match count {
+        0 => String::new(),
+        1 => "and 1 more file ".into(),
+        _ => format!("and {count} more files "),
+    }
 }
 
 impl fmt::Display for Notice {
@@ -67,7 +76,6 @@ impl fmt::Display for Notice {
         | Self::TakenUnasked(path, _)
         | Self::DirectoryMoved { path, .. }
         | Self::Unfinished(path, _)
-        | Self::CutShort(path, _)
         | Self::TakenBefore(path, _)
         | Self::Unrecorded { path, .. }
         | Self::LinesKept(path)
@@ -83,9 +91,10 @@ impl fmt::Display for Notice {
                 "was written from outside the job after the snapshot; that version is now {}, and the job makes its own again",
                 now.display()
             ),
-            Self::Unrecorded { now, .. } => write!(
+            Self::Unrecorded { more, now, .. } => write!(
                 f,
-                "has come back from a backup without its undo record, and is no result of the job; it is now {}",
+                "{}did not match the snapshot, on a disk that was copied or restored from a backup; what was there is now in {}",
+                and_more(*more),
                 now.display()
             ),
             Self::MadeAgain(_) => f.write_str(
@@ -127,19 +136,17 @@ impl fmt::Display for Notice {
             Self::Displaced(_) => {
                 f.write_str("is another program's version of a file that the job had to make again, and may be short")
             }
-            Self::Unfinished(_, names) | Self::CutShort(_, names) => {
-                const SHOWN_MAX: usize = 50;
-                f.write_str(match self {
-                    Self::CutShort(..) => "had files that are made again, and a copy of one that was taken since the power cut may be short:",
-                    _ => "had finished files that are made again, so a copy of one that is taken meanwhile is short:",
-                })?;
-                names.iter().take(SHOWN_MAX).try_for_each(|name| write!(f, " {}", name.display()))?;
-                names.get(SHOWN_MAX..).filter(|it| !it.is_empty()).map_or(Ok(()), |it| write!(f, " and {} more", it.len()))
-            }
-            Self::TakenBefore(_, count) => write!(
+            Self::Unfinished(_, more) => write!(
                 f,
-                "gets {count} files again that another program had taken; if that packs several files into one, keep it \
-                 from putting these over its archive"
+                "{}will be made again after this failure, so a copy that is made now may be incomplete; let scripts copy \
+                 only what `cutline files --settled` lists",
+                and_more(*more)
+            ),
+            Self::TakenBefore(_, more) => write!(
+                f,
+                "{}will be made again, although another program has already removed them; if it packs files into an \
+                 archive, do not let it overwrite that archive",
+                and_more(*more)
             ),
             Self::NotTrimmed(_, error) => write!(f, "still holds records that have been undone: {error}"),
             Self::NoRoom(_) => f.write_str(

@@ -210,7 +210,7 @@ impl Ownership {
         })
     }
 
-    pub(super) fn has_lost_power(&self) -> bool {
+    pub(crate) fn has_lost_power(&self) -> bool {
         self.power_cut_ns.is_some()
     }
 
@@ -234,7 +234,7 @@ impl Ownership {
     }
 
     /// Whether the notes prove that the job has done nothing to the file but to have it open for writing.
-    pub(super) fn is_unwritten(&self, file: FileId) -> bool {
+    pub(crate) fn is_unwritten(&self, file: FileId) -> bool {
         if self.durably_unwritten.contains(&file) {
             return true;
         }
@@ -292,7 +292,7 @@ impl Ownership {
     }
 
     /// Whether the job has done more to the file than to change its names.
-    pub(super) fn was_changed(&self, file: FileId) -> bool {
+    pub(crate) fn was_changed(&self, file: FileId) -> bool {
         self.accounts.contains_key(&file)
     }
 
@@ -335,7 +335,7 @@ impl Ownership {
     }
 
     /// Whether it is a log, to which others may be appending too.
-    pub(super) fn is_log(&self, file: FileId) -> bool {
+    pub(crate) fn is_log(&self, file: FileId) -> bool {
         self.sessions(file).next().is_some() && self.sessions(file).all(|it| it.only_appends)
     }
 
@@ -438,7 +438,7 @@ impl Ownership {
     }
 
     /// When the power was cut, if the journal's disk or that of the file at `path` may have lost something by that.
-    pub(super) fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
+    pub(crate) fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
         for (mounts, last_alive_ns) in self.mounts.values().filter(|_| self.power_cut_ns.is_none()) {
             if !mounts.still_have(file)? && Inode::open(path)?.is_some_and(|it| !it.file_system.is_remote()) {
                 return Ok(*last_alive_ns);

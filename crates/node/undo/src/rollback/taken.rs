@@ -4,7 +4,6 @@ use super::names::Names;
 use super::notice::Notice;
 use super::ownership::Ownership;
 use crate::RollbackError;
-use crate::disk::parent;
 use crate::identity::Inode;
 use crate::journal::Journal;
 use crate::past::Past;
@@ -125,11 +124,10 @@ pub(super) fn list_lost_work(
                 | &drained(journal, (&names.past, &names.tree), &survey, ownership).map_err(&failed)?),
         )?;
     }
-    let mut counts = BTreeMap::<PathBuf, usize>::new();
-    survey.taken().iter().for_each(|path| *counts.entry(parent(path).into()).or_default() += 1);
-    names
-        .notices
-        .extend(counts.into_iter().filter(|it| it.1 > 1).map(|(it, count)| Notice::TakenBefore(it, count)));
+    let mut taken = survey.taken();
+    if let Some(first) = taken.pop_first().filter(|_| !taken.is_empty()) {
+        names.notices.push(Notice::TakenBefore(first, taken.len()));
+    }
     // The rollback itself moves directories and older files before it comes to their names.
     let is_new_file = |name| {
         names

@@ -19,21 +19,47 @@ impl Journal {
     /// that a rollback for `incarnation` undoes has changed nothing that a script could see.
     pub fn taken_outputs(
         &self,
+        at: (Incarnation, Epoch),
+        outputs: BTreeSet<PathBuf>,
+    ) -> io::Result<BTreeSet<PathBuf>> {
+        match self.gone_since(at, outputs)? {
+            Some((gone, past)) if has_shown_anything(self, &past)? => Ok(gone),
+            _ => Ok(BTreeSet::new()),
+        }
+    }
+
+    /// Likewise, whatever that work has done.
+    pub fn gone_outputs(
+        &self,
+        at: (Incarnation, Epoch),
+        outputs: BTreeSet<PathBuf>,
+    ) -> io::Result<BTreeSet<PathBuf>> {
+        Ok(self.gone_since(at, outputs)?.map(|it| it.0).unwrap_or_default())
+    }
+
+    /// The snapshot to which the last rollback has gone back.
+    pub fn last_target(&self) -> io::Result<Epoch> {
+        Ok(Epoch(self.numbered("undone")?.last().map_or(0, |([_, target], _)| *target)))
+    }
+
+    /// None if there are none.
+    fn gone_since(
+        &self,
         (incarnation, target): (Incarnation, Epoch),
         mut outputs: BTreeSet<PathBuf>,
-    ) -> io::Result<BTreeSet<PathBuf>> {
+    ) -> io::Result<Option<(BTreeSet<PathBuf>, Past)>> {
         // Before the records, each of which is there before its change. A directory that has gone has a check of its own.
         let is_gone = |path: &Path| Status::fresh(path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
         outputs.retain(|path| Status::fresh(crate::disk::parent(path)).is_ok() && is_gone(path));
         if outputs.is_empty() {
-            return Ok(outputs);
+            return Ok(None);
         }
         let mut epochs = self.epochs_from(target)?;
         epochs.retain(|it| it.incarnation < incarnation);
         let past = Past::read(self, epochs, &["name", "inode"])?;
         let is_recorded = |path: &Path| name_at(path).is_some_and(|it| past.entry(&it).is_some());
         outputs.retain(|path| !path.ancestors().any(is_recorded));
-        if outputs.is_empty() || has_shown_anything(self, &past)? { Ok(outputs) } else { Ok(BTreeSet::new()) }
+        Ok((!outputs.is_empty()).then_some((outputs, past)))
     }
 }
 

@@ -4,6 +4,8 @@
 //! 0000000000000000.list   the `RedoneList`
 //! 0000000000000000.asked  a script has asked `cutline confirm` or `cutline files --settled`
 //! 0000000000000000.told   the newest commit that a script has heard of that way, once the job has been restored
+//! KIND.warned             the user has had that warning
+//! INCARNATION.suspended   that incarnation has ended in a suspension
 //! HASH.entry              a newer version of one of its entries, from a time when the disk was full
 //! HASH.taken              a path that was taken or answered since, until a run with `--if-taken redo` accepts that
 //! INCARNATION.BLOCK       that block has ended
@@ -13,6 +15,7 @@ use crate::codec::{decode, encode};
 use crate::disk::{self, entries, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, RawPath, Status, hash_path};
 use crate::journal::{Journal, remove_tree};
+use crate::rollback::Notice;
 use cutline_private::Anchor;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use serde::de::DeserializeOwned;
@@ -106,6 +109,32 @@ impl Journal {
 
     pub fn newest_told(&self) -> io::Result<Epoch> {
         self.refresh_redone().and_then(|()| Ok(self.read_in_redone(TOLD)?.unwrap_or(Epoch(0))))
+    }
+
+    /// When the job's ranks have stopped for a suspension.
+    pub fn note_suspended(&self) -> io::Result<()> {
+        self.write_in_redone(&self.suspended_name()?, &())
+    }
+
+    pub(crate) fn was_suspended(&self) -> bool {
+        let read = || self.refresh_redone().and_then(|()| self.read_in_redone::<()>(&self.suspended_name()?));
+        matches!(read(), Ok(Some(())))
+    }
+
+    fn suspended_name(&self) -> io::Result<String> {
+        Ok(format!("{:016x}.suspended", self.last_restored()?.0))
+    }
+
+    /// False for advice that the job has been given before. If that cannot be noted, it comes again.
+    pub(crate) fn is_first_warning(&self, notice: &Notice) -> bool {
+        let name = match notice {
+            Notice::Unfinished(..) => "0000000000000001.warned",
+            Notice::TakenBefore(..) => "0000000000000002.warned",
+            _ => return true,
+        };
+        let is_first = !matches!(self.read_in_redone::<()>(name), Ok(Some(())));
+        let _ = is_first.then(|| self.write_in_redone(name, &()));
+        is_first
     }
 
     /// Returns all the blocks that have said so.

@@ -14,7 +14,7 @@ use std::{fs, io};
 
 /// A path is watched for so many snapshots after the job has caught up there. That only decides whether a file which is
 /// taken also comes back beside its name, since the agent has kept a copy by then.
-pub(super) const LINGER_SNAPSHOTS: u64 = 16;
+pub(crate) const LINGER_SNAPSHOTS: u64 = 16;
 
 /// How long a script is given to clear a directory, before a file is put there. Its `rm -r` would fail.
 pub(super) const CLEARING_S: u64 = 60;

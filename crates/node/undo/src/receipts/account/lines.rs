@@ -12,10 +12,18 @@ impl Piece {
 }
 
 impl Account {
-    /// Appends from several clients of a file server overwrite one another.
-    fn may_collide(&self, is_remote: bool) -> bool {
+    fn has_several_writers(&self) -> bool {
         let mut writers = self.pieces.iter().filter(|it| !it.how.is_baseline).map(|it| it.by.writer);
-        is_remote && writers.next().is_some_and(|first| writers.any(|it| it != first))
+        writers.next().is_some_and(|first| writers.any(|it| it != first))
+    }
+
+    /// Appends from several clients of a file server may overwrite one another. But then one of them has expected a size that
+    /// was out of date, so its receipt lies on another's, or has been taken back.
+    fn may_collide(&self, is_remote: bool) -> bool {
+        let has_race = |cell: &[Piece]| overlapping(cell.iter()).iter().any(|group| group.len() > 1);
+        let has_any_race =
+            || !self.unknown.is_empty() || !self.erased.is_empty() || self.cells().any(has_race);
+        is_remote && self.has_several_writers() && has_any_race()
     }
 
     /// Whether the piece is known to have been at its place. An append counts on a file server even before it has returned,
@@ -39,11 +47,15 @@ impl Account {
     }
 
     pub(super) fn lacks_lines(&self, bytes: &mut Bytes, is_remote: bool) -> io::Result<bool> {
-        let may_collide = self.may_collide(is_remote);
+        let (may_collide, is_shared) = (self.may_collide(is_remote), is_remote && self.has_several_writers());
         for pieces in self.cells().filter(|_| self.origins == 1) {
             let now = bytes.cell(pieces[0].range.start)?;
             let mut groups = overlapping(pieces.iter().filter(|it| !it.is_erasure));
-            groups.retain(|group| !(may_collide && group.iter().any(|it| it.how.is_append)));
+            // A client may send a whole page, with zeros where it has not heard of another's line.
+            let may_be_lost = |it: &&Piece| {
+                it.how.is_append && (may_collide || (is_shared && now.bytes(&it.range).contains(&0)))
+            };
+            groups.retain(|group| !group.iter().any(may_be_lost));
             let is_placed = |it: &Piece| self.is_placed(it, (is_remote, may_collide));
             if groups.iter().any(|group| self.lacks_bytes_of(group, now, is_placed)) {
                 return Ok(true);

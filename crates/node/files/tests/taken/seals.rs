@@ -1,0 +1,191 @@
+//! What only a seal, or the judge's look at a guarded file, can prove.
+
+use super::Scene;
+use super::changes::{HALVES, LATER};
+use crate::scripts::{FUSE, Mounted};
+use crate::stage::Stage;
+use cutline_protocol::Block;
+use std::time::{Duration, Instant};
+
+const HIDDEN_EDIT: &str = "touch -r out stamp; printf X 1<>out; touch -r stamp out";
+
+/// None unless the disk writes attributes in order, and has the journal too.
+fn ordered_stage() -> Option<Stage> {
+    let disk = std::env::temp_dir();
+    let is_ordered =
+        [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&rustix::fs::statfs(&disk).unwrap().f_type);
+    is_ordered.then(|| Stage::with_journal_in(&disk, &disk, 0))
+}
+
+impl Scene {
+    fn ends(&self) -> bool {
+        self.node.file_manager.finish(Block(0)).is_ok()
+    }
+
+    fn cut_power(&mut self) {
+        self.ranks.clear();
+        self.stage.lose_power(Duration::ZERO, false);
+        self.stage.empty_notes(self.commit);
+    }
+}
+
+/// B1669 and B18. The job could have made each of these changes itself.
+#[test]
+fn a_seal_outlasts_a_power_cut_that_takes_the_notes_and_receipts() {
+    for (lost, script) in [
+        ("patch out 0 3", "printf X 1<>out"),
+        ("append out 3", "printf X >>out"),
+        ("patch out 5 3", "printf X >>out"),
+    ] {
+        for is_alone in [true, false] {
+            let Some(stage) = ordered_stage() else { return };
+            let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", lost);
+            scene.cut_power();
+            if is_alone {
+                scene.restore();
+            } else {
+                scene.script(&format!("{LATER}; {script}"));
+                scene.stops_at("out");
+            }
+        }
+    }
+}
+
+/// B1669.
+#[test]
+fn after_a_power_cut_redone_work_does_not_write_over_an_edit_of_a_file_that_it_never_reads() {
+    for (script, rest, goes_on) in [
+        ("true", "patch out 0 3", true),
+        ("printf X 1<>out", "patch out 0 3", false),
+        ("printf X 1<>out", "", true),
+    ] {
+        let mut scene = Scene::new(Stage::sharing_node, "patch out 0 1", "patch out 0 2; patch out 0 3");
+        scene.cut_power();
+        scene.restore();
+        scene.obey("patch out 0 2");
+        scene.commit();
+        scene.script(&format!("{LATER}; {script}"));
+        scene.obey(rest);
+        assert_eq!(scene.ends(), goes_on, "{script} | {rest}");
+    }
+}
+
+/// B1030.
+#[test]
+fn an_edit_that_the_lost_work_has_read_counts_although_it_has_then_removed_the_file() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "patch out 0 1");
+    scene.script(&format!("{LATER}; printf 2 1<>out"));
+    scene.obey("consult out; read; shut; remove out");
+    scene.stops_at("out");
+}
+
+/// B1668.
+#[test]
+fn an_edit_that_keeps_the_time_is_found_after_a_commit_in_redone_work_and_a_new_link_is_none() {
+    for (script, goes_on) in [(HIDDEN_EDIT, false), ("ln out backup; touch -a out", true)] {
+        let (first, second) = ("patch out 0 2; stat out", "consult out; read; shut");
+        let mut scene = Scene::new(Stage::sharing_node, "append out 1", &format!("{first}; {second}"));
+        scene.restore();
+        scene.obey(first);
+        (0..3).for_each(|_| scene.commit());
+        scene.script(&format!("{LATER}; {script}"));
+        scene.obey(second);
+        assert_eq!(scene.ends(), goes_on, "{script}");
+    }
+}
+
+/// B1668.
+#[test]
+fn a_file_servers_files_are_guarded_across_commits_too() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    // In the others the file stays open for writing.
+    for (first, second) in &HALVES[..4] {
+        for script in ["true", "printf X >>out", "printf X 1<>out", "chmod u+x out", "rm out; echo X >out"] {
+            let stage = Stage::within(server.0.path(), 0);
+            let mut scene =
+                Scene::on(stage, Stage::sharing_node, "append out 1", &format!("{first}; {second}"));
+            scene.restore();
+            scene.obey(first);
+            (0..2).for_each(|_| scene.commit());
+            // The file's number must not go to its successor.
+            let _held = std::fs::File::open(scene.stage.path("out"));
+            scene.script(&format!("{LATER}; {script}"));
+            let is_alive = second.split("; ").all(|order| scene.ranks[0].survives(order));
+            assert_eq!(is_alive && scene.ends(), script == "true", "{first} | {script} | {second}");
+        }
+    }
+}
+
+/// B1030. The first edit comes at once after the first store, and the others among the job's own calls.
+#[test]
+fn a_write_to_mapped_bytes_is_told_from_the_jobs_stores_and_calls() {
+    for lost in ["store out", "store out; patch out 1 3; child patch out 1 4"] {
+        for is_alone in [true, false] {
+            let mut scene = Scene::new(Stage::sharing_node, "patch out 0 12", lost);
+            if !is_alone {
+                std::os::unix::fs::FileExt::write_all_at(
+                    &std::fs::File::options().write(true).open(scene.stage.path("out")).unwrap(),
+                    b"X",
+                    0,
+                )
+                .unwrap();
+            }
+            // The agent has read all earlier events once it has recorded this one.
+            scene.obey("patch out 1 5; store b");
+            scene.script("printf X 1<>b");
+            let (began, wanted) = (Instant::now(), 1 + usize::from(!is_alone));
+            let count = |scene: &Scene| {
+                scene.stage.journal_files().iter().filter(|it| it.contains(".broken.")).count()
+            };
+            while count(&scene) < wanted {
+                assert!(began.elapsed() < Duration::from_secs(60), "{lost}");
+                std::thread::yield_now();
+            }
+            assert_eq!(count(&scene), wanted, "{lost}");
+            scene.stops_at(if is_alone { "b" } else { "out" });
+        }
+    }
+}
+
+#[test]
+fn a_private_mapping_shows_a_colleagues_line_as_a_shared_one_does() {
+    let scene = Scene::new(Stage::sharing_node, "open out; write 1; map privately; shut", "append out 2");
+    scene.script("printf X >>out");
+    scene.stops_at("out");
+}
+
+/// B4. The packer has seen the marker of the lost work, and is slow.
+#[test]
+fn committed_files_may_not_be_taken_unasked_until_a_commit_has_the_marker_again() {
+    for (before, has_asked, goes_on) in [("", false, false), ("", true, true), ("truncate done", false, true)]
+    {
+        for commits in [0, 1].into_iter().filter(|it| *it > 0 || before.is_empty()) {
+            let mut scene = Scene::new(Stage::sharing_node, "mkdir days; patch days/1 0 1", "truncate done");
+            scene.restore();
+            has_asked.then(|| scene.node.settled(scene.commit));
+            scene.obey(before);
+            (0..commits).for_each(|_| scene.commit());
+            scene.script("rm days/1");
+            scene.obey("truncate done");
+            assert_eq!(scene.ends(), goes_on, "{before} | {has_asked} | {commits}");
+            (!goes_on).then(|| scene.stops_at("days/1"));
+        }
+    }
+}
+
+#[test]
+fn files_that_are_made_again_are_warned_of_once_and_not_after_a_suspension() {
+    let work = "patch one 0 1; patch x/two 0 2";
+    let mut scene = Scene::new(Stage::sharing_node, "", work);
+    let warning = format!(
+        "{} and 1 more file will be made again after this failure, so a copy that is made now may be incomplete; let scripts \
+         copy only what `cutline files --settled` lists",
+        scene.stage.path("one").display()
+    );
+    scene.node.file_manager.note_suspended(&[Block(0)]).unwrap();
+    for warnings in [vec![], vec![warning], vec![]] {
+        scene.restore();
+        assert_eq!(scene.node.file_manager.take_notices(), warnings);
+        scene.obey(work);
+    }
+}

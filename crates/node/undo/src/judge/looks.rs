@@ -1,0 +1,136 @@
+//! How a guarded file has looked at a cut, and what that proves where a seal cannot.
+//!
+//! A file server keeps no seals, since a call cannot be held against a status that other clients cache. There the note that
+//! each process sends when it first changes a file, and again when it closes it, serves as the seal. It costs no further request.
+//!
+//! The time of change shows an edit that has kept the size and the time of modification. But every link moves it, also the
+//! journal's own, so it only says when to compare the bytes.
+
+use super::rule::Changes;
+use crate::attributes::Labels;
+use crate::disk;
+use crate::identity::{FileId, Inode};
+use crate::notes::{Note, Session, Stamp};
+use crate::records::Records;
+use rustix::fd::AsFd;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read};
+
+/// A larger file is not read at each of many snapshots.
+const HASHED_BYTES_MAX: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Look {
+    stamp: Stamp,
+    labels: Labels,
+    hash: Option<u64>,
+    /// Whether its times can be believed.
+    is_fresh: bool,
+}
+
+impl Look {
+    /// None unless it is a regular file that we can reach. `earlier` is the last look at the same file.
+    pub(super) fn of(file: &Inode, earlier: Option<Self>, wants_hash: bool) -> Option<Self> {
+        let stamp = Stamp::from(file.status().ok().filter(|it| it.is_regular())?);
+        let is_fresh = file.file_system.has_fresh_status();
+        let is_same =
+            |it: &Self| is_fresh && it.stamp.matches(stamp) && it.stamp.changed_ns == stamp.changed_ns;
+        let read = || (wants_hash && stamp.size_bytes <= HASHED_BYTES_MAX).then(|| hash(file).ok()).flatten();
+        let hash = earlier.filter(is_same).and_then(|it| it.hash).or_else(read);
+        Some(Self { stamp, labels: Labels::of(file.fd.as_fd()).ok()?, hash, is_fresh })
+    }
+
+    /// For a file that the job has not changed in between.
+    pub(super) fn has_other_bytes_than(self, then: Self) -> bool {
+        self.stamp.size_bytes == then.stamp.size_bytes
+            && self.hash.zip(then.hash).is_some_and(|it| it.0 != it.1)
+    }
+
+    fn changes_between(self, then: Stamp, now: Stamp) -> Changes {
+        let is_written = now.size_bytes != then.size_bytes || (self.is_fresh && !now.matches(then));
+        let end = now.size_bytes > then.size_bytes;
+        Changes { bytes: is_written && !end, end, ..Changes::default() }
+    }
+}
+
+fn hash(file: &Inode) -> io::Result<u64> {
+    let (reader, mut bytes) = (disk::open_uncached(&file.magic_link())?, vec![0; 1 << 20]);
+    let mut hash = Box::new(xxhash_rust::xxh3::Xxh3::new());
+    let mut reader = reader.take(2 * HASHED_BYTES_MAX);
+    while let count @ 1.. = reader.read(&mut bytes)? {
+        hash.update(&bytes[..count]);
+    }
+    Ok(hash.digest())
+}
+
+/// What the job's processes have noted of one file, in some epochs.
+#[derive(Default)]
+pub(super) struct Noted {
+    sessions: Vec<Session>,
+    writers: BTreeSet<u64>,
+    is_relabelled: bool,
+}
+
+impl Noted {
+    pub(super) fn read(epochs: &[Records]) -> io::Result<BTreeMap<FileId, Self>> {
+        let mut all = BTreeMap::<_, Self>::new();
+        for records in epochs {
+            for (writer, notes) in records.notes(None)? {
+                for note in notes {
+                    match note {
+                        Note::Session(session) if !session.is_unwritten => {
+                            let noted = all.entry(session.file).or_default();
+                            noted.sessions.push(session);
+                            noted.writers.insert(writer);
+                        }
+                        Note::Relabelling(file, _) => all.entry(file).or_default().is_relabelled = true,
+                        _ => {}
+                    }
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Whether `look`, which came before these notes were read, shows the file as the job has left it for good.
+    pub(super) fn vouches_for(&self, look: Look) -> bool {
+        let sizes = self.sessions.iter().map(|it| it.left.map(|it| it.size_bytes));
+        // A client that answers from its cache may not have heard of the last changes yet.
+        let has_heard =
+            !self.is_relabelled && sizes.clone().max().is_none_or(|it| it == Some(look.stamp.size_bytes));
+        sizes.clone().all(|it| it.is_some()) && (look.is_fresh || has_heard)
+    }
+
+    /// What others have done between two looks, if these are all the notes of that time. Of several writers no order is known.
+    pub(super) fn changes(&self, then: Option<Look>, now: Look) -> Changes {
+        let mut changes = Changes::default();
+        let created = self
+            .sessions
+            .first()
+            .filter(|it| it.is_creation)
+            .map(|it| Labels::new(it.found_mode.into(), None));
+        if let Some(own) = created.or(then.map(|it| it.labels)).filter(|_| !self.is_relabelled) {
+            // cutline itself lets the owner read and write for a moment, to open a file.
+            changes.attributes = (own.permissions ^ now.labels.permissions) & 0o177 != 0
+                || own.xattrs.zip(now.labels.xattrs).is_some_and(|it| it.0 != it.1);
+        }
+        if self.writers.len() > 1 {
+            return changes;
+        }
+        let mut left = then.map(|it| it.stamp);
+        for session in &self.sessions {
+            if let Some(left) = left.filter(|_| !session.is_creation) {
+                changes |= now.changes_between(left, session.found);
+            }
+            left = session.left;
+        }
+        let mut sizes =
+            self.sessions.iter().flat_map(|it| it.left.into_iter().chain([it.found])).map(|it| it.size_bytes);
+        if let Some(left) = left.filter(|_| now.is_fresh || sizes.all(|it| it < now.stamp.size_bytes)) {
+            changes |= now.changes_between(left, now.stamp);
+        }
+        changes.bytes |= self.sessions.is_empty() && then.is_some_and(|it| now.has_other_bytes_than(it));
+        changes
+    }
+}

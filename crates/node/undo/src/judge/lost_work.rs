@@ -1,0 +1,139 @@
+//! What the seals of lost work prove, and which of its files have to be guarded while it is redone.
+
+use super::rule::{Changes, Evidence};
+use crate::disk::parent;
+use crate::identity::{FileId, Inode, Status};
+use crate::journal::Journal;
+use crate::past::Past;
+use crate::reads::observed::{is_observed, listings, observed, uses};
+use crate::reads::{Kept, Read};
+use crate::record::Entry;
+use crate::rollback::ownership::Ownership;
+use crate::seals::{self, Seal};
+use crate::tree::Tree;
+use crate::watch::{Listed, ReadBack};
+use cutline_protocol::Epoch;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+
+/// The work that a rollback is about to undo.
+pub(crate) struct LostWork<'a> {
+    journal: &'a Journal,
+    past: &'a Past,
+    tree: &'a Tree,
+    ownership: &'a Ownership,
+    target: Epoch,
+    observed: BTreeMap<FileId, Vec<Read>>,
+    /// Each file that it has named or used, with each of its paths, and its seal if it has had the file in hand.
+    files: BTreeMap<(FileId, PathBuf), Option<Seal>>,
+}
+
+impl<'a> LostWork<'a> {
+    pub(crate) fn read(
+        journal: &'a Journal,
+        past: &'a Past,
+        tree: &'a Tree,
+        ownership: &'a Ownership,
+    ) -> io::Result<Self> {
+        // A rollback has overtaken the seals of earlier incarnations.
+        let (incarnation, target) = (journal.last_restored()?, past.epochs[0].epoch);
+        let (observed, is_remote, mut files) = (observed(past)?, journal.is_remote()?, BTreeMap::new());
+        let named = tree.occupants.iter().filter(|it| it.1.status.is_regular());
+        let named = named.map(|(name, it)| (it.id, tree.path_of(name)));
+        let used =
+            observed.iter().flat_map(|(file, all)| all.iter().map(|it| (*file, it.real.to_path_buf())));
+        for (file, path) in
+            BTreeSet::from_iter(named.chain(used)).into_iter().filter(|it| !journal.excludes(&it.1))
+        {
+            let seal = if is_remote { None } else { seals::read(journal, incarnation, file)? };
+            files.insert((file, path), seal.filter(|it| it.epoch >= target));
+        }
+        Ok(Self { journal, past, tree, ownership, target, observed, files })
+    }
+
+    fn reads(&self, file: FileId) -> &[Read] {
+        self.observed.get(&file).map_or(&[], |it| it)
+    }
+
+    /// A power cut may have taken the notes that would tell.
+    fn is_output(&self, file: FileId, has_lost_power: bool) -> bool {
+        (has_lost_power || self.ownership.was_changed(file)) && !self.ownership.is_unwritten(file)
+    }
+
+    fn is_log(&self, file: FileId, seal: Option<Seal>) -> bool {
+        match self.ownership.was_changed(file) {
+            true => self.ownership.is_log(file),
+            false => seal.is_some_and(|it| !it.is_rewritten && it.changed_before > self.target),
+        }
+    }
+
+    /// The files for which the run must stop. No rollback may have changed them yet.
+    pub(crate) fn changed_by_others(&self) -> io::Result<BTreeSet<PathBuf>> {
+        let (found, mut changed) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeSet::new());
+        let device = Status::at(&self.journal.directory.join("."))?.inode().0;
+        for ((file, path), seal) in
+            self.files.iter().filter(|(it, seal)| seal.is_some() || found.contains_key(&it.0))
+        {
+            let mut changes = found.get(file).map_or(Changes::default(), |it| it.changes);
+            let mut has_lost_power = self.ownership.has_lost_power();
+            if let (Some(seal), Ok(inode)) = (seal, Inode::expect(path, *file)) {
+                has_lost_power = self.ownership.power_cut_ns_of(path, inode.status()?)?.is_some();
+                if !has_lost_power
+                    || (inode.file_system.orders_metadata() && inode.glance.inode().0 == device)
+                {
+                    changes |= seal.changes_of(&inode, has_lost_power)?;
+                }
+            }
+            let is_log = self.is_log(*file, *seal);
+            let evidence = Evidence {
+                changes,
+                is_output: self.is_output(*file, has_lost_power),
+                is_log,
+                is_used: is_observed(self.reads(*file), is_log),
+                is_listed: false,
+                is_written_over: seal.is_some_and(|it| it.changed_before > self.target),
+                is_undone: true,
+                lacks_notes: has_lost_power,
+            };
+            if evidence.stops_the_run() {
+                // The user may know it by the name that it had at the snapshot.
+                let home = self
+                    .past
+                    .original(*file)
+                    .and_then(|it| it.home.as_ref())
+                    .filter(|it| self.tree.has(it.directory));
+                changed.extend(home.map(|it| self.tree.path_of(it)).into_iter().chain([path.clone()]));
+            }
+        }
+        Ok(changed)
+    }
+
+    /// The paths at which it has used or listed a file that it has changed or renamed. After a power cut it may have used any.
+    pub(crate) fn to_guard(&self) -> io::Result<ReadBack> {
+        let (uses, listings, mut list) = (uses(self.past)?, listings(self.past)?, ReadBack::new());
+        let may_lack_uses = self.ownership.has_lost_power();
+        let file_in = |(_, entry)| if let Entry::File(file) = entry { Some(file) } else { None };
+        let renamed = BTreeSet::from_iter(self.past.all_names().filter_map(file_in));
+        for ((file, path), seal) in &self.files {
+            // A power cut may have taken the seal of a file that was mapped at the cut, together with the change.
+            let was_mapped = may_lack_uses && self.reads(*file).iter().any(|it| it.kept == Kept::ReadBack);
+            let is_handled =
+                seal.is_some() || was_mapped || renamed.contains(file) || self.is_output(*file, false);
+            let all = [uses.get(file), listings.get(parent(path))];
+            if is_handled && (may_lack_uses || all.iter().any(Option::is_some)) {
+                let is_log = self.is_log(*file, *seal);
+                let mut listed = Listed {
+                    is_output: was_mapped || self.is_output(*file, may_lack_uses),
+                    is_log,
+                    is_used: is_observed(self.reads(*file), is_log),
+                    may_lack_uses,
+                    ..Listed::default()
+                };
+                all.into_iter().flatten().for_each(|it| listed.add_uses(it.clone()));
+                Listed::add(&mut list, path.into(), listed);
+            }
+        }
+        Ok(list)
+    }
+}
