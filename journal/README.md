@@ -2,7 +2,7 @@
 
 One page for each decision: the problem, what was tried, the numbers, and the wrong guesses. A page tells how things stood
 when it was written, at the commits that it names, and a design that lost can be checked out from there.
-[docs/](../docs/architecture.md) says how things are now.
+[docs/](../docs/design/architecture.md) says how things are now.
 
 ## Agreeing
 
@@ -141,6 +141,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [set-aside-data-path](set-aside-data-path.md) | A rewrite that did not land, and why |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Which bug was behind each |
 | [work-that-did-not-land](work-that-did-not-land.md) | Where process trees and the speed work are kept, and what became of their bugs |
+| [early-performance](early-performance.md), [early-scaling](early-scaling.md), [file-costs](file-costs.md) | Measurements of earlier builds, which stood in the manual |
+| [early-testing](early-testing.md), [changes-before-the-first-release](changes-before-the-first-release.md) | What the first tests found, and what each fix cost |
 | [promises](promises.md) | The list of promises, as of 493d1ef |
 | [promise-checks](promise-checks.md) | Each run of the check against that list |
 

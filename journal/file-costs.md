@@ -1,0 +1,95 @@
+# What file calls cost, from release to release
+
+These measurements stood in the manual until the release 6651ccef. [Performance](../docs/reference/performance.md) has the current ones.
+
+    cargo build --release --workspace
+    scripts/costs/measure.py target/release/cutline     # under two minutes, on the file system that holds $TMPDIR
+
+The figures are medians, with the range, of three runs of each of two builds, which took turns. "Now" is b8915336. The machine was an idle
+virtual one, with 32 AMD EPYC cores and ext4. The loads that write files left the same bytes as under plain `mpirun`. No network file system was measured.
+
+The first table has the loads of `cutline bench files`, with `--state 64M --repeats 1`.
+
+| `cutline bench files` | Goal | 882756b8 | 449a5000 |
+|---|---|---|---|
+| The longest file call while snapshots are taken, ms | 100 | 63 (32-97) | 64 (61-115), **missed once** |
+| A solver that writes many small files, time over stock MPI's | 1.15 | 3.07 (2.93-3.08) | 3.81 (3.30-4.05), **missed** |
+| Appending history, time over stock MPI's | 1.05 | 1.07 (1.06-1.07) | 1.08 (1.08-1.08), **missed** |
+| Creating, renaming and deleting, % of the stock rate | 20 | 8.4 (8.1-8.6) | 7.4 (7.3-8.0), **missed** |
+| A restore after 10,000 temporary files, s | 1 | 4.48 (4.47-4.61) | 5.11 (4.86-5.65), **missed** |
+| A restore after none, s | | 0.25 (0.21-0.33) | 0.31 (0.25-0.32) |
+
+In the next, one rank with `--interval off` makes each call 1,000 to 200,000 times. Unlike in the release, a write logs a receipt and
+marks the gate, and a change of a name notes its paths and that the job itself has made it.
+
+| One call, µs | Plain `mpirun` | 4b149fb3 | Now |
+|---|---|---|---|
+| Append 80 bytes | 1.08 (1.06-1.32) | 8.9 (8.0-11.0) | 18 (18-26) |
+| Write 80 bytes | 1.08 (1.05-1.17) | 6.2 (5.1-6.3) | 14 (14-20) |
+| Write 8 KiB | 5.1 (4.9-5.2) | 9.5 (9.1-12.3) | 20 (20-21) |
+| Write 1 MiB | 226 (223-252) | 237 (226-341) | 408 (407-413) |
+| Rewrite 4 bytes of a header | 0.99 (0.97-1.15) | 4.7 (4.7-6.6) | 16 (16-16) |
+| Create, write 4 KiB and close | 30 (29-39) | 234 (233-248) | 312 (307-321) |
+| `rename` | 18 (18-21) | 165 (161-191) | 372 (366-498) |
+| `unlink` | 14 (13-15) | 53 (53-54) | 174 (172-176) |
+| First `stat` of a new file | 1.58 (1.55-1.63) | 63 (50-66) | 54 (54-55) |
+| `stat` of an absent name | 5.3 (5.2-5.5) | 38 (32-39) | 45 (44-46) |
+| Open, read and close a 4 KiB input for the first time | 6.7 (6.1-7.5) | 355 (354-370) | 244 (236-256) |
+| Write and read a byte on a pipe | 0.93 (0.91-0.96) | 1.33 (1.26-1.46) | 1.29 (1.27-1.30) |
+| `MPI_Iprobe` that finds nothing | 0.044 (0.043-0.048) | 0.17 (0.16-0.17) | 0.15 (0.14-0.16) |
+
+Eight ranks on two nodes write 400 files of uneven sizes, 4 MB or 1 GB in all, while one snapshot follows another. They write 400 more, a node is killed, and they write
+those again. The next commit is asked for at once. The restore is from `restore_started` to `restore_finished`, and the pause is the highest `pause_ms_max` of all these snapshots.
+
+| Eight ranks' history files, ms | 4b149fb3 | Now |
+|---|---|---|
+| 4 MB: the worst pause | 36 (21-40) | 37 (31-37) |
+| 4 MB: the restore | 565 (425-594) | 572 (552-707) |
+| 4 MB: the next commit | 990 (890-1,033) | 1,786 (1,771-1,952) |
+| 1 GB: writing it | 235 (200-836) | 313 (305-315) |
+| 1 GB: the worst pause | 20 (15-39) | 26 (19-27) |
+| 1 GB: the restore | 654 (567-710) | 970 (836-1,042) |
+| 1 GB: writing it again | 1,088 (939-2,147) | 979 (922-1,045) |
+| 1 GB: the next commit | 1,545 (1,497-1,729) | 3,900 (3,460-5,127) |
+
+Every command hashes its runtime, which shows in `status`. The commands from there on act on the job of 4 MB. Within a run, `status` is the median of nine calls, and
+`run`, `snapshot` and `confirm` are medians of three.
+
+| Commands, ms | Plain `mpirun` | 4b149fb3 | Now |
+|---|---|---|---|
+| `import numpy` from a `PYTHONPATH` directory | 91 (67-112) | 228 (225-284) | 212 (185-254) |
+| `run -n 1 true` | 83 (81-109) | 545 (502-608) | 300 (266-597) |
+| `status` | | 4.2 (2.9-5.2) | 23 (21-26) |
+| `snapshot` | | 212 (212-213) | 229 (228-236) |
+| `confirm --now` | | | 226 (225-233) |
+| A resume, until the restore has finished | | 489 (488-491) | 508 (492-516) |
+| The same through a handover | | | 602 (544-637) |
+
+The figures for messages scatter more than the two builds differ.
+
+| `cutline bench messages`, over stock MPI's | 4b149fb3 | Now |
+|---|---|---|
+| Latency, shared memory | 1.77 (1.41-2.23) | 2.08 (1.05-2.27) |
+| Rate, shared memory | 0.47 (0.28-0.53) | 0.45 (0.42-0.59) |
+| Bandwidth, shared memory | 2.02 (0.74-2.12) | 1.32 (1.31-2.10) |
+| Latency, TCP | 1.01 (0.76-1.23) | 0.88 (0.86-1.00) |
+| Rate, TCP | 7.4 (6.4-9.2) | 7.3 (5.5-8.3) |
+| Bandwidth, TCP | 0.98 (0.64-1.23) | 1.01 (0.68-1.23) |
+
+## What the fixes between 882756b8 and 6651ccef added
+
+Together the fixes make a solver that writes many small files about a quarter slower than under 882756b8; see the figures. The single costs below were counted, and not timed. Each bug's page in the journal has more.
+
+| Where | More work |
+|---|---|
+| File calls | About six calls at the first look at a path in an epoch, a `stat` for each creation, a record for each older file that is changed, an `lseek` for each `read`, an open for each `link`, a `getpid` for each descriptor that comes or goes, the interception of `statfs` and of reading attributes, and a read in `/proc` at each close once anything has been locked |
+| Threads | Two of one rank no longer write at the same time, unless they give offsets or append |
+| Reads | A `statx` for each, and a hash of the bytes if the file has changed while open. Importing numpy, pandas and xarray took 2.9 s for 2.3 s of processor time, in one run of a debug build |
+| A rollback | The lost work's bytes are read once more. On NFS and FUSE, old bytes are read with `O_DIRECT` |
+| After a loss | Two directories and one more reading for each log of reads; a copy of each small file behind which a delivery is waiting; two syncs for each commit that `confirm` or `--settled` tells of |
+| Each snapshot | A `stat` of each output that is still there, until a script asks `confirm` or `--settled`; a small synced file; with an archive, a `stat` of each kept file and a read of the runtime |
+| A restore | A link for each restored file; on FUSE, two round trips for each changed name. Going back reads the snapshot once more |
+| The network | Eight probes of 256 KB for each reading after a slow one; keepalives on the connections for output |
+| Each command under Slurm | One more short step, and one or two questions to Slurm |
+| Syncs, for each rank | Up to 24 after a cut, and then one in 5 s, for its listings, and as many for its own files that it reads back. One at its first listing of each directory, and at the first close of an older file in an interval |
+| Syncs, for each commit | Two under Slurm, and two for a job with files in a `$TMPDIR` that stays |
