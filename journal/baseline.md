@@ -2,13 +2,13 @@
 
 Commit `961cb86771b8ce267d2bbdd48e6ed89390129d13` is the version that later ones are measured against. It survives the
 death of a rank or a node in every phase (`tests/tests/cluster/phases.rs`), replays recorded messages, carries LAMMPS through
-ten node losses, and measures itself with `cutline bench` ([how](../docs/benchmarks.md)).
+ten node losses, and measures itself with `cutline bench` ([how](../docs/reference/benchmarks.md)).
 
 **On a quiet machine the baseline missed the 100 ms pause gate in one snapshot of six, with 112 ms. The later commit
 `c3df58d` met it in all six, with 35 ms at worst.** Both meet the file journal's bar. Neither has shown 98% goodput.
 
 These figures came from the first benchmark, which gave the agents free cores and could not resolve o.
-[docs/performance.md](../docs/performance.md) measures the same commit with today's: o is 2.7%, and with every core busy
+[journal/early-performance.md](early-performance.md) measures the same commit with today's: o is 2.7%, and with every core busy
 C is 20 s at 8 x 2 GB, so the projection below was too kind. To repeat that, build the commit and pass it as `--cutline`.
 
 ## On a quiet machine

@@ -21,7 +21,7 @@ on a busy 32-core Xeon. Median, and least to most. *Before* is the code of `5398
 The machine's other work moves these by more than those ranges. Single runs of the same code at other times gave 2.4 and
 -0.3% for the traffic, 1.69 for latency in shared memory, and 0.62 and 0.75 for the two bandwidths. Nearly the same code gave
 -1.4 and -2.4% for the coupled example. **So the gain on the coupled example is not shown, and nothing here was measured
-on the quiet machine**; [the table of all the bars](../docs/benchmarks.md) is the place to look for that.
+on the quiet machine**; [the table of all the bars](../docs/reference/benchmarks.md) is the place to look for that.
 
 ## Sending at once, or coalescing
 

@@ -4,7 +4,7 @@
 A rollback waited until the old incarnation's leases had ended. Three reproducers ended with 0 and wrong files all the same: a call that was already in the kernel
 ([B100](bugs/bug-100-returning-nfs-client.md), [B73](bugs/bug-073-what-hangs-never-failed.md)), a rename that an NFS client sent again after the job's end (B100), and a frozen run
 whose own ledger gave it a new lease after another run had finished the job ([B25](bugs/bug-025-two-runs-on-one-archive.md)). A lease says when no call may *begin*, by one ledger
-and by clocks. The rollback needs to know that none is *in flight*. [The manual](../docs/undo-journal.md#calls-that-come-late) has the design.
+and by clocks. The rollback needs to know that none is *in flight*. [The manual](../docs/design/undo-journal.md#calls-that-come-late) has the design.
 
 ## On one kernel
 | Option | Result |

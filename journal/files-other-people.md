@@ -12,7 +12,7 @@ had appended in between, and deleted them. It stopped for a mere `touch`. And it
 
 Notes can be lost: with a client's cache, or in a power cut. Taking all that is unexplained for somebody else's would then keep the job's own lines twice, which is a
 wrong answer. Setting it aside would leave debris after every ordinary loss. So doubt needs evidence. A file counts as the job's own if the job still had it open, or if it was
-written within two minutes of a power cut. `docs/files.md` lists what that gives up. A power cut is recognised by the boot's identity and that of the mount.
+written within two minutes of a power cut. `docs/reference/files.md` lists what that gives up. A power cut is recognised by the boot's identity and that of the mount.
 
 ## `gzip` refuses a file with two links
 The pin is a hard link, and `gzip hist.nc` right after the close is the commonest post-processing there is. Three ways out were weighed. A descriptor held by the agent dies with

@@ -1,6 +1,6 @@
 # Six ways to a wrong result that went unnoticed
 
-[files.md](../docs/files.md) ended with six of them. Each was to become a right result or a stop, without stopping ordinary jobs.
+[files.md](../docs/reference/files.md) ended with six of them. Each was to become a right result or a stop, without stopping ordinary jobs.
 Each test was seen to fail first. Nothing was timed.
 
 ## Names that cannot be found

@@ -79,7 +79,7 @@ Three runs of `cutline bench files` at a9af7fc, on an idle machine with 32 cores
 | Creating, renaming and deleting, as a share of the stock rate | 20% | 41 to 45% | 4 to 7% |
 | A restore after 10,000 temporary files | 1 s | 0.51 to 0.64 s | 14 to 18 s |
 
-The fixes for wrong results have since taken much of that gain back; [files.md](../docs/files.md#costs) has the current figures. Under `strace`, from 4b149fb3 to 3f4e48d8,
+The fixes for wrong results have since taken much of that gain back; [files.md](../docs/reference/files.md#costs) has the current figures. Under `strace`, from 4b149fb3 to 3f4e48d8,
 a small write went from 13 system calls to 21, a `close` from 12 to 18, a `rename` of a new file from 71 to 153, and its `unlink` from 25 to 73. What each fix costs by itself was not measured.
 
 ## A path is only true while the log is held

@@ -44,7 +44,7 @@ Sending the roster as differences was considered and not built: each node would 
 - Memory for each node was not measured, since simulated nodes share the bulletin. The whole run of 5,000 took 0.8 GB.
 
 ## The second round
-[docs/scaling.md](../docs/scaling.md) has the present figures. They cannot be set beside those above byte for byte, since
+[journal/early-scaling.md](early-scaling.md) has the present figures. They cannot be set beside those above byte for byte, since
 the simulator's names were then four letters long. That had hidden the one hard limit.
 
 **The record did not fit.** With real names, 5,000 nodes and an archive (three commits), it is 2.1 MB, and etcd takes 1.5.

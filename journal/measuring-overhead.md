@@ -41,5 +41,5 @@ cluster is usually run with every core busy, so that is the figure that is judge
   91.3%, for 85.6, 85.8, 83.3 and 89.1. Part was luck: six deaths at random moments miss T/2 by 1.5 points' worth, and those of seed 2 redid 0.9 s at the
   median, for an expected 2.7. The rest was C and L: means of very few samples, with L at 0.3 to 0.6 s for 0.24 in the run. The deaths now fall evenly over the
   interval, and C and L are medians of more. We also suspected that the first snapshot's huge pages speed the ranks up, and now count that, but it came to
-  0.98 to 1.01. The next four runs are in [performance.md](../docs/performance.md).
+  0.98 to 1.01. The next four runs are in [performance.md](early-performance.md).
 - Two more ran on a machine with a load of 60 to 90. One was 1.6 points off, and the other predicted 192%. The benchmark needs a quiet machine.

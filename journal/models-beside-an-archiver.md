@@ -25,7 +25,7 @@ Every copy of every file, in the run's directory or the archive, had to equal pl
 | | MITgcm | eager | 0 | 2,715 | 483 | none |
 
 The times say nothing, since the machine had a load of 50 to 110 on 32 cores. The history files were a few megabytes each, so these runs do not
-try the [limits](../docs/files.md#limits) that larger ones meet.
+try the [limits](../docs/reference/files.md#limits) that larger ones meet.
 
 ## What failed on the way
 - With the first design of the rollback, WRF and the eager archiver stopped with 65 at the second loss.

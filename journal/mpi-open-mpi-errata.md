@@ -47,7 +47,7 @@ near 100, and passed with more time or fewer iterations. `rma/linked_list` ended
 lost, and then passed 30 times. That one is not explained.
 
 mpi4py's own suite passes on Open MPI 4.1.4 (1,357 tests with threads serialized, 1,355 with `MPI_THREAD_MULTIPLE`), less
-what is refused and one crash (docs/mpi.md). One assertion had to go: it expects a short `MPI_Isend` to be complete before
+what is refused and one crash (docs/reference/mpi.md). One assertion had to go: it expects a short `MPI_Isend` to be complete before
 any poll, which `ob1` happens to give and MPI does not promise. Of the 2,071 tests of mpi4py 4.1, MPICH fails one that asks about Fortran types, which its wheel lacks,
 and Open MPI 5 fails those of `MPI_Comm_revoke` and `MPI_Intercomm_create_from_groups`.
 

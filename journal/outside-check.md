@@ -5,7 +5,7 @@ faults under load, each held against a plain run. Our own 609 tests had passed.
 
 ## What it found
 
-Sixteen things between 9f15b52 and 3ed29c4, and two more when it was repeated. [docs/testing.md](../docs/testing.md#bugs-that-were-found)
+Sixteen things between 9f15b52 and 3ed29c4, and two more when it was repeated. [journal/early-testing.md](early-testing.md#bugs-that-were-found)
 lists those that mattered. At least eight gave a **wrong result with exit code 0**.
 
 | Why we had missed them | Cases |

@@ -333,7 +333,7 @@ Three rounds had a loud 65 that the check allows. The trial was stopped with thr
 | 91002, 91006-91008 | **New, wrong result with 0:** B830. Reads below `/dev/shm` are not noted, so redone work got later inputs. 91002 waited for ever instead. They were not run again elsewhere. |
 | 91249 | **New, lost data:** B834. A colleague's line that came during the rollback after a power cut is neither in the log nor in a copy. The seed shows B18 too. |
 | 91105, 91109, 91122, 91124, 91203, 91212, 91216, 91217, 91220, 91262, 91275 | **New,** a false stop: B831. Ranks that read a staged input in fixed turns are taken for a task farm, since their messages differ from life to life. |
-| 91115, 91118, 91121, 91211, 91224, 91244, 91264, 91266 | B833, a stop that docs/replaced-inputs.md admits: a delivery was waiting under a reused name at a loss or a suspension. |
+| 91115, 91118, 91121, 91211, 91224, 91244, 91264, 91266 | B833, a stop that docs/guides/replaced-inputs.md admits: a delivery was waiting under a reused name at a loss or a suspension. |
 | 91261 | **New,** a false stop: B835. After a power cut, an input that had just been closed counts as open. |
 | 91104, 91125, 91202, 91204, 91238, 91276 | B18. The lines were in the copies, but for 91202 and 91238, where the disk that had been given copies was wiped later. 91104 also has B499's 69. |
 | 90021, 90052, 91201, 91228, 91233 | B493: a needless `NAME.made-again-N` stayed. Only 90052 had a power cut. |
@@ -388,7 +388,7 @@ The unchanged check excused two outcomes, which were not read.
 | 94024 | B493. |
 | 94036 | B499: 69 at a start on a full disk. |
 | 94001 | The extension's mistake: it wanted history files that only lost work had made, beyond the step at which it then ended the job. Spare copies stayed too, as in B493. |
-| 94030 | The check's mistake (P9): redone work waited 22 s for a delivery, as long as the lost work had. docs/replaced-inputs.md says that it looks as often. |
+| 94030 | The check's mistake (P9): redone work waited 22 s for a delivery, as long as the lost work had. docs/guides/replaced-inputs.md says that it looks as often. |
 | 94032 | The check's mistake: the disk stayed full. In three more runs of the seed the check's own filler was still there, probably since a power cut had undone its removal. |
 | 93015, 93025, 93029, 93037 | Void: they ask for three copies on four machines. |
 

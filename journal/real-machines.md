@@ -115,7 +115,7 @@ The pauses, the commits and the last row are all worse than in section 3, at hal
 
 ## 7. Sixteen and 128 with a yardstick, and no thousand (7473c7f, 201f20b, 29931f5)
 
-[docs/scaling.md](../docs/scaling.md#separate-machines) has the figures. 128 machines ran twice, and were right both times.
+[journal/early-scaling.md](early-scaling.md#separate-machines) has the figures. 128 machines ran twice, and were right both times.
 
 **The slow restart of section 6 did not come back:** 6.0 and 6.7 s after a power cut, with [the tenders' calls paced](crowds.md). That they
 were the cause is a guess, since that run kept no log.

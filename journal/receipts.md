@@ -5,7 +5,7 @@
 [B101](bugs/bug-101-others-bytes-in-an-open-file.md), [B834](bugs/bug-834-lines-during-a-rollback.md), [B901](bugs/bug-901-written-file-is-emptied.md) and [B973](bugs/bug-973-log-comes-after-the-last-copy.md).
 Each had a reproducer, and each earlier fix had added one more guess.
 
-**The decision.** Each write logs checksums, and only what they prove is destroyed. [The manual](../docs/receipts.md) has the rules. A throwaway prototype came first. The alternatives
+**The decision.** Each write logs checksums, and only what they prove is destroyed. [The manual](../docs/design/receipts.md) has the rules. A throwaway prototype came first. The alternatives
 below were decided by argument, and only the chosen ones were built here.
 
 | Question | Alternative | Chosen, and why |

@@ -43,7 +43,7 @@ eight cores of a busy Xeon. The commits took turns.
 | The coordinator, 64 MB a rank | 7.5, 7.7, 7.8 | 4.7, 4.8, 7.8 |
 | The coordinator of 500; of 1,000 simulated nodes | | 8.0; 7.7, and with the first pulse mended 5.0; 4.7 |
 
-We take the 7.8 for a spare's win, but did not keep that run's events. [performance.md](../docs/performance.md) has R at 2 GB, on a disk.
+We take the 7.8 for a spare's win, but did not keep that run's events. [performance.md](early-performance.md) has R at 2 GB, on a disk.
 
 ## Output that grows for three weeks
 Every snapshot read each rank's whole log, and both holders read their copies back. A log only grows, so it now remembers what the store calls its whole chunks,

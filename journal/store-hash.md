@@ -27,7 +27,7 @@ A collision would be a silent wrong answer, since a piece keeps one chunk for ea
 few bits are just what models have, so XXH3 was out. The MAC's key is the job's number, which is drawn at random after the
 program and its input exist. The reference run makes 10^11 chunks, of which only those that meet in one store can be confused: under
 10^17 pairs, and a chance below 10^-21. What is given up is that someone who can write to a store could now forge a chunk.
-That is the job's own user or root, who could as well change the program ([security.md](../docs/security.md)).
+That is the job's own user or root, who could as well change the program ([security.md](../docs/reference/security.md)).
 
 ## Measured
 

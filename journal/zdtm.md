@@ -38,4 +38,4 @@ The suite found four things that our own [comparison of `/proc`](../tests/tests/
 held up every snapshot without being refused.
 
 `tty00` failed in one of our runs before it was ready for its snapshot. It counts on getting the lowest free descriptor, and our guess is that one of cutline's
-threads had that for the instant, which [files.md](../docs/files.md) lists as a limit.
+threads had that for the instant, which [files.md](../docs/reference/files.md) lists as a limit.

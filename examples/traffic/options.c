@@ -75,7 +75,7 @@ struct options parse_options(int argc, char **argv) {
         {"threads", required_argument, NULL, 't'}, {0},
     };
     /* --until, --work, --history and --meter are off. They shape or record the load for a test or a benchmark
-     * (docs/benchmarks.md), and have no gain to measure, nor a journal entry of their own. */
+     * (docs/reference/benchmarks.md), and have no gain to measure, nor a journal entry of their own. */
     struct options options = {
         .state_bytes = 32 << 20,
         .rewritten_share = 1,

@@ -67,7 +67,7 @@ If outsiders never saw a file go back, no copy could be short and nothing would 
 
 And 36 of the 121 tests in `rollback`, `late_archiver` and `outsiders` failed. The other file tests were not run.
 
-- Many demand that a rollback is seen to put the tree back, or that a file which a script has taken is made again under its name, as [files.md](../../docs/files.md#other-people-and-their-scripts) promises. No design that hides can pass them.
+- Many demand that a rollback is seen to put the tree back, or that a file which a script has taken is made again under its name, as [files.md](../../docs/reference/files.md#other-people-and-their-scripts) promises. No design that hides can pass them.
 - Others met faults of this version. Hiding was no step of the journal's, so a rollback that was repeated or went further back failed on its own leavings. A script that took a file
   during the repeated work left the job's without a name, and one file ended as `#4` for `#1234`.
 

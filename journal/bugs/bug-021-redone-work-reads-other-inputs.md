@@ -11,7 +11,7 @@ replayed. A rank and its children number their opens of each path, and the count
 the journal, with a copy if it is small. A rollback keeps these logs, and redone work gets the noted version, or stops and names the file.
 Looks that find nothing, and listings, are numbered and replayed in the same way, for other people's files only. A snapshot that is taken
 in the middle of the redoing holds the logs that are still due, and a commit removes the others.
-[replaced-inputs.md](../../docs/replaced-inputs.md#redone-work) has the rules.
+[replaced-inputs.md](../../docs/guides/replaced-inputs.md#redone-work) has the rules.
 
 **The tests** are in `redone_inputs`.
 

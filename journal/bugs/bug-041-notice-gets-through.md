@@ -11,7 +11,7 @@ from a `signalfd`, unless that would block: after a `poll` the program counts on
 
 **Tests.** `a_child_that_is_still_loading_its_libraries_outlives_a_notice` and `a_program_that_asks_for_its_signals_does_not_hear_of_a_notice`, in `notice.rs`.
 
-**Cost.** See [changes.md](../../docs/changes.md).
+**Cost.** See [changes.md](../changes-before-the-first-release.md).
 
 **Two ways were still open.** A `signalfd` that is read with `readv` or `preadv2` is now treated as with `read`.
 

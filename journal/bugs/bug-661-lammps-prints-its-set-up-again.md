@@ -4,7 +4,7 @@
 where the plain run has the row of step 350.
 
 **Cause.** The test was wrong. Its first commit had come before LAMMPS had made its atoms. The redone work printed another time for that, and from
-a line that differs cutline prints all lines again, as [docs/output.md](../../docs/output.md) says. The test knew of only one table.
+a line that differs cutline prints all lines again, as [docs/guides/output.md](../../docs/guides/output.md) says. The test knew of only one table.
 
 **Fix.** A table also ends at that one line. If it comes again, the earlier rows must be the first of the later. The faults, their times and the comparison with the
 plain run are the same.

@@ -2,7 +2,7 @@
 """Measures what file calls, commands and restores cost under a build. Usage: measure.py CUTLINE [PART]...
 
 It works in $TMPDIR, and needs 6 GB there, mpicc and numpy. Plain mpirun's figure follows in brackets.
-A part that gets a wrong answer or fails says so, and the exit code is then 1. See docs/files.md.
+A part that gets a wrong answer or fails says so, and the exit code is then 1. See docs/reference/files.md.
 """
 
 import filecmp

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Builds the release 4b149fb3 from this repository's history, into TARGET_FOLDER/4b149fb3. Usage: build.sh TARGET_FOLDER.
-# The jobs of that release store no runtime, so every later one ships it; see docs/upgrading.md.
+# The jobs of that release store no runtime, so every later one ships it; see docs/guides/upgrading.md.
 # Exits with 3 if the source tree has no such commit.
 set -eu
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""machines.py FOLDER...: reduces runs on separate machines to the three `machines-*.csv` of docs/scaling.
+"""machines.py FOLDER...: reduces runs on separate machines to the three `machines-*.csv` of journal/scaling.
 
 Each FOLDER is named for the number of machines. It holds two runs, `paced` and `faults`, each with a folder for every machine:
     events      what `--events` wrote
@@ -17,7 +17,7 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
-RESULTS = Path(__file__).parents[2] / "docs/scaling"
+RESULTS = Path(__file__).parents[2] / "journal/scaling"
 TICKS_PER_SECOND, PAGES_PER_MB = 100, 256
 
 

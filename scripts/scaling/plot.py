@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/scaling.md from the results beside them."""
+"""Draws the plots of journal/early-scaling.md from the results beside them."""
 
 import csv
 import math
 from pathlib import Path
 
-FOLDER = Path(__file__).parents[2] / "docs/scaling"
+FOLDER = Path(__file__).parents[2] / "journal/scaling"
 WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 460, 260, 58, 130, 34, 40
 COLOURS = ["#1f5fa8", "#c8551b", "#2e7d4f", "#7a4fa3"]
 

@@ -59,7 +59,7 @@ impl Mpi {
             Self::OpenMpi | Self::OpenMpi5 => {
                 launcher.args(["--oversubscribe", "--bind-to", "none", "--mca", "mpi_yield_when_idle", "1"])
             }
-            // Within one node these two add in another order, in shared memory. See docs/mpi.md.
+            // Within one node these two add in another order, in shared memory. See docs/reference/mpi.md.
             Self::Mpich | Self::Mpich4 => {
                 launcher.env("MPIR_CVAR_NOLOCAL", "1").env("MPIR_CVAR_CH4_NETMOD", "ofi")
             }

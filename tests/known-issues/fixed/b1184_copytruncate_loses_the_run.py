@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The rotation of a log must not cost the run. docs/files.md admits this stop, and no list of bugs has it.
+"""The rotation of a log must not cost the run. docs/reference/files.md admits this stop, and no list of bugs has it.
 
 The model has its log open without `O_APPEND`, as every Fortran unit is. After a commit the log is rotated with `cp` and a truncation, as
 logrotate's `copytruncate` does it. Later a node is lost. The run must be able to end, if need be under an option that its message names.

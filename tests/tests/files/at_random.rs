@@ -158,7 +158,7 @@ fn for_each_seed(kept: &[u64], trial: impl Fn(u64)) {
     let range =
         |text: String| text.split_once("..").map(|(first, end)| first.parse().unwrap()..end.parse().unwrap());
     // `SEEDS` tries other calls than the kept ones; the gain was not measured. Off because twenty seeds take
-    // 20 minutes (docs/testing.md). Set it after a change to the rollback. See journal/files-at-random.md.
+    // 20 minutes (docs/design/testing.md). Set it after a change to the rollback. See journal/files-at-random.md.
     for seed in std::env::var("SEEDS").ok().and_then(range).map_or(kept.to_vec(), Vec::from_iter) {
         println!("seed {seed}");
         trial(seed);

@@ -41,7 +41,7 @@ pub(crate) enum Part {
 }
 
 // The options, and the parts that run only when named, choose what is measured and how it is printed. They
-// change nothing in cutline, so have no gain to measure. See docs/benchmarks.md and
+// change nothing in cutline, so have no gain to measure. See docs/reference/benchmarks.md and
 // journal/measuring-overhead.md.
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Options {

@@ -6,7 +6,7 @@ use cutline_checker::Conditions;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-/// Hold the record of a run against cutline's promises; docs/testing.md says how to make one
+/// Hold the record of a run against cutline's promises; docs/design/testing.md says how to make one
 #[derive(Parser)]
 #[command(after_help = "Exit codes: 0 no promise was broken; 1 one was; 2 the record cannot be read")]
 struct Arguments {

@@ -99,7 +99,7 @@ pub(crate) enum Command {
     /// Print the job's figures for Prometheus
     Metrics {
         // Lets Prometheus fetch the figures itself; the gain was not measured. It answers anybody
-        // (docs/security.md), so it is off: turn it on to be alerted when commits stop. See
+        // (docs/reference/security.md), so it is off: turn it on to be alerted when commits stop. See
         // journal/bugs/bug-070-cheap-denials.md.
         /// Serve them over HTTP instead, to whoever can reach this address
         #[arg(long, value_name = "HOST:PORT")]
@@ -235,7 +235,7 @@ pub(crate) struct Run {
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
     #[arg(long, default_value = "auto", value_parser = parse_interval, allow_hyphen_values = true)]
     pub(crate) interval: Interval,
-    // Spares SSDs: 16 GB of state every four minutes is up to 11 TB a day (reckoned in docs/sizing.md; the
+    // Spares SSDs: 16 GB of state every four minutes is up to 11 TB a day (reckoned in docs/guides/sizing.md; the
     // gain was not measured). Off, the interval is the one that loses the least work. Turn it on if the disks
     // cannot take that wear. See journal/choosing-the-interval.md.
     /// Spare the disks: space snapshots so that no machine writes more in a day, such as 500GB or 2TB. A commit
@@ -244,25 +244,25 @@ pub(crate) struct Run {
     pub(crate) max_daily_writes: Option<u64>,
     // A spare lets the job go on by itself: running again 2.8 s after a loss was noticed, with ranks of 256
     // MB, where with none left it waited for a replacement (journal/real-machines.md). Off once nodes are
-    // given; it costs an idle machine. Turn it on for any run that nobody attends; docs/sizing.md says how
+    // given; it costs an idle machine. Turn it on for any run that nobody attends; docs/guides/sizing.md says how
     // many.
     /// Nodes kept idle to take over, beyond the working ones [default: 0, or 1 if no nodes are given]
     #[arg(long, value_name = "K")]
     pub(crate) spares: Option<u32>,
     // A third copy survives a second loss before the repair; the gain was not measured. Off because it takes
     // half as much disk again, and five machines or `--etcd`. Ask for it if machines fail together. See
-    // docs/sizing.md and journal/bugs/bug-044-promises-that-cannot-be-kept.md.
+    // docs/guides/sizing.md and journal/bugs/bug-044-promises-that-cannot-be-kept.md.
     /// Copies that a commit needs
     #[arg(long, default_value_t = 2, value_name = "K", value_parser = clap::value_parser!(u32).range(2..=16))]
     pub(crate) replicas: u32,
     // Lets a job outlive its machines' disks; the gain was not measured. Off because it needs shared storage
-    // for five times the job's state (docs/sizing.md). Turn it on if a run may span allocations. See
+    // for five times the job's state (docs/guides/sizing.md). Turn it on if a run may span allocations. See
     // journal/archive.md.
     /// Shared storage that commits are also copied to, and that a later allocation resumes from
     #[arg(long, value_name = "DIR")]
     pub(crate) archive: Option<PathBuf>,
     // Older commits give `--from` something to go back to; the gain was not measured. Off because each takes
-    // twice a machine's state in disk (docs/sizing.md). Turn it on if you may want to go back, or to outlast
+    // twice a machine's state in disk (docs/guides/sizing.md). Turn it on if you may want to go back, or to outlast
     // damage to every copy of the newest. See journal/archive.md.
     /// How many commits to keep on the nodes
     #[arg(long, default_value_t = 1, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=100))]
@@ -331,7 +331,7 @@ pub(crate) struct Run {
     pub(crate) output_filename: Option<PathBuf>,
     // `committed` makes the log exactly the surviving run's; the gain was not measured. Off because lines
     // then lag by up to one `--interval`. Turn it on if a program reads the log, or it has timings or seeds
-    // that differ in redone work. See docs/output.md and journal/comparing-output.md.
+    // that differ in redone work. See docs/guides/output.md and journal/comparing-output.md.
     /// When the job's output is printed
     #[arg(long, value_enum, value_name = "WHEN", default_value = "live")]
     pub(crate) output: Output,
@@ -389,13 +389,13 @@ pub(crate) struct Run {
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(crate) etcd: Vec<String>,
     // Puts the copies in different racks; the gain was not measured. Off, the racks are those of Slurm's
-    // topology, or else each host is a domain. Turn it on if other machines fail together (docs/sizing.md). See
+    // topology, or else each host is a domain. Turn it on if other machines fail together (docs/guides/sizing.md). See
     // journal/far-copies.md.
     /// The failure domain of this machine, such as its rack; for local nodes, a list that is dealt in turn
     #[arg(long, alias = "rack", env = "CUTLINE_DOMAIN", value_name = "LABEL", value_delimiter = ',')]
     pub(crate) domain: Vec<String>,
     // Keeps cutline within what a firewall allows; the gain was not measured. Off, the kernel picks free
-    // ports. Turn it on behind a firewall (docs/operating.md). No journal entry.
+    // ports. Turn it on behind a firewall (docs/guides/clusters.md). No journal entry.
     /// The range for every listener but the advertised one
     #[arg(long, value_name = "LOW-HIGH")]
     pub(crate) ports: Option<cutline_net::Ports>,
@@ -493,7 +493,7 @@ pub(crate) struct Files {
     #[arg(long, value_name = "DIR")]
     pub(crate) local: Vec<PathBuf>,
     // Lets through a file or a static program that would be refused; the gain was not measured. Off because
-    // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/files.md). It
+    // what lost work wrote there stays. Turn it on for what the result does not depend on (docs/reference/files.md). It
     // has no journal entry of its own; journal/bugs/bug-041-notice-gets-through.md has one of its costs.
     /// A file or folder that is neither rolled back nor carried along; may be repeated
     #[arg(long, value_name = "PATH")]

@@ -62,7 +62,7 @@ fn around_write(layout: &Layout, node: &str, request: &LedgerRequest, [commit_po
 
 pub(crate) fn reach(layout: &Layout, node: &str, point: &str, number: u64) {
     // `CUTLINE_TRAPS` and `CUTLINE_FAULT` let a test hit an exact point; the gain was not measured. They kill
-    // or freeze nodes, so are off, and only tests should set them. See docs/testing.md and
+    // or freeze nodes, so are off, and only tests should set them. See docs/design/testing.md and
     // journal/bugs/bug-805-freeze-at-a-fault-point.md.
     if !cfg!(debug_assertions) {
         return;

@@ -58,7 +58,7 @@ impl Network {
         roots.add(identity.authority.der().clone())?;
         let roots = Arc::new(roots);
 
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange; see docs/security.md")]
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange; see docs/reference/security.md")]
         let mut provider = rustls::crypto::ring::default_provider();
         // The default is P-384, which is many times dearer, and a whole group may call one node at once.
         provider.kx_groups = vec![kx_group::X25519];

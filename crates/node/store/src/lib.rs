@@ -4,7 +4,7 @@
 //! few large *packs*, which successive pieces share; a piece's *index* says where. Packs and indexes are
 //! written once and never changed, so a crash leaves either a whole piece or garbage.
 //!
-//! Every call blocks, and any may be made from any thread. `docs/storage.md` has the whole picture.
+//! Every call blocks, and any may be made from any thread. `docs/design/storage.md` has the whole picture.
 #![forbid(unsafe_code)]
 
 mod batch;

@@ -67,7 +67,7 @@ fn answer(request: &str) -> String {
         "abort" => super::abort(field("exitcode").parse().unwrap_or(1)),
         _ => refuse(&format!(
             "the MPI asked its process manager for `{request}`, which cutline does not provide; use only \
-             the ranks of MPI_COMM_WORLD, on an MPI that docs/mpi.md lists"
+             the ranks of MPI_COMM_WORLD, on an MPI that docs/reference/mpi.md lists"
         )),
     }
 }

@@ -1,4 +1,4 @@
-//! A rank is a tree of processes, which are cut together. `docs/images.md` has the design.
+//! A rank is a tree of processes, which are cut together. `docs/design/images.md` has the design.
 //!
 //! One process *leads*: it has the checkpointer and the channels. The others are *members*, which have no thread of
 //! ours, and stop when the leader summons them by a signal.
