@@ -1,7 +1,9 @@
 #!/bin/sh
-# Lints the shell and Python files that have been added since release 4b149fb3, and type-checks the Python outside tests/.
+# Checks the manual, lints the shell and Python files that have been added since release 4b149fb3, and type-checks the Python outside tests/.
 set -eu
 cd "$(dirname "$0")/.."
+
+python3 scripts/check-docs.py
 
 release=4b149fb3
 if ! git cat-file -e "$release" 2>/dev/null; then
