@@ -53,14 +53,20 @@ dist: setup released
 	scripts/dist.sh $(RELEASE) build/dist $(BUNDLE)
 
 # CI tries the debug build, which is there already.
-matrix: setup-tests
+matrix-install: setup-tests
 	$(OLD_GLIBC) cargo build --locked --workspace $(if $(QUICK),,--release)
 	scripts/bundle.sh $(BUNDLE) mpich openmpi-5 $(if $(QUICK),openmpi-4-local,openmpi-4 etcd)
 	scripts/install.sh $(TARGET)/$(if $(QUICK),debug,release) build/matrix/prefix $(BUNDLE)
+
+matrix: matrix-install
 	CUTLINE=build/matrix/prefix/bin/cutline tests/matrix/run.py build/matrix '$(if $(QUICK),quick,$(ROWS))'
 
-test: lint released
+test-build: setup-tests
+	cargo build --locked --workspace --all-targets
 	cargo build --locked --workspace
+
+test: setup-tests
+	@scripts/side-by-side.sh test-build lint released
 	if cargo nextest --version >/dev/null 2>&1; \
 	then cargo nextest run --workspace || { scripts/failures.py; exit 1; }; cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
@@ -102,9 +108,10 @@ fuzz: setup
 planted: setup-tests
 	@scripts/plant.sh
 
+# Clippy has a directory of its own, so that it need not wait for a build.
 lint: setup-tests
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
 	scripts/lint-scripts.sh
 
 setup:
@@ -117,4 +124,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released portable install dist matrix test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released portable install dist matrix-install matrix test-build test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean
