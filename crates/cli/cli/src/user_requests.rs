@@ -73,6 +73,24 @@ fn is_same_run(first: &Record, now: &Record) -> bool {
     run(first) == run(now)
 }
 
+/// `last` is the last record that a node has shown. The one at the `end` may already be that of the run that resumes it.
+fn has_been_suspended(first: &Record, last: &Record, end: &Record) -> bool {
+    let is_resumed = end.job == first.job && !is_same_run(first, end);
+    end.is_suspended || last.is_suspended || (is_resumed && last.exit_code.or(end.exit_code).is_none())
+}
+
+fn describe_other_end(record: &Record) -> String {
+    match record.exit_code {
+        Some(0) => "the job has finished, with exit code 0, before it could be suspended; there is nothing to resume, and \
+                    the same command would run it again"
+            .into(),
+        Some(code) => format!("the job has failed, with exit code {code}, before it could be suspended"),
+        None => "the job stopped before it could be suspended, or this machine has left it; `cutline status` shows the \
+                 newest commit"
+            .into(),
+    }
+}
+
 pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     let mut job = Job::find(about)?;
     job.require_command(about)?;
@@ -85,7 +103,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     };
     let mut user_request =
         (then == Then::Prune).then_some(UserRequest { after: Epoch(0), then: Then::Prune });
-    let (mut last, mut is_deadlocked) = (job.record.clone(), false);
+    let (first, mut last, mut is_deadlocked) = (job.record.clone(), job.record.clone(), false);
     let archive = job.layout.read_config().ok().and_then(|it| it.archive);
     // A request dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
@@ -127,6 +145,9 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
             // A commit alone does not grant these.
             Some(_) if matches!(then, Then::Drain(_) | Then::Prune) => {
                 bail!("the job stopped before that was done; ask again when it runs")
+            }
+            Some(record) if then == Then::Suspend && !has_been_suspended(&first, &last, &record) => {
+                bail!(describe_other_end(&record))
             }
             Some(record) if user_request.as_ref().is_some_and(|it| record.restore_point() > it.after) => {
                 break record;

@@ -312,7 +312,7 @@ impl Driver<'_> {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.handle_tick(now, &self.node, unled_for));
         // It was told to suspend, and no coordinator will take a snapshot for that.
         if self.has_notice.load(SeqCst) && unled_for > self.config.settings.timeouts.abandonment() {
-            return Some(Ending::Suspended);
+            return Some(self.ending_after_unanswered_notice());
         }
         self.wait_reporter.gives_up(now, &self.config.settings)
     }
@@ -387,12 +387,27 @@ impl Driver<'_> {
         self.has_notice.store(true, SeqCst);
         self.worker.post_notice();
         let now = clock::now();
-        let Some(desired_state) = self.node.desired_state() else { return Some(Ending::Suspended) };
+        let Some(desired_state) = self.node.desired_state() else {
+            return Some(self.ending_after_unanswered_notice());
+        };
         self.node.handle_report(
             now,
             Report::UserRequest(UserRequest { after: desired_state.record.last_snapshot, then }),
         );
         None
+    }
+
+    /// Only a coordinator suspends a job. A node can speak for the others if they have all had the notice with it: on one
+    /// machine, or while they were being started together.
+    fn ending_after_unanswered_notice(&self) -> Ending {
+        if self.config.is_local() || (self.config.is_started_together && self.node.desired_state().is_none()) {
+            return Ending::Suspended;
+        }
+        Ending::TooFewMachines(format!(
+            "{} has had SIGTERM or SIGUSR1 while it was out of touch with the job, and has left without a snapshot; the \
+             other machines may be going on; the same command joins them, or resumes from the newest commit",
+            self.me.name
+        ))
     }
 
     fn carry_out_actions(&mut self) -> Option<Ending> {

@@ -1,6 +1,6 @@
 //! A command's request is granted or visibly void, whatever else is asked for or lost meanwhile.
 
-use cutline_protocol::{Event, Interval, Step, Then};
+use cutline_protocol::{Ending, Event, Interval, Step, Then};
 use cutline_sim::{Group, Machine, Part, Setup, secs};
 
 fn job_without_snapshots() -> Group {
@@ -89,4 +89,44 @@ fn any_host_of_a_packed_job_can_be_drained_beside_an_idle_node() {
         group.finish();
         assert_eq!(group.rollbacks(), 2);
     }
+}
+
+#[test]
+fn a_suspension_from_a_machine_that_has_missed_a_snapshot_takes_a_new_one() {
+    let mut group = job_without_snapshots();
+    let spare = group.spare();
+    assert_ne!(spare, group.coordinator());
+    group.isolate(spare);
+    group.until_lost(spare);
+    group.user_request(group.worker(), Then::Continue);
+    let missed = group.next_commit();
+    group.user_request(spare, Then::Suspend);
+    group.heal();
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    assert!(group.committed() > missed);
+}
+
+#[test]
+fn a_sigterm_that_spreads_slowly_is_not_answered_with_the_first_machines_snapshot() {
+    let mut group = job_without_snapshots();
+    let machines = Vec::from_iter(group.machines());
+    group.user_request(machines[0], Then::ShutDown);
+    group.next_commit();
+    group.pass(secs(2));
+    let before = group.committed();
+    machines[1..].iter().for_each(|&machine| group.user_request(machine, Then::ShutDown));
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    assert!(group.committed() > before);
+}
+
+#[test]
+fn a_sigterm_that_spreads_quickly_costs_one_snapshot() {
+    let mut group = job_without_snapshots();
+    group.machines().for_each(|machine| group.slow_disk(machine, secs(3)));
+    let machines = Vec::from_iter(group.machines());
+    group.user_request(machines[0], Then::ShutDown);
+    let first = group.until_step(Step::Cut);
+    machines[1..].iter().for_each(|&machine| group.user_request(machine, Then::ShutDown));
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    assert_eq!(group.committed(), first);
 }

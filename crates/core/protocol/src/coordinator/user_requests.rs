@@ -2,15 +2,40 @@
 
 use super::Coordinator;
 use crate::time::SILENCE;
-use crate::{Ending, Then, Time, UserRequest};
+use crate::{Ending, Epoch, Step, Then, Time, UserRequest};
 use std::time::Duration;
 
 /// How long a job that is to stop waits for a last snapshot, not counting the time in which one is being written.
 const LAST_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
+/// Machines that have SIGTERM within this time have had one notice. SIGKILL may follow too soon for a second snapshot.
+const SAME_NOTICE: Duration = Duration::from_secs(1);
+
+/// The wish to stop the job, for as long as some machine has it.
+#[derive(Clone, Debug)]
+pub(super) struct Suspension {
+    /// This snapshot and all earlier ones were cut too early for it.
+    after: Epoch,
+    /// For a snapshot that was not being written.
+    waited: Duration,
+}
 
 impl Coordinator {
+    /// A request's own word does not say when the job was asked to stop. Its machine may have missed snapshots, or have had
+    /// SIGTERM long before the others.
+    pub(super) fn note_suspension(&mut self, now: Time) {
+        let asked_after = self.suspensions().map(|user_request| user_request.after).min();
+        let is_shutdown = self.suspensions().all(|user_request| user_request.then == Then::ShutDown);
+        let open = self.snapshot.as_ref();
+        let is_open_in_time = open
+            .is_some_and(|it| it.step == Step::Prepare || (is_shutdown && now - it.started_at < SAME_NOTICE));
+        let too_early = Epoch(self.record.last_snapshot.0 - u64::from(is_open_in_time));
+        let new = |after: Epoch| Suspension { after: after.max(too_early), waited: Duration::ZERO };
+        self.suspension = asked_after.map(|after| self.suspension.take().unwrap_or_else(|| new(after)));
+    }
+
     pub(super) fn is_snapshot_wished(&self) -> bool {
         self.user_requests().any(|user_request| !self.has_commit_for(user_request))
+            || self.does_suspension_await_commit()
             || self.does_signal_await_snapshot()
             || self.does_move_await_commit()
     }
@@ -19,6 +44,7 @@ impl Coordinator {
         let is_leaving =
             |user_request: &&UserRequest| !matches!(user_request.then, Then::Continue | Then::Prune);
         self.user_requests().filter(is_leaving).any(|user_request| !self.has_commit_for(user_request))
+            || self.does_suspension_await_commit()
             || self.does_move_await_commit()
     }
 
@@ -28,7 +54,12 @@ impl Coordinator {
 
     /// The commit that a suspension asked for is there, and any newer one would only have to be archived too.
     pub(super) fn is_suspending(&self) -> bool {
-        self.suspensions().any(|user_request| self.has_commit_for(user_request))
+        let request = |it: &Suspension| UserRequest { after: it.after, then: Then::Suspend };
+        self.suspension.as_ref().is_some_and(|it| self.has_commit_for(&request(it)))
+    }
+
+    fn does_suspension_await_commit(&self) -> bool {
+        self.suspension.is_some() && !self.is_suspending()
     }
 
     pub(super) fn suspend_once_archived(&mut self, now: Time) {
@@ -50,15 +81,11 @@ impl Coordinator {
 
     /// A suspension does not wait for a snapshot that cannot come: the time limit would strike first.
     pub(super) fn hurry_suspension(&mut self, now: Time, since_last_review: Duration) {
-        if !self.is_suspension_wished() {
-            self.waited_to_stop = Duration::ZERO;
-        } else if self.ending.is_none() && !self.is_writing_snapshot() {
-            self.waited_to_stop += since_last_review.min(SILENCE);
-            if self.waited_to_stop > LAST_SNAPSHOT_PATIENCE
-                || (self.is_beyond_saving() && self.snapshot.is_none())
-            {
-                self.suspend_once_archived(now);
-            }
+        let is_idle = self.suspension.is_some() && self.ending.is_none() && !self.is_writing_snapshot();
+        let Some(suspension) = self.suspension.as_mut().filter(|_| is_idle) else { return };
+        suspension.waited += since_last_review.min(SILENCE);
+        if suspension.waited > LAST_SNAPSHOT_PATIENCE || (self.is_beyond_saving() && self.snapshot.is_none()) {
+            self.suspend_once_archived(now);
         }
     }
 
@@ -81,7 +108,7 @@ impl Coordinator {
                     self.give_up_hung_order(now);
                     self.drop_old_commits(1)
                 }
-                Then::ShutDown if !self.are_most_shutting_down() => {}
+                Then::Suspend | Then::ShutDown if !self.is_suspending() => {}
                 Then::Suspend | Then::ShutDown => return self.suspend_once_archived(now),
                 Then::Drain(name) => {
                     let host = self.record.hosts.iter().find(|host| host.name == name);
