@@ -18,7 +18,7 @@ use cutline_protocol::audit::Tally;
 use cutline_protocol::processes::{Role, Tree};
 use cutline_protocol::rank::{CutFacts, FromRank, ToRank};
 use cutline_protocol::{
-    Block, Epoch, PieceName, Rank, RunFailure, Saving, SnapshotStats, causes, is_io_failure,
+    Block, Epoch, Incarnation, PieceName, Rank, RunFailure, Saving, SnapshotStats, causes, is_io_failure,
 };
 use cutline_store::{Draft, PartWriter, StoreError};
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,8 @@ struct RankProgress {
 struct Assembly {
     job_context: Arc<JobContext>,
     inbox: Inbox,
+    /// The thread may outlive it.
+    incarnation: Incarnation,
     name: PieceName,
     draft: Arc<Draft>,
     members: mpsc::Receiver<(Rank, Members)>,
@@ -103,7 +105,7 @@ struct RankParts {
 impl Saver {
     pub(super) fn start(
         job_context: &Arc<JobContext>,
-        block: Block,
+        (incarnation, block): (Incarnation, Block),
         epoch: Epoch,
         processes: &[Process],
         inputs: &InputRecord,
@@ -122,6 +124,7 @@ impl Saver {
         let mut assembly = Assembly {
             job_context: job_context.clone(),
             inbox: inbox.clone(),
+            incarnation,
             name,
             inputs: inputs.clone(),
             draft: Arc::new(if is_relayed { store.relay(name) } else { store.draft(name)? }),
@@ -309,7 +312,7 @@ impl Assembly {
     /// This is where the job's own files are synced. If that fails, aborting the snapshot is not enough: the next one's
     /// sync would succeed without the data. Only a restore makes the ranks write it again.
     fn save_files(&self, block: Block, snapshot: Epoch, part: &mut Part) -> io::Result<()> {
-        self.job_context.file_manager.save(block, snapshot, part).inspect_err(|error| {
+        self.job_context.file_manager.save_in(self.incarnation, block, snapshot, part).inspect_err(|error| {
             if is_io_failure(error) && !causes(error).any(|cause| cause.is::<StoreError>()) {
                 let reason = format!("the job's files could not be saved for snapshot {snapshot}: {error}");
                 self.inbox.send(News::RunFailure(RunFailure::NodeFailed(reason)));

@@ -3,13 +3,16 @@
 //! See [`cutline_undo::gate`].
 
 use super::file_manager::{AFTER_THE_END, FileManager};
+use super::lease_timer;
 use super::roster::Roster;
 use super::undo_log::Journal;
 use crate::RollbackError;
+use crate::page::now_ns;
 use crate::places::{Layout, Places};
 use cutline_protocol::{Incarnation, RunFailure, Secret};
 use cutline_undo::Notice;
 use cutline_undo::gate::{Closed, Closing, Machine, Role};
+use rustix::time::ClockId;
 use std::io;
 use std::path::Path;
 use std::sync::{Mutex, PoisonError, Weak};
@@ -41,7 +44,25 @@ impl FileManager {
         })
     }
 
-    /// Likewise before the journals of a job that is being given up are removed, and another job takes its files.
+    /// As [`under_lease`](Self::under_lease), for work that can begin again wherever it has stopped. A lapse of the lease
+    /// is then only a wait. A sync that has really failed is not repeated, since it would succeed without the data.
+    pub(super) fn through_lapses(
+        &self,
+        incarnation: Incarnation,
+        journal: &Journal,
+        work: impl Fn() -> io::Result<()> + Sync,
+    ) -> io::Result<()> {
+        loop {
+            let mut outcome = Ok(());
+            match self.under_lease(incarnation, [journal.clone()], || outcome = work()) {
+                Err(_) if outcome.as_ref().is_err_and(lease_timer::is_real_failure) => return outcome,
+                Err(error) if lease_timer::is_fencing(&error) => self.permit(incarnation)?,
+                ran => return ran.and(outcome),
+            }
+        }
+    }
+
+    /// Like [`fence`](Self::fence), before the journals of a job that is being given up are removed, and another job takes its files.
     pub(super) fn fence_for_good(layout: &Layout, node: Option<&str>) -> Result<(), RollbackError> {
         let here = Machine::this(node);
         layout.journals().try_for_each(|(_, journal)| {
@@ -124,9 +145,10 @@ pub(super) fn renew_after_lapse(
     machine: Machine,
     end_ns: u64,
 ) {
-    if roster.withheld_lease_ns.replace(end_ns).is_some() {
-        return;
+    if let Some(withheld_ns) = &mut roster.withheld_lease_ns {
+        return *withheld_ns = prolong(*withheld_ns, end_ns);
     }
+    roster.withheld_lease_ns = Some(end_ns);
     let (incarnation, journals) = (roster.incarnation, Vec::from_iter(roster.gated.values().cloned()));
     let confirm = move || {
         let failure = journals.iter().find_map(|journal| {
@@ -139,8 +161,7 @@ pub(super) fn renew_after_lapse(
             return;
         }
         match (roster.withheld_lease_ns.take(), failure) {
-            // Not one that has come since: this thread may have been frozen after its question.
-            (Some(newest_ns), None) => roster.set_lease(end_ns.min(newest_ns)),
+            (Some(withheld_ns), None) => roster.set_lease(withheld_ns),
             (_, Some((journal, error))) if Closed::is_behind(&error) => {
                 let reason =
                     format!("the undo journal {journal} has been removed, or taken over by another run");
@@ -155,10 +176,64 @@ pub(super) fn renew_after_lapse(
     }
 }
 
+/// The server may be slower to answer than a lease is long. Renewals that follow without a gap show that the run has not
+/// been frozen since the question. After a gap the answer is too old, and the next renewal asks again.
+fn prolong(withheld_ns: u64, end_ns: u64) -> u64 {
+    if withheld_ns > now_ns(ClockId::Boottime) { end_ns } else { withheld_ns }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use cutline_protocol::Epoch;
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+
+    fn leased_node(place: &Path) -> FileManager {
+        let places = Places { working_folder: place.into(), shared: vec![".".into()], ..Places::default() };
+        let file_manager = FileManager::new(places);
+        file_manager.extend_lease(Incarnation(1), Duration::MAX);
+        file_manager.rewind_shared(Epoch(0), Incarnation(1)).unwrap();
+        file_manager
+    }
+
+    #[test]
+    fn a_slow_answer_grants_the_newest_renewal_unless_there_was_a_gap_before_it() {
+        let place = tempfile::tempdir().unwrap();
+        let (node, hour_ns) = (leased_node(place.path()), now_ns(ClockId::Boottime) + 3_600_000_000_000);
+        for (first_ns, granted_ns) in [(hour_ns, hour_ns + 1), (1, 1)] {
+            // The answer cannot be acted on while the roster is held.
+            let (shared, mut roster) = (node.shared_with_patrols().0, node.roster());
+            for end_ns in [first_ns, hour_ns + 1] {
+                renew_after_lapse(&mut roster, shared.clone(), node.machine.clone(), end_ns);
+            }
+            drop(roster);
+            while node.roster().withheld_lease_ns.is_some() {
+                std::thread::yield_now();
+            }
+            assert_eq!(node.roster().lease.end_ns.load(SeqCst), granted_ns);
+        }
+    }
+
+    #[test]
+    fn work_that_a_lapse_has_fenced_is_done_again_unless_a_disk_has_failed() {
+        for fails in [false, true] {
+            let place = tempfile::tempdir().unwrap();
+            let (node, attempts) = (leased_node(place.path()), AtomicU32::new(0));
+            let journal = node.layout.journal(crate::places::Domain::Shared).unwrap();
+            let lease = node.roster().lease.clone();
+            let outcome = node.through_lapses(Incarnation(1), &journal, || {
+                if attempts.fetch_add(1, SeqCst) == 0 {
+                    lease.end_ns.store(1, SeqCst);
+                    lease_timer::check(|| io::Result::Ok(()))?;
+                    while std::fs::metadata(".").is_ok() {}
+                    lease.end_ns.store(u64::MAX, SeqCst);
+                    fails.then(|| Err(io::Error::from_raw_os_error(libc::EIO))).unwrap_or(Ok(()))?;
+                }
+                std::fs::create_dir(place.path().join("done"))
+            });
+            assert_eq!((outcome.is_err(), place.path().join("done").exists()), (fails, !fails));
+        }
+    }
 
     #[test]
     fn a_lease_that_has_run_out_is_renewed_only_while_the_gate_is_open() {

@@ -111,6 +111,19 @@ enum Unleased {
     NoTimer(#[source] io::Error),
 }
 
+/// Whether `error` says only that [`run`] has fenced its work.
+pub(super) fn is_fencing(error: &io::Error) -> bool {
+    matches!(error.get_ref().and_then(|it| it.downcast_ref()), Some(Unleased::Fenced(_)))
+}
+
+/// Whether `error` is a disk's own, and not that of a call which a fenced thread has tried to make.
+pub(super) fn is_real_failure(error: &io::Error) -> bool {
+    let is_refusal = |it: &(dyn std::error::Error + 'static)| {
+        it.downcast_ref().and_then(io::Error::raw_os_error) == Some(libc::ETIMEDOUT)
+    };
+    cutline_protocol::is_io_failure(error) && !cutline_protocol::causes(error).any(is_refusal)
+}
+
 /// It counts as a failure of the disk, which is cured by one more restore.
 fn failure(kind: fn(io::Error) -> Unleased) -> io::Error {
     io::Error::other(kind(io::Error::from_raw_os_error(libc::ETIMEDOUT)))

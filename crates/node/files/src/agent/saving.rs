@@ -32,9 +32,24 @@ const NAME_PATIENCE: Duration = Duration::from_secs(2);
 const SCRATCH_PATIENCE: Duration = Duration::from_secs(600);
 
 impl FileManager {
-    /// Once every rank of the job has cut: makes durable what they wrote before, and emits what must travel.
+    /// As [`save_in`](Self::save_in), for a caller beside which no restore can begin.
     pub fn save(&self, block: Block, epoch: Epoch, sink: &mut dyn Sink) -> io::Result<()> {
-        let (incarnation, mut files) = self.files_of(block);
+        let incarnation = self.roster().incarnation;
+        self.save_in(incarnation, block, epoch, sink)
+    }
+
+    /// Once every rank of the job has cut: makes durable what they wrote before, and emits what must travel.
+    pub fn save_in(
+        &self,
+        incarnation: Incarnation,
+        block: Block,
+        epoch: Epoch,
+        sink: &mut dyn Sink,
+    ) -> io::Result<()> {
+        let (current, mut files) = self.files_of(block);
+        if current != incarnation {
+            return Err(io::Error::other(RollbackError::Superseded));
+        }
         let mended = self
             .save_watched(incarnation, block, epoch)
             .and_then(|()| self.check_receipts(incarnation, block, Some(epoch)));
@@ -140,6 +155,17 @@ impl FileManager {
         })
     }
 
+    /// For blocks that have been ended before they could [finish](Self::finish). A sync of the whole machine misses what
+    /// they have written to some file servers.
+    pub fn sync_unfinished(&self, blocks: &[Block]) -> io::Result<()> {
+        for (_, journal) in self.layout.journals().filter(|(_, it)| it.is_remote().is_ok_and(|it| it)) {
+            let Some(incarnation) = journal.newest_incarnation()? else { continue };
+            let epochs = journal.floor()?..LAST_CUT;
+            blocks.iter().try_for_each(|it| undo_log::sync(&journal, incarnation, *it, epochs.clone()))?;
+        }
+        Ok(())
+    }
+
     fn files_of(&self, block: Block) -> (Incarnation, BlockFiles) {
         let roster = self.roster();
         (roster.incarnation, roster.blocks.get(&block).cloned().unwrap_or_default())
@@ -170,12 +196,10 @@ impl FileManager {
             let changed = changed_by(block, directory, carried, changes);
             let has_neighbours = self.check_sharing(incarnation, directory, carried, &changed, epoch)?;
             let mut tree = Tree::at(&self.layout, directory, incarnation, epoch);
-            carried.add(
-                changes,
-                &directory.path,
-                &mut self.oldest_tree(directory, incarnation)?,
-                &mut tree,
-            )?;
+            *carried = self.with_oldest_tree(directory, incarnation, |oldest| {
+                let mut added = carried.clone();
+                added.add(changes, &directory.path, oldest, &mut tree).map(|()| added)
+            })?;
             manifest.directories.push(carried.list(directory, &mut tree, has_neighbours)?);
             trees.push(tree);
         }
@@ -323,8 +347,21 @@ impl FileManager {
     }
 
     /// The directory as far back as its journal reaches. A path that no snapshot has listed was then as before the job.
-    fn oldest_tree<'a>(&'a self, directory: &'a Directory, incarnation: Incarnation) -> io::Result<Tree<'a>> {
-        Ok(Tree::at(&self.layout, directory, incarnation, directory.journal().floor()?))
+    /// The floor also rises when the archive catches up, which may be at any moment. Then `work` begins again.
+    fn with_oldest_tree<T>(
+        &self,
+        directory: &Directory,
+        incarnation: Incarnation,
+        mut work: impl FnMut(&mut Tree) -> io::Result<T>,
+    ) -> io::Result<T> {
+        loop {
+            let floor = directory.journal().floor()?;
+            match work(&mut Tree::at(&self.layout, directory, incarnation, floor)) {
+                Err(error)
+                    if !cutline_protocol::is_io_failure(&error) && directory.journal().floor()? > floor => {}
+                result => return result,
+            }
+        }
     }
 
     fn note_saved(
@@ -347,7 +384,7 @@ impl FileManager {
             let disk = Disk::of(&journal);
             let _lock = disk.lock(incarnation, &|| self.permit(incarnation))?;
             let mut originals = Originals::read(&disk)?;
-            originals.add(block, paths, &mut self.oldest_tree(directory, incarnation)?)?;
+            self.with_oldest_tree(directory, incarnation, |oldest| originals.add(block, paths, oldest))?;
             originals.retain(block, paths, epoch, journal.floor()?);
             originals.note_digests(files.digests(&directory.role));
             originals.save(&|| self.permit(incarnation))?;

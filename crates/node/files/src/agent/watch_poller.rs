@@ -59,12 +59,12 @@ impl FileManager {
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
             if is_patrolled(domain, block) {
                 let watch = Watch::read(&journal, incarnation)?;
-                self.under_lease(incarnation, [journal.clone()], || {
+                self.through_lapses(incarnation, &journal, || {
                     watch.before_saving(domain.travels(), &permit)
-                })??;
+                })?;
                 self.keep_made_again(&journal, (incarnation, cut), &self.survey(&journal, incarnation)?)?;
                 if !watch.is_empty() {
-                    self.under_lease(incarnation, [journal.clone()], || watch.expire(cut, &permit))??;
+                    self.through_lapses(incarnation, &journal, || watch.expire(cut, &permit))?;
                 }
             }
         }
@@ -90,12 +90,9 @@ impl FileManager {
                 taken::check(&journal, self.places.stops_if_taken, (&Survey::default(), &list))?;
             }
             let watch = Watch::read(&journal, incarnation)?;
-            let brought = self
-                .under_lease(incarnation, [journal.clone()], || {
-                    end_where_committed(&self.places, &watch, &permit)
-                        .and_then(|()| watch.before_ending(&permit))
-                })
-                .flatten();
+            let brought = self.through_lapses(incarnation, &journal, || {
+                end_where_committed(&self.places, &watch, &permit).and_then(|()| watch.before_ending(&permit))
+            });
             let news = watch.take_news()?;
             let kept = self.awaiting_room((incarnation, THE_END), || keep_brought_back(&self.places, &news));
             self.add_notices(news);
