@@ -7,6 +7,7 @@
 //! incarnation.3/synced/FILE.void      a process is taking that back
 //! incarnation.3/synced/FILE.gone      a process has found the file shorter than that
 //! incarnation.3/synced/syncing        a sync is under way, or has failed if nobody holds the directory's lock
+//! incarnation.3/synced/failure        the error of that sync, if the disk has still taken it
 //! ```
 //!
 //! A process of the job opens a session, takes a shared lock on the incarnation's directory, takes both notes back, and
@@ -35,6 +36,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const SYNCING: &str = "syncing";
+const FAILURE: &str = "failure";
 /// The agent that is syncing may be frozen. A snapshot then fails, so that this node is free for the restore.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -95,13 +97,21 @@ pub fn has_failed(journal: &Journal, incarnation: Incarnation) -> io::Result<boo
     }
 }
 
+/// Why the sync has not ended whose mark is in `directory`.
+fn failure(directory: &Path) -> io::Error {
+    const UNKNOWN: &str =
+        "a node of this machine has died or failed in the middle of a sync, whose outcome is not known";
+    let number = fs::read_link(directory.join(FAILURE)).ok().and_then(|it| it.to_str()?.parse().ok());
+    number.map_or_else(|| io::Error::other(UNKNOWN), io::Error::from_raw_os_error)
+}
+
 /// Comes after a commit's own syncs, and waits for the one in the background that may have been told of their error.
 pub fn check_failures(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
     let current = || unless_absent(fs::read_link(directory(journal, incarnation).join(SYNCING)));
     let (first, began) = (current()?, Instant::now());
     while first.is_some() && current()? == first {
         if has_failed(journal, incarnation)? {
-            return Err(SyncFailed(io::Error::from_raw_os_error(libc::EIO)).into());
+            return Err(SyncFailed(failure(&directory(journal, incarnation))).into());
         } else if began.elapsed() > SYNC_TIMEOUT {
             return Err(io::Error::new(
                 io::ErrorKind::TimedOut,
@@ -323,7 +333,7 @@ pub fn note_written(
     let Some(lock) = unless_absent(File::open(&directory))? else { return Ok(()) };
     rustix::fs::flock(&lock, FlockOperation::NonBlockingLockExclusive)?;
     if unless_absent(Status::at(&directory.join(SYNCING)))?.is_some() {
-        return Err(io::Error::from_raw_os_error(libc::EIO));
+        return Err(failure(&directory));
     }
     let anchor = |file: FileId, kind| Anchor::private(&directory.join(format!("{file}.{kind}")));
     let (floor, mut noted) = (journal.floor()?, BTreeMap::new());
@@ -380,7 +390,10 @@ pub fn note_written(
 fn sync_marked(directory: &Path, file: FileId, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let mark = Anchor::private(&directory.join(SYNCING))?;
     rustix::fs::symlink(file.to_string(), &*mark)?;
-    sync().and_then(|()| fs::remove_file(&*mark))
+    sync().and_then(|()| fs::remove_file(&*mark)).inspect_err(|error| {
+        let _ =
+            error.raw_os_error().map(|it| rustix::fs::symlink(it.to_string(), mark.with_file_name(FAILURE)));
+    })
 }
 
 /// A `void` stays until the rename that has made it is durable.
@@ -394,6 +407,22 @@ fn remove(note: &Path, directory: &File) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_commit_names_the_error_of_a_sync_and_invents_none_for_a_node_that_has_died() {
+        for (has_died, words) in [(false, "No space left"), (true, "has died")] {
+            let place = tempfile::tempdir().unwrap();
+            let journal = Journal::at(&place.path().join("journal"), cutline_protocol::Secret([1; 32]));
+            let directory = directory(&journal, Incarnation(1));
+            journal.begin(Incarnation(1)).and_then(|()| make_directory(&directory)).unwrap();
+            match has_died {
+                true => std::os::unix::fs::symlink("1", directory.join(SYNCING)).unwrap(),
+                false => drop(sync_marked(&directory, FileId(1), || Err(Errno::NOSPC.into()))),
+            }
+            let error = check_failures(&journal, Incarnation(1)).unwrap_err();
+            assert!(cutline_protocol::is_io_failure(&error) && error.to_string().contains(words), "{error}");
+        }
+    }
 
     #[test]
     fn a_commit_waits_for_another_agents_sync_and_shares_its_error() {
