@@ -2,7 +2,8 @@
 //!
 //! While any of its processes has a file open for writing, an NFS client keeps the pages that it has cached, whatever other
 //! clients have written since. And a write to part of a cached page sends all of that page. So a read through the cache
-//! may get stale bytes, and may make the program's next write put them back.
+//! may get stale bytes, and may make the program's next write put them back. It also leaves pages behind, which go stale
+//! where the program's own first read would have asked the server. So cutline reads past the cache, or drops what it has read.
 
 use crate::identity::FileSystem;
 use rustix::fd::{AsFd, BorrowedFd};
@@ -13,7 +14,7 @@ use std::ops::Range;
 
 /// Makes reads through `fd` go to the server, after this client's pending writes. Neither needs any alignment for that.
 /// Returns the flags that it had, if it has changed them.
-pub(crate) fn bypass(fd: impl AsFd) -> io::Result<Option<OFlags>> {
+pub fn bypass(fd: impl AsFd) -> io::Result<Option<OFlags>> {
     if !FileSystem::keeps_stale_pages(fd.as_fd())? {
         return Ok(None);
     }

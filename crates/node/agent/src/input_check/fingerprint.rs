@@ -121,6 +121,8 @@ pub(super) struct Hashing {
 
 impl Hashing {
     pub(super) fn new(file: File, bytes: u64) -> Self {
+        // If this fails, the file is read as any program would read it.
+        let _ = cutline_files::page_cache::bypass(&file);
         Self { rest: file.take(bytes), state: Box::default() }
     }
 

@@ -4,6 +4,7 @@ use super::known::Subject;
 use super::readers;
 use cutline_guest::pointers::is_readable;
 use cutline_undo::Changing;
+use cutline_undo::identity::FileSystem;
 use rustix::fd::{AsFd, BorrowedFd};
 use rustix::fs::{FileType, OFlags};
 use std::io;
@@ -13,6 +14,8 @@ pub(super) fn changing<T>(subject: Subject, fd: BorrowedFd, work: impl FnOnce(Ch
     let reader = || -> io::Result<Box<dyn AsFd + '_>> {
         let flags = rustix::fs::fcntl_getfl(fd)?;
         let can_read = flags.contains(OFlags::RDWR) && !flags.contains(OFlags::DIRECT);
+        // A page that our read left in a client's cache would hide, or later undo, what another machine writes to it.
+        let can_read = can_read && !(subject.is_remote && FileSystem::behind(fd)?.kind().keeps_stale_pages);
         if can_read { Ok(Box::new(fd)) } else { readers::lend(subject.file, fd) }
     };
     work(Changing {
