@@ -9,7 +9,7 @@ use anyhow::Context;
 use cutline_agent::control_socket::Request;
 use cutline_agent::{Archive, Layout};
 use cutline_protocol::{Epoch, JobId, Stage, Then, UserRequest};
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -46,7 +46,7 @@ pub(crate) fn vouch_in_archive(layout: &Layout, job: JobId, point: Epoch) -> any
     let Some(archive) = layout.read_config()?.archive.filter(|_| point > Epoch(0)) else { return Ok(()) };
     let is_harmless = |note: cutline_protocol::Record| note.job == job && note.oldest_kept() >= point;
     // Its writer may not have synced it yet.
-    let is_durable = || File::open(&archive.0).and_then(|it| it.sync_all()).is_ok();
+    let is_durable = || cutline_private::sync_directory(&archive.0).is_ok();
     if archive.newest_note().is_ok_and(|note| note.is_some_and(is_harmless)) && is_durable() {
         return Ok(());
     }
@@ -55,7 +55,7 @@ pub(crate) fn vouch_in_archive(layout: &Layout, job: JobId, point: Epoch) -> any
         // It is not to be made below the point of a lost mount.
         archive.0.metadata()?;
         cutline_private::create_file(&directory.join(format!("{MARK}{point}")))?;
-        File::open(&directory)?.sync_all()?;
+        cutline_private::sync_directory(&directory)?;
         // One that stays does no harm.
         marks(&archive, job)?
             .iter()

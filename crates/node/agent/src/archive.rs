@@ -295,7 +295,7 @@ impl Archive {
             (Some(old), None) => fs::remove_file(old)?,
             (None, new) => new.iter().try_for_each(|new| cutline_private::create_file(new).map(drop))?,
         }
-        File::open(&self.0)?.sync_all()
+        cutline_private::sync_directory(&self.0)
     }
 
     pub(crate) fn remove_pieces_if_ended(&self, job: JobId) -> io::Result<()> {
@@ -394,7 +394,7 @@ pub(crate) fn remove_subdirectory(parent: &Path, job: JobId) -> io::Result<()> {
         Err(error) if is_removed_by_another(&error) => Ok(()),
         // A file of the user's has the parent's name.
         Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(()),
-        removed => removed.and_then(|()| File::open(parent)?.sync_all()),
+        removed => removed.and_then(|()| cutline_private::sync_directory(parent)),
     }
 }
 

@@ -59,12 +59,12 @@ impl Archive {
         let directory = self.claim_directory(claim);
         let draft = self.0.join(format!("{PREFIX}{}-{}", claim.number, claim.owner));
         let made = cutline_private::create_file(&draft.join(format!("{:016x}", claim.owner)))
-            .and_then(|_| File::open(&draft)?.sync_all())
+            .and_then(|_| cutline_private::sync_directory(&draft))
             .and_then(|()| fs::rename(&draft, &directory));
         let _ = fs::remove_dir_all(&draft);
         match made {
             Err(error) if !cutline_private::exists(&directory)? => Err(error),
-            _ => File::open(&self.0)?.sync_all(),
+            _ => cutline_private::sync_directory(&self.0),
         }
     }
 

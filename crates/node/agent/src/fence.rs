@@ -69,7 +69,7 @@ impl Fence {
             let mut file = cutline_private::file_in(journal, draft.as_ref(), flags)?;
             file.write_all(&bytes).and_then(|()| file.sync_all())?;
             rustix::fs::renameat(journal, &draft, journal, NEWEST_COMMIT)?;
-            Ok(rustix::fs::fsync(journal)?)
+            Ok(cutline_private::sync_names(journal)?)
         };
         self.journals(record.job).try_for_each(|(_, journal)| with_retries(|| write(&journal)))
     }
@@ -186,7 +186,7 @@ fn ousted(claim: Claim) -> String {
 /// Makes the link unless it is there, and returns what it then says.
 fn link(journal: &OwnedFd, name: &str, text: &str) -> io::Result<String> {
     with_retries(|| match rustix::fs::symlinkat(text, journal, name) {
-        Ok(()) | Err(Errno::EXIST) => Ok(rustix::fs::fsync(journal)?),
+        Ok(()) | Err(Errno::EXIST) => Ok(cutline_private::sync_names(journal)?),
         Err(error) => Err(error.into()),
     })
     .inspect_err(|error| tracing::debug!("cannot write {name} in the job's journal: {error}"))?;

@@ -14,7 +14,6 @@ use cutline_protocol::{
     Archived, Classified, EndedJob, ErrorClass, LedgerAnswer, LedgerRequest, Record, Report,
 };
 use std::borrow::Cow;
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Once};
@@ -320,7 +319,7 @@ pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
         file.write_all(bytes)?;
         file.sync_all()?;
         std::fs::rename(&draft, path)?;
-        File::open(folder)?.sync_all()
+        cutline_private::sync_directory(folder)
     })
 }
 

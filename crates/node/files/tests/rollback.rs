@@ -9,6 +9,7 @@ mod outputs;
 mod power_cuts;
 mod receipts;
 mod scripts;
+mod servers;
 mod stage;
 mod taken;
 

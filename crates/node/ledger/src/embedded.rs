@@ -215,7 +215,7 @@ fn create_private(path: &Path) -> io::Result<File> {
 }
 
 pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
+    cutline_private::sync_directory(folder)
 }
 
 #[cfg(test)]

@@ -3,8 +3,8 @@
 use crate::{Missing, Untrusted};
 use rustix::fd::{AsRawFd, OwnedFd};
 use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, chmod, fstat, fstatfs, fsync, mkdirat,
-    openat, readlinkat, stat, syncfs, unlinkat,
+    AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, chmod, fstat, fstatfs, mkdirat, openat,
+    readlinkat, stat, syncfs, unlinkat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -145,8 +145,9 @@ fn create(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
     }
     // A directory whose name is lost in a power cut takes everything in it along.
     let synced = match openat(parent, ".", READ, Mode::empty()) {
-        Err(Errno::ACCESS) => openat(&directory, ".", READ, Mode::empty()).and_then(syncfs),
-        parent => parent.and_then(fsync),
+        Err(Errno::ACCESS) => openat(&directory, ".", READ, Mode::empty())
+            .and_then(|it| syncfs(&it).and_then(|()| crate::sync_names(&it))),
+        parent => parent.and_then(crate::sync_names),
     };
     if synced.is_err() && is_new {
         // The next attempt must make it again, and not take it for durable. If this fails, another process is using it.

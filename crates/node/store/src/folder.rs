@@ -85,7 +85,7 @@ impl Folder {
             .and_then(|()| file.sync_all())
             .and_then(|()| fs::rename(&staged, self.index_path(index.contents.name)))
             .map_err(|cause| StoreError::writing(&staged, cause))?;
-        sync(&self.path)
+        self.sync_names()
     }
 
     pub(crate) fn discard_unpublished(&self) {
@@ -114,7 +114,11 @@ impl Folder {
         let mut present =
             self.files(index).map(|(path, _)| path).filter(|path| !matches!(path.try_exists(), Ok(false)));
         present.try_for_each(|path| sync(&path))?;
-        sync(&self.path)
+        self.sync_names()
+    }
+
+    fn sync_names(&self) -> Result<()> {
+        cutline_private::sync_directory(&self.path).map_err(|cause| StoreError::writing(&self.path, cause))
     }
 
     pub(crate) fn discard(&self) -> Result<()> {

@@ -1,12 +1,14 @@
 //! What one group of ranks has changed in some epochs: to sync it before a commit, and to know what to save.
 
-use crate::disk::{ONE_BY_ONE_MAX, WholeDisks, parent};
-use crate::identity::{FileId, Inode};
+use crate::disk::{ONE_BY_ONE_MAX, WholeDisks, parent, sync_open};
+use crate::identity::{FileId, FileSystem, Inode, Status};
 use crate::journal::Journal;
 use crate::notes::Note;
 use crate::record::Record;
 use crate::records::Records;
-use cutline_protocol::{Block, Epoch, Incarnation, SyncFailed};
+use cutline_private::kinds::Names;
+use cutline_protocol::{Block, Epoch, Incarnation};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -152,20 +154,62 @@ impl Changes {
         files
     }
 
-    /// Makes it all durable. Where a file or a directory has been moved since, its whole file system is synced.
+    /// Makes it all durable. Where a file or a directory has been moved since, its whole file system is synced if that works.
     pub fn sync(&self) -> io::Result<()> {
         let files = self.unsynced();
         let (is_one_by_one, mut disks) = (files.len() <= ONE_BY_ONE_MAX, WholeDisks::default());
-        for (file, names) in files {
-            let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(file));
-            let mut paths = names.iter().cloned().chain(pins);
+        let (mut moved, mut directories) = (BTreeMap::new(), Vec::new());
+        for (file, names) in &files {
+            let mut sync_whole = || {
+                names.iter().try_fold(true, |works, name| io::Result::Ok(disks.sync_whole(name)? && works))
+            };
+            if !is_one_by_one && sync_whole()? {
+                continue;
+            }
+            let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(*file));
             // Through the descriptor, because the job runs on and may give the name to another file at any moment.
-            match is_one_by_one.then(|| paths.find_map(|path| open_if_it_is(&path, file))).flatten() {
-                Some(opened) => opened.sync_all().map_err(SyncFailed)?,
-                None => names.iter().try_for_each(|name| disks.sync_around(name))?,
+            match names.iter().cloned().chain(pins).find_map(|path| open_if_it_is(&path, *file)) {
+                Some(opened) if Status::glance(&opened)?.is_directory() => sync_open(&opened)?,
+                Some(opened) => {
+                    sync_open(&opened)?;
+                    // There a file's second sync leaves its new mode out.
+                    if FileSystem::behind(&opened)?.kind().names == Names::ByNewFile {
+                        directories.extend(names);
+                    }
+                }
+                None if sync_whole()? => {}
+                None => {
+                    names.iter().try_for_each(|name| disks.sync_around(name))?;
+                    let is_there = |name: &PathBuf| Inode::expect(name, *file).is_ok();
+                    moved.extend(names.first().filter(|_| !names.iter().any(is_there)).map(|it| (*file, it)));
+                }
             }
         }
-        Ok(())
+        directories.into_iter().try_for_each(|name| disks.sync_directory_of(name))?;
+        self.sync_moved(moved)
+    }
+
+    /// Searches for files and directories, each near the name that it had, and syncs those that are found.
+    fn sync_moved(&self, mut moved: BTreeMap<FileId, &PathBuf>) -> io::Result<()> {
+        for records in if moved.is_empty() { &[][..] } else { &self.later } {
+            for note in records.notes(None)?.into_iter().flat_map(|(_, notes)| notes) {
+                if let Note::Deleted(file) = note {
+                    moved.remove(&file);
+                }
+            }
+        }
+        let Some(start) = moved.values().next().copied() else { return Ok(()) };
+        let (moved, outcome) = (RefCell::new(moved), RefCell::new(Ok(())));
+        crate::search::near(start, |path, _| {
+            let found =
+                Inode::open(path).ok().flatten().filter(|it| moved.borrow_mut().remove(&it.id).is_some());
+            if let Some(Err(error)) = found.and_then(|it| open_if_it_is(path, it.id)).map(|it| sync_open(&it))
+            {
+                *outcome.borrow_mut() = Err(error);
+            }
+            moved.borrow().is_empty()
+        });
+        outcome.into_inner()
     }
 }
 

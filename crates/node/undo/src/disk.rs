@@ -1,7 +1,7 @@
 //! Small operations on files and directories, made without the C library's `opendir`. That calls `malloc`, whose
 //! lock may be held inside a rank by a thread that is parked for a cut.
 
-use crate::identity::Status;
+use crate::identity::{FileSystem, Status};
 use cutline_private::Anchor;
 use cutline_protocol::SyncFailed;
 use rustix::fd::{AsFd, AsRawFd, OwnedFd};
@@ -288,8 +288,16 @@ pub fn sync(path: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             WholeDisks::default().sync_around(path)
         }
-        opened => opened?.map_or(Ok(()), |file| file.sync_all().map_err(|error| SyncFailed(error).into())),
+        opened => opened?.map_or(Ok(()), |file| sync_open(&file)),
     }
+}
+
+pub(crate) fn sync_open(file: &File) -> io::Result<()> {
+    file.sync_all().map_err(SyncFailed)?;
+    if Status::glance(file)?.is_directory() {
+        cutline_private::sync_new_file(file.as_fd(), FileSystem::behind(file)?.kind())?;
+    }
+    Ok(())
 }
 
 /// Hands a file's bytes to its disk, if it is still there. On ext4 and XFS they are then durable no later than the next
@@ -316,23 +324,57 @@ pub fn sync_all(paths: &BTreeSet<PathBuf>, disks: &mut WholeDisks) -> io::Result
     paths.iter().try_for_each(|path| if is_one_by_one { sync(path) } else { disks.sync_around(path) })
 }
 
-/// The file systems that have been synced whole, each of which need be only once.
+/// What has been synced so far, each of which need be only once.
 #[derive(Default)]
-pub struct WholeDisks(BTreeSet<u64>);
+pub struct WholeDisks {
+    devices: BTreeSet<u64>,
+    /// Where syncing a whole file system is not known to work.
+    directories: BTreeSet<(u64, u64)>,
+}
 
 impl WholeDisks {
-    /// For what is at `path` or near it, and cannot be synced by itself.
+    /// For what is at `path` or near it, and cannot be synced by itself, or only slowly.
     pub fn sync_around(&mut self, path: &Path) -> io::Result<()> {
-        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let directory = path.ancestors().find_map(|it| rustix::fs::open(it, flags, Mode::empty()).ok());
-        let directory = directory.ok_or(io::ErrorKind::PermissionDenied)?;
-        let is_due = self.0.insert(Status::glance(&directory)?.inode().0);
-        if is_due {
-            rustix::fs::syncfs(directory).map_err(|errno| SyncFailed(errno.into()).into())
+        if self.sync_whole(path)? {
+            return Ok(());
+        }
+        // A link or a pipe needs only its directory.
+        let file = crate::identity::Inode::open(path)?.filter(|it| it.glance.is_regular());
+        if let Some(file) = file {
+            let open = |how| rustix::fs::open(file.magic_link(), how | OFlags::CLOEXEC, Mode::empty());
+            match open(OFlags::RDONLY).or_else(|_| open(OFlags::WRONLY)) {
+                // The job has closed it for good, and has synced it then.
+                Err(Errno::ACCESS) => {}
+                opened => sync_open(&opened?.into())?,
+            }
+        }
+        self.sync_directory_of(path)
+    }
+
+    /// Syncs the file system that holds `path`. False if that is not known to make anything durable.
+    pub(crate) fn sync_whole(&mut self, path: &Path) -> io::Result<bool> {
+        let directory = nearest_directory(path)?;
+        if self.devices.insert(Status::glance(&directory)?.inode().0) {
+            rustix::fs::syncfs(&directory).map_err(|errno| SyncFailed(errno.into()))?;
+        }
+        Ok(FileSystem::behind(&directory)?.kind().syncs_whole)
+    }
+
+    /// Syncs `path` if it is a directory, and else the nearest one above it.
+    pub(crate) fn sync_directory_of(&mut self, path: &Path) -> io::Result<()> {
+        let directory = nearest_directory(path)?;
+        if self.directories.insert(Status::glance(&directory)?.inode()) {
+            sync_open(&directory)
         } else {
             Ok(())
         }
     }
+}
+
+fn nearest_directory(path: &Path) -> io::Result<File> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let directory = path.ancestors().find_map(|it| rustix::fs::open(it, flags, Mode::empty()).ok());
+    Ok(directory.ok_or(io::ErrorKind::PermissionDenied)?.into())
 }
 
 /// Moves all that is in `from` into `into`, except for files whose names are taken there.

@@ -1,5 +1,7 @@
 //! What a file is, whatever it is called at the moment.
 
+pub(crate) use cutline_private::kinds::{EXT4, OVERLAY};
+use cutline_private::kinds::{Home, Kind, Names, Numbers};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
 use serde::{Deserialize, Serialize};
@@ -74,20 +76,9 @@ pub enum Medium {
 
 impl Medium {
     pub fn of(fd: impl AsFd) -> io::Result<Self> {
-        Ok(FileSystem::of(fd.as_fd(), Status::glance(&fd)?)?.medium())
+        Ok(FileSystem::behind(fd)?.medium())
     }
 }
-
-pub(crate) const EXT4: u32 = 0xef53;
-const XFS: u32 = 0x5846_5342;
-const F2FS: u32 = 0xf2f5_2010;
-pub(crate) const OVERLAY: u32 = 0x794c_7630;
-const NFS: u32 = 0x6969;
-const LUSTRE: u32 = 0x0bd0_0bd0;
-const GPFS: u32 = 0x4750_4653;
-const FUSE: u32 = 0x6573_5546;
-const SMB: u32 = 0xff53_4d42;
-const SMB2: u32 = 0xfe53_4d42;
 
 /// One mounted file system.
 #[derive(Clone, Copy, Debug)]
@@ -102,6 +93,10 @@ pub struct FileSystem {
 static NETWORK_MOUNTS: [(AtomicU64, AtomicU64); 16] = [const { (AtomicU64::new(0), AtomicU64::new(0)) }; _];
 
 impl FileSystem {
+    pub fn behind(fd: impl AsFd) -> io::Result<Self> {
+        Self::of(fd.as_fd(), Status::glance(&fd)?)
+    }
+
     fn of(fd: BorrowedFd, status: Status) -> io::Result<Self> {
         let (device, _) = status.inode();
         let key = xxh3_64_with_seed(&device.to_le_bytes(), status.0.stx_mnt_id);
@@ -123,8 +118,7 @@ impl FileSystem {
 
     /// For a file that this process has identified. Unless it has met a network file system, this makes no call.
     pub(crate) fn keeps_stale_pages(fd: BorrowedFd) -> io::Result<bool> {
-        Ok(NETWORK_MOUNTS[0].0.load(SeqCst) != 0
-            && [NFS, FUSE].contains(&Self::of(fd, Status::glance(fd)?)?.magic))
+        Ok(NETWORK_MOUNTS[0].0.load(SeqCst) != 0 && Self::behind(fd)?.kind().keeps_stale_pages)
     }
 
     /// For a process that has been restored, perhaps on another machine. No other thread may be running.
@@ -132,18 +126,16 @@ impl FileSystem {
         NETWORK_MOUNTS.iter().flat_map(|(key, packed)| [packed, key]).for_each(|it| it.store(0, SeqCst));
     }
 
+    pub fn kind(self) -> Kind {
+        Kind::of(self.magic)
+    }
+
     pub fn medium(self) -> Medium {
-        match self.magic {
-            // Also Btrfs, ZFS, tmpfs, ramfs and hugetlbfs.
-            EXT4 | XFS | F2FS | OVERLAY | 0x9123_683e | 0x2fc1_2fc1 | 0x0102_1994 | 0x8584_58f6
-            | 0x9584_58f6 => Medium::Attached,
-            // Also BeeGFS, PanFS, Ceph, Weka and AFS.
-            NFS | LUSTRE | GPFS | 0x1983_0326 | 0xaad7_aaea | 0x00c3_6400 | 0x1803_1977 | SMB | SMB2
-            | 0x5346_414f => Medium::Network,
-            // proc, sysfs, cgroup (two kinds), debugfs, tracefs, devpts, mqueue, anonymous inodes, pipes, sockets.
-            0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270 | 0x6462_6720 | 0x7472_6163 | 0x1cd1
-            | 0x1980_0202 | 0x0904_1934 | 0x5049_5045 | 0x534f_434b => Medium::Synthetic,
-            _ => Medium::Unknown,
+        match self.kind().home {
+            Home::ThisMachine => Medium::Attached,
+            Home::Server => Medium::Network,
+            Home::Kernel => Medium::Synthetic,
+            Home::Unknown => Medium::Unknown,
         }
     }
 
@@ -154,46 +146,41 @@ impl FileSystem {
 
     /// Whether changes of names and sizes reach the disk in the order in which they were made.
     pub(crate) fn orders_metadata(self) -> bool {
-        [EXT4, XFS, OVERLAY].contains(&self.magic)
+        self.kind().names == Names::InOrder
+    }
+
+    /// Whether a change of a name is durable once the call has returned, and so is a file once it is closed.
+    pub(crate) fn commits_at_once(self) -> bool {
+        self.kind().names == Names::OnAnswer
+    }
+
+    /// Whether it is a file server that may answer first and commit later, in any order.
+    pub fn answers_early(self) -> bool {
+        self.is_remote() && !self.commits_at_once()
     }
 
     pub(crate) fn is_overlay(self) -> bool {
         self.magic == OVERLAY
     }
 
-    /// Whether zeros that have been written stay data. Others may store them as a hole.
     pub(crate) fn stores_zeros(self) -> bool {
-        self.orders_metadata() || self.magic == libc::TMPFS_MAGIC as u32
+        self.kind().stores_zeros
     }
 
-    /// Whether a client that was cut off sends its cached writes when it returns. Lustre and GPFS evict it instead.
+    /// Whether a client that was cut off sends its cached writes when it returns.
     pub(crate) fn accepts_stale_writes(self) -> bool {
-        self.is_remote() && ![LUSTRE, GPFS].contains(&self.magic)
+        self.is_remote() && !self.kind().evicts_clients
     }
 
     /// Whether nothing but an inode number tells its files apart, with no promise that a free one is not used again.
     pub(crate) fn has_only_numbers(self) -> bool {
-        self.medium() == Medium::Unknown || [SMB, SMB2].contains(&self.magic)
-    }
-
-    /// Whether a process that is killed in a call stays until the file server has answered. NFS lets it go at once.
-    pub(crate) fn holds_killed_callers(self) -> bool {
-        self.magic == FUSE
-    }
-
-    pub(crate) fn is_nfs(self) -> bool {
-        self.magic == NFS
+        self.kind().numbers == Numbers::Bare
     }
 
     /// Whether [`Status::of`] shows every write that has been closed, on whichever machine. A FUSE client, for one,
     /// may answer from its own cache however it is asked.
     pub(crate) fn has_fresh_status(self) -> bool {
-        self.medium() == Medium::Attached || [NFS, LUSTRE, GPFS].contains(&self.magic)
-    }
-
-    /// Whether its file handles, which hold a generation beside the inode number, are the same on all machines.
-    fn has_stable_handles(self) -> bool {
-        self.medium() == Medium::Attached || [NFS, GPFS].contains(&self.magic)
+        self.kind().has_fresh_status
     }
 }
 
@@ -379,7 +366,7 @@ impl<F: AsFd> Inode<F> {
         let handle = match file_system.magic {
             // Since Linux 6.6 it gives one that cannot be opened, and that stays when a file is copied up.
             OVERLAY => hash_handle(fd.as_fd(), libc::AT_HANDLE_FID)?,
-            _ if file_system.has_stable_handles() => hash_handle(fd.as_fd(), 0)?,
+            _ if file_system.kind().has_stable_handles => hash_handle(fd.as_fd(), 0)?,
             _ => 0,
         };
         let words =
@@ -400,7 +387,7 @@ impl<F: AsFd> Inode<F> {
         if self.file_system.has_only_numbers() && journal_device != Some(self.glance.inode().0) {
             return Err(io::Error::new(io::ErrorKind::Unsupported, UNHELD));
         }
-        let reuses_numbers = [EXT4, XFS, F2FS, OVERLAY].contains(&self.file_system.magic);
+        let reuses_numbers = self.file_system.kind().numbers == Numbers::Reused;
         if reuses_numbers && !self.has_handle { Err(no_lasting_identity()) } else { Ok(()) }
     }
 
@@ -411,6 +398,14 @@ impl<F: AsFd> Inode<F> {
 
     pub fn status(&self) -> io::Result<Status> {
         Status::of(&self.fd)
+    }
+
+    /// For a directory. Makes a network client ask its server when `name` is next looked up.
+    pub(crate) fn forget_cached(&self, name: &Path) -> io::Result<()> {
+        if !self.file_system.has_fresh_status() {
+            crate::disk::forget_name(&self.magic_link().join(name));
+        }
+        if self.file_system.is_remote() { self.status().map(drop) } else { Ok(()) }
     }
 
     pub fn magic_link(&self) -> PathBuf {

@@ -190,6 +190,9 @@ impl Records {
         make_directory(&self.directory)?;
         make_directory(&directory)?;
         let notes = open_or_create(&path)?;
+        if crate::identity::FileSystem::behind(&notes)?.answers_early() {
+            directory.ancestors().take(3).try_for_each(crate::disk::sync)?;
+        }
         // A purge that takes the notes together with their records deletes files, and leaves directories.
         make_directory(&self.noted_directory())?;
         make_directory(&self.noted_directory().join(format!("{}.{writer:x}", block.0)))?;

@@ -45,7 +45,8 @@ pub fn leads_to(path: &Path, file: Status) -> io::Result<bool> {
 /// Whether a network client has made this name up, to keep alive a file that was deleted while open.
 pub fn is_placeholder(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().as_bytes();
-    name.starts_with(b".nfs") || name.starts_with(b".fuse_hidden")
+    let number = name.strip_prefix(b".nfs").or(name.strip_prefix(b".fuse_hidden"));
+    number.is_some_and(|it| !it.is_empty() && it.iter().all(u8::is_ascii_hexdigit))
 }
 
 /// Looks around `start` for an entry that `is_it` accepts, given its path and the inode number in the listing.

@@ -163,7 +163,7 @@ pub(super) fn remove_directory(dir: &Path) {
         remove_durably(&layout, &obsolete)?;
         if obsolete.len() == paths.len() {
             with_retries(|| std::fs::remove_dir(dir))?;
-            File::open(dir.with_file_name("."))?.sync_all()?;
+            cutline_private::sync_directory(dir.with_file_name("."))?;
         }
         io::Result::Ok(())
     };
@@ -178,7 +178,7 @@ pub(super) fn remove_directory(dir: &Path) {
 /// The paths lie in one directory.
 fn remove_durably(layout: &Layout, paths: &[PathBuf]) -> io::Result<()> {
     paths.iter().try_for_each(|path| with_retries(|| layout.remove(path)))?;
-    paths.first().and_then(|it| it.parent()).map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+    paths.first().and_then(|it| it.parent()).map_or(Ok(()), |parent| cutline_private::sync_directory(parent))
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@
 use anyhow::Context;
 use cutline_agent::runtime::Label;
 use cutline_agent::{Archive, Layout};
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
 
 /// Followed by a hash of the path.
@@ -18,7 +18,7 @@ pub(super) fn note(archive: &Path, dir: &Path) -> anyhow::Result<()> {
         for mark in marks_of(dir).iter().map(|it| archive.join(it)).filter(|it| !it.exists()) {
             cutline_private::create_file(&mark)?;
         }
-        File::open(archive)?.sync_all()
+        cutline_private::sync_directory(archive)
     };
     cutline_private::with_retries(write).with_context(|| format!("cannot write in {}", archive.display()))
 }

@@ -10,7 +10,7 @@ use super::Log;
 use crate::{Archive, Config, Layout, UNWATCHED_THREAD};
 use cutline_private::with_retries;
 use cutline_protocol::{Incarnation, JobId, Launch};
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -92,7 +92,7 @@ pub(crate) fn keep_logs(
     let kept =
         with_retries(|| cutline_private::create_file(&own.join(format!("{ONLY_COPY}{}", launch.block))))
             .and_then(|_| logs.iter().try_for_each(|log| log.sync()))
-            .and_then(|()| File::open(&own)?.sync_all());
+            .and_then(|()| cutline_private::sync_directory(&own));
     let own = own.display();
     match (not_archived, kept) {
         (None, Ok(())) => Ok(None),
@@ -162,7 +162,7 @@ fn copy(
         fs::rename(own.join(&name), directory.join(&name))?;
         on_progress();
     }
-    directory.ancestors().take(3).try_for_each(|level| File::open(level)?.sync_all())
+    directory.ancestors().take(3).try_for_each(|level| cutline_private::sync_directory(level))
 }
 
 fn remove_if_there(path: &Path) -> io::Result<()> {

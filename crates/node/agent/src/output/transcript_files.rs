@@ -84,7 +84,7 @@ impl Request {
             }
             Self::NoteLostLines(directory) => {
                 cutline_private::create_file(&directory.join(LOST_LINES))?;
-                directory.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())?;
+                directory.ancestors().take(3).try_for_each(|it| cutline_private::sync_directory(it))?;
             }
             Self::BeginJob(own) => return Ok(encode(&begin_job(&own))),
             Self::ReviewSink { directory, stream, initial_size } => {
@@ -148,6 +148,6 @@ fn review_sink(directory: &Path, stream: &str, initial_size: Option<u64>) -> (bo
         // They are printed again with all the others.
         let _ = fs::remove_file(directory.join(LOST_LINES));
     }
-    let _ = File::open(directory).and_then(|it| it.sync_all());
+    let _ = cutline_private::sync_directory(directory);
     (true, true)
 }

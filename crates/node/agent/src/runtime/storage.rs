@@ -170,9 +170,9 @@ fn write(
             file.set_permissions(Permissions::from_mode(0o700))
         })?;
     }
-    opened.sync_all()?;
+    cutline_private::sync_names(&opened)?;
     replace(&directory.join(manifest::NAME), |mut file| file.write_all(&manifest.text))?;
-    opened.sync_all()
+    Ok(cutline_private::sync_names(&opened)?)
 }
 
 /// Several commands may do this at once.

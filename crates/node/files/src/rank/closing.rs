@@ -9,7 +9,7 @@ use super::{contents, locks, recorders};
 use cutline_guest::stack::with_room;
 use cutline_guest::{CriticalSection, fd_owner, private};
 use cutline_undo::Progress;
-use cutline_undo::identity::Inode;
+use cutline_undo::identity::{FileSystem, Inode};
 use rustix::fd::{AsRawFd, RawFd};
 use rustix::fs::OFlags;
 use std::io;
@@ -140,6 +140,10 @@ fn end_change(fd: RawFd, subject: Subject) -> io::Result<()> {
         // Another thread may be writing through another descriptor.
         if operation::is_the_only_one() {
             contents::record(recorder, borrow(fd), subject)?;
+            // A rollback counts on the bytes of a closed file, which such a server may not even have been sent.
+            if subject.is_remote && FileSystem::behind(borrow(fd))?.answers_early() {
+                contents::send(borrow(fd), "at the close of a file")?;
+            }
             recorder.end_change(subject.file, borrow(fd))?;
             if recorder.release_pins(subject.file, borrow(fd))? {
                 page().closed_outputs.add(subject.file);

@@ -189,7 +189,7 @@ impl Ticket {
 impl Gate {
     /// A holder's end alone does not show that, since an NFS client goes on with the request of a killed process.
     fn is_spent(&self, ticket: &Ticket, here: &Machine) -> io::Result<bool> {
-        let is_answered = self.file_system.holds_killed_callers()
+        let is_answered = self.file_system.kind().holds_killed_callers
             || ticket.kind == Kind::Probe
             || ticket.is_of_this_agent(here)?;
         Ok(here.is_reboot_of(&ticket.machine) || (is_answered && ticket.has_ended(here)?))

@@ -17,7 +17,7 @@ mod tests;
 mod ticket;
 
 use crate::disk::{is_first, make_directory, unless_absent};
-use crate::identity::{FileSystem, Inode, Medium, Status};
+use crate::identity::{FileSystem, Inode, Status};
 use crate::journal::Journal;
 pub use closing::{Closing, Holder};
 use cutline_private::Anchor;
@@ -68,7 +68,7 @@ impl<F: AsFd> Gate<F> {
     /// Whether a lock on it stays in this kernel, and so can be taken for every call. Ceph and GPFS, for two, would ask
     /// their servers. Their own files are fenced without a lock, so it is taken there only for a file on a local disk.
     pub fn has_local_locks(&self) -> bool {
-        self.file_system.medium() != Medium::Network || self.file_system.is_nfs()
+        self.file_system.kind().has_local_directory_locks
     }
 
     /// Fails if a rollback has begun. With a `holder` of a lock, none begins on this machine while that thread may make

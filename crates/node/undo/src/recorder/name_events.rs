@@ -129,7 +129,7 @@ impl Recorder {
         let name = Name { directory: directory.id, name: name.into() };
         if !self.name_events.contains(&Key::of_name(&name, PLACED).name) {
             let file = Inode::open_in(&directory.fd, &name.name)?.map(|it| it.id);
-            if !self.is_ordered_with(directory) && !directory.file_system.is_remote() {
+            if !self.is_ordered_with(directory) && !directory.file_system.commits_at_once() {
                 disk::sync(&directory.magic_link())?;
             }
             self.note_placed(&name, file)?;
@@ -201,7 +201,7 @@ impl Recorder {
     /// Whether records and changes in `directory` become durable in the order in which they are made.
     fn is_ordered_with(&self, directory: &Inode) -> bool {
         self.output.due_for(directory) == Due::Never
-            || (self.output.file_system.is_remote() && directory.file_system.is_remote())
+            || (self.output.file_system.commits_at_once() && directory.file_system.commits_at_once())
     }
 }
 

@@ -63,7 +63,8 @@ impl OldBytes {
         // Other machines can read the bytes only once the server has them.
         if due == Due::BeforeChange || output.file_system.is_remote() {
             rustix::fs::fdatasync(file.as_fd())?;
-            if output.before_commit.remove(&output.records.directory) && !output.file_system.is_remote() {
+            if output.before_commit.remove(&output.records.directory) && !output.file_system.commits_at_once()
+            {
                 disk::sync(&output.records.directory)?;
             }
         } else if due == Due::BeforeCommit {

@@ -1,8 +1,11 @@
 //! Puts one process's records of one epoch on the disk, and makes them durable when they have to be.
 //!
-//! Most need no sync. A file server has made a new link durable by the time it answers. ext4 and XFS write changes of
-//! names and sizes in order, so a record on the file's own disk is durable no later than the change that follows it.
-//! Only overwritten bytes, and a journal on another disk or another kind of file system, have to be waited for.
+//! Most need no sync. NFS has made a new link durable by the time it answers. ext4 and XFS write changes of names and
+//! sizes in order, so a record on the file's own disk is durable no later than the change that follows it. Only
+//! overwritten bytes, and a journal on another disk or another kind of file system, have to be waited for.
+//!
+//! On any other file server nothing is put off, and a record is durable before the notes mention it. A client cannot
+//! tell that its server has lost power, so a rollback would take a record that was lost then for a deleted one.
 
 use crate::claims::Access;
 use crate::disk::{self, parent};
@@ -116,6 +119,7 @@ impl Output {
         self.check_lease()?;
         if !self.is_marked {
             self.records.mark()?;
+            self.before_change.extend(self.file_system.answers_early().then(|| self.records.marker()));
             self.is_marked = true;
         }
         Ok(())
@@ -180,7 +184,8 @@ impl Output {
 
     /// Has the directory entry of `key` synced, when that is due.
     pub(super) fn sync_entry(&mut self, key: &Key, due: Due) {
-        if due != Due::Never && !self.file_system.is_remote() {
+        let due = if self.file_system.answers_early() { Due::BeforeChange } else { due };
+        if due != Due::Never && !self.file_system.commits_at_once() {
             let shard = self.records.shard(key);
             let above = self.shards.insert(shard.clone()).then_some(self.records.directory.clone());
             let journal = (above.is_some() && self.shards.len() == 1).then(|| parent(parent(&shard)).into());

@@ -82,6 +82,7 @@ impl Sessions {
     fn append(&mut self, output: &mut Output, frame: &[u8]) -> io::Result<u64> {
         let mut bytes = Vec::new();
         if !output.unnoted.is_empty() {
+            output.file_system.answers_early().then(|| output.settle()).transpose()?;
             bytes = output.records.frame(&Note::Recorded(output.unnoted.clone()));
         }
         bytes.extend(frame);

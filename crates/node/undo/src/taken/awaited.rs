@@ -152,7 +152,7 @@ fn end(own: &Records, spot: &Spot) -> io::Result<()> {
 }
 
 fn sync_unless_ordered(own: &Records, key: &Key) -> io::Result<()> {
-    let is_ordered = |it: Inode| it.file_system.orders_metadata() || it.file_system.is_remote();
+    let is_ordered = |it: Inode| it.file_system.orders_metadata() || it.file_system.commits_at_once();
     if Inode::open(&own.directory)?.is_some_and(is_ordered) {
         return Ok(());
     }

@@ -131,7 +131,7 @@ impl Claims {
             let Look::In(directory, file) = look(past, tree, name)? else { continue };
             file.inspect(|it| this.names.entry(*it).or_default().push(name.clone()));
             let is_beside = directory.inode().0 == journal.glance.inode().0;
-            if is_beside && (journal.file_system.orders_metadata() || journal.file_system.is_remote()) {
+            if is_beside && (journal.file_system.orders_metadata() || journal.file_system.commits_at_once()) {
                 this.ordered.insert(name.clone());
             }
         }

@@ -133,7 +133,9 @@ impl Turn {
         if !records.put_step(&name, CHANGING, step)? {
             match records.step(&name, CHANGING)? {
                 Some(dead) if reach.is_some() && dead.reach == reach => {
-                    (is_local && !is_ordered).then(|| disk::sync(&directory.magic_link())).transpose()?;
+                    (!is_ordered && !directory.file_system.commits_at_once())
+                        .then(|| disk::sync(&directory.magic_link()))
+                        .transpose()?;
                     records.end_for_the_dead(&name, dead, (last, found))?
                 }
                 Some(other) => waiting.check(other.call)?,
@@ -184,7 +186,7 @@ impl Turn {
         self.has_record = false;
         let state = self.left.map_or_else(state, Ok)?;
         self.left = Some(state);
-        if state != State::Unclaimed && !self.is_ordered && !directory.file_system.is_remote() {
+        if state != State::Unclaimed && !self.is_ordered && !directory.file_system.commits_at_once() {
             disk::sync(&directory.magic_link())?;
         }
         if !self.has_ended {

@@ -1,0 +1,156 @@
+//! File servers, their clients' caches, and work that is late. FUSE stands for the client.
+
+use crate::scripts::{FUSE, Mounted};
+use crate::stage::{self, Node, Rank, Shelf, Stage};
+use cutline_files::RollbackError;
+use cutline_protocol::{Block, Epoch, Incarnation, Secret};
+use cutline_undo::{Journal, Survey};
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+const FOR_EVER: Duration = Duration::from_secs(3600);
+
+/// A client that trusts its caches, and a way to the server behind its back, as another machine has.
+struct Client {
+    stage: Stage,
+    mounted: Mounted,
+}
+
+impl Client {
+    fn with(options: &str) -> Option<Self> {
+        let bind = format!("mkdir $0/server $0/client && bindfs -o {options} $0/server $0/client");
+        let mounted = Mounted::by(&format!("mount -t tmpfs -o mode=700 none $0 && {bind}"))?;
+        Some(Self { stage: Stage::within(&mounted.0.path().join("client"), 0), mounted })
+    }
+
+    fn on_server(&self, name: &str) -> PathBuf {
+        let top = self.mounted.0.path();
+        top.join("server").join(self.stage.path(name).strip_prefix(top.join("client")).unwrap())
+    }
+
+    /// Without a change of its size or time, by which the client would notice.
+    fn write_on_server(&self, name: &str, text: &str) {
+        fs::write(self.on_server(name), text).unwrap();
+        File::open(self.on_server(name)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+}
+
+fn obey(rank: &mut Rank, orders: &str) {
+    orders.split("; ").for_each(|order| drop(rank.ask(order)));
+}
+
+fn commit(stage: &Stage, node: &Node, ranks: &mut [Rank], epoch: Epoch) -> Vec<u8> {
+    stage::cut(ranks, epoch);
+    let piece = node.save(epoch);
+    stage.trim(node, epoch);
+    piece
+}
+
+/// B2460.
+#[test]
+fn cutlines_own_reads_leave_no_page_that_hides_another_machines_write() {
+    for (before, after) in [("scratch hist; put 0 old", "put 0 o"), ("stat hist", "consult hist")] {
+        let Some(client) = Client::with("kernel_cache,attr_timeout=0") else { return };
+        let node = client.stage.sharing_node();
+        let mut ranks = node.start(1, Epoch(0));
+        obey(&mut ranks[0], before);
+        client.write_on_server("hist", "old");
+        obey(&mut ranks[0], after);
+        client.write_on_server("hist", "new");
+        assert_eq!(fs::read_to_string(client.stage.path("hist")).unwrap(), "new", "after {after}");
+    }
+}
+
+/// B2202.
+#[test]
+fn the_look_for_taken_files_asks_the_server_for_each_name() {
+    let Some(client) = Client::with("entry_timeout=3600,attr_timeout=3600") else { return };
+    let node = client.stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    obey(&mut ranks[0], "append out result");
+    let is_journal = |it: &PathBuf| it.join("incarnation.1").exists();
+    let first = client.stage.journal_paths().into_iter().next().unwrap();
+    let journal =
+        Journal::at(first.ancestors().find(|it| is_journal(&it.into())).unwrap(), Secret::default());
+    let taken = || Vec::from_iter(Survey::of_running_job(&journal, Incarnation(1)).unwrap().taken());
+    assert!(taken().is_empty());
+    fs::remove_file(client.on_server("out")).unwrap();
+    assert_eq!(taken(), [client.stage.path("out")]);
+}
+
+/// B2051.
+#[test]
+fn a_clients_name_for_a_deleted_open_file_is_no_output_and_a_users_similar_name_is() {
+    let Some(mounted) = Mounted::by(FUSE) else { return };
+    let stage = Stage::within(mounted.0.path(), 0);
+    let node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    obey(&mut ranks[0], "scratch gone; remove gone; put 0 bytes; append .nfs-settings result");
+    commit(&stage, &node, &mut ranks, Epoch(1));
+    obey(&mut ranks[0], "put 0 other");
+    commit(&stage, &node, &mut ranks, Epoch(2));
+    let outputs = Vec::from_iter(node.file_manager.outputs_so_far().unwrap().into_keys());
+    assert_eq!(outputs, [stage.path(".nfs-settings")]);
+}
+
+/// B2050.
+#[test]
+fn a_rank_whose_lease_has_lapsed_at_the_seal_waits_and_gives_no_snapshot_up() {
+    let stage = Stage::with_inputs(0).redoing();
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    obey(&mut ranks[0], "append hist 1");
+    let piece = commit(&stage, &node, &mut ranks, Epoch(1));
+    obey(&mut ranks[0], "append hist 2; append other 2");
+    drop(ranks);
+    node.restore(Epoch(1), &piece).unwrap();
+    let mut ranks = node.start(1, Epoch(1));
+    obey(&mut ranks[0], "open hist; write 2; prepare 2; cut 2");
+    node.lease(Duration::ZERO);
+    ranks[0].tell("close 2");
+    // Nothing shows that it is waiting. If it has not come so far by then, the test only proves less.
+    std::thread::sleep(Duration::from_millis(200));
+    node.lease(FOR_EVER);
+    assert_eq!(ranks[0].answer(), "ok");
+}
+
+/// B2100.
+#[test]
+fn a_snapshot_that_is_saved_late_leaves_the_next_incarnation_alone() {
+    let stage = Stage::with_inputs(0);
+    let node = stage.sharing_node();
+    let mut ranks = node.start(1, Epoch(0));
+    obey(&mut ranks[0], "append result all");
+    stage::cut(&mut ranks, Epoch(1));
+    drop(ranks);
+    node.file_manager.extend_lease(Incarnation(2), FOR_EVER);
+    let error = node.file_manager.save_in(Incarnation(1), Block(0), Epoch(1), &mut Shelf::default());
+    assert_eq!(error.unwrap_err().to_string(), RollbackError::Superseded.to_string());
+}
+
+/// B2103.
+#[test]
+fn a_snapshot_is_saved_while_the_archive_catches_up_with_earlier_ones() {
+    const BEHIND: u64 = 20;
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    for epoch in (1..=BEHIND).map(Epoch) {
+        obey(&mut ranks[0], "append a more");
+        stage::cut(&mut ranks, epoch);
+        node.save(epoch);
+    }
+    (0..100).for_each(|it| obey(&mut ranks[0], &format!("append new.{it} result")));
+    let (last, at_cut, file_manager) = (Epoch(BEHIND + 1), stage.tree(), &node.file_manager);
+    stage::cut(&mut ranks, last);
+    let piece = std::thread::scope(|scope| {
+        scope.spawn(|| (1..=BEHIND).for_each(|it| file_manager.committed(Epoch(it)).unwrap()));
+        node.save(last)
+    });
+    drop(ranks);
+    stage.replace_disk(0);
+    node = stage.lone_node();
+    node.restore(last, &piece).unwrap();
+    stage.assert_tree(&at_cut, "on another disk");
+}

@@ -1,0 +1,142 @@
+//! File servers that are not at hand. Memory passes for each kind, and the job's calls are held against what that kind needs.
+
+use cutline_tests::*;
+use rustix::mount::{MountFlags, mount};
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+const LUSTRE: &str = "0bd00bd0";
+const GPFS: &str = "47504653";
+const NFS: &str = "6969";
+const UNHEARD_OF: &str = "12345678";
+
+/// A job whose working directory, journal and archive lie on a file system of this `kind`.
+fn start_on(kind: &str, files: usize) -> Option<Job> {
+    (as_root() && mounts::go_private()).then_some(())?;
+    let workload = Workload::new(1, program("files/for_a_server")).arg("5").env("FILES", &files.to_string());
+    let sandbox = workload.sandbox();
+    mount("tmpfs", sandbox.path("work"), "tmpfs", MountFlags::empty(), c"mode=755").unwrap();
+    sandbox.make_folder("work");
+    sandbox.write("work/in", "old ");
+    let watcher = sandbox.install(&program("files/other_kind"));
+    let plan = workload.protected().interval("off").options("--shared . --archive archive");
+    let mut job = plan.launched_by(&format!("{} {kind} . ../tmp/calls", watcher.display())).start_in(sandbox);
+    job.prints("step 0");
+    Some(job)
+}
+
+/// Follows the calls so far, and tells `after_call` of each, with the files and names that a power cut could still take.
+fn replay(job: &Job, kind: &str, mut after_call: impl FnMut(&str, &Path, &Unsynced)) -> Unsynced {
+    let (mut unsynced, work) = (Unsynced::default(), job.sandbox.path("work"));
+    for line in job.sandbox.read("tmp/calls").split_terminator('\n') {
+        let Some((call, Ok(path))) =
+            line.split_once(' ').map(|it| (it.0, Path::new(it.1).strip_prefix(&work)))
+        else {
+            continue;
+        };
+        match call {
+            "write" => _ = unsynced.files.insert(path.into()),
+            "name" => _ = unsynced.names.insert(path.into()),
+            _ => {
+                unsynced.files.remove(path);
+                // Lustre ignores the sync of a directory, and commits it with a new file.
+                let is_nameless = line.contains(":VOLATILE:");
+                let directory =
+                    if kind == LUSTRE { path.parent().filter(|_| is_nameless) } else { Some(path) };
+                unsynced.names.retain(|it| it.parent() != directory);
+            }
+        }
+        after_call(call, path, &unsynced);
+    }
+    unsynced
+}
+
+#[derive(Default)]
+struct Unsynced {
+    files: BTreeSet<PathBuf>,
+    names: BTreeSet<PathBuf>,
+}
+
+fn matching<'a>(paths: &'a BTreeSet<PathBuf>, words: &[&str]) -> Vec<&'a PathBuf> {
+    paths.iter().filter(|path| words.iter().any(|it| path.to_string_lossy().contains(it))).collect()
+}
+
+fn finish(mut job: Job) -> Job {
+    ["1", "2", "3", "4"].into_iter().for_each(|it| job.cue(it));
+    job.finish().exits_with(0);
+    job
+}
+
+fn unmount(job: &Job) {
+    rustix::mount::unmount(job.sandbox.path("work"), rustix::mount::UnmountFlags::DETACH).unwrap();
+}
+
+/// B2204.
+#[test]
+fn a_record_is_synced_before_its_change_on_every_server_but_nfs() {
+    for kind in [LUSTRE, GPFS, UNHEARD_OF, NFS] {
+        let Some(job) = start_on(kind, 2) else { return };
+        job.snapshot_now();
+        let (job, mut exposed, mut changes) = (finish(job), BTreeSet::new(), 0);
+        replay(&job, kind, |call, path, unsynced| {
+            if call != "sync" && (path.starts_with("out") || path == "seen") {
+                changes += 1;
+                exposed.extend(
+                    matching(&unsynced.names, &[".inode", ".name", ".location"]).into_iter().cloned(),
+                );
+            }
+        });
+        assert!(
+            changes >= 9 && exposed.is_empty() != (kind == NFS),
+            "{kind}, {changes} changes: {exposed:?}"
+        );
+        unmount(&job);
+    }
+}
+
+/// B2205. A commit syncs a whole disk if it has over 512 files to sync, but nothing here takes that for a sync.
+#[test]
+fn outputs_and_the_archive_are_synced_one_by_one_before_they_count_as_saved() {
+    for (kind, files) in [(LUSTRE, 520), (UNHEARD_OF, 2)] {
+        let Some(mut job) = start_on(kind, files) else { return };
+        job.cue("1");
+        job.prints("step 1");
+        job.snapshot_now();
+        job.next("snapshot_archived");
+        let mut seen = BTreeSet::new();
+        let Unsynced { files: mut bytes, names } =
+            replay(&job, kind, |_, path, _| _ = seen.insert(path.into()));
+        // It was synced under its new name.
+        assert!(bytes.remove(Path::new("out/0")) && seen.contains(Path::new("out/first")));
+        assert!(matching(&seen, &["out/"]).len() > files && !matching(&seen, &[".piece"]).is_empty());
+        assert_eq!(matching(&bytes, &["out/", "seen"]), [""; 0], "{kind}");
+        assert_eq!(matching(&names, &["out/", ".piece"]), [""; 0], "{kind}");
+        assert!(!names.contains(Path::new("out")), "{kind}");
+        unmount(&finish(job));
+    }
+}
+
+/// B2207. A store to a mapping of memory moves no time of the file, as a write need not on GPFS.
+#[test]
+fn an_edit_that_moves_no_time_is_read_again_by_redone_work_where_times_may_lag() {
+    let Some(mut job) = start_on(GPFS, 1) else { return };
+    let input = std::fs::File::options().read(true).write(true).open(job.sandbox.path("work/in")).unwrap();
+    let (both, shared) =
+        (rustix::mm::ProtFlags::READ | rustix::mm::ProtFlags::WRITE, rustix::mm::MapFlags::SHARED);
+    // SAFETY: a new mapping disturbs nothing.
+    let mapped = unsafe { rustix::mm::mmap(std::ptr::null_mut(), 4, both, shared, &input, 0) }.unwrap();
+    // SAFETY: the mapping stays, and has room for these bytes.
+    let store = |bytes: &[u8; 3]| unsafe { mapped.cast::<[u8; 3]>().write_volatile(*bytes) };
+    store(b"old");
+    job.snapshot_now();
+    ["1", "2"].into_iter().for_each(|it| job.cue(it));
+    job.prints("step 2");
+    store(b"new");
+    job.cue("3");
+    job.prints("step 3");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    let job = finish(job);
+    assert_eq!(job.sandbox.read("work/seen"), "old old old new new ");
+    unmount(&job);
+}
