@@ -7,7 +7,7 @@
 **Cause.** With the settings for B50, a fetch-and-op is a get and a put under the target's accumulate lock. A compare-and-swap took no such lock, so one that came between the two was overwritten.
 
 **Fix.** Each new window is marked as one that may mix operations, and the swap then takes the lock (`errata/own_unit.rs`). No hint can say that, so the window's own field is set.
-A program that gives Open MPI's hint `acc_single_intrinsic` was not tried.
+Open MPI's hint `acc_single_intrinsic`, and version 4 with threads, were [mended later](bug-2200-hint-makes-swaps-lockless.md).
 
 **Cost.** A compare-and-swap also takes and releases that lock, unless the rank has the window locked exclusively. This was not timed.
 

@@ -50,6 +50,19 @@ macro_rules! promises {
                 runs_as_plain(exercise($mpi, "collectives").env("CUTLINE_NO_SYSCALL_DISPATCH", "1"));
             }
 
+            /// B2001, B2200 and B2201.
+            #[test] $(#[$attribute])?
+            fn a_compare_and_swap_is_atomic_with_a_fetch_and_op() {
+                let handing = Workload::new(4, $mpi.program("mpi/mixed_atomics")).on($mpi);
+                let [single, threaded] = at_both_thread_levels(handing);
+                let threaded = threaded.env("OMPI_MCA_osc_rdma_acc_single_intrinsic", "1");
+                // Open MPI 4 is refused dynamic windows at that level.
+                let threaded = if $mpi == Mpi::OpenMpi { (threaded.env("NO_DYNAMIC", "1"), 8) } else { (threaded, 12) };
+                for (run, windows) in [(single, 12), threaded] {
+                    assert_eq!(run.protected().interval("off").run().exits_with(0).stdout, "1200\n".repeat(windows));
+                }
+            }
+
             #[test] $(#[$attribute])?
             fn messages_arrive_once_however_they_are_sent_and_probed() {
                 exercise($mpi, "messages").survives_node_losses(LOSSES);
@@ -372,15 +385,6 @@ fn every_blocking_collective_is_seen_and_every_twin_of_a_call_that_is() {
 fn an_mpich_that_is_too_old_for_that_cure_is_refused_them() {
     let moving = Workload::new(2, Mpi::Mpich.program("mpi/long_structures")).on(Mpi::Mpich4);
     moving.protected().interval("off").run().exits_with(2).says("MPICH 4.1");
-}
-
-/// B2001.
-#[test]
-fn a_compare_and_swap_is_atomic_with_a_fetch_and_op() {
-    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
-        let handing = Workload::new(4, mpi.program("mpi/mixed_atomics")).on(mpi);
-        assert_eq!(handing.protected().interval("off").run().exits_with(0).stdout, "4000\n");
-    }
 }
 
 #[test]
