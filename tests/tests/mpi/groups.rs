@@ -56,6 +56,17 @@ fn touching_memory_that_is_left_out_is_a_crash_and_not_a_wrong_answer() {
     careless.protected().interval("off").run().exits_with(128 + Signal::SEGV.as_raw());
 }
 
+/// B2002.
+#[test]
+fn a_system_call_on_memory_that_is_left_out_ends_the_job() {
+    let run =
+        |call| Workload::new(1, program("groups/careless_calls")).arg(call).protected().interval("off").run();
+    for call in ["write", "pwrite64", "writev", "pread64", "pipe2", "unlink"] {
+        run(call).exits_with(2).says(&format!("calls {call}, which uses memory that is left out"));
+    }
+    run("none").exits_with(0);
+}
+
 #[test]
 fn fortran_gives_hints_too() {
     let mut job = Workload::new(1, program("groups/hints")).protected().interval("off").start();

@@ -2,6 +2,7 @@
 
 mod children;
 mod kept_logs;
+mod limits;
 mod mapped_memory;
 mod memory;
 mod process_habits;

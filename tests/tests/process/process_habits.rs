@@ -43,6 +43,7 @@ promises! {
     no_call_has_its_effect_twice_at_a_protected_mapping: "results_into_mapping",
     a_signal_looks_the_same_after_a_restore: "signal_details",
     stacks_may_be_switched_and_handlers_left_by_a_jump: "coroutines",
+    a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away: "preempted",
     a_leader_stays_one_and_a_sockets_name_is_undone: "standing",
     two_openings_of_one_pipe_stay_two: "pipe_twice",
     an_edge_triggered_event_comes_exactly_once: "edges",
@@ -104,6 +105,31 @@ fn a_restored_rank_and_its_scripts_find_it_under_its_old_ids() {
     job.kill_rank(0);
     job.next("restore_finished");
     job.ends_as_a_plain_run();
+}
+
+/// B2300 and B2304. Rank 0 leads its processes, and rank 1 is the child of a wrapper.
+#[test]
+fn a_rank_finds_its_own_family_in_proc_and_no_other() {
+    let script = "[ $OMPI_COMM_WORLD_RANK = 0 ] && how=exec; $how python3 family.py; exit $?";
+    let looking = Workload::new(2, "sh").arg("-c").arg(script).comparing(sorted);
+    let looking = looking.input("family.py", include_str!("../../programs/process/family_in_proc.py"));
+    let mut job = looking.protected().start();
+    job.wait_until("both ranks", |job| job.stdout().lines().count() == 2);
+    for rank in [0, 1] {
+        (0..3).for_each(|_| _ = job.fresh_commit());
+        job.kill_rank(rank);
+        job.next("restore_finished");
+    }
+    job.fresh_commit();
+    job.ends_as_a_plain_run();
+}
+
+/// B2302.
+#[test]
+fn julias_question_for_a_debugger_finds_none() {
+    let script = "import ctypes as c; print(c.CDLL(None, use_errno=True).syscall(1008, 0, 0, 0, 0, 0, 0), c.get_errno())";
+    let asking = Workload::new(1, "python3").arg("-c").arg(script);
+    assert_eq!(asking.protected().run().exits_with(0).stdout, format!("-1 {}\n", libc::ENOSYS));
 }
 
 #[test]

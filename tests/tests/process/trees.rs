@@ -168,13 +168,15 @@ fn a_signal_that_is_taken_just_before_a_cut_keeps_its_sender() {
     job.ends_as_a_plain_run();
 }
 
-/// B995. The victim is waited for, stays a zombie, or is an orphan. The rank's own kills must cost no restore.
+/// B995 and B996. The victim is waited for, stays a zombie, or is an orphan. The rank's own kills must cost no restore.
 #[test]
 fn a_kill_from_outside_fails_the_rank_whichever_process_it_ends() {
     const VICTIM: &str = "echo $$ >$TEST_CUES/pid.$R; sh stage victim";
     const DRIVER: &str = "import os, subprocess as s, sys\n\
         os.system('timeout -s KILL 0.3 sleep 99; sh -c \"kill -9 \\\\$\\\\$\"')\n\
         own = s.Popen(['sleep', '99']); own.kill()\n\
+        held = s.Popen(['sleep', '99']); __import__('signal').pidfd_send_signal(fd := os.pidfd_open(held.pid), 9); os.close(fd)\n\
+        assert held.wait() == -9\n\
         victim = s.Popen(sys.argv[1], shell=True)\n\
         os.system('sh stage driver'); victim.wait(); assert own.wait() == -9";
     let check = |start| {

@@ -114,6 +114,7 @@ pub struct TreeState {
     pub unaccounted: PidSet,
     /// One of them ignores `SIGCHLD` or lacks our library, so its children can go without a `wait` that we see.
     pub may_reap_unseen: AtomicBool,
+    pub start_times: crate::start_times::StartTimes,
     /// Those that the agent has given the rank in this incarnation.
     processors: [AtomicBool; CpuSet::MAX_CPU],
 }

@@ -22,7 +22,7 @@ pub use memory::{
     Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, find_sharing, is_memory_short,
     madvise, memory_limit_bytes, note_mapping, scratch,
 };
-pub use process::retitle;
+pub use process::{inherit_limits_from, lowered_limits, retitle};
 pub use threads::{
     FreezeError, Frozen, forbid_parking_in, freeze, lease_stop, lease_timer, note_processors, on_summons,
     on_thread_restored, rseq, sched_setaffinity, spawn_checkpointer,

@@ -4,7 +4,7 @@ use crate::hooks::hooks;
 use crate::processes::{self, Start};
 use crate::refusal::refuse;
 use crate::table::{self, Action, Group, Row, Rule, Scope};
-use crate::{free_numbers, generated_code, interrupted, redirection};
+use crate::{free_numbers, generated_code, interrupted, left_out, redirection};
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::{Arguments, syscall};
 use libc::c_long;
@@ -38,6 +38,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
         };
         if !is_ours {
             if !row.pointers.iter().all(|pointer| pointer.is_valid(&arguments)) {
+                left_out::check(number, &arguments, row, -libc::EFAULT as isize);
                 return Outcome::Done(-libc::EFAULT as isize);
             }
             if free_numbers::is_on_closed(number, &arguments) {
@@ -67,7 +68,10 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
                 };
             }
         };
-        (!is_ours).then(|| free_numbers::note_result(number, &arguments, result));
+        if !is_ours {
+            left_out::check(number, &arguments, row, result);
+            free_numbers::note_result(number, &arguments, result);
+        }
         cutline_image::note_mapping(number, &arguments, result);
         Outcome::Done(result)
     }

@@ -22,6 +22,7 @@ mod hooks;
 mod hot_sites;
 mod in_place;
 mod interrupted;
+mod left_out;
 mod object;
 mod patch;
 mod processes;

@@ -26,8 +26,8 @@ fn tables_of_commands(groups: &'static [Group], prefix: &str) -> Vec<(String, &'
 
 #[test]
 fn every_system_call_has_a_row_and_no_other_number_has() {
-    for number in -1..1000 {
-        let exists = (0..=336).contains(&number) || (424..=471).contains(&number);
+    for number in -1..2000 {
+        let exists = (0..=336).contains(&number) || (424..=471).contains(&number) || number == 1008;
         assert_eq!(look_up(number, &[0; 6]).is_some(), exists, "system call {number}");
     }
 }

@@ -3,35 +3,43 @@
 //! A call that fails only for that reason would have succeeded under `mpirun`, so it ends the job.
 
 use super::kernel::borrow;
-use super::process::hooks;
+use super::process::{hooks, page};
+use crate::proc_stat::field;
 use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, Stat};
 use std::ffi::CStr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// An heir's name and whole command line.
 pub const HEIR_NAME: &CStr = c"cutline-heir";
 
-/// Whether `process`, a directory in `/proc`, is an heir or a clone that writes an image. This comes behind a shield.
-pub(super) fn is_copy(process: &Path) -> bool {
-    with_room(|| is_named(process, &[HEIR_NAME, c"cutline-writer"]))
-}
-
-fn is_named(process: &Path, names: &[&CStr]) -> bool {
-    let name = std::fs::read(process.join("comm")).unwrap_or_default();
-    names.iter().any(|it| it.to_bytes() == name.trim_ascii_end())
+/// Whether the process that the kernel calls `pid` is to be kept from the program: it is an heir or a clone that writes
+/// an image, or it has just gone and may have been one. This comes behind a shield.
+pub(super) fn is_hidden(pid: i32) -> bool {
+    with_room(|| {
+        let stat = match std::fs::read(format!("/proc/{pid}/stat")) {
+            Ok(stat) => stat,
+            Err(error) => return matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
+        };
+        let is_named = |name: &CStr| {
+            stat.splitn(2, |byte| *byte == b'(').last().is_some_and(|it| it.starts_with(name.to_bytes()))
+        };
+        // The clone does not have its name yet in its first moment. No process that has called `exec` lacks an exit signal.
+        let is_bare_clone = field(&stat, 38) == Some(0) && field(&stat, 4) != Some(0);
+        is_named(HEIR_NAME)
+            || is_named(c"cutline-writer")
+            || (is_bare_clone && !page().tree.ever_enrolled.contains(pid))
+    })
 }
 
 /// Those of all ranks on this machine.
 fn heirs() -> impl Iterator<Item = PathBuf> {
-    std::fs::read_dir("/proc")
-        .into_iter()
-        .flatten()
-        .flatten()
-        .map(|it| it.path())
-        .filter(|it| is_named(it, &[HEIR_NAME]))
+    let is_heir = |process: &PathBuf| {
+        std::fs::read(process.join("comm")).is_ok_and(|name| name.trim_ascii_end() == HEIR_NAME.to_bytes())
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().map(|it| it.path()).filter(is_heir)
 }
 
 /// After a call on `path` has failed with `ETXTBSY`.

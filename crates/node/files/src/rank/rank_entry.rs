@@ -1,29 +1,45 @@
-//! Shows a restored rank, and the programs that it starts, its entries in `/proc` under the ids that it knows.
+//! Shows a rank, and the programs that it starts, the processes in `/proc` as a plain run would find them: under the
+//! ids and start times that it knows, and without our copies of them.
 //!
 //! `ps -p` and `psutil` list `/proc`, and then believe the ids in each process's `stat` and `status`. The link
 //! `/proc/self` is left alone, for whoever needs the kernel's id.
 
 use super::kernel::{Arguments, borrow, raw};
-use super::process::hooks;
+use super::process::{hooks, page};
+use super::{heirs, known};
 use cutline_guest::CriticalSection;
 use cutline_guest::identity::has_aliases;
+use cutline_guest::stack::with_room;
 use cutline_undo::identity::kernel_name;
 use rustix::fd::RawFd;
 use rustix::fs::SeekFrom;
 use std::ffi::{CStr, c_long};
 use std::mem::offset_of;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 const LENGTH_AT: usize = offset_of!(libc::dirent64, d_reclen);
 const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
 /// The lines of `status` that hold ids.
 const LABELS: [&[u8]; 3] = [b"Tgid:\t", b"Pid:\t", b"PPid:\t"];
 
+/// The descriptor through which a list of children was last read.
+static CHILDREN_FD: AtomicI32 = AtomicI32::new(-1);
+
+fn number<T: std::str::FromStr>(word: &[u8]) -> Option<T> {
+    str::from_utf8(word).ok()?.parse().ok()
+}
+
 /// The id that the program knows for the kernel's. Anything else is left as it is.
 fn known(word: &[u8]) -> Vec<u8> {
-    match str::from_utf8(word).ok().and_then(|word| word.parse().ok()) {
+    match number(word) {
         Some(real @ 1..) => (hooks().known_id)(real).to_string().into_bytes(),
         _ => word.to_vec(),
     }
+}
+
+/// Likewise for a list of processes. `None` for one that is left out of it.
+fn listed(word: &[u8]) -> Option<Vec<u8>> {
+    (!number(word).is_some_and(heirs::is_hidden)).then(|| known(word))
 }
 
 /// The name of what `fd` has open, if that is in `/proc`. Asking for the kind of file system could wait for a server.
@@ -31,35 +47,40 @@ fn name_in_proc(fd: RawFd) -> Option<std::path::PathBuf> {
     kernel_name(borrow(fd)).ok().filter(|name| name.starts_with("/proc"))
 }
 
-/// `getdents64`. `None` unless the rank or its threads have to be renamed in this directory.
+/// `getdents64`. `None` unless this directory lists processes, or threads that have to be renamed.
 pub(super) fn list(mut arguments: Arguments) -> Option<isize> {
-    let _shield = has_aliases().then(CriticalSection::raise)?;
     let (fd, capacity) = (arguments[0] as RawFd, arguments[2] as u32 as usize);
-    let lists_ids =
-        name_in_proc(fd).is_some_and(|name| name.ends_with("task") || name.as_os_str() == "/proc");
-    if !lists_ids || capacity < size_of::<libc::dirent64>() {
-        return None;
-    }
+    let _shield = CriticalSection::raise();
+    let rename = match with_room(|| name_in_proc(fd)).filter(|_| capacity >= size_of::<libc::dirent64>())? {
+        name if name.as_os_str() == "/proc" => listed,
+        name if name.ends_with("task") && has_aliases() => |word: &[u8]| Some(known(word)),
+        _ => return None,
+    };
     // Another id makes an entry of 24 bytes one of 32, at the most.
     arguments[2] = capacity / 4 * 3;
-    let result = raw(libc::SYS_getdents64, arguments);
-    let Ok(len @ 1..) = usize::try_from(result) else { return Some(result) };
     let buffer = arguments[1] as *mut u8;
-    // SAFETY: the kernel has just filled that much, and the program's buffer has room for the growth.
-    unsafe {
-        let entries = renamed(std::slice::from_raw_parts(buffer, len), known);
-        buffer.copy_from_nonoverlapping(entries.as_ptr(), entries.len());
-        Some(entries.len() as isize)
+    loop {
+        let result = raw(libc::SYS_getdents64, arguments);
+        let Ok(len @ 1..) = usize::try_from(result) else { return Some(result) };
+        // SAFETY: the kernel has just filled that much.
+        let entries = with_room(|| renamed(unsafe { std::slice::from_raw_parts(buffer, len) }, rename));
+        // No entries would stand for the end.
+        if !entries.is_empty() {
+            // SAFETY: the program's buffer has room for the growth.
+            unsafe { buffer.copy_from_nonoverlapping(entries.as_ptr(), entries.len()) };
+            return Some(entries.len() as isize);
+        }
     }
 }
 
-fn renamed(mut entries: &[u8], rename: impl Fn(&[u8]) -> Vec<u8>) -> Vec<u8> {
+fn renamed(mut entries: &[u8], rename: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
     let mut result = Vec::new();
     while !entries.is_empty() {
         let len = u16::from_ne_bytes([entries[LENGTH_AT], entries[LENGTH_AT + 1]]);
         let mut entry =
             entries.split_off(..usize::from(len)).expect("the kernel gives whole entries").to_vec();
         let name = rename(CStr::from_bytes_until_nul(&entry[NAME_AT..]).unwrap_or_default().to_bytes());
+        let Some(name) = name else { continue };
         entry.splice(NAME_AT.., name);
         entry.resize((entry.len() + 1).next_multiple_of(8), 0);
         let len = entry.len() as u16;
@@ -72,12 +93,27 @@ fn renamed(mut entries: &[u8], rename: impl Fn(&[u8]) -> Vec<u8>) -> Vec<u8> {
 /// After a `read` or a `pread64` that has given `result`. If that was the start of a `stat` or a `status`, it now tells the
 /// known ids. A program may keep such a file open to watch it change, so it is not enough to replace it when it is opened.
 #[inline]
-pub(super) fn translate_read(number: c_long, [fd, buffer, capacity, ..]: Arguments, result: isize) -> isize {
-    if !has_aliases() || result <= 0 {
+pub(super) fn translate_read(number: c_long, arguments: Arguments, result: isize) -> isize {
+    let [fd, buffer, capacity, ..] = arguments;
+    let text: &[u8] = match result {
+        ..0 => return result,
+        0 => &[],
+        // SAFETY: the kernel has just filled that much.
+        _ => unsafe { std::slice::from_raw_parts(buffer as *const u8, result as usize) },
+    };
+    let may_be_children = match text {
+        [] => CHILDREN_FD.load(Relaxed) == fd as RawFd && capacity != 0,
+        _ => text.iter().take(32).all(|byte| matches!(byte, b'0'..=b'9' | b' ')),
+    };
+    if may_be_children && !known::may_be_file(fd as RawFd) {
+        let _shield = CriticalSection::raise();
+        if let Some(len) = with_room(|| read_children(number, arguments, text.len())) {
+            return len as isize;
+        }
+    }
+    if !has_aliases() {
         return result;
     }
-    // SAFETY: the kernel has just filled that much.
-    let text = unsafe { std::slice::from_raw_parts(buffer as *const u8, result as usize) };
     let digits = text.iter().take(8).take_while(|byte| byte.is_ascii_digit()).count();
     let is_stat = digits > 0 && text[digits..].starts_with(b" (");
     if !is_stat && !text.starts_with(b"Name:\t") {
@@ -99,12 +135,45 @@ pub(super) fn translate_read(number: c_long, [fd, buffer, capacity, ..]: Argumen
     len as isize
 }
 
-/// It begins `ID (NAME) STATE PARENT`, and the name may hold any character.
+/// Makes a read again, which has given `real_len` bytes, if it was of a thread's `children`. The descriptor's position
+/// counts the bytes of the list that the program is shown, so it may read that in pieces of any size.
+#[cold]
+fn read_children(
+    call: c_long,
+    [fd, buffer, capacity, offset, ..]: Arguments,
+    real_len: usize,
+) -> Option<usize> {
+    let path = name_in_proc(fd as RawFd).filter(|path| path.ends_with("children"))?;
+    CHILDREN_FD.store(fd as RawFd, Relaxed);
+    let (file, has_position) = (borrow(fd as RawFd), call == libc::SYS_read);
+    let start =
+        if has_position { (rustix::fs::tell(file).ok()? as usize).checked_sub(real_len)? } else { offset };
+    let real = std::fs::read(path).unwrap_or_default();
+    let ids = real.split(|byte| *byte == b' ').filter(|it| !it.is_empty()).filter_map(listed);
+    let shown = Vec::from_iter(ids.flat_map(|id| id.into_iter().chain(*b" ")).skip(start).take(capacity));
+    if has_position {
+        rustix::fs::seek(file, SeekFrom::Start((start + shown.len()) as u64)).ok()?;
+    }
+    // SAFETY: both lengths fit the program's buffer.
+    unsafe {
+        (buffer as *mut u8).write_bytes(0, real_len);
+        (buffer as *mut u8).copy_from_nonoverlapping(shown.as_ptr(), shown.len());
+    }
+    Some(shown.len())
+}
+
+/// It begins `ID (NAME) STATE PARENT GROUP SESSION`, and the name may hold any character.
 fn translate_stat(text: &[u8]) -> Vec<u8> {
     let mut words = Vec::from_iter(text.split(|&byte| byte == b' ').map(<[u8]>::to_vec));
-    let parent = words.iter().rposition(|word| word.ends_with(b")")).map(|name_end| name_end + 2);
-    // The last word may be cut short.
-    for index in [Some(0), parent.filter(|index| index + 1 < words.len())].into_iter().flatten() {
+    let (name_end, count) = (words.iter().rposition(|word| word.ends_with(b")")), words.len());
+    // By its number in proc(5). The last word may be cut short.
+    let index_of = |field: usize| name_end.map(|it| it + field - 2).filter(|index| index + 1 < count);
+    if let Some(index) = index_of(22)
+        && let Some((pid, real)) = number(&words[0]).zip(number(&words[index]))
+    {
+        words[index] = page().tree.start_times.shown(pid, real).to_string().into_bytes();
+    }
+    for index in [Some(0), index_of(4), index_of(5), index_of(6)].into_iter().flatten() {
         words[index] = known(&words[index]);
     }
     words.join(&b' ')
@@ -130,9 +199,9 @@ fn an_entry_grows_and_shrinks_with_its_name() {
     let [short, long] =
         [entry("42", 24), entry("123456", 32)].map(|it| [entry("1", 24), it, entry("420", 24)].concat());
     let swap = |name: &[u8]| match name {
-        b"42" => b"123456".to_vec(),
-        b"123456" => b"42".to_vec(),
-        other => other.to_vec(),
+        b"42" => Some(b"123456".to_vec()),
+        b"123456" => Some(b"42".to_vec()),
+        other => Some(other.to_vec()),
     };
     assert_eq!((renamed(&short, swap), renamed(&long, swap)), (long, short));
 }

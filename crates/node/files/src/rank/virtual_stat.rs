@@ -348,13 +348,14 @@ pub(super) fn own_proc_path(path: &CStr, follows: bool) -> Option<CString> {
     translate(&mut parts[0], real_pid_in_proc);
     // `realpath` first turns "self" into the kernel's number.
     let is_self = parts[0] == "self" || parts[0].parse() == Ok(rustix::process::getpid().as_raw_pid());
-    // `pidof` would take our copies for the model by this link. No process has the number 0.
-    if !is_self && parts[1..] == ["exe"] && super::heirs::is_copy(format!("/proc/{}", parts[0]).as_ref()) {
-        return Some(c"/proc/0/exe".into());
+    // Our copies of a process are not there for the program. No process has the number 0.
+    if !is_self && parts[0].parse().is_ok_and(super::heirs::is_hidden) {
+        return Some(c"/proc/0".into());
     }
     match &mut parts[1..] {
         [exe] if exe == "exe" && follows && is_self && is_restored() => return EXECUTABLE.get().cloned(),
         [task, thread, ..] if task == "task" && is_self => translate(thread, hooks().real_thread_id),
+        [task, thread, ..] if task == "task" => translate(thread, cutline_guest::identity::real_pid),
         _ => {}
     }
     CString::new(Some(format!("/proc/{}", parts.join("/"))).filter(|new| new != old)?).ok()

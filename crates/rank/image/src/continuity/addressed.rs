@@ -51,6 +51,7 @@ pub fn own_id(number: c_long, _: Arguments) -> isize {
 pub unsafe fn about_thread(number: c_long, mut arguments: Arguments) -> isize {
     let _shield = CriticalSection::raise();
     arguments[0] = look_up(arguments[0] as pid_t).real as usize;
+    (number == libc::SYS_tkill).then(|| note_signal(arguments[0] as pid_t, arguments[1] as i32));
     // SAFETY: the caller's arguments.
     unsafe { syscall(number, arguments) }
 }
@@ -84,6 +85,21 @@ pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
     }
     // SAFETY: the caller's arguments.
     unsafe { about_process(number, arguments) }
+}
+
+/// `pidfd_send_signal`.
+pub unsafe fn send_by_handle(number: c_long, arguments: Arguments) -> isize {
+    let _shield = CriticalSection::raise();
+    let target = || {
+        let about =
+            std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", arguments[0] as i32)).ok()?;
+        about.lines().find_map(|line| line.strip_prefix("Pid:\t")?.parse().ok()).filter(|pid| *pid > 0)
+    };
+    if arguments[1] as i32 == libc::SIGKILL {
+        target().inspect(|pid| note_signal(*pid, libc::SIGKILL));
+    }
+    // SAFETY: the caller's arguments.
+    unsafe { syscall(number, arguments) }
 }
 
 /// For a call whose first arguments are the ids of a process and of one of its threads.

@@ -12,9 +12,11 @@ use cutline_restorer::PAGE_BYTES;
 use libc::{MADV_KEEPONFORK, MADV_WIPEONFORK, PROT_NONE, PROT_READ, PROT_WRITE, SYS_madvise, SYS_mprotect};
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Whole pages, and no two overlap. Some may have been unmapped since, and their addresses used again.
 static SCRATCH: Mutex<Vec<Range<usize>>> = Mutex::new(Vec::new());
+static WAS_EVER_USED: AtomicBool = AtomicBool::new(false);
 
 /// Leaves the pages that lie wholly within `bytes` out of every image, until they are [`keep`]t again. Only
 /// private memory that is no file's can be left out; for any other this does nothing.
@@ -28,6 +30,7 @@ pub unsafe fn leave_out(bytes: Range<usize>) {
     }
     let _shield = CriticalSection::raise();
     let mut scratch = SCRATCH.lock().unwrap();
+    WAS_EVER_USED.store(true, Relaxed);
     // SAFETY: the caller gives the pages up. The kernel takes this advice only for private, anonymous memory.
     unsafe {
         if change(SYS_madvise, &pages, MADV_WIPEONFORK) && change(SYS_mprotect, &pages, PROT_NONE) {
@@ -50,6 +53,17 @@ pub fn keep(bytes: Range<usize>) {
             change(SYS_mprotect, &pages, PROT_READ | PROT_WRITE);
         }
     }
+}
+
+#[inline]
+pub fn was_ever_used() -> bool {
+    WAS_EVER_USED.load(Relaxed)
+}
+
+/// Whether any of `bytes` is left out now.
+pub fn meets(bytes: Range<usize>) -> bool {
+    let _shield = CriticalSection::raise();
+    overlaps(&SCRATCH.lock().unwrap(), bytes).any(|part| !cutline_guest::pointers::is_readable(part.start, 1))
 }
 
 pub(crate) fn while_locked<T>(work: impl FnOnce() -> T) -> T {

@@ -11,7 +11,7 @@ use crate::hooks::hooks;
 use crate::{exec, sigsys};
 use cutline_image::continuity::addressed::{
     about_group, about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
-    send_signal,
+    send_by_handle, send_signal,
 };
 use cutline_image::continuity::{clocks, deadlines, faults, host_name, random, timerfd, usage, waits};
 
@@ -44,7 +44,7 @@ pub const CALLS: &[Group] = groups! {
     ];
     Passes, Kernel, "Their effect is over when they return.": [
         SYS_sched_yield, SYS_restart_syscall, SYS_rt_sigreturn => InPlace, SYS_exit, SYS_sync, SYS_syncfs,
-        SYS_sync_file_range, SYS_msync, SYS_pidfd_send_signal,
+        SYS_sync_file_range, SYS_msync, SYS_pidfd_send_signal => Run(send_by_handle),
     ];
     Passes, Kernel, "They move bytes through pipes and sockets, whose own rows decide whether a snapshot can hold them.": [
         SYS_tee, SYS_vmsplice, SYS_sendmmsg, SYS_recvmmsg,
@@ -180,6 +180,9 @@ pub const CALLS: &[Group] = groups! {
         SYS_nfsservctl, SYS_getpmsg, SYS_putpmsg, SYS_afs_syscall, SYS_tuxcall, SYS_security, SYS_set_thread_area,
         SYS_get_thread_area, SYS_lookup_dcookie, SYS_epoll_ctl_old, SYS_epoll_wait_old, SYS_vserver,
         SYS_uretprobe = 335, SYS_uprobe = 336,
+    ];
+    Missing(libc::ENOSYS), Kernel, "Only the debugger rr answers it. Julia makes the call to find out whether it runs under that.": [
+        SYS_rrcall_check_presence = 1008,
     ];
 
     RefusedIfHeld, Kernel, "A socket may be used for a moment, as the C library does to look up a name. Listening, and a stream to anything but a name service, are refused at the call.": [

@@ -23,7 +23,7 @@ use libc::c_long;
 
 type Entry = (&'static Group, &'static Row);
 
-/// Every system call has a smaller number.
+/// Every system call of Linux has a smaller number.
 pub(crate) const NUMBERS: usize = 512;
 
 static BY_NUMBER: [Option<Entry>; NUMBERS] = {
@@ -31,7 +31,9 @@ static BY_NUMBER: [Option<Entry>; NUMBERS] = {
     while let [group, other_groups @ ..] = groups {
         let mut rows = group.rows;
         while let [row, other_rows @ ..] = rows {
-            assert!(entries[row.key as usize].replace((group, row)).is_none(), "a call has two rows");
+            if (row.key as usize) < NUMBERS {
+                assert!(entries[row.key as usize].replace((group, row)).is_none(), "a call has two rows");
+            }
             rows = other_rows;
         }
         groups = other_groups;
@@ -57,11 +59,19 @@ pub(crate) static NEEDS_NOTHING: [bool; NUMBERS] = {
 /// The row for a call, or for its command if it has commands.
 #[inline]
 pub fn look_up(number: c_long, arguments: &Arguments) -> Option<Entry> {
-    let mut entry = (*BY_NUMBER.get(number as usize)?)?;
+    let mut entry = BY_NUMBER.get(number as usize).map_or_else(|| look_up_foreign(number), |it| *it)?;
     while let Action::ByCommand(commands) = entry.1.action {
         entry = commands.look_up(arguments)?;
     }
     Some(entry)
+}
+
+/// For a number that Linux does not use.
+#[cold]
+fn look_up_foreign(number: c_long) -> Option<Entry> {
+    CALLS
+        .iter()
+        .find_map(|group| Some((group, group.rows.iter().find(|row| c_long::from(row.key) == number)?)))
 }
 
 impl Commands {

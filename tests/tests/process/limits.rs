@@ -1,0 +1,41 @@
+//! Which resource limits a restored rank has, when the commands of one run have different ones.
+
+use cutline_tests::{Job, Plan, Workload};
+
+/// The wrapper sets one limit itself. At each cue it prints that, and the stack's, which it leaves alone.
+const SCRIPT: &str = r#"ulimit -Sc 7; for cue in 1 2 3 4; do
+    until [ -e $TEST_CUES/$cue ]; do sleep .02; done; echo "$cue: $(ulimit -Sc) $(ulimit -Ss) $(ulimit -Hs);"; done"#;
+
+fn under(stack_mb: [u64; 2], core_bytes: u64) -> Plan {
+    let [soft, hard] = stack_mb.map(|it| it << 20);
+    let plan = Workload::new(1, "bash").arg("-c").arg(SCRIPT).protected().interval("off");
+    plan.launched_by(&format!("prlimit --stack={soft}:{hard} --core={core_bytes}:1000000"))
+}
+
+fn resume(job: &mut Job, plan: &Plan) {
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    job.run_instead(plan);
+    job.next("restore_finished");
+}
+
+/// B2301 and B2305.
+#[test]
+fn a_limit_comes_back_after_a_stay_under_a_lower_one_and_follows_a_higher_one() {
+    const WARNING: &str = "a lower `ulimit -s`";
+    let mut job = under([16, 64], 0).start();
+    job.cue("1");
+    job.prints("1: 7 16384 65536;");
+    resume(&mut job, &under([8, 8], 0));
+    job.cue("2");
+    job.prints("2: 7 8192 8192;");
+    job.wait_until("the warning", |job| job.stderr().contains(WARNING));
+    resume(&mut job, &under([8, 64], 0));
+    job.cue("3");
+    job.prints("3: 7 16384 65536;");
+    resume(&mut job, &under([32, 128], 500_000));
+    job.cue("4");
+    let outcome = job.wait().exits_with(0);
+    assert!(outcome.stdout.ends_with("4: 7 32768 131072;\n"), "{}", outcome.stdout);
+    assert_eq!(outcome.stderr.matches(WARNING).count(), 1);
+}
