@@ -128,12 +128,6 @@ pub struct Identity {
     pub listener: std::net::TcpListener,
 }
 
-fn is_in_batch_job() -> bool {
-    ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "PE_HOSTFILE", "SGE_TASK_ID"]
-        .iter()
-        .any(|it| std::env::var_os(it).is_some())
-}
-
 impl Config {
     pub fn is_local(&self) -> bool {
         self.local_printer.is_some()
@@ -189,6 +183,12 @@ impl Config {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }
 
+    /// The `$TMPDIR` that `--env` gives the first program.
+    fn given_temporary(&self) -> Option<PathBuf> {
+        let (_, value) = self.programs.first()?.environment.iter().rfind(|(name, _)| name == "TMPDIR")?;
+        Some(value.into())
+    }
+
     /// Enough to find journals and to remove them.
     pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
         let shares_all = self.settings.shape.shares_all_files;
@@ -201,8 +201,8 @@ impl Config {
             kept_files: crate::kept_files::directory(self, job),
             stops_if_taken: self.stops_if_taken,
             working_folder: self.working_folder.clone(),
-            temporary: Some(std::env::temp_dir()),
-            may_change_machine: shares_all && (self.archive.is_some() || is_in_batch_job()),
+            temporary: Some(self.given_temporary().filter(|_| shares_all).unwrap_or_else(std::env::temp_dir)),
+            is_on_one_machine: shares_all,
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),

@@ -41,8 +41,8 @@ pub struct Places {
     pub working_folder: PathBuf,
     /// This machine's `$TMPDIR`, in which each block gets a directory of its own.
     pub temporary: Option<PathBuf>,
-    /// All nodes are on one machine, and the job may go on at another, which has its shared files but not its `$TMPDIR`.
-    pub may_change_machine: bool,
+    /// Then the ranks use the real `$TMPDIR`, which travels, since a reboot or a batch system may empty it.
+    pub is_on_one_machine: bool,
     /// Directories that every machine sees, whatever the type of their file system.
     pub shared: Vec<PathBuf>,
     /// Directories of which each machine has its own, whatever the type of their file system.
@@ -299,7 +299,7 @@ impl Layout {
     }
 
     fn add_real_temporary(&mut self, places: &Places, working: &Path) {
-        let is_one_machine = self.is_shared("/".as_ref(), Medium::Attached);
+        let is_one_machine = places.is_on_one_machine && self.is_shared("/".as_ref(), Medium::Attached);
         let Some(shared) = self.journal(Domain::Shared).filter(|_| is_one_machine) else { return };
         // A job that loses its journal with it does not go on.
         let is_apart = |path: &Path| !working.starts_with(path) && !shared.directory.starts_with(path);
@@ -314,8 +314,8 @@ impl Layout {
                 && is_writable(path)
                 && medium_at(path).is_ok_and(|it| it != Medium::Network)
         });
-        let chosen = RealTemporary::choose((&shared, places.job), given, places.may_change_machine);
-        let path = chosen.as_ref().and_then(|it| it.path.clone());
+        let chosen = RealTemporary::choose((&shared, places.job), given);
+        let path = chosen.path.clone();
         if let Some(path) =
             path.filter(|it| is_apart(it) && !self.excludes(it) && is_writable(nearest_existing(it)))
         {
@@ -324,7 +324,7 @@ impl Layout {
             self.rules.push((path.clone(), Rule::Local));
             self.add_directory(Role::RealTemporary, &path, places.job);
         }
-        self.real_temporary = chosen;
+        self.real_temporary = Some(chosen);
     }
 
     /// The `$TMPDIR`, if it is left to the journal of shared files, and can be emptied while the job's directory stays.

@@ -1,7 +1,7 @@
 //! The `$TMPDIR` of a job whose nodes are all on one machine.
 //!
-//! Its ranks use the real one, which a script may fill before and empty afterwards. But a batch system removes it with the
-//! allocation, so what the job has changed there travels. Others write there too, so it is never listed.
+//! Its ranks use the real one, which a script may fill before and empty afterwards. But a reboot or a batch system
+//! empties it, so what the job has changed there travels. Others write there too, so it is never listed.
 //!
 //! A restored rank remembers the first path. So the job stays in that directory for as long as there is one, and only
 //! then moves to the present command's. A note in the journal of shared files tells every process which it is.
@@ -29,28 +29,21 @@ pub(crate) struct RealTemporary {
 
 impl RealTemporary {
     /// `given` is this command's, if that can travel: the directory, and the value of the variable.
-    /// None for a job that leaves its `$TMPDIR` to the `shared` journal.
-    pub(crate) fn choose(
-        (shared, job): (&Journal, JobId),
-        given: Option<(PathBuf, PathBuf)>,
-        is_wanted: bool,
-    ) -> Option<Self> {
+    pub(crate) fn choose((shared, job): (&Journal, JobId), given: Option<(PathBuf, PathBuf)>) -> Self {
         let noted = Self::read(shared, job);
         let is_first = noted.is_none();
-        let mut chosen = noted.or_else(|| is_wanted.then(Self::default))?;
-        let Some((path, value)) = given.filter(|_| is_first || chosen.path.is_some()) else {
-            return Some(chosen);
-        };
+        let mut chosen = noted.unwrap_or_default();
+        let Some((path, value)) = given.filter(|_| is_first || chosen.path.is_some()) else { return chosen };
         if let Some(noted) = chosen.path.clone().filter(|it| **it != *path && is_still_ours(it)) {
             if has_commit(shared).is_ok_and(|it| !it) {
                 chosen.left = Some(noted);
             } else if chosen.used.iter().all(|(used, _)| **used != *path) {
-                return Some(chosen);
+                return chosen;
             }
         }
         chosen.left.take_if(|it| **it == *path);
         chosen.used.insert(((&path).into(), (&value).into()));
-        Some(Self { path: Some((&path).into()), ..chosen })
+        Self { path: Some((&path).into()), ..chosen }
     }
 
     /// The paths by which ranks may know the directory `former`, and that do not lead to the present one.

@@ -14,37 +14,16 @@ use super::placing::present_at;
 use super::undo_log::{Journal, Shape, numbered, sync_path, unless_absent};
 use crate::places::{Directory, Domain, Places};
 use crate::real_temporary::write_note;
-use cutline_protocol::{Block, Epoch, Incarnation};
+use cutline_protocol::{Block, Epoch};
 use cutline_undo::disk::open_unseen;
-use cutline_undo::identity::{Inode, RawPath, Time, hash_path};
-use std::collections::{BTreeMap, BTreeSet};
+use cutline_undo::identity::{RawPath, Time, hash_path};
+use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// Of the notes in the journal of shared files. Each holds a list of paths.
 const STAYING: &str = "staying-temporary";
 const DISTURBED: &str = "disturbed";
-/// Of the notes that hold [`Stamps`], one for each snapshot and block.
-const STAMPS: &str = "temporary-stamps";
-
-/// How the job had left its files and links in a `$TMPDIR` that stays. None if it was still at work on one.
-type Stamps = BTreeMap<RawPath, Option<(u64, u64)>>;
-
-/// Of the snapshots and blocks that are `wanted`. One that cannot be read only leaves files unchecked.
-fn read_stamps(shared: &Journal, wanted: impl Fn(Epoch, &Path) -> bool) -> io::Result<Vec<Stamps>> {
-    let notes = numbered(&Disk::of(shared).path, STAMPS)?.into_iter().filter(|it| wanted(Epoch(it.0), &it.1));
-    Ok(notes.filter_map(|it| postcard::from_bytes(&cutline_private::read_file(&it.1).ok()?).ok()).collect())
-}
-
-/// None on a file server, whose clients may see old sizes and times.
-fn stamp_at(path: &Path) -> Option<(Inode, (u64, u64))> {
-    let inode = Inode::open(path).ok()?.filter(|it| !it.file_system.is_remote())?;
-    let stamp = match inode.status().ok()? {
-        status if status.is_regular() => (status.size_bytes(), status.modified_ns()),
-        _ => (u64::MAX, hash_path(&path.read_link().ok()?)),
-    };
-    Some((inode, stamp))
-}
 
 fn read_notes(shared: &Journal, kind: &str, number: u64) -> io::Result<Vec<RawPath>> {
     let mut all = Vec::new();
@@ -56,7 +35,8 @@ fn read_notes(shared: &Journal, kind: &str, number: u64) -> io::Result<Vec<RawPa
     Ok(all)
 }
 
-/// Each `$TMPDIR` that ranks have been told, and whose files are in no snapshot.
+/// Each `$TMPDIR` that ranks have been told, and whose files are in no snapshot: it lies on a file server, the user has
+/// called it shared, or it is a second program's.
 pub(super) fn staying_temporaries(shared: &Journal) -> io::Result<Vec<RawPath>> {
     read_notes(shared, STAYING, 0)
 }
@@ -117,43 +97,6 @@ impl FileManager {
         if note.try_exists()? { Ok(()) } else { write_note(&note, &vec![RawPath::from(&path)]) }
     }
 
-    /// For the snapshot `cut`. Since its last, the block has `written` these files, and changed these `names`.
-    pub(super) fn stamp_temporary_files<'a>(
-        &self,
-        shared: &Journal,
-        (incarnation, block, cut): (Incarnation, Block, Epoch),
-        (written, names): (impl Iterator<Item = &'a RawPath>, &BTreeSet<PathBuf>),
-        open: &BTreeSet<RawPath>,
-    ) -> io::Result<()> {
-        let (disk, staying) = (Disk::of(shared), staying_temporaries(shared)?);
-        if staying.is_empty() {
-            return Ok(());
-        }
-        let is_temporary = |path: &Path| staying.iter().any(|top| path.starts_with(&**top));
-        let is_own = |note: &Path| note.extension().is_some_and(|it| *it == *block.to_string());
-        let mut paths = BTreeSet::from_iter(written.filter(|it| is_temporary(it)).cloned());
-        paths.extend(names.iter().filter(|it| is_temporary(it) && it.is_symlink()).map(RawPath::from));
-        let earlier = read_stamps(shared, |_, note| is_own(note))?.into_iter().flatten();
-        paths.extend(earlier.map(|(path, _)| path));
-        let mut view = cutline_undo::View::at(shared.clone(), incarnation, cut);
-        let mut stamps = Stamps::new();
-        for path in paths {
-            // Before the records, each of which is there before its change.
-            let Some((inode, stamp)) = stamp_at(&path) else { continue };
-            let is_at_rest = !open.contains(&path)
-                && view.identify(&path).is_ok_and(|it| it == Some(inode.id))
-                && shared.recorded_from(cut, &[inode.id].into())?.is_empty();
-            stamps.insert(path, is_at_rest.then_some(stamp));
-        }
-        if !stamps.is_empty() {
-            write_note(&disk.path.join(format!("{STAMPS}.{cut}.{block}")), &stamps)?;
-        }
-        let floor = shared.floor()?;
-        let mut spent =
-            numbered(&disk.path, STAMPS)?.into_iter().filter(|it| it.0 < floor.0 && is_own(&it.1));
-        spent.try_for_each(|(_, note)| unless_absent(std::fs::remove_file(note)).map(drop))
-    }
-
     /// In a new command's first restore. The `paths` are from the block's piece. Every restore of `epoch` reads the note.
     pub(super) fn note_disturbed(
         &self,
@@ -169,15 +112,6 @@ impl FileManager {
                 staying.iter().any(|top| it.starts_with(&**top)) && it.symlink_metadata().is_err()
             });
             paths.extend(outputs.iter().map(RawPath::from));
-            let all = read_stamps(&shared, |cut, _| cut == epoch)?;
-            for path in BTreeSet::from_iter(all.iter().flat_map(Stamps::keys)) {
-                let now = stamp_at(path).map(|it| it.1);
-                let differs =
-                    all.iter().filter_map(|it| it.get(path)).all(|then| then.is_some() && *then != now);
-                // The job may have closed its directory.
-                let is_seen = now.is_some() || matches!(Inode::open(path), Ok(None));
-                paths.extend((differs && is_seen).then(|| path.clone()));
-            }
         }
         let note = disk.path.join(format!("{DISTURBED}.{epoch}.{block}"));
         if !paths.is_empty() {

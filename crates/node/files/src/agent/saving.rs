@@ -393,11 +393,7 @@ impl FileManager {
             }
             let missing = match domain {
                 Domain::Shared => {
-                    let at = (incarnation, block, files.next_epoch);
-                    let own = written.iter().filter(|it| *it.1 != outputs::DELIVERED).map(|it| it.0);
-                    // On a full disk, the snapshot may be what makes room.
-                    let _ = self.stamp_temporary_files(&journal, at, (own, names), &files.open);
-                    outputs::find_missing(&journal, at, &written)?
+                    outputs::find_missing(&journal, (incarnation, block, files.next_epoch), &written)?
                 }
                 _ => BTreeSet::new(),
             };
