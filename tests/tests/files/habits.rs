@@ -436,7 +436,7 @@ fn long_appends_and_copies_come_out_whole_although_the_disk_fills_in_the_middle(
 }
 
 /// A full disk cuts the line of rank `first` short. When there is room again, the other rank is quicker.
-fn long_lines_stay_whole(first: usize, commits_meanwhile: bool) {
+fn long_lines_stay_whole(first: usize, is_asked_to_save: bool) {
     if !in_namespaces() {
         return;
     }
@@ -455,9 +455,14 @@ fn long_lines_stay_whole(first: usize, commits_meanwhile: bool) {
     for rank in 0..2 {
         job.wait_until("a warning", |job| job.stderr().contains(&format!("rank {rank} waits for room")));
     }
-    if commits_meanwhile {
-        job.snapshot_now();
-    }
+    let mut request = is_asked_to_save.then(|| {
+        let request = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+        job.wait_until("the snapshot's end", |job| {
+            job.all("snapshot_committed").len() + job.all("snapshot_aborted").len() > 1
+        });
+        assert_eq!(job.all("snapshot_committed").len(), 1, "a commit holds the half-made append");
+        request
+    });
     job.signal_rank(first, Signal::STOP);
     let status = format!("/proc/{}/status", job.pid_of(first));
     job.wait_until("the rank to stop", |_| fs::read_to_string(&status).unwrap().contains("State:\tT"));
@@ -465,6 +470,7 @@ fn long_lines_stay_whole(first: usize, commits_meanwhile: bool) {
     job.wait_until("the other rank's line", |_| size_bytes() == 4096 + 30000);
     job.signal_rank(first, Signal::CONT);
     job.finish().exits_with(0);
+    request.iter_mut().for_each(|it| drop(it.wait()));
 
     let log = job.sandbox.read("work/log");
     let mut lines = Vec::from_iter(log.lines());
@@ -479,78 +485,8 @@ fn no_line_gets_into_an_append_that_a_full_disk_has_cut_short() {
 }
 
 #[test]
-fn no_line_gets_into_an_append_that_a_snapshot_holds_half_made() {
+fn no_commit_holds_an_append_that_is_half_made() {
     long_lines_stay_whole(1, true);
-}
-
-/// B816. The log looks as if it held a half-made append.
-#[test]
-fn a_restored_rank_that_was_waiting_for_room_in_another_file_gives_way_in_a_log_too() {
-    if !in_namespaces() {
-        return;
-    }
-    let sandbox = Sandbox::default();
-    let work = sandbox.path("work");
-    rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), c"size=8m").unwrap();
-    let orders = ["open=log", &format!("write={}", "a".repeat(512)), "open=own", "await=full", "write=1"];
-    let orders = orders.into_iter().chain(["log=log", "write=b"]);
-    let workload = orders.fold(Workload::new(1, program("files/obedient")), |it, order| it.arg(order));
-    let mut job = workload.protected().interval("off").start_in(sandbox);
-    job.prints("awaits full");
-    job.snapshot_now();
-    fs::write(work.join("hog"), vec![1; 8 << 20]).unwrap_err();
-    job.cue("full");
-    job.wait_until("a warning", |job| job.stderr().contains("rank 0 waits for room"));
-    job.snapshot_now();
-    job.kill_everything();
-    fs::remove_file(work.join("hog")).unwrap();
-    let resumed = std::time::SystemTime::now();
-    job.run_again();
-    job.finish().exits_with(0);
-
-    assert!(seconds_until_last_append(&job, resumed) >= 1.9, "it has not given way");
-    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
-}
-
-/// B862. Likewise.
-#[test]
-fn so_does_one_that_was_not_waiting_at_all() {
-    let sandbox = Sandbox::default();
-    sandbox.write("work/log", "a".repeat(512));
-    let orders = Workload::new(1, program("files/obedient")).args("log=log await=restored write=b");
-    let mut job = orders.protected().interval("off").start_in(sandbox);
-    job.prints("awaits restored");
-    job.snapshot_now();
-    let killed = std::time::SystemTime::now();
-    job.kill_rank(0);
-    job.next("restore_finished");
-    job.cue("restored");
-    job.finish().exits_with(0);
-
-    assert!(seconds_until_last_append(&job, killed) >= 1.9, "it has not given way");
-}
-
-fn seconds_until_last_append(job: &Job, since: std::time::SystemTime) -> f64 {
-    let written = fs::metadata(job.sandbox.path("work/log")).unwrap().modified().unwrap();
-    written.duration_since(since).map_or(0.0, |it| it.as_secs_f64())
-}
-
-/// B930. One after the other they would take 32 s.
-#[test]
-fn ranks_that_append_in_turn_give_way_all_at_once() {
-    let script = "exec 3>>log; echo ready $PMI_RANK; until [ -e $TEST_CUES/restored ]; do sleep 0.05; done
-        until [ $PMI_RANK = 0 ] || [ -e $TEST_CUES/after.$((PMI_RANK - 1)) ]; do sleep 0.05; done
-        printf %512s '' >&3; : >$TEST_CUES/after.$PMI_RANK";
-    let workload = Workload::new(16, "bash").arg("-c").arg(script).input("log", "a".repeat(512));
-    let mut job = workload.protected().interval("off").options("--exclude ../cues").start();
-    job.wait_until("every rank", |job| job.stdout().lines().count() == 16);
-    job.snapshot_now();
-    job.kill_rank(0);
-    job.next("restore_finished");
-    let cued = std::time::SystemTime::now();
-    job.cue("restored");
-    job.finish().exits_with(0);
-    assert!(seconds_until_last_append(&job, cued) < 28.0);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod calls_in_flight;
 mod changed_inputs;
 mod classification;
 mod confirm;
+mod full_disks;
 mod generated;
 mod habits;
 mod housekeeping;

@@ -257,7 +257,7 @@ if world.rank == 0: open('result', 'w').write(open(sums).read())"
 
 #[test]
 fn a_file_that_has_gone_between_two_commands_stops_the_run_once_it_is_needed() {
-    for (options, mode) in [("--archive ../archive", "a"), ("", "a"), ("", "w")] {
+    for (options, mode) in [("", "a"), ("--shared ../tmp", "a"), ("", "w"), ("--shared ../tmp", "w")] {
         let workload = relay(&format!("open(sums, '{mode}').write('2')\nworld.Barrier(); at('written')"));
         let mut job = workload.protected().interval("off").options(options).start();
         job.prints("at saved");
@@ -277,24 +277,32 @@ fn a_file_that_has_gone_between_two_commands_stops_the_run_once_it_is_needed() {
     }
 }
 
+/// B1168
 #[test]
-fn so_does_a_link_that_has_gone_from_a_directory_that_does_not_travel() {
-    let workload = model("a = scratch + '/a'; os.symlink('.', a); at('one'); at('two'); os.path.exists(a)");
-    let mut job = workload.protected().interval("off").start();
-    job.prints("at one");
-    job.snapshot_now();
-    job.cue("one");
-    suspend_at(&mut job, "two");
-    fs::remove_file(job.sandbox.path("tmp/a")).unwrap();
-    job.run_again();
-    job.wait().exits_with(65).says("tmp/a, a temporary file of theirs");
+fn all_that_a_reboot_has_wiped_comes_back_without_an_archive() {
+    let workload = model(
+        "os.mkdir(scratch + '/empty'); os.symlink('empty', scratch + '/link'); open(scratch + '/sum', 'w').write('1')
+at('saved'); assert os.path.isdir(scratch + '/link') and open(scratch + '/sum').read() == '1'",
+    );
+    for is_given in [false, true] {
+        let sandbox = workload.sandbox();
+        let name = if is_given { "given" } else { "tmp" };
+        let option = format!("--env TMPDIR={}", sandbox.make_folder(name).display());
+        let plan = workload.protected().interval("off").options(if is_given { &option } else { "" });
+        let mut job = plan.start_in(sandbox);
+        suspend_at(&mut job, "saved");
+        fs::remove_dir_all(job.sandbox.path(name)).unwrap();
+        job.sandbox.make_folder(name);
+        job.run_again();
+        job.wait().exits_with(0);
+    }
 }
 
 #[test]
 fn a_file_that_the_job_has_removed_itself_is_not_missed() {
     let workload =
         model("a = scratch + '/a'; open(a, 'w').close(); at('one'); os.remove(a); at('two'); open(a, 'a')");
-    let mut job = workload.protected().interval("off").start();
+    let mut job = workload.protected().interval("off").options("--shared ../tmp").start();
     job.prints("at one");
     job.snapshot_now();
     job.cutline("files --settled").exits_with(0);

@@ -229,7 +229,10 @@ impl JobContext {
         config.discard_old_journals(job, |places| calls_in_flight::discard(&site, places));
         let file_manager = FileManager::new(config.places_with_key(job, &secret, &site.name))
             .on_machine(calls_in_flight::machine_name(&site))
-            .unprotected(config.settings.interval == Interval::Off);
+            .unprotected(
+                config.settings.interval == Interval::Off,
+                config.settings.rank_timeout.saturating_mul(10),
+            );
         let storage = Storage::open((config, &site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
         Ok(Self {

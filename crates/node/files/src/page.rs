@@ -69,8 +69,6 @@ pub(crate) struct Page {
     pub unguarded_end_ns: AtomicU64,
     /// When the agent had its notice, by the same clock. 0 if that was before this incarnation.
     pub notice_ns: AtomicU64,
-    /// Until when, by that clock, appends hold back after a restore. 0 once that is over.
-    pub gives_way_until_ns: AtomicU64,
     /// How much room has been taken for [`Use`]s.
     uses_bytes: AtomicU64,
     /// The identities of the agent's pipes. Kept here because a rank may redirect them and then `exec`.
@@ -321,6 +319,8 @@ pub(crate) struct Settings {
     pub is_begun_anew: bool,
     /// It runs under `--interval off`, perhaps because it holds something for which a snapshot would refuse it.
     pub is_unprotected: bool,
+    /// How long it then waits for room on a full disk.
+    pub room_patience: std::time::Duration,
     pub stops_if_taken: bool,
     /// The other places at which the block has had its temporary files.
     pub former_temporaries: std::collections::BTreeSet<RawPath>,

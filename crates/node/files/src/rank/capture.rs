@@ -60,6 +60,9 @@ impl Hold {
     /// After an error, nothing has been cut.
     pub fn capture(&mut self, epoch: Epoch) -> Result<Vec<Range<usize>>, CaptureError> {
         let _shield = CriticalSection::raise();
+        if super::appending::is_any_half_made() {
+            return Err(Busy::Append.into());
+        }
         let borrowed = std::mem::take(&mut self.borrowed);
         super::children::handle_cut();
         let numbers = borrowed.descriptors.iter().map(AsRawFd::as_raw_fd).collect();

@@ -33,6 +33,8 @@ pub enum Busy {
     Operation,
     #[error("it is waiting for a name server")]
     NameLookup,
+    #[error("it is waiting for room to finish an append")]
+    Append,
 }
 
 #[derive(Debug, thiserror::Error)]

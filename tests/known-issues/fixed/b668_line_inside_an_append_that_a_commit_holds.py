@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B668: a run goes on after a full disk.
 
-That cuts the model's line short, and a snapshot commits. When there is room again, another program's line comes before the rest. Every restore
-finds it there, and the run stops with 65. Needs root, for a tmpfs.
+That cuts the model's line short, and a snapshot is asked for. When there is room again, another program's line comes before the rest.
+If that snapshot has committed, every restore finds the line there. Needs root, for a tmpfs.
 
 `control`: the other line comes after the job's end.
 """
@@ -30,7 +30,9 @@ with suppress(OSError):
 go(1)
 job.until(lambda: "waits for room" in job.said()) or void(f"the rank does not wait: {job.said()[-300:]}")
 log.stat().st_size > len("start\n") or void("the rank waits before its line, and not inside it")
-snapshot(job)
+request = subprocess.Popen([CUTLINE, "snapshot", "--dir", job.dir], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+atexit.register(request.kill)
+job.until(lambda: job.events("snapshot_committed", "snapshot_aborted")) or void("the snapshot does not end")
 os.kill(rank := job.rank(0)["pid"], signal.SIGSTOP)
 job.until(lambda: "State:\tT" in Path(f"/proc/{rank}/status").read_text())
 hog.unlink()

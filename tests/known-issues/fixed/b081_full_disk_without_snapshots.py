@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B81: a job that fits its disk in a plain run must get to its end, also under `--interval off`.
 
-The model deletes a restart file that takes most of the disk, and writes the next. The journal keeps the old one until a commit, and none comes.
+The model deletes a restart file that takes most of the disk, and writes the next. The journal keeps the old one until a commit, for which the rank has to ask.
 
 `control`: snapshots are not turned off.
 """
@@ -15,7 +15,6 @@ from scene import CONTROL, Disk, Scene
 
 MODEL = 'os.unlink("restart"); write("restart", "2" * (50 << 20)); say(1)'
 scene = Scene(MODEL, "head -c 50M /dev/zero >restart", cwd=Disk().run, interval="1h" if CONTROL else "off")
-scene.job.until(lambda: "waits for room" in scene.job.said() or (scene.cues / "at.end").exists())
-if not CONTROL and not scene.comes_to("end", 5):
+if not scene.comes_to("end"):
     broken(f"the job waits: {scene.last_words()}")
 scene.goes_on("1")
