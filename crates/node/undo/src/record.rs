@@ -78,6 +78,8 @@ pub(crate) struct Original {
     pub attributes: Attributes,
     /// The time of change that the job was shown.
     pub changed_ns: u64,
+    /// Its real inode number.
+    pub number: u64,
     /// How many names it had, not counting the journal's pins.
     pub name_count: u32,
     /// One of them, if any was found. A directory has a [`Location`] instead.

@@ -1,21 +1,16 @@
-//! The time of change that a file would have without the journal's pins, so that an incremental backup by the job takes
-//! what it takes in a plain run.
+//! The time of change that a file would have without the journal's pins, which proves that nobody has edited an input.
+//! What the program is shown is in [`crate::shown`].
 //!
 //! Whoever makes or removes a pin notes in `times/INODE` which time that has given the file, and which it had before. The
 //! note holds only while the file has that very time, so any other change shows. A clock's tick can hide one, so the
-//! file must also look the same, and have the name under which it was last pinned. Without a note, a backup only takes too much.
-//!
-//! A rollback moves that time too, and so would make the oldest restart file look the newest. It notes in
-//! `times/INODE.restored` which time it has left, pins apart, and which the file or directory had at the snapshot. Only the program
-//! is shown that one, since it proves nothing about the bytes.
+//! file must also look the same, and have the name under which it was last pinned.
 
 use crate::disk::{make_directory, unless_absent};
 use crate::identity::{Inode, Status, hash_path, kernel_name, read_link};
-use crate::journal::Journal;
-use crate::record::Original;
+use crate::shown;
 use cutline_private::Anchor;
 use rustix::fd::AsFd;
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::CWD;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,7 +43,7 @@ impl Note {
     }
 }
 
-fn look(it: Status) -> u32 {
+pub(crate) fn look(it: Status) -> u32 {
     let parts = [it.modified_ns(), it.size_bytes(), it.mode().into(), it.owner().into(), it.group().into()];
     xxh3_64(parts.map(u64::to_le_bytes).as_flattened()) as u32
 }
@@ -94,17 +89,17 @@ pub fn pin<T, E>(
     file: &Inode<impl AsFd>,
     link: impl FnOnce() -> Result<T, E>,
 ) -> Result<T, E> {
-    noting(journal, file, (1, name_of(file)), link)
+    shown::pin(journal, file, || noting(journal, file, (1, name_of(file)), link))
 }
 
 /// Removes the pin at `path`, if it is there.
 pub fn unpin(journal: &Path, path: &Path) -> io::Result<()> {
     let remove = || unless_absent(Anchor::private(path).and_then(|it| fs::remove_file(&*it))).map(drop);
     // A network client would not delete a file that we have open.
-    match Inode::open(path).ok().flatten().filter(|it| !it.file_system.is_remote()) {
+    shown::unpin(journal, path, || match Inode::open(path).ok().flatten().filter(|it| !it.file_system.is_remote()) {
         Some(file) => noting(journal, &file, (-1, None), remove),
         None => remove(),
-    }
+    })
 }
 
 /// What to show for a file with this inode number and time of change. `open` is called only if a note may apply.
@@ -123,46 +118,4 @@ pub(crate) fn shown_ns_at_any_path(journal: &Path, now: Status) -> Option<u64> {
     Note::read(&note_path(journal, now.inode().1))
         .filter(|it| it.holds_for(now, it.name))
         .map(|it| it.shown_ns)
-}
-
-/// Likewise for the program, which is not shown that a rollback has moved it either.
-pub fn shown_to_program_ns(
-    journal: &Path,
-    (inode_number, real_ns): (u64, u64),
-    open: impl Fn() -> Option<Inode>,
-) -> Option<u64> {
-    let unpinned_ns = shown_ns(journal, (inode_number, real_ns), &open);
-    let note = Note::read(&restored_path(journal, inode_number))
-        .filter(|it| it.real_ns == unpinned_ns.unwrap_or(real_ns))
-        .filter(|it| open().and_then(|file| file.status().ok()).is_some_and(|now| look(now) == it.look));
-    note.map(|it| it.shown_ns).or(unpinned_ns)
-}
-
-fn restored_path(journal: &Path, inode_number: u64) -> PathBuf {
-    note_path(journal, inode_number).with_extension("restored")
-}
-
-/// Closing this kind of descriptor leaves the program's locks alone.
-fn reopen(file: &Inode<impl AsFd>) -> Option<Inode> {
-    Inode::new(rustix::fs::open(file.magic_link(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?).ok()
-}
-
-impl Journal {
-    pub(crate) fn shown_changed_ns(&self, file: &Inode<impl AsFd>, now: Status) -> u64 {
-        let shown =
-            || shown_to_program_ns(&self.entrance(), (now.inode().1, now.changed_ns()), || reopen(file));
-        (!file.file_system.is_remote()).then(shown).flatten().unwrap_or(now.changed_ns())
-    }
-
-    /// Comes when a rollback has done with `file`. One that has kept somebody else's lines has really changed.
-    pub(crate) fn note_restored(&self, file: &Inode, then: &Original) -> io::Result<()> {
-        let (now, journal) = (file.status()?, self.entrance());
-        if file.file_system.is_remote() || now.modified() != then.attributes.modified {
-            return Ok(());
-        }
-        let real_ns = shown_ns(&journal, (now.inode().1, now.changed_ns()), || reopen(file));
-        let real_ns = real_ns.unwrap_or(now.changed_ns());
-        let note = Note { real_ns, shown_ns: then.changed_ns, look: look(now), name: 0 };
-        note.write(&restored_path(&journal, now.inode().1))
-    }
 }

@@ -39,12 +39,15 @@ pub struct View {
     /// Whether it is reading files for a snapshot, and when it first missed a directory then.
     is_saving: bool,
     first_miss: OnceLock<Instant>,
+    numbers: OnceLock<crate::numbers::Table>,
 }
 
 /// What was at a path.
 pub struct Contents {
     pub id: FileId,
     pub attributes: Attributes,
+    /// The time of change and the inode number that the program was shown.
+    pub shown: (u64, u64),
     /// None if it is no regular file, or all its bytes are in the journal.
     file: Option<File>,
 }
@@ -65,6 +68,7 @@ impl View {
             directories: BTreeMap::new(),
             is_saving: false,
             first_miss: OnceLock::new(),
+            numbers: OnceLock::new(),
         }
     }
 
@@ -216,11 +220,18 @@ impl View {
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {
-        let present = now.as_ref().map(|it| Attributes::read(it.fd.as_fd(), it.status()?)).transpose()?;
+        let read = |file: &Inode| {
+            let status = file.status()?;
+            let changed_ns = self.journal.shown_changed_ns(file, status);
+            io::Result::Ok((Attributes::read(file.fd.as_fd(), status)?, changed_ns, status.inode().1))
+        };
+        let present = now.as_ref().map(read).transpose()?;
         let recorded = self.earliest(|records| records.original(id))?.flatten();
-        let attributes = recorded.map(|Original { attributes, .. }| attributes).or(present);
-        let attributes =
-            attributes.ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
+        let then = recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
+        let (attributes, changed_ns, number) =
+            then.or(present).ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
+        let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
+        let shown = (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
             Some(now) => Some(crate::disk::open_unseen(&magic_link(now.fd.as_fd())).map_err(|error| {
@@ -229,7 +240,7 @@ impl View {
             })?),
             None => self.open_gone(id, attributes.size_bytes)?,
         };
-        Ok(Contents { id, attributes, file })
+        Ok(Contents { id, attributes, shown, file })
     }
 
     /// The copy of a file that is nowhere to be found. None if the job has saved all its bytes before removing it.

@@ -99,10 +99,11 @@ impl Carried {
         tree: &mut Tree,
         has_neighbours: bool,
     ) -> io::Result<Listing> {
-        let (mut items, mut first_names) = (Items::new(), BTreeMap::new());
+        let (mut items, mut first_names, mut shown) = (Items::new(), BTreeMap::new(), BTreeMap::new());
         (self.files, self.links) = Default::default();
         for path in &self.paths {
-            let entry = tree.look_up(path)?;
+            let (entry, seen) = tree.look_up_shown(path)?;
+            shown.extend(seen.map(|it| (path.clone(), it)));
             match &entry {
                 Entry::File(contents) => self.files.push((path.clone(), contents.id)),
                 Entry::Symlink(target, _) => self.links.push((path.clone(), Digest::of_link(target))),
@@ -125,12 +126,14 @@ impl Carried {
         let mut parents = Parents::new();
         let above = BTreeSet::from_iter(items.keys().flat_map(|path| path.ancestors().skip(1)));
         for path in above.into_iter().filter(|path| stays_inside(path) && !items.contains_key(*path)) {
-            if let Entry::Other(shape, labels) = tree.look_up(path)? {
+            if let (Entry::Other(shape, labels), seen) = tree.look_up_shown(path)? {
+                shown.extend(seen.map(|it| (path.into(), it)));
                 parents.insert(path.into(), (shape, labels));
             }
         }
         Ok(Listing {
             parents,
+            shown,
             root_rights: Rights::of(Status::at(&directory.path)?),
             role: directory.role.clone(),
             root: directory.path.clone(),

@@ -44,6 +44,15 @@ pub(super) struct Listing {
     pub parents: Parents,
     /// Likewise of the directory itself.
     pub root_rights: Rights,
+    /// Of the items and their parents.
+    pub shown: BTreeMap<RawPath, Shown>,
+}
+
+/// What `stat` told the program of a file, and what no call can give to the one that is made from the piece.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Shown {
+    pub changed_ns: u64,
+    pub number: u64,
 }
 
 pub(super) type Parents = BTreeMap<RawPath, (Shape, Labels)>;
@@ -115,6 +124,7 @@ mod fuzz {
             items,
             inputs: BTreeSet::new(),
             parents: Parents::new(),
+            shown: [("a/b".into(), Shown { changed_ns: 9, number: 2 })].into(),
             root_rights: Rights { mode: 0o40700, owner: 1, group: 1 },
         };
         let nameless = vec![(Domain::Local, FileId(1), shape, Labels::new())];

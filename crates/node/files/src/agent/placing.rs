@@ -5,14 +5,18 @@
 //! a link.
 
 use super::chunks::for_each_chunk;
+use super::disk::Disk;
 use super::file_edits::is_direct;
-use super::manifest::{Item, Items, Parents};
+use super::manifest::{Item, Items, Listing, Parents};
 use super::undo_log::{
     Labels, Shape, make_empty, open_to_shape, parent, put_back, redate, remove, reshape, sync_path, unlocking,
 };
+use crate::places::Directory;
 use cutline_private::Anchor;
+use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::is_directory;
-use cutline_undo::identity::Status;
+use cutline_undo::identity::{Inode, Status};
+use cutline_undo::numbers::Renumbering;
 use rustix::fs::FileType;
 use std::collections::BTreeSet;
 use std::fs;
@@ -130,6 +134,35 @@ impl<'a> Placer<'a> {
         self.directories.extend(known.map(|(shape, labels)| (path.into(), *shape, labels.clone())));
         self.make(path, |at| make_empty(at, FileType::Directory.as_raw_mode()))
     }
+}
+
+/// Has the program shown the `placed` items of `listing`, and their directories, with the times of change and the inode
+/// numbers that they had. `directory` is locked.
+pub(super) fn show_as_saved(
+    directory: &Directory,
+    listing: &Listing,
+    placed: &Items,
+    (incarnation, block, epoch): (Incarnation, Block, Epoch),
+) -> io::Result<()> {
+    if placed.is_empty() {
+        return Ok(());
+    }
+    let journal = directory.journal();
+    let (disk, mut numbers) = (Disk::of(&journal), Renumbering::begin(&journal)?);
+    // The files of a block from another disk may have had the same numbers.
+    let others = &disk.running(incarnation)? | &disk.held(epoch)?;
+    let are_numbers_free = others.iter().all(|it| *it == block || listing.peers.contains(it));
+    for name in BTreeSet::from_iter(placed.keys().flat_map(|it| it.ancestors())) {
+        // The job may have closed the directory.
+        let (Some(then), Ok(Some(now))) = (listing.shown.get(name), Inode::open(&directory.path.join(name))) else {
+            continue;
+        };
+        journal.show_changed_ns(now.status()?, then.changed_ns)?;
+        if are_numbers_free {
+            numbers.give(&now, then.number)?;
+        }
+    }
+    numbers.finish()
 }
 
 /// What is at `path`, unless a symbolic link lies on the way to it.

@@ -12,7 +12,7 @@ use super::first_use::FirstUse;
 use super::manifest::{Item, Items, Listing, Manifest};
 use super::originals::Originals;
 use super::outputs;
-use super::placing::{Placer, fill, present_at};
+use super::placing::{Placer, fill, present_at, show_as_saved};
 use super::sharing::{Changed, check_apart};
 use super::temporary;
 use super::tree::Tree;
@@ -261,6 +261,7 @@ impl FileManager {
                 disturbed.extend(is_disturbed.then(|| RawPath::from(&path)));
             }
             placer.finish()?;
+            show_as_saved(directory, listing, &wanted, (incarnation, block, epoch))?;
             self.note_placed_inputs(&files.placed, epoch);
             let disk = Disk::of(&directory.journal());
             // Another restore of this snapshot finds the files in place, and must doubt the inputs all the same.

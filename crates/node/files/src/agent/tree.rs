@@ -1,5 +1,6 @@
 //! One of a machine's own directories, as it was at a cut.
 
+use super::manifest::Shown;
 use super::undo_log::{Contents, Entry, View};
 use crate::places::{Directory, Layout};
 use cutline_protocol::{Epoch, Incarnation};
@@ -29,9 +30,13 @@ impl<'a> Tree<'a> {
 
     /// A path that leads through a symbolic link is some other file's, so there it finds nothing.
     pub(super) fn look_up(&mut self, path: &Path) -> io::Result<Entry> {
+        self.look_up_shown(path).map(|(entry, _)| entry)
+    }
+
+    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<Shown>)> {
         match path.parent() {
-            Some(parent) if !self.is_directory(parent)? => Ok(Entry::Absent),
-            _ => self.view.look_up(&self.root.join(path)),
+            Some(parent) if !self.is_directory(parent)? => Ok((Entry::Absent, None)),
+            _ => self.view.look_up_shown(&self.root.join(path)),
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the agent needs from an undo journal, in the terms of the files that travel.
 
+use super::manifest::Shown;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::entries;
 use cutline_undo::identity::{FileId, Medium, RawPath, Time};
@@ -140,7 +141,13 @@ impl View {
     }
 
     pub(super) fn look_up(&mut self, path: &Path) -> io::Result<Entry> {
-        Ok(self.0.look_up(path)?.map_or(Entry::Absent, Entry::from))
+        self.look_up_shown(path).map(|(entry, _)| entry)
+    }
+
+    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<Shown>)> {
+        let found = self.0.look_up(path)?;
+        let shown = found.as_ref().map(|it| Shown { changed_ns: it.shown.0, number: it.shown.1 });
+        Ok((found.map_or(Entry::Absent, Entry::from), shown))
     }
 
     /// The names that were in a directory, and perhaps some that were not.

@@ -108,9 +108,11 @@ unsafe fn read_visible(fd: RawFd, buffer: *mut u8, capacity: usize) -> isize {
     }
 }
 
-/// Moves the other entries to the front, and returns their length.
+/// Moves the other entries to the front, with the inode numbers that `stat` shows, and returns their length.
 fn drop_reserved(fd: RawFd, entries: &mut [u8]) -> io::Result<usize> {
     let (reserved, mut start, mut kept) = (settings().layout.reserved(), 0, 0);
+    let directory = virtual_stat::may_show_others().then(|| cutline_undo::identity::Status::glance(borrow(fd)));
+    let device = directory.transpose()?.map(|it| it.inode().0);
     while start < entries.len() {
         let len = entry_len(&entries[start..]);
         let name = entries[start + offset_of!(libc::dirent64, d_name)..].split(|byte| *byte == 0).next();
@@ -118,6 +120,9 @@ fn drop_reserved(fd: RawFd, entries: &mut [u8]) -> io::Result<usize> {
         let is_reserved = reserved.may_hide(name) && reserved.hides(&kernel_name(borrow(fd))?.join(name))?;
         if !(is_reserved || is_aside(name)?) {
             entries.copy_within(start..start + len, kept);
+            if let (Some(device), Some(number)) = (device, entries[kept..].first_chunk_mut()) {
+                *number = virtual_stat::shown((device, u64::from_ne_bytes(*number))).1.to_ne_bytes();
+            }
             kept += len;
         }
         start += len;

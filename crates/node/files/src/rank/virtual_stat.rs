@@ -12,7 +12,8 @@ use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use cutline_guest::identity::{is_restored, real_pid_in_proc};
 use cutline_undo::identity::{Inode, Status, magic_link};
-use cutline_undo::times;
+pub(super) use cutline_undo::numbers::InodeNumber;
+use cutline_undo::numbers::Numbers;
 use rustix::fs::{FileType, Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsString};
@@ -22,29 +23,35 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-/// A device and an inode number.
-pub(super) type InodeNumber = (u64, u64);
-
 /// Spares most programs the lock.
 static ANY: AtomicBool = AtomicBool::new(false);
+/// Whether this process has the numbers that restores have given out.
+static HAS_READ_NUMBERS: AtomicBool = AtomicBool::new(false);
 
 /// The kernel takes a restored process for the restorer.
 static EXECUTABLE: OnceLock<CString> = OnceLock::new();
 
 pub(super) struct VirtualStats {
-    /// By the real number.
-    numbers: BTreeMap<InodeNumber, InodeNumber>,
+    numbers: Numbers,
     /// The files that this process has deleted, and that a link in the journal may keep alive.
     kept_alive: BTreeSet<InodeNumber>,
     /// When each journal was created.
     journals_created_ns: BTreeMap<Domain, u64>,
-    /// Each journal that has notes of [`times`]: its device, when it was created, and its directory.
-    timed_journals: Option<Vec<(u64, u64, PathBuf)>>,
+    timed_journals: Option<Vec<TimedJournal>>,
     /// The last few files that the program has looked at, each in the slot of its inode number.
     sightings: [Option<Sighting>; SIGHTINGS],
     /// The last few directories that the program has looked at by name, with the numbers that were shown. `rmtree` and
-    /// `fts` fail if one has another number when they open it, as it does if a rollback has made it again.
+    /// `fts` fail if one has another number when they open it, as another machine's own copy does, of which no journal knows.
     directories: Vec<(PathBuf, InodeNumber)>,
+}
+
+/// Where the notes of [`cutline_undo::shown`] are.
+#[derive(Clone)]
+struct TimedJournal {
+    directory: PathBuf,
+    device: u64,
+    is_remote: bool,
+    created_ns: u64,
 }
 
 const DIRECTORIES_MAX: usize = 32;
@@ -79,7 +86,7 @@ pub(super) static VIRTUAL_STATS: Part<VirtualStats> = Part::new(VirtualStats::ne
 impl VirtualStats {
     const fn new() -> Self {
         Self {
-            numbers: BTreeMap::new(),
+            numbers: Numbers::new(),
             kept_alive: BTreeSet::new(),
             journals_created_ns: BTreeMap::new(),
             timed_journals: None,
@@ -87,20 +94,28 @@ impl VirtualStats {
             directories: Vec::new(),
         }
     }
+}
 
-    fn shown(&self, real: InodeNumber) -> InodeNumber {
-        let mut shown = real;
-        while self.numbers.values().any(|taken| *taken == shown) {
-            shown.1 = shown.1.wrapping_add(1 << 48);
+/// Runs `work` on the numbers, which have been joined by those in the journals.
+fn with_numbers<T>(work: impl FnOnce(&mut Numbers) -> T) -> T {
+    let numbers = &mut VIRTUAL_STATS.lock().numbers;
+    if !HAS_READ_NUMBERS.load(SeqCst) && settings().incarnation.0 > 1 {
+        for (_, journal) in settings().layout.journals().filter(|(domain, _)| *domain != Domain::Local) {
+            // One that cannot be read fails the job's next change.
+            let _ = cutline_guest::stack::with_room(|| journal.add_numbers_to(numbers));
         }
-        self.numbers.get(&real).copied().unwrap_or(shown)
     }
+    let result = work(numbers);
+    ANY.fetch_or(!numbers.is_empty(), SeqCst);
+    HAS_READ_NUMBERS.store(true, SeqCst);
+    result
 }
 
 pub(super) fn handle_restore() {
     let virtual_stats = &mut *VIRTUAL_STATS.lock();
     *virtual_stats =
         VirtualStats { directories: std::mem::take(&mut virtual_stats.directories), ..VirtualStats::new() };
+    HAS_READ_NUMBERS.store(false, SeqCst);
 }
 
 /// After [`set`]. `relocate` says where a path of the last incarnation is now.
@@ -108,12 +123,12 @@ pub(super) fn set_directories(relocate: impl Fn(&Path) -> Option<PathBuf>) {
     let VirtualStats { numbers, directories, .. } = &mut *VIRTUAL_STATS.lock();
     for (age, (path, shown)) in directories.iter_mut().rev().enumerate() {
         *path = relocate(path).unwrap_or_else(|| path.clone());
-        if let Some(now) = Status::at(path).ok().filter(|it| it.is_directory() && it.inode() != *shown)
+        if let Some(now) = Status::at(path).ok().filter(|it| it.is_directory() && numbers.shown(it.inode()) != *shown)
             // On another device it would look like a mount point, which is worth it only for the very last.
             && (now.inode().0 == shown.0 || age == 0)
-            && !numbers.iter().any(|(real, taken)| taken == shown || *real == now.inode())
+            && (age == 0 || !numbers.has_either(now.inode(), *shown))
         {
-            numbers.insert(now.inode(), *shown);
+            numbers.give(now.inode(), *shown);
             ANY.store(true, SeqCst);
         }
     }
@@ -131,24 +146,23 @@ pub(super) fn check_directories() {
 
 /// Takes each real number with the one to show.
 pub(super) fn set(pairs: impl Iterator<Item = (InodeNumber, InodeNumber)>) {
-    let numbers = &mut VIRTUAL_STATS.lock().numbers;
-    *numbers = pairs.filter(|(real, shown)| real != shown).collect();
-    ANY.fetch_or(!numbers.is_empty(), SeqCst);
+    with_numbers(|numbers| pairs.for_each(|(real, shown)| numbers.give(real, shown)));
 }
 
 /// For a file that has taken another's place while that was open.
 pub(super) fn succeed(old: InodeNumber, new: InodeNumber) {
     if old != new {
-        let virtual_stats = &mut *VIRTUAL_STATS.lock();
-        let shown = virtual_stats.shown(old);
-        virtual_stats.numbers.remove(&old);
-        virtual_stats.numbers.insert(new, shown);
-        ANY.store(true, SeqCst);
+        with_numbers(|numbers| numbers.give(new, numbers.shown(old)));
     }
 }
 
 pub(super) fn shown(real: InodeNumber) -> InodeNumber {
-    if ANY.load(SeqCst) { VIRTUAL_STATS.lock().shown(real) } else { real }
+    if may_show_others() { with_numbers(|numbers| numbers.shown(real)) } else { real }
+}
+
+/// False if every file is shown under its real number.
+pub(super) fn may_show_others() -> bool {
+    ANY.load(SeqCst) || !HAS_READ_NUMBERS.load(SeqCst)
 }
 
 pub(super) fn note_kept_alive(real: InodeNumber) {
@@ -188,8 +202,8 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
     let (inode, real_ns) = (appearance.inode, nanoseconds(real.0, real.1));
     let timed = |(_, journal): (Domain, cutline_undo::Journal)| {
         let directory = Inode::open(&journal.directory).ok()??;
-        let created_ns = journal.created_ns().ok().filter(|_| !directory.file_system.is_remote())?;
-        Some((directory.glance.inode().0, created_ns, journal.directory))
+        let (device, is_remote) = (directory.glance.inode().0, directory.file_system.is_remote());
+        Some(TimedJournal { device, is_remote, created_ns: journal.created_ns().ok()?, directory: journal.directory })
     };
     // Most files have last been written, or are older than the job.
     (real != appearance.modified).then_some(())?;
@@ -198,15 +212,15 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
         VIRTUAL_STATS.lock().timed_journals = Some(journals);
     }
     // Only a rollback moves the time of a directory, or of a file on another disk than the journal.
-    let is_regular = FileType::from_raw_mode(appearance.mode) == FileType::RegularFile;
-    let may_have_it = |it: &&(u64, u64, PathBuf)| {
-        ((is_regular && it.0 == inode.0) || settings().incarnation.0 > 1) && it.1 <= real_ns
+    let may_be_pinned = FileType::from_raw_mode(appearance.mode) != FileType::Directory;
+    let may_have_it = |it: &&TimedJournal| {
+        ((may_be_pinned && it.device == inode.0) || settings().incarnation.0 > 1) && it.created_ns <= real_ns
     };
     let journals =
         Vec::from_iter(VIRTUAL_STATS.lock().timed_journals.iter().flatten().filter(may_have_it).cloned());
-    let ask = |it: &(_, _, PathBuf)| {
-        times::shown_to_program_ns(&it.2, (inode.1, real_ns), || open(target, follows, inode).ok()?)
-    };
+    let status = || Status::cached(&open(target, follows, inode).ok()??.fd).ok();
+    let ask =
+        |it: &TimedJournal| cutline_undo::shown::changed_ns((&it.directory, it.is_remote), (inode.1, real_ns), status);
     journals.iter().find_map(ask).map(|it| ((it / 1_000_000_000) as i64, (it % 1_000_000_000) as i64))
 }
 
@@ -258,6 +272,13 @@ fn time_of_change((target, follows): (Target, bool), appearance: Appearance, lin
 pub(super) fn forget_times() {
     let _shield = CriticalSection::raise();
     VIRTUAL_STATS.lock().sightings = [None; _];
+}
+
+/// After such a call, which the journal has protected with a pin an instant before.
+pub(super) fn show_real_time(domain: Option<Domain>, file: Status) {
+    if let Some(journal) = domain.and_then(|it| settings().layout.journal(it)) {
+        journal.show_real_time(file);
+    }
 }
 
 fn nanoseconds(seconds: i64, nanoseconds: i64) -> u64 {
@@ -374,19 +395,4 @@ pub(super) unsafe fn read_own_exe(link: &CStr, buffer: usize, capacity: usize) -
     // SAFETY: the caller's promise.
     unsafe { (buffer as *mut libc::c_char).copy_from_nonoverlapping(target.as_ptr(), len) };
     Some(len as isize)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_two_files_are_ever_shown_the_same_inode() {
-        let numbers = [((1, 20), (1, 10)), ((1, 21), (1, 11 + (1 << 48))), ((1, 22), (1, 11))].into();
-        let virtual_stats = VirtualStats { numbers, ..VirtualStats::new() };
-        assert_eq!(virtual_stats.shown((1, 20)), (1, 10));
-        let shown: std::collections::BTreeSet<_> =
-            (0..30).map(|number| virtual_stats.shown((1, number))).collect();
-        assert_eq!(shown.len(), 30);
-    }
 }

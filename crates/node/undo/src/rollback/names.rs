@@ -6,6 +6,7 @@ use crate::RollbackError;
 use crate::attributes::{Attributes, create_private, grant_to_owner};
 use crate::disk;
 use crate::identity::FileId;
+use crate::numbers::Renumbering;
 use crate::past::{Past, Successors};
 use crate::record::{Entry, Location, Name, Original, Record};
 use crate::records::Records;
@@ -176,6 +177,7 @@ impl<'a> Names<'a> {
             let original = Some(Original {
                 attributes: Attributes::read(inode.fd.as_fd(), status).map_err(RollbackError::at(&path))?,
                 changed_ns: self.watch.journal.shown_changed_ns(&inode, status),
+                number: status.inode().1,
                 name_count: 1,
                 home: None,
             });
@@ -363,7 +365,7 @@ impl<'a> Names<'a> {
     }
 
     /// The deepest first, since a directory's mode may close it.
-    pub(super) fn restore_directory_attributes(&self) -> Result<(), RollbackError> {
+    pub(super) fn restore_directory_attributes(&self, numbers: &mut Renumbering) -> Result<(), RollbackError> {
         let found = self
             .tree
             .places
@@ -374,10 +376,8 @@ impl<'a> Names<'a> {
             self.tree
                 .open(id)
                 .and_then(|it| {
-                    original
-                        .attributes
-                        .apply(&it)
-                        .and_then(|()| self.watch.journal.note_restored(&it, original))
+                    original.attributes.apply(&it)?;
+                    super::show_as_before((&self.watch.journal, numbers), (id, original), &it)
                 })
                 .map_err(RollbackError::at(&path))?;
         }

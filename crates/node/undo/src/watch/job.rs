@@ -290,7 +290,7 @@ impl Watch {
             if version(file.status()?) == before {
                 fs::rename(&*draft, &*Anchor::private(&self.copy_path(kept))?)?;
                 self.keep(&mut mark, Kept { by: By::Copy { is_synced }, ..kept })?;
-                remove(&self.journal.watch_pin_path(kept.file))?;
+                self.unpin(kept.file)?;
             }
             Ok(())
         };

@@ -344,7 +344,8 @@ impl Watch {
     pub(super) fn pin(&self, mark: &mut Mark, file: &Inode<impl AsFd>) -> io::Result<()> {
         let (before, pin) = (mark.state.kept, Anchor::private(&self.journal.watch_pin_path(file.id))?);
         let copy = before.filter(|it| matches!(it.by, By::Copy { .. })).map(|it| self.copy_path(it));
-        let by = match rustix::fs::linkat(CWD, file.magic_link(), CWD, &*pin, AtFlags::SYMLINK_FOLLOW) {
+        let link = || rustix::fs::linkat(CWD, file.magic_link(), CWD, &*pin, AtFlags::SYMLINK_FOLLOW);
+        let by = match crate::shown::pin(&self.journal.entrance(), file, link) {
             // It has been deleted since the job opened it, so the copy is all that there is.
             Err(_) if copy.is_some() && file.status()?.links() == 0 => return Err(self.give_up(mark)),
             Err(errno) if is_impossible(errno.raw_os_error()) => By::Nothing,
@@ -394,9 +395,13 @@ impl Watch {
     }
 
     fn discard(&self, kept: Kept) -> io::Result<()> {
-        let parts =
-            [self.journal.watch_pin_path(kept.file), self.copy_path(kept), self.at(kept.file.0, "mark")];
-        parts.iter().try_for_each(|it| remove(it))
+        self.unpin(kept.file)?;
+        [self.copy_path(kept), self.at(kept.file.0, "mark")].iter().try_for_each(|it| remove(it))
+    }
+
+    pub(super) fn unpin(&self, file: FileId) -> io::Result<()> {
+        let pin = self.journal.watch_pin_path(file);
+        crate::shown::unpin(&self.journal.entrance(), &pin, || remove(&pin))
     }
 }
 

@@ -1,0 +1,133 @@
+//! The time of change that the program is shown, which is the one that a file would have in a plain run.
+//!
+//! A pin, a rollback and a file that comes from a snapshot all move the kernel's, and nobody can set it back. So each of
+//! those leaves the time to show in `times/INODE.shown`. That note holds while the file looks the same, and its real time is
+//! no later than the note's own time of modification. So any later change shows. One of the job's that may fall into the
+//! same tick of the clock removes the note.
+//!
+//! Unlike those of [`crate::times`], these notes prove nothing about a file's bytes, and are kept on file servers too.
+
+use crate::disk::{make_directory, parent, unless_absent};
+use crate::identity::{Inode, Status, read_link};
+use crate::journal::Journal;
+use crate::times::look;
+use cutline_private::Anchor;
+use rustix::fd::AsFd;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+/// As a note's time of modification: a pin is coming or going just now, so the note holds for any real time.
+const OPEN_NS: u64 = 0;
+
+fn note_path(journal: &Path, inode_number: u64) -> PathBuf {
+    journal.join(format!("times/{inode_number:016x}.shown"))
+}
+
+/// The noted time, if the file that it is about has the time `real_ns`, and its `look` is the noted one.
+fn read(path: &Path, is_remote: bool, real_ns: u64, look: impl FnOnce() -> Option<u32>) -> Option<u64> {
+    if is_remote {
+        // Another machine may have made the note since this one last missed it.
+        Status::of(&Inode::open(parent(path)).ok()??.fd).ok()?;
+    }
+    let until_ns = if is_remote { Status::fresh(path) } else { Status::at(path) }.ok()?.modified_ns();
+    (until_ns == OPEN_NS || real_ns <= until_ns).then_some(())?;
+    let target = read_link(CWD, path).ok()?;
+    let (shown_ns, noted_look) = target.to_str()?.split_once('.')?;
+    u64::from_str_radix(shown_ns, 16).ok().filter(|_| u32::from_str_radix(noted_look, 16).ok() == look())
+}
+
+fn write(path: &Path, shown_ns: u64, file: Status) -> io::Result<()> {
+    let make = || {
+        let path = Anchor::private(path)?;
+        unless_absent(fs::remove_file(&*path))?;
+        std::os::unix::fs::symlink(format!("{shown_ns:x}.{:x}", look(file)), &*path)
+    };
+    unless_absent(make())?.map_or_else(|| make_directory(parent(path)).and_then(|()| make()), Ok)
+}
+
+/// With no time, the note holds until now, by the clock of its file system.
+fn hold_until(path: &Path, time_ns: Option<u64>) -> io::Result<()> {
+    let exactly = |ns: u64| Timespec { tv_sec: (ns / 1_000_000_000) as i64, tv_nsec: (ns % 1_000_000_000) as i64 };
+    let time = time_ns.map_or(Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, exactly);
+    let times = Timestamps { last_access: time, last_modification: time };
+    Ok(rustix::fs::utimensat(CWD, &*Anchor::private(path)?, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+}
+
+fn remove(path: &Path) {
+    let _ = Anchor::private(path).and_then(|it| fs::remove_file(&*it));
+}
+
+/// Runs `change`, which makes or removes a pin. `status` asks about the file, and may fail once the pin has gone.
+/// A note that cannot be written must not keep a full disk from being freed.
+pub(crate) fn around_pin<T, E>(
+    (journal, is_remote): (&Path, bool),
+    status: impl Fn() -> io::Result<Status>,
+    change: impl FnOnce() -> Result<T, E>,
+) -> Result<T, E> {
+    let Some(before) = status().ok().filter(|it| !it.is_directory()) else { return change() };
+    let path = note_path(journal, before.inode().1);
+    if read(&path, is_remote, before.changed_ns(), || Some(look(before))).is_none() {
+        let _ = write(&path, before.changed_ns(), before);
+        // The job may have renamed the file just now. If the count of links has changed, that is another rank's pin.
+        let has_changed = |it: &Status| it.changed_ns() != before.changed_ns() && it.links() == before.links();
+        let _ = status().ok().filter(has_changed).map(|now| write(&path, now.changed_ns(), now));
+    }
+    let _ = hold_until(&path, Some(OPEN_NS));
+    let result = change();
+    match status() {
+        Ok(after) if after.links() == 0 => remove(&path),
+        Err(_) if before.links() == 1 => remove(&path),
+        after => drop(hold_until(&path, after.ok().map(|it| it.changed_ns()))),
+    }
+    result
+}
+
+/// Runs `link`, which pins `file` in the journal whose directory that is.
+pub(crate) fn pin<T, E>(
+    journal: &Path,
+    file: &Inode<impl AsFd>,
+    link: impl FnOnce() -> Result<T, E>,
+) -> Result<T, E> {
+    around_pin((journal, file.file_system.is_remote()), || file.status(), link)
+}
+
+/// Runs `remove`, which removes the pin at `path`.
+pub(crate) fn unpin<T, E>(journal: &Path, path: &Path, remove: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+    match Inode::open(path) {
+        Ok(Some(file)) if !file.file_system.is_remote() => pin(journal, &file, remove),
+        Ok(Some(file)) => {
+            // A network client would not delete a file that we have open.
+            drop(file);
+            around_pin((journal, true), || Status::fresh(path), remove)
+        }
+        _ => remove(),
+    }
+}
+
+/// What to show for a file with this inode number and time of change. `status` is asked only if a note may apply.
+pub fn changed_ns(
+    (journal, is_remote): (&Path, bool),
+    (inode_number, real_ns): (u64, u64),
+    status: impl FnOnce() -> Option<Status>,
+) -> Option<u64> {
+    read(&note_path(journal, inode_number), is_remote, real_ns, || status().map(look))
+}
+
+impl Journal {
+    pub(crate) fn shown_changed_ns(&self, file: &Inode<impl AsFd>, now: Status) -> u64 {
+        let real = (now.inode().1, now.changed_ns());
+        changed_ns((&self.entrance(), file.file_system.is_remote()), real, || Some(now)).unwrap_or(real.1)
+    }
+
+    /// For a file or directory that has just been put back, and that is shown `changed_ns` until it changes.
+    pub fn show_changed_ns(&self, now: Status, changed_ns: u64) -> io::Result<()> {
+        let path = note_path(&self.entrance(), now.inode().1);
+        write(&path, changed_ns, now).and_then(|()| hold_until(&path, Some(now.changed_ns())))
+    }
+
+    /// Comes after a call of the job's that has moved a file's time of change, and perhaps nothing else.
+    pub fn show_real_time(&self, file: Status) {
+        remove(&note_path(&self.entrance(), file.inode().1));
+    }
+}
