@@ -7,6 +7,7 @@ mod changed_inputs;
 mod classification;
 mod confirm;
 mod file_servers;
+mod full_disks;
 mod generated;
 mod habits;
 mod housekeeping;
