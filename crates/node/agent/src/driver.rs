@@ -400,7 +400,8 @@ impl Driver<'_> {
     /// Only a coordinator suspends a job. A node can speak for the others if they have all had the notice with it: on one
     /// machine, or while they were being started together.
     fn ending_after_unanswered_notice(&self) -> Ending {
-        if self.config.is_local() || (self.config.is_started_together && self.node.desired_state().is_none()) {
+        if self.config.is_local() || (self.config.is_started_together && self.node.desired_state().is_none())
+        {
             return Ending::Suspended;
         }
         Ending::TooFewMachines(format!(

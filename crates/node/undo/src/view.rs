@@ -227,11 +227,13 @@ impl View {
         };
         let present = now.as_ref().map(read).transpose()?;
         let recorded = self.earliest(|records| records.original(id))?.flatten();
-        let then = recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
+        let then =
+            recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
         let (attributes, changed_ns, number) =
             then.or(present).ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
         let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
-        let shown = (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
+        let shown =
+            (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
             Some(now) => Some(crate::disk::open_unseen(&magic_link(now.fd.as_fd())).map_err(|error| {

@@ -154,7 +154,8 @@ pub(super) fn show_as_saved(
     let are_numbers_free = others.iter().all(|it| *it == block || listing.peers.contains(it));
     for name in BTreeSet::from_iter(placed.keys().flat_map(|it| it.ancestors())) {
         // The job may have closed the directory.
-        let (Some(then), Ok(Some(now))) = (listing.shown.get(name), Inode::open(&directory.path.join(name))) else {
+        let (Some(then), Ok(Some(now))) = (listing.shown.get(name), Inode::open(&directory.path.join(name)))
+        else {
             continue;
         };
         journal.show_changed_ns(now.status()?, then.changed_ns)?;
