@@ -6,6 +6,8 @@ mod calls_in_flight;
 mod changed_inputs;
 mod classification;
 mod confirm;
+mod file_servers;
+mod full_disks;
 mod generated;
 mod habits;
 mod housekeeping;

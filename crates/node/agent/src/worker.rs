@@ -229,7 +229,10 @@ impl JobContext {
         config.discard_old_journals(job, |places| calls_in_flight::discard(&site, places));
         let file_manager = FileManager::new(config.places_with_key(job, &secret, &site.name))
             .on_machine(calls_in_flight::machine_name(&site))
-            .unprotected(config.settings.interval == Interval::Off);
+            .unprotected(
+                config.settings.interval == Interval::Off,
+                config.settings.rank_timeout.saturating_mul(10),
+            );
         let storage = Storage::open((config, &site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
         Ok(Self {
@@ -568,6 +571,7 @@ fn sync_after_abort(job_context: &JobContext, blocks: &[Block]) {
         // The ranks may have written anywhere, but only the second call reports errors.
         rustix::fs::sync();
         let synced = std::fs::File::open(&config.working_folder).and_then(|it| Ok(rustix::fs::syncfs(it)?));
+        let synced = synced.and_then(|()| job_context.file_manager.sync_unfinished(blocks));
         if let Some(error) = synced.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
             job_context.site.shortfall.get_or_init(|| format!("its files could not be synced: {error}"));
         }
