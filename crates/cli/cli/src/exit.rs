@@ -1,5 +1,6 @@
 //! How the command ends: its last words, and its exit code.
 
+use crate::refusal::Refusal;
 use cutline_agent::records::Unreadable;
 use cutline_agent::{ArchiveError, Layout};
 use cutline_protocol::{Classified, Ending, Epoch, ErrorClass, causes, is_machine_trouble};
@@ -9,18 +10,6 @@ use std::io::Write;
 pub(crate) const NO_INTACT_SNAPSHOT: i32 = 65;
 /// After Ctrl-C, as a shell would give it.
 pub(crate) const INTERRUPTED: i32 = 130;
-
-/// The snapshot that the command would resume from cannot be restored.
-#[derive(Debug)]
-pub(crate) struct NotIntact(pub(crate) String);
-
-impl Display for NotIntact {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for NotIntact {}
 
 /// Says why the job has stopped, unless its exit code says it all, and returns that code.
 pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
@@ -97,8 +86,8 @@ fn class_of(error: &anyhow::Error) -> ErrorClass {
         error.downcast_ref().map(ArchiveError::class).filter(|class| *class == ErrorClass::Corrupt);
     let of_record = causes(error.as_ref()).find_map(|cause| cause.downcast_ref()).map(Unreadable::class);
     let of_disk = is_machine_trouble(error.as_ref()).then_some(ErrorClass::Transient);
-    let of_snapshot = error.is::<NotIntact>().then_some(ErrorClass::Corrupt);
-    of_archive.or(of_snapshot).or(of_record).or(of_disk).unwrap_or(ErrorClass::Unsupported)
+    let of_refusal = error.downcast_ref::<Refusal>().map(|it| it.class);
+    of_archive.or(of_refusal).or(of_record).or(of_disk).unwrap_or(ErrorClass::Unsupported)
 }
 
 /// The exit code matters more than whether anybody still listens.

@@ -16,6 +16,7 @@ mod progress;
 mod prune;
 #[cfg(test)]
 mod reference;
+mod refusal;
 mod run;
 mod runtime;
 mod site_mpi;

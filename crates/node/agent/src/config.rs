@@ -196,7 +196,6 @@ impl Config {
             job,
             undo_key: Secret::default(),
             command: self.signed_command(),
-            released_command: Some(self.ensemble_member()),
             own_folder: self.layout.node(node),
             kept_files: crate::kept_files::directory(self, job),
             stops_if_taken: self.stops_if_taken,
@@ -222,6 +221,12 @@ impl Config {
     /// Notes that `--dir` is being emptied of `job`. Its journals outside must stay for now: the job may be
     /// running on other machines, or be about to come back from the archive.
     pub fn give_up(&self, job: JobId) {
+        let places = self.places(job, "");
+        if !matches!(places.find_copied_directory(), Ok(None)) {
+            // The journals in other directories are the original's.
+            return places.remove_copied_journals();
+        }
+        Unfinished::forget_mark_of_earlier_release(&places);
         // Without the note they are left behind, which costs space but no result.
         let _ =
             cutline_private::create_file(&self.layout.given_up()).and_then(|mut it| write!(it, "{}", job.0));
@@ -244,11 +249,9 @@ impl Config {
     }
 
     /// For a command that knows of no job: why it may not start one, if an unfinished run of it has left its journal.
-    pub fn objection_to_new_job(&self) -> Option<String> {
-        match Unfinished::look(&self.places(JobId::default(), ""))? {
-            Unfinished::SameCommand(journal) => Some(Unfinished::objection(&journal)),
-            Unfinished::Neighbour(_) => None,
-        }
+    pub fn objection_to_new_job(&self) -> Option<cutline_files::Objection> {
+        let places = self.places(JobId::default(), "");
+        Unfinished::look(&places)?.objection(&places)
     }
 
     /// The user has said to start anew, whatever files an earlier run of this command has left. Returns their journals.

@@ -374,12 +374,13 @@ impl ActiveWork {
 
     fn load(&mut self, launch: Launch, first: Option<cutline_protocol::FirstInputs>) {
         let (site, job) = (&self.job_context.site, self.job_context.job);
-        let find_unfinished = || Unfinished::find(&site.config.places(job, &site.name));
-        match launch.piece.is_none().then(find_unfinished).flatten() {
-            Some(Unfinished::SameCommand(journal)) => {
-                let objection = Unfinished::objection(&journal);
-                return self.job_context.report(Report::RunFailure(launch.incarnation, RunFailure::InDoubt(objection)));
-            }
+        let places = site.config.places(job, &site.name);
+        let unfinished = launch.piece.is_none().then(|| Unfinished::find(&places)).flatten();
+        if let Some(objection) = unfinished.as_ref().and_then(|it| it.objection(&places)) {
+            let failure = RunFailure::InDoubt(objection.to_string());
+            return self.job_context.report(Report::RunFailure(launch.incarnation, failure));
+        }
+        match unfinished {
             Some(Unfinished::Neighbour(journal)) if launch.block == Block(0) => site.inputs.send(Input::Warning(format!(
                 "this job starts from the BEGINNING, but {} belongs to an unfinished one, whose files are still here \
                  and may be appended to; to resume that, stop this and give its --dir or --archive",
@@ -628,7 +629,7 @@ fn rewind(
         Unfinished::find_replaced(&job_context.site.config.places(job_context.job, &job_context.site.name))
     };
     let objection = match (shared && is_new_command).then(|| cutline_private::with_retries(find_mark)) {
-        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark))),
+        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark).to_string())),
         Some(Err(error)) if cutline_protocol::is_io_failure(&error) => {
             Some(failure::run_failure("cannot read the undo journal", &error))
         }

@@ -25,8 +25,6 @@ pub struct Places {
     pub undo_key: Secret,
     /// What the journals are signed with: all that tells this job from others in its directory.
     pub command: String,
-    /// What the release 882756b8 signed with, when it ran this command on one machine.
-    pub released_command: Option<String>,
     /// Where the journal of shared files goes. By default, a hidden directory beside them.
     pub shared_journal: Option<PathBuf>,
     /// Where the journal of files without a name goes, unless the working directory is this machine's own.

@@ -7,7 +7,7 @@ pub(crate) mod peers;
 pub(crate) mod ssh;
 
 use crate::arguments::Run;
-use crate::exit::NotIntact;
+use crate::refusal::Refusal;
 use anyhow::{Context, anyhow};
 use cutline_agent::runtime::{self, Label, Runtime, released, storage};
 use cutline_agent::{Archive, Config, Layout, LedgerChoice, records, say};
@@ -17,16 +17,12 @@ use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::sync::OnceLock;
 
 pub(crate) const VERSION: &str = env!("VERSION_AND_COMMIT");
 /// The path of the installed command that has handed over. Builds tell each other this, so the name is frozen.
 pub(crate) const HANDED_OVER_BY: &str = "CUTLINE_HANDED_OVER_BY";
-/// With no archive, 4b149fb3 has no journal among a job's files, but a signature whose name ends so.
-const RELEASED_SIGNATURE: &str = ".serves.mark";
-/// What `--fresh` leaves in its place.
-const RELEASED_GIVEN_UP: &str = ".given-up.mark";
 
 static ORIGIN: OnceLock<Origin> = OnceLock::new();
 
@@ -108,12 +104,8 @@ pub(crate) fn before_running(run: &Run, dirs: &[PathBuf], archive: Option<&Path>
 fn refuse_given_up(job: JobId, shared: &[PathBuf]) -> anyhow::Result<()> {
     let usual = [std::env::current_dir().ok(), std::env::var_os("HOME").map(PathBuf::from)];
     for folder in usual.iter().flatten().chain(shared) {
-        let find = || {
-            let mark = folder.join(format!(".cutline-{job}{RELEASED_GIVEN_UP}"));
-            Ok(Unfinished::find_mark_in(folder, job)?.or(cutline_private::exists(&mark)?.then_some(mark)))
-        };
-        match cutline_private::with_retries(find) {
-            Ok(Some(mark)) => return Err(NotIntact(Unfinished::objection_to_resume(&mark)).into()),
+        match cutline_private::with_retries(|| Unfinished::find_mark_in(folder, job)) {
+            Ok(Some(mark)) => return Err(Refusal::from(Unfinished::objection_to_resume(&mark)).into()),
             Err(error) if cutline_protocol::is_io_failure(&error) => {
                 return Err(error).context("cannot read the undo journal");
             }
@@ -258,41 +250,6 @@ pub(crate) fn convert_finished_job(config: &Config) -> anyhow::Result<()> {
         records::replace_by_finished(layout, &label).with_context(unwritable)?;
     }
     Ok(())
-}
-
-/// For a job on one machine that starts from the beginning. The release may have left the same command unfinished among
-/// these files, in a `--dir` that is not here. Only that release can tell from its marks.
-pub(crate) fn check_released_marks(config: &Config, is_fresh: bool) -> anyhow::Result<()> {
-    let names = std::fs::read_dir(&config.working_folder).into_iter().flatten().flatten();
-    let signed = Vec::from_iter(
-        names.filter_map(|it| Some(it.file_name().to_str()?.strip_suffix(RELEASED_SIGNATURE)?.to_owned())),
-    );
-    let Some(Ok(release)) = (!signed.is_empty()).then(released::command) else { return Ok(()) };
-    let mut command = Command::new(release);
-    command.args(std::env::args_os().skip(1)).env("CUTLINE_ONLY_CHECK_MARKS", "1").stdin(Stdio::inherit());
-    let output = command.output()?;
-    // With `--fresh`, it has removed this command's signatures. The job that was in `--dir` cannot come back.
-    let own = config.given_up_job().map(|job| format!(".cutline-{job}"));
-    for name in signed.iter().filter(|it| is_fresh && Some(*it) != own.as_ref()) {
-        let path = |suffix| config.working_folder.join(format!("{name}{suffix}"));
-        if path(RELEASED_SIGNATURE)
-            .symlink_metadata()
-            .is_err_and(|it| it.kind() == std::io::ErrorKind::NotFound)
-        {
-            cutline_private::create_file(&path(RELEASED_GIVEN_UP))
-                .and_then(|_| std::fs::File::open(&config.working_folder)?.sync_all())
-                .with_context(|| format!("cannot write in {}", config.working_folder.display()))?;
-        }
-    }
-    match String::from_utf8_lossy(&output.stdout).trim() {
-        "" => Ok(()),
-        mark => Err(NotIntact(format!(
-            "an unfinished run of this command has left its files here, and its --dir is not {}; give that --dir to \
-             resume it, or start again with --fresh (its mark is {mark})",
-            config.layout.0.display()
-        ))
-        .into()),
-    }
 }
 
 /// Call it before a node starts in the locked `--dir`. A full disk stops no job, and this build needs no copy of itself.

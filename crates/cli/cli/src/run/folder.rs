@@ -1,6 +1,7 @@
 //! Takes `--dir` for this run, without harming whatever it already holds.
 
 use super::presence::Presence;
+use crate::refusal::Refusal;
 use anyhow::{Context, bail, ensure};
 use cutline_agent::{Config, Layout, records, say};
 use cutline_protocol::Record;
@@ -51,11 +52,12 @@ impl Claim {
         });
         // Some file systems have no locks.
         let is_locked = self.journal_lock.as_ref().is_some_and(|it| matches!(take(it), Ok(false)));
-        ensure!(
-            !(runs_in_original || is_locked),
-            "the job in {} is running from another copy of that directory; wait for it to end",
-            config.layout.0.display()
-        );
+        if runs_in_original || is_locked {
+            bail!(Refusal::usage(
+                format!("the job in {} is running from another copy of that directory", config.layout.0.display()),
+                "wait for it to end",
+            ));
+        }
         self.presence = Some(Presence::announce(config, self.record.as_ref())?);
         Ok(())
     }
@@ -69,11 +71,10 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
     if let Some(held) =
         record.as_ref().map(|record| &record.shape).filter(|held| **held != config.settings.shape)
     {
-        bail!(
-            "{dir} holds the job {held}, and this is {}; to resume, run the same programs as before; \
-             to start anew, use --fresh or another --dir",
-            config.settings.shape
-        );
+        bail!(Refusal::usage(
+            format!("{dir} holds the job {held}, and this is {}", config.settings.shape),
+            "to resume, run the same programs as before; to start anew, use --fresh or another --dir",
+        ));
     }
     // Local nodes keep their undo records in the archive if there is one, and must find them again.
     let earlier = layout.find_config()?.filter(|earlier| record.is_some() && earlier.is_local());
@@ -81,7 +82,7 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
     {
         let before =
             earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
-        bail!("the job in {dir} was started with {before}; resume it the same way");
+        bail!(Refusal::usage(format!("the job in {dir} was started with {before}"), "resume it the same way"));
     }
     Ok(Claim { _lock: lock, presence: None, journal_lock: None, record })
 }
@@ -91,7 +92,7 @@ pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
     if let Err(path) = layout.seal().with_context(unwritable)? {
-        bail!("{} is in the way, and is not cutline's; choose an empty --dir", path.display());
+        bail!(Refusal::usage(format!("{} is in the way, and is not cutline's", path.display()), "choose an empty --dir"));
     }
     if PIN.get().is_none() {
         let pin = layout.pin().with_context(unwritable)?;

@@ -4,9 +4,9 @@
 //! looks in the other's place too, and `--fresh` and `--once` apply to what it finds there.
 
 use super::allocation::Allocation;
-use super::{configure, folder, programs, requeue, resume, segments, slurm_queries};
+use super::{configure, folder, programs, requeue, segments, slurm_queries, start};
 use crate::arguments::Run;
-use crate::exit::NotIntact;
+use crate::refusal::Refusal;
 use cutline_agent::runtime::Label;
 use cutline_agent::{Archive, Layout};
 use std::path::Path;
@@ -51,7 +51,7 @@ pub(super) fn check_job_of_one(
             && here
                 .job
                 .working_directory()
-                .is_none_or(|it| resume::require_directory(".".as_ref(), it).is_ok())
+                .is_none_or(|it| start::identity::require_directory(".".as_ref(), it).is_ok())
             && is_same_command(here, run, allocation)
     };
     let is_default = allocation.nodes > 1 && run.archive.is_none();
@@ -70,12 +70,18 @@ pub(super) fn check_job_of_one(
         }
         // That build takes these variables for a step's, and stays on this node.
         None if !here.is_own() && !slurm_queries::uncorrected_variables().is_empty() => Ok(None),
-        None => Err(NotIntact(format!(
-            "{0} holds an unfinished run of this command, which began on one node, so its snapshots do not carry its \
-             files to others; to resume it, ask for one node; to start anew, remove its output and use --fresh; if \
-             you have done that before, remove {0}",
-            layout.0.display()
-        ))
+        None => Err(Refusal::not_intact(
+            format!(
+                "{} holds an unfinished run of this command, which began on one node, so its snapshots do not carry \
+                 its files to others",
+                layout.0.display()
+            ),
+            format!(
+                "to resume it, ask for one node; to start anew, remove its output and use --fresh; if you have done \
+                 that before, remove {}",
+                layout.0.display()
+            ),
+        )
         .into()),
     }
 }

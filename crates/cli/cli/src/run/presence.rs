@@ -7,7 +7,7 @@
 //! - `LOCKS`, the kernel and the mount: the locks, which have been asked before, would show that command; or the same
 //! - `DIR`: the two have one ledger, which lets only one of them go on.
 
-use crate::exit::NotIntact;
+use crate::refusal::Refusal;
 use anyhow::Context;
 use cutline_agent::{Config, Layout};
 use cutline_private::{Missing, with_retries};
@@ -48,12 +48,13 @@ impl Presence {
                 match name.strip_prefix(PREFIX).and_then(|it| it.split_once('.')) {
                     Some(theirs) if theirs.0 == locks || theirs.1 == dir => drop(Self(other)),
                     Some(_) => {
-                        return Err(NotIntact(format!(
-                            "the job in {} may be running from another copy of that directory, on another machine; wait \
-                             for it to end, or if it has been killed, remove {}",
-                            layout.0.display(),
-                            other.display()
-                        ))
+                        return Err(Refusal::not_intact(
+                            format!(
+                                "the job in {} may be running from another copy of that directory, on another machine",
+                                layout.0.display()
+                            ),
+                            format!("wait for it to end, or if it has been killed, remove {}", other.display()),
+                        )
                         .into());
                     }
                     None => {}

@@ -172,6 +172,7 @@ impl FileManager {
         if !self.is_abandoned(&Disk::of(&journal))? {
             return Ok(());
         }
+        super::copied_directory::require_original(&journal).map_err(io::Error::other)?;
         let rolled_back = self.roll_back(&journal, journal.floor()?, AFTER_THE_END, Missing::IsInSnapshot);
         if rolled_back.is_err() {
             // The user hears of the first error, since nobody can say that this has found them all.

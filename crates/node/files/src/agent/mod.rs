@@ -23,9 +23,11 @@
 mod backups;
 mod carried;
 mod chunks;
+mod copied_directory;
 mod copier;
 mod disk;
 mod disturbed;
+mod earlier_releases;
 mod earlier_runs;
 mod ending;
 mod error;
@@ -78,4 +80,4 @@ pub(crate) use outputs::{
 pub use queries::ChangedPaths;
 pub use stale_journal::find_stale_shared_journal;
 pub use threads::{leave_for_want_of_threads, start_thread};
-pub use unfinished::Unfinished;
+pub use unfinished::{Objection, Unfinished};

@@ -39,10 +39,9 @@ impl FileManager {
                 if !rehearsal.checks_shared_files {
                     continue;
                 }
-                // The rollback's own advice is for a job that has no other snapshot.
                 self.places
                     .check_undo_records(rehearsal.snapshot, rehearsal.incarnation)
-                    .map_err(|error| error.to_string().split("; ").next().unwrap_or_default().to_owned())?;
+                    .map_err(|error| error.cause())?;
             }
             let is_exempt = |read: &Read| {
                 Ok(self.layout.excludes(&read.path)

@@ -4,6 +4,7 @@
 //! snapshot. Or it is cleaned of every block that is not to run here, and the files come from the block's piece.
 
 use super::carried::{BlockFiles, Carried};
+use super::copied_directory;
 use super::disk::{Disk, DiskLock};
 use super::disturbed;
 use super::error::{DiskError, without_advice};
@@ -323,6 +324,7 @@ impl FileManager {
         incarnation: Incarnation,
     ) -> Result<(), RollbackError> {
         let journal = directory.journal();
+        copied_directory::require_original(&journal)?;
         let (disk, failed) = (Disk::of(&journal), RollbackError::at::<io::Error>(&journal.directory));
         if directory.role == Role::Temporary {
             cutline_private::directory(&directory.path, cutline_private::Missing::Create).map_err(&failed)?;
@@ -513,6 +515,7 @@ impl FileManager {
         for (_, journal) in self.layout.journals() {
             journal.begin(incarnation).and_then(|()| self.command_marker.sign(&journal))?;
         }
+        copied_directory::note_origins(&self.places, &self.layout);
         if let Some(journal) = self.layout.journal(Domain::Shared) {
             cutline_undo::forget_cached(&journal, incarnation)?;
             Disk::of(&journal).note_running(incarnation, block, &self.places.signature())?;

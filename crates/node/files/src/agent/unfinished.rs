@@ -3,6 +3,7 @@
 //! A start then looks like a first one, and would append to what is there. Only the journal that lies among
 //! the files is left to tell, so each is signed with the command that it serves.
 
+use super::earlier_releases::EarlierJob;
 use super::undo_log::{Journal, sync_path};
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
 use cutline_protocol::{JobId, is_io_failure};
@@ -13,9 +14,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-const SIGNATURE_PREFIX: &str = "serves.";
+pub(super) const SIGNATURE_PREFIX: &str = "serves.";
+/// A signature is a symbolic link to this text, which stands for the way in which its name is computed. Earlier releases
+/// signed with empty files. A link is made in one step, and needs no block of a full disk.
+pub(super) const SIGNATURE_FORMAT: &str = "format-2";
 /// What `--fresh` makes of a signature if either job is on one machine. The snapshots may be out of its reach.
-const GIVEN_UP: &str = "given-up-by-fresh";
+pub(super) const GIVEN_UP: &str = "given-up-by-fresh";
 /// What it makes of one between clusters. That stops no job, since its machine may only be joining that very one.
 const DISOWNED_PREFIX: &str = "served.";
 /// What that becomes once another job has begun among the files.
@@ -26,8 +30,18 @@ const REPLACED: &str = "replaced-by-fresh";
 pub enum Unfinished {
     /// Its command and working folder were the same, so its files are those that this job would write.
     SameCommand(PathBuf),
+    /// An earlier release has signed it, so it may be of the same command. This may also be that release's mark.
+    OfEarlierRelease(PathBuf),
     /// It lies in the working folder, and that is all that is known.
     Neighbour(PathBuf),
+}
+
+/// Why a job is not started or resumed among these files, and what the user can do about it.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}; {hint}")]
+pub struct Objection {
+    pub cause: String,
+    pub hint: String,
 }
 
 impl Unfinished {
@@ -35,15 +49,15 @@ impl Unfinished {
     /// signs before its last look, so at least one sees the other.
     pub fn find(places: &Places) -> Option<Self> {
         let (found, command_marker) = (Self::look(places), CommandMarker::of(places));
-        let unsigned = |journal: &Journal| !command_marker.on(&journal.directory).exists();
+        let unsigned = |journal: &Journal| !command_marker.on(&journal.directory).is_symlink();
         let journal = Layout::find(places).journal(Domain::Shared).filter(unsigned);
-        let Some(journal) = journal.filter(|_| !matches!(found, Some(Self::SameCommand(_)))) else {
+        let Some(journal) = journal.filter(|_| matches!(found, None | Some(Self::Neighbour(_)))) else {
             return found;
         };
         // It is signed again before a rank starts, and an error counts then.
         let _ = command_marker.sign(&journal);
         let found = Self::look(places);
-        if matches!(found, Some(Self::SameCommand(_))) {
+        if !matches!(found, None | Some(Self::Neighbour(_))) {
             // This job has changed nothing, and must not be in a later one's way.
             let _ = fs::remove_file(command_marker.on(&journal.directory));
         }
@@ -59,7 +73,10 @@ impl Unfinished {
         let beside = journals
             .iter()
             .find(|journal| journal.parent() == Some(&places.working_folder) && is_signed(journal));
-        same.cloned().map(Self::SameCommand).or(beside.cloned().map(Self::Neighbour))
+        let earlier = || journals.iter().find(|it| command_marker.may_be_rival(it).is_ok_and(|it| it));
+        (same.cloned().map(Self::SameCommand))
+            .or_else(|| earlier().cloned().map(Self::OfEarlierRelease))
+            .or(beside.cloned().map(Self::Neighbour))
     }
 
     /// For a job that starts from the beginning, once it has signed. [`Self::find`] may have been unable to sign or to
@@ -68,7 +85,12 @@ impl Unfinished {
         let command_marker = CommandMarker::of(places);
         for journal in cutline_private::with_retries(|| journals_of_others(places))? {
             match cutline_private::with_retries(|| command_marker.rivals_in(&journal)) {
-                Ok(rivals) if !rivals.is_empty() => return Err(io::Error::other(Self::objection(&journal))),
+                Ok(rivals) if !rivals.is_empty() => return Err(io::Error::other(same_command(&journal, places))),
+                Err(error) if is_io_failure(&error) => return Err(error),
+                _ => {}
+            }
+            match cutline_private::with_retries(|| command_marker.may_be_rival(&journal)) {
+                Ok(true) => return Err(io::Error::other(of_earlier_release(&journal))),
                 Err(error) if is_io_failure(&error) => return Err(error),
                 _ => {}
             }
@@ -83,17 +105,16 @@ impl Unfinished {
     /// Whether the journal of this job still claims the files for its command. `--fresh` ends that for every other job.
     pub fn is_claimed(places: &Places) -> io::Result<bool> {
         let journal = Layout::find(places).journal(Domain::Shared);
-        journal.map_or(Ok(false), |it| cutline_private::exists(&CommandMarker::of(places).on(&it.directory)))
+        journal.map_or(Ok(false), |it| is_there(&CommandMarker::of(places).on(&it.directory)))
     }
 
-    /// Why a job does not start beside the `journal` of the same command.
-    pub fn objection(journal: &Path) -> String {
-        format!(
-            "{} belongs to an unfinished run of this command, and no machine here has its snapshots; to resume it, \
-             give its --dir or --archive, or run it on the machines that it had, which may be a single one; to start \
-             anew, remove its output and use --fresh, or delete that folder",
-            journal.display()
-        )
+    /// Why the job of `places` does not start beside this one, if that is so.
+    pub fn objection(&self, places: &Places) -> Option<Objection> {
+        match self {
+            Self::SameCommand(journal) => Some(same_command(journal, places)),
+            Self::OfEarlierRelease(journal) => Some(of_earlier_release(journal)),
+            Self::Neighbour(_) => None,
+        }
     }
 
     /// For when the user has said to start anew. A job that is still running signs again at its next commit.
@@ -119,9 +140,18 @@ impl Unfinished {
             (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
         journals.retain(|journal| {
             let rivals = command_marker.rivals_in(journal).unwrap_or_default();
-            rivals.iter().filter(|it| disown(it).is_ok()).count() > 0
+            // If that fails, the job is still in the way, and the new one is refused.
+            let give_up_earlier = || EarlierJob::at(journal).give_up(command_marker.command_hash()).is_ok_and(|it| it);
+            rivals.iter().filter(|it| disown(it).is_ok()).count() > 0 || (is_fresh && give_up_earlier())
         });
         journals
+    }
+
+    /// For a job that has been discarded from its own `--dir`, and so cannot come back.
+    pub fn forget_mark_of_earlier_release(places: &Places) {
+        let journal = places.working_folder.join(format!("{HIDDEN_PREFIX}{}", places.job));
+        // One that stays makes another command in this directory ask for `--fresh`.
+        let _ = EarlierJob::find_mark_beside(&journal).map(|mark| mark.map(fs::remove_file));
     }
 
     /// The mark that says so, if `--fresh` has given this job's files to another, and this one has not run since.
@@ -137,23 +167,62 @@ impl Unfinished {
     /// Either mark, for a job of which it is only known that its journal may lie in `folder`.
     pub fn find_mark_in(folder: &Path, job: JobId) -> io::Result<Option<PathBuf>> {
         let journal = folder.join(format!("{HIDDEN_PREFIX}{job}"));
-        Ok(find_mark(&journal, GIVEN_UP)?.or(find_mark(&journal, REPLACED)?))
+        let mark = find_mark(&journal, GIVEN_UP)?.or(find_mark(&journal, REPLACED)?);
+        Ok(mark.or(EarlierJob::find_mark_beside(&journal)?))
     }
 
     /// Why a job with that `mark` is not resumed.
-    pub fn objection_to_resume(mark: &Path) -> String {
-        format!(
-            "the job that is saved here has been given up by a --fresh of the same command elsewhere, and its files \
-             are now that run's; to go on with that run, give its --dir and --archive; to resume this one after all, \
-             remove {}",
-            mark.display()
-        )
+    pub fn objection_to_resume(mark: &Path) -> Objection {
+        Objection {
+            cause: "this job cannot be resumed, because it was given up by a --fresh with another --dir, and that newer \
+                    run may have changed its files"
+                .into(),
+            hint: format!(
+                "to continue the newer run, give its --dir and --archive; to resume this job anyway, remove {}",
+                mark.display()
+            ),
+        }
     }
+}
+
+fn same_command(journal: &Path, places: &Places) -> Objection {
+    let beside = match places.command.contains('\0') {
+        true => "; to run another job beside it, tell the two apart with --env NAME=VALUE",
+        false => "",
+    };
+    Objection {
+        cause: format!(
+            "{} belongs to an unfinished run of this command, and no machine here has its snapshots",
+            journal.display()
+        ),
+        hint: format!(
+            "to resume it, give its --dir or --archive, or run it on the machines that it had, which may be a single \
+             one; to start anew, remove its output and use --fresh, or delete that folder{beside}"
+        ),
+    }
+}
+
+fn of_earlier_release(journal: &Path) -> Objection {
+    Objection {
+        cause: format!(
+            "{} belongs to an unfinished job of an earlier release of cutline, which may be an unfinished run of this \
+             command",
+            journal.display()
+        ),
+        hint: "finish that job first, with its own command and its --dir or --archive; or give it up and start this one \
+               with --fresh, after removing any output that this one would append to"
+            .into(),
+    }
+}
+
+/// For a signature, or a mark that has been made of one. Neither leads anywhere.
+pub(super) fn is_there(link: &Path) -> io::Result<bool> {
+    Ok(cutline_private::with_retries(|| super::undo_log::unless_absent(link.symlink_metadata()))?.is_some())
 }
 
 fn find_mark(journal: &Path, name: &str) -> io::Result<Option<PathBuf>> {
     let mark = journal.join(name);
-    Ok((cutline_private::exists(&mark)? && !is_signed(journal)).then_some(mark))
+    Ok((is_there(&mark)? && !is_signed(journal)).then_some(mark))
 }
 
 fn is_signed(journal: &Path) -> bool {
@@ -162,12 +231,10 @@ fn is_signed(journal: &Path) -> bool {
     fs::read_dir(journal).map_or(true, |entries| entries.flatten().any(is_signature))
 }
 
-/// The name of an empty file, which cannot be half written. It has a hash for each part of [`Places::command`]: one
+/// The name of a signature. It has a hash for each part of [`Places::command`]: one
 /// for the programs, and on one machine another for what tells the members of an ensemble apart.
 pub(super) struct CommandMarker {
     hashes: Vec<String>,
-    /// Of [`Places::released_command`].
-    released: Option<String>,
     /// The journals that have had the signature while this node was running.
     signed: Mutex<BTreeSet<PathBuf>>,
 }
@@ -179,7 +246,6 @@ impl CommandMarker {
         };
         Self {
             hashes: places.command.split('\0').map(hash).collect(),
-            released: places.released_command.as_deref().map(hash),
             signed: Mutex::default(),
         }
     }
@@ -189,16 +255,23 @@ impl CommandMarker {
         self.find_in(journal, SIGNATURE_PREFIX)
     }
 
+    /// Whether an earlier release has left `journal` for a job that cannot be told apart from this one.
+    fn may_be_rival(&self, journal: &Path) -> io::Result<bool> {
+        EarlierJob::at(journal).is_in_the_way_of(self.command_hash())
+    }
+
+    /// The part that is the same on one machine and on a cluster.
+    fn command_hash(&self) -> &str {
+        &self.hashes[0]
+    }
+
     fn replace_disowned(&self, journal: &Path) -> io::Result<()> {
         let replace = |it| fs::rename(it, journal.join(REPLACED)).and_then(|()| sync_path(journal));
         self.find_in(journal, DISOWNED_PREFIX)?.into_iter().try_for_each(replace)
     }
 
     fn find_in(&self, journal: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
-        let is_rival = |hashes: &str| {
-            hashes.split('.').zip(&self.hashes).all(|(theirs, ours)| theirs == ours)
-                || self.released.as_ref().is_some_and(|it| it == hashes)
-        };
+        let is_rival = |hashes: &str| hashes.split('.').zip(&self.hashes).all(|(theirs, ours)| theirs == ours);
         let mut entries = fs::read_dir(journal)?.collect::<io::Result<Vec<_>>>()?;
         entries.retain(|it| it.file_name().to_string_lossy().strip_prefix(prefix).is_some_and(is_rival));
         Ok(entries.iter().map(fs::DirEntry::path).collect())
@@ -208,13 +281,16 @@ impl CommandMarker {
         let mark = self.on(&journal.directory);
         // A journal that is held goes by its descriptor.
         let path = journal.directory.canonicalize().unwrap_or_default();
-        if !mark.exists() {
+        if !mark.is_symlink() {
             // A node that has only just started hears of the last commit too, before anybody has looked for the mark.
             let was_running = self.signed.lock().unwrap().contains(&path);
-            if !was_running && cutline_private::exists(&journal.directory.join(REPLACED))? {
+            if !was_running && is_there(&journal.directory.join(REPLACED))? {
                 return Ok(());
             }
-            cutline_undo::disk::open_mark(&mark).and_then(|_| sync_path(&journal.directory))?;
+            match rustix::fs::symlink(SIGNATURE_FORMAT, &mark) {
+                Ok(()) | Err(rustix::io::Errno::EXIST) => sync_path(&journal.directory)?,
+                Err(error) => return Err(error.into()),
+            }
         }
         self.signed.lock().unwrap().insert(path);
         Ok(())
@@ -317,10 +393,6 @@ mod tests {
             ("model", "model\0member 1", true),
             ("model\0member 1", "model", true),
             ("model\0member 1", "model\0member 1", true),
-            // As 882756b8 has signed on one machine.
-            ("member 1", "model\0member 1", true),
-            ("member 1", "model", true),
-            ("member 2", "model", false),
             ("model\0member 1", "model\0member 2", false),
             ("model\0member 1", "other", false),
         ] {
@@ -328,11 +400,6 @@ mod tests {
             let [first, second] = [(1, earlier), (2, later)].map(|(job, command)| Places {
                 job: JobId(job),
                 command: command.into(),
-                released_command: command
-                    .split('\0')
-                    .nth(1)
-                    .or((command == "model").then_some("member 1"))
-                    .map(String::from),
                 working_folder: directory.path().into(),
                 shared: vec![".".into()],
                 ..Places::default()

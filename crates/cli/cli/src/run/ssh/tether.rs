@@ -3,7 +3,7 @@
 use super::{Farewell, FromHost, GREETING, HEARTBEAT_EVERY, HostConfig, ToHost};
 use crate::answer::answer;
 use crate::arguments::{self, Run};
-use crate::run::{cleanup, cluster, configure, folder, limits, meeting, resume, volatile};
+use crate::run::{cleanup, cluster, configure, folder, limits, meeting, start, volatile};
 use crate::runtime::block_on;
 use anyhow::Context;
 use cutline_agent::control_socket::{ControlClient, Request, STACKS_PATIENCE, View};
@@ -95,12 +95,12 @@ async fn serve(briefing: HostConfig, outbox: &Outbox) -> anyhow::Result<Option<F
     let here = records::newest_on_disk(&layout).ok().flatten();
     run.retry |=
         here.zip(unfinished).is_some_and(|(here, (job, age))| here.job == job && super::age(&here) < age);
-    let farewell = match resume::prepare(&mut config, &run)? {
-        resume::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
-        resume::Start::Go(_claim) => {
+    let farewell = match start::prepare(&mut config, &run)? {
+        start::Start::HasFinished(code, kept) => Some(Farewell::HadFinished(code, kept)),
+        start::Start::Go(_claim) => {
             crate::handover::store_runtime(&layout);
             config.settings.rerun.told = told;
-            config.settings.rerun.last_hosts = crate::run::rerun::hosts_to_keep(&config, last_hosts);
+            config.settings.rerun.last_hosts = start::rerun::hosts_to_keep(&config, last_hosts);
             let farewell = be_node(config.clone(), place, &mut orders, outbox).await?;
             if let Some(Farewell::Departed(departure)) = &farewell {
                 cleanup::finish(&config, departure.job, departure.ending.exit_code())?;

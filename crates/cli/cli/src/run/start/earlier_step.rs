@@ -4,6 +4,7 @@
 //! among the job's files, and every run notes its incarnation there before it changes one.
 
 use crate::arguments::Origin;
+use crate::refusal::Refusal;
 use anyhow::Context;
 use cutline_agent::{Config, has_gone_on};
 use cutline_protocol::{EndedJob, Epoch, Incarnation, Record};
@@ -13,7 +14,7 @@ pub(super) enum Verdict {
     Ignore,
     /// From this record, in the place of the archive's note.
     Resume(Box<Record>),
-    Refuse(String),
+    Refuse(Refusal),
 }
 
 pub(super) fn judge(config: &Config, note: Option<&Record>, from: Option<Origin>) -> anyhow::Result<Verdict> {
@@ -36,7 +37,7 @@ pub(super) fn judge(config: &Config, note: Option<&Record>, from: Option<Origin>
     let journaled = places.newest_incarnation().context("cannot read the undo journal")?;
     let mut last = find_last(earlier, own_note, journaled).filter(|it| it.shape == config.settings.shape);
     if let Some(record) = last
-        && super::resume::find_unnoted_commit(config, record)? > Some(record.restore_point())
+        && super::evidence::find_unnoted_commit(config, record)? > Some(record.restore_point())
     {
         last = None;
     }
@@ -46,9 +47,9 @@ pub(super) fn judge(config: &Config, note: Option<&Record>, from: Option<Origin>
         || archive.newest_claim()? == earlier.claim
         || (note.is_none() && archive.unnoted_commit()?.is_some());
     let refuse = |cure: &str| {
-        Verdict::Refuse(format!(
-            "{} has nothing of this unfinished job; mount its archive there, or put it back; if that is gone, {cure}",
-            archive.0.display()
+        Verdict::Refuse(Refusal::not_intact(
+            format!("the archive {} has nothing of this unfinished job", archive.0.display()),
+            format!("mount its archive there, or put it back; if that is gone, {cure}"),
         ))
     };
     Ok(match last {

@@ -1,7 +1,8 @@
 //! Decides whether the job in `--dir`, and the one in the archive, are over and make room for a new one.
 
-use super::folder;
-use super::resume::check_own_working_directory;
+use super::identity::{check_own_working_directory, require_directory};
+use crate::refusal::Refusal;
+use crate::run::folder;
 use anyhow::Context;
 use cutline_agent::{Archive, Config, LedgerChoice, ended, records};
 use cutline_protocol::{EndedJob, LastHosts, Record, Rerun};
@@ -13,7 +14,7 @@ const SCRIPT_STEP_MAX: std::time::Duration = std::time::Duration::from_secs(120)
 /// Empties `--dir` of a job that is over, and tells `config` what came before. The directory must be locked.
 ///
 /// Returns the archive's `note`, unless that job is over too.
-pub(super) fn make_room(
+pub(crate) fn make_room(
     config: &mut Config,
     note: Option<Record>,
     once: bool,
@@ -80,11 +81,13 @@ fn check_not_late_spare(config: &Config, here: &Record, note: Option<&Record>) -
     // The group's own etcd needs a majority of the machines.
     let can_run_alone =
         matches!(config.ledger, LedgerChoice::Site { .. }) && settings.spares >= settings.shape.blocks;
-    anyhow::ensure!(
-        !(has_missed_end && can_run_alone && !config.layout.exit_code_pending().try_exists()?),
-        "the job that was suspended here has finished on other machines, and this command may be meant for it or for \
-         a new run; add --once to get its exit code, or --fresh to run it again"
-    );
+    if has_missed_end && can_run_alone && !config.layout.exit_code_pending().try_exists()? {
+        anyhow::bail!(Refusal::usage(
+            "the job that was suspended here has finished on other machines, and cutline cannot tell whether this \
+             command is meant for it or for a new run",
+            "add --once to get its exit code, or --fresh to run it again",
+        ));
+    }
     Ok(())
 }
 
@@ -115,7 +118,7 @@ fn forget_input_of_other_command(config: &Config) -> std::io::Result<()> {
 
 /// For `--once`: the exit code of the archive's job, if that is over and `--dir` has since been taken by an unfinished one
 /// with another archive. A restarted script must get past this segment to resume that one, which is left as it is.
-pub(super) fn find_earlier_segment(config: &Config, note: Option<&Record>) -> anyhow::Result<Option<i32>> {
+pub(crate) fn find_earlier_segment(config: &Config, note: Option<&Record>) -> anyhow::Result<Option<i32>> {
     let is_ours = |note: &&Record| note.is_over() && note.shape.command == config.settings.shape.command;
     let Some(note) = note.filter(is_ours) else { return Ok(None) };
     let is_taken = config.layout.find_config()?.is_some_and(|later| later.archive != config.archive)
@@ -123,7 +126,7 @@ pub(super) fn find_earlier_segment(config: &Config, note: Option<&Record>) -> an
             .is_none_or(|here| here.job != note.job && !here.is_over());
     let theirs = note.working_directory.as_deref().filter(|_| is_taken);
     theirs
-        .map_or(Ok(()), |theirs| super::resume::require_directory(&config.working_folder, theirs.as_ref()))?;
+        .map_or(Ok(()), |theirs| require_directory(&config.working_folder, theirs.as_ref()))?;
     Ok(note.exit_code.filter(|_| is_taken))
 }
 
@@ -137,13 +140,13 @@ fn last_hosts(config: &Config, note: Option<&Record>) -> std::io::Result<LastHos
 }
 
 /// The last job's `hosts`, if they matter to this one.
-pub(super) fn hosts_to_keep(config: &Config, hosts: LastHosts) -> LastHosts {
+pub(crate) fn hosts_to_keep(config: &Config, hosts: LastHosts) -> LastHosts {
     let has_own_files = config.has_own_working_directory() || !config.local_folders.is_empty();
     if has_own_files { hosts } else { LastHosts::default() }
 }
 
 /// For `--fresh`: the job in `--dir`, if it ran where this one will. Machines that still hold it may then give it up.
-pub(super) fn find_discarded(config: &Config) -> Option<cutline_protocol::JobId> {
+pub(crate) fn find_discarded(config: &Config) -> Option<cutline_protocol::JobId> {
     // Without the name, they keep it and wait.
     let here = cutline_agent::runtime::Label::in_directory(&config.layout)?;
     check_own_working_directory(config).ok().map(|()| here.job.id())
@@ -153,7 +156,7 @@ pub(super) fn find_discarded(config: &Config) -> Option<cutline_protocol::JobId>
 ///
 /// Nothing is removed here, because every machine runs this command, also one that joins a running job later. A new
 /// job's first note takes the place of the old one's, and only then do the old snapshots go.
-pub(super) fn discard_archived_job(
+pub(crate) fn discard_archived_job(
     config: &mut Config,
     note: Option<Record>,
 ) -> anyhow::Result<Option<Record>> {
@@ -175,13 +178,13 @@ pub(super) fn discard_archived_job(
 }
 
 /// For a `--fresh` that discards the archive at once. Call it while `--dir` still holds its job.
-pub(super) fn require_unused(config: &Config, archive: &Archive) -> anyhow::Result<()> {
+pub(crate) fn require_unused(config: &Config, archive: &Archive) -> anyhow::Result<()> {
     // If that job's command were running, `--dir` would be locked. Any other run is watched for.
     let here = records::newest_on_disk(&config.layout).ok().flatten();
     Ok(archive.require_unused(here.map(|here| here.claim), &config.fence())?)
 }
 
-pub(super) fn running_elsewhere(archive: &Archive) -> String {
+pub(crate) fn running_elsewhere(archive: &Archive) -> String {
     cutline_agent::ArchiveError::InUse(archive.0.clone()).to_string()
 }
 
