@@ -51,7 +51,9 @@ install -D -m 644 -t "$prefix/share/cutline/rust/src" "$source/crates/api/group/
 "$built/cutline" manual "$prefix"
 # As in the repository, so that the links between pages hold. The Slurm script is among the examples.
 mkdir -p "$docs"
-for part in README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples journal; do
+# An earlier install may have left pages that have moved or gone since.
+rm -rf "$docs/docs" "$docs/journal"
+for part in README.md CHANGELOG.md CONTRIBUTING.md LICENSE docs examples; do
     cp -R --no-preserve=mode "$source/$part" "$docs"
 done
 (cd "$source" && find docs examples -type f -perm -u+x) | while read -r script; do chmod 755 "$docs/$script"; done

@@ -229,7 +229,8 @@ pub(crate) struct Run {
     pub(crate) dir: Option<PathBuf>,
     // Lets a job run with no disk; the gain was not measured. Off because a commit that is called saved must
     // outlast a power cut. Turn it on for diskless machines. See journal/bugs/bug-029-commit-in-memory.md.
-    /// Accept a --dir in memory, such as on tmpfs. Its commits survive the loss of a machine, but no power cut
+    /// Accept a --dir in memory, such as on tmpfs, or output on an ext4 without a journal. The job then survives the
+    /// loss of a machine, but no power cut
     #[arg(long, env = "CUTLINE_ALLOW_MEMORY_STORE", value_parser = clap::builder::FalseyValueParser::new())]
     pub(crate) allow_memory_store: bool,
     /// Time between snapshots: 5s, 10m, off, or auto to follow their cost and the failure rate
@@ -604,8 +605,19 @@ fn refuse(reason: String) -> ! {
 }
 
 fn parse_duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text)
-        .map_err(|_| "write a number and a unit, such as 500ms, 5s, 10m or 2h".into())
+    /// Nothing overflows if this is added to a clock, or multiplied by a few.
+    const LONGEST: Duration = Duration::from_secs(10 * 366 * 24 * 3600);
+    // To humantime it means months.
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("M could mean minutes or months; write m for minutes, or d for days".into());
+    }
+    match humantime::parse_duration(text) {
+        Ok(duration) if duration <= LONGEST => Ok(duration),
+        Ok(_) | Err(humantime::DurationError::NumberOverflow) => {
+            Err("write a time of ten years or less".into())
+        }
+        Err(_) => Err("write a number and a unit, such as 500ms, 5s, 10m or 2h".into()),
+    }
 }
 
 fn parse_seconds(text: &str) -> Result<Duration, String> {
@@ -646,4 +658,18 @@ fn parse_variable(text: &str) -> Result<(OsString, OsString), String> {
     let given = text.split_once('=').map(|(name, value)| (name.into(), value.into()));
     let passed_on = || Some((text.into(), std::env::var_os(text)?));
     given.or_else(passed_on).ok_or(format!("{text} is not set here; set it, or write {text}=VALUE"))
+}
+
+#[test]
+fn a_duration_that_is_ambiguous_or_absurd_is_refused() {
+    for (text, seconds) in [("10m", 600), ("1h 30min", 5400), ("2000ms", 2), ("400d", 400 * 86400)] {
+        assert_eq!(parse_duration(text), Ok(Duration::from_secs(seconds)));
+    }
+    for text in ["10M", "10 M", "1h30M", "1M5s"] {
+        assert!(parse_duration(text).is_err_and(|it| it.contains("m for minutes")), "{text}");
+    }
+    for text in ["11y", "500000000000y", "18446744073709551615s", "99999999999999999999s"] {
+        assert!(parse_duration(text).is_err_and(|it| it.contains("ten years")), "{text}");
+    }
+    assert!(parse_seconds("18446744073709551615").is_err());
 }

@@ -3,11 +3,13 @@
 mod answer;
 mod arguments;
 mod confirm;
+mod dir_lock;
 mod doctor;
 mod exit;
 mod handover;
 mod job;
 mod manual;
+mod mounts;
 mod mpirun;
 mod nfs;
 mod node_off;

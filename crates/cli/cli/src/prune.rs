@@ -2,6 +2,7 @@
 
 use crate::answer::answer;
 use crate::arguments::About;
+use crate::dir_lock::DirLock;
 use crate::job::Job;
 use crate::user_requests;
 use anyhow::{Context, ensure};
@@ -20,8 +21,7 @@ pub(crate) fn prune(about: &About) -> anyhow::Result<i32> {
         layout.embedded_ledger().exists(),
         "a cluster's ledger answers only while its job runs; prune it then, or resume it with --keep 1"
     );
-    let lock = cutline_private::append_to_file(&layout.lock())?;
-    lock.try_lock().context("the job has just been started; ask again")?;
+    let _lock = DirLock::take(&layout)?;
 
     // The ledger first: nobody must be offered a commit whose pieces are gone.
     let record = forget_older_commits(&layout)?;

@@ -20,6 +20,7 @@ impl Layout {
         "exit-code-pending",
         "exit-code-returned",
         "given-up",
+        "holders",
         "hosts.key",
         "hosts.name",
         "journal",
@@ -81,11 +82,16 @@ impl Layout {
         self.0.join("lock")
     }
 
+    /// A directory with a file for each command that has the lock, where that may not reach other machines.
+    pub fn lock_holders(&self) -> PathBuf {
+        self.0.join("holders")
+    }
+
     /// A directory that is not in use may be removed, so one whose disk does not answer counts as used.
     pub fn is_in_use(&self) -> bool {
         use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
         match cutline_private::file(&self.lock(), cutline_private::OFlags::RDONLY) {
-            Ok(lock) => lock.try_lock_shared().is_err(),
+            Ok(lock) => crate::file_lock::is_locked(&lock),
             Err(error) => {
                 error.raw_os_error().is_some()
                     && !matches!(error.kind(), NotFound | NotADirectory | PermissionDenied)
@@ -267,8 +273,7 @@ pub struct LockHolder {
 
 impl LockHolder {
     pub fn has_ended(&self) -> bool {
-        let is_free = self.lock.try_lock_shared().is_ok();
-        let _ = self.lock.unlock();
-        is_free || self.lock.metadata().is_ok_and(|now| now.len() != self.length)
+        !crate::file_lock::is_locked(&self.lock)
+            || self.lock.metadata().is_ok_and(|now| now.len() != self.length)
     }
 }

@@ -21,6 +21,7 @@ mod event_loop;
 mod failure;
 mod fault;
 mod fence;
+pub mod file_lock;
 #[cfg(test)]
 mod fuzz;
 mod heap;
@@ -64,5 +65,5 @@ pub use layout::{Layout, LockHolder};
 pub use rejoin::{EarlierEnd, find_earlier_end, has_finished_elsewhere};
 pub use say::say_line;
 pub use startup::{known_paths, mask_allocation};
-pub use volatile::{is_in_memory, is_on_an_image_in_memory, is_visibly_in_memory};
+pub use volatile::{is_in_memory, is_on_a_hidden_image, is_on_an_image_in_memory, is_visibly_in_memory};
 pub use watchdog::UNWATCHED_THREAD;

@@ -1,6 +1,5 @@
 //! Recognises file systems that a power cut empties.
 
-use rustix::fs::{Mode, OFlags};
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync, munmap};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -20,17 +19,25 @@ pub fn is_in_memory(directory: &Path) -> bool {
 
 /// The same, as far as that can be told without waiting for a sync.
 pub fn is_visibly_in_memory(directory: &Path) -> bool {
-    rests_on_memory(directory, LOOPS_MAX)
+    rests_on_memory(directory, LOOPS_MAX, false)
 }
 
 /// Whether a directory lies on a loop device whose file is in memory.
 pub fn is_on_an_image_in_memory(directory: &Path) -> bool {
-    is_visibly_in_memory(directory) && !rests_on_memory(directory, 0)
+    is_visibly_in_memory(directory) && !rests_on_memory(directory, 0, false)
+}
+
+/// Whether a directory lies on a loop device whose file is out of sight, as in a container, and so may be in memory.
+pub fn is_on_a_hidden_image(directory: &Path) -> bool {
+    !is_visibly_in_memory(directory) && rests_on_memory(directory, LOOPS_MAX, true)
 }
 
 /// Follows so many loop devices to their files.
-fn rests_on_memory(directory: &Path, loops: u32) -> bool {
-    let is_in_memory = |image: &Path| loops > 0 && rests_on_memory(image, loops - 1);
+fn rests_on_memory(directory: &Path, loops: u32, counts_hidden: bool) -> bool {
+    let is_in_memory = |image: &Path| {
+        loops > 0
+            && if image.exists() { rests_on_memory(image, loops - 1, counts_hidden) } else { counts_hidden }
+    };
     let look =
         |path: &Path| Ok((path.canonicalize()?, rustix::fs::statfs(path)?.f_type, path.metadata()?.dev()));
     let nearest = directory.ancestors().find_map(|it| cutline_private::with_retries(|| look(it)).ok());
@@ -42,7 +49,9 @@ fn rests_on_memory(directory: &Path, loops: u32) -> bool {
             // In a container, that path is the host's. An overlay cannot be another's upper layer.
             let is_visible =
                 |upper: &&Path| rustix::fs::statfs(*upper).is_ok_and(|it| it.f_type as u32 != OVERLAY);
-            upper_layer(&mounts, &path).filter(is_visible).is_some_and(|it| rests_on_memory(it, loops))
+            upper_layer(&mounts, &path)
+                .filter(is_visible)
+                .is_some_and(|it| rests_on_memory(it, loops, counts_hidden))
         }
         _ => {
             let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
@@ -58,11 +67,8 @@ fn hides_memory(directory: &Path) -> io::Result<bool> {
     if upper.f_type as u32 != OVERLAY || upper.f_bavail != upper.f_bfree {
         return Ok(false);
     }
-    let file = rustix::fs::open(
-        directory,
-        OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC,
-        Mode::RUSR | Mode::WUSR,
-    )?;
+    // Before Linux 6.10, an overlay's file cannot be made without a name. It then has one for an instant.
+    let file = tempfile::tempfile_in(directory)?;
     rustix::io::write(&file, &[1; 4096])?;
     // SAFETY: the mapping is fresh, and only the kernel looks at it.
     let (page, smaps) = unsafe {
@@ -101,8 +107,7 @@ fn is_ram_disk(device: &Path, is_in_memory: &dyn Fn(&Path) -> bool) -> bool {
 fn backing_file(device: &Path) -> Option<PathBuf> {
     let name = fs::read_to_string(device.join("loop/backing_file")).ok()?;
     let file = Path::new(name.trim_end_matches('\n'));
-    let place = if name.ends_with(" (deleted)\n") { file.parent()? } else { file };
-    place.exists().then(|| place.into())
+    Some(if name.ends_with(" (deleted)\n") { file.parent()? } else { file }.into())
 }
 
 #[cfg(test)]

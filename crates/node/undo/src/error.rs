@@ -63,7 +63,8 @@ impl RollbackError {
 
     /// The cause and the hint, if the user can do something about it.
     pub fn explain(&self) -> Option<(String, String)> {
-        let about = |path: &Path, cause: &str, hint: &str| (format!("{} {cause}", path.display()), hint.into());
+        let about =
+            |path: &Path, cause: &str, hint: &str| (format!("{} {cause}", path.display()), hint.into());
         Some(match self {
             Self::Edited(path) => about(
                 path,

@@ -57,6 +57,14 @@ pub(crate) fn is_unordered(path: &Path) -> io::Result<bool> {
     }
 }
 
+/// Whether `path` is known to be on such an ext4, and that is not the disk from which the system runs. Many virtual
+/// machines have no other disk than that one, and in a container there is no telling which it is.
+pub fn is_on_unordered_data_disk(path: &Path) -> bool {
+    let disk = |path: &Path| Status::at(path).ok().and_then(disk_of);
+    let Some((own, system)) = disk(path).zip(disk("/".as_ref())) else { return false };
+    own != system && Path::new(KINDS[0]).join(own).exists() && is_unordered(path).is_ok_and(|it| it)
+}
+
 /// Of the overlay on which `directory` lies.
 fn upper_layer(directory: Status) -> Option<PathBuf> {
     let device =

@@ -1,6 +1,7 @@
 //! The file system of the working directory, where a job's output and its undo journal lie.
 
 use super::Finding;
+use crate::mounts::Mount;
 use cutline_undo::identity::check_lasting_identities;
 use rustix::fs::{FlockOperation, fcntl_lock, flock};
 use std::io;
@@ -10,9 +11,8 @@ use std::path::Path;
 const TRIED: [&str; 9] = ["ext4", "xfs", "btrfs", "zfs", "tmpfs", "overlay", "nfs", "nfs4", "fuse.mfs"];
 
 pub(super) fn check(work: &Path, is_tried: bool) -> Finding {
-    let mounts = std::fs::read("/proc/self/mounts").unwrap_or_default();
-    let mounts = String::from_utf8_lossy(&mounts);
-    let (kind, options) = mount_of(work, &mounts).unwrap_or(("an unknown file system", ""));
+    let mount = Mount::of(work);
+    let kind = mount.as_ref().map_or("an unknown file system", |it| &it.kind);
     let finding = Finding::new("files", format!("{} is on {kind}", work.display()));
     let Ok(scratch) = tempfile::Builder::new().prefix("cutline-doctor-").tempdir_in(work) else {
         return finding
@@ -25,7 +25,7 @@ pub(super) fn check(work: &Path, is_tried: bool) -> Finding {
             "cutline's own tests have not run on it; try it with `cutline doctor --trial`",
         )
         .warns_if(
-            options.split(',').any(|it| ["localflock", "local_lock=all", "nolock"].contains(&it)),
+            mount.as_ref().is_some_and(Mount::has_only_local_locks),
             "its locks hold within one machine only; ask for a mount with shared locks (on Lustre, -o flock)",
         )
         .fails_if(lacking.is_some(), lacking.unwrap_or_default())
@@ -48,22 +48,4 @@ fn try_what_a_rollback_needs(folder: &Path) -> Result<(), String> {
         needs("locks", outcome.map_err(io::Error::from))?;
     }
     check_lasting_identities(folder, folder).map_err(|error| error.to_string())
-}
-
-/// Its type and its options. Of several mounts on one point, the last is on top.
-fn mount_of<'a>(path: &Path, mounts: &'a str) -> Option<(&'a str, &'a str)> {
-    let parse = |line: &'a str| {
-        let mut fields = line.split(' ');
-        Some((fields.nth(1)?.replace("\\040", " "), (fields.next()?, fields.next()?)))
-    };
-    let holders = mounts.lines().filter_map(parse).filter(|(point, _)| path.starts_with(point));
-    holders.max_by_key(|(point, _)| point.len()).map(|(_, found)| found)
-}
-
-#[test]
-fn the_innermost_mount_counts() {
-    let mounts =
-        "/dev/a / ext4 rw 0 0\nmds:/fs /big\\040scratch lustre rw,localflock 0 0\nx /big tmpfs rw 0 0\n";
-    assert_eq!(mount_of("/big scratch/run".as_ref(), mounts), Some(("lustre", "rw,localflock")));
-    assert_eq!(mount_of("/bigger".as_ref(), mounts), Some(("ext4", "rw")));
 }

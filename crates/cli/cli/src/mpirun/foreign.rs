@@ -190,6 +190,11 @@ fn read_app_file(values: &mut Values, part: &mut Part) -> Result<(), String> {
     };
     let mut lines = Vec::from_iter(text.lines().map(words_of));
     lines.retain(|words| !words.is_empty());
+    lines
+        .iter()
+        .flatten()
+        .try_for_each(|word| crate::user_text::check_encoding(word))
+        .map_err(|it| unusable(&it))?;
     let is_ambiguous = |word: &&String| word.contains(['\'', '"', '\\', '#']) || word.contains("//");
     if let Some(word) = lines.iter().flatten().find(is_ambiguous) {
         return Err(unusable(&format!(

@@ -1,8 +1,9 @@
 //! Takes `--dir` for this run, without harming whatever it already holds.
 
 use super::presence::Presence;
+use crate::dir_lock::{DirLock, insist};
 use crate::refusal::Refusal;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use cutline_agent::{Config, Layout, records, say};
 use cutline_protocol::Record;
 use std::fs::{self, File};
@@ -10,7 +11,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::Duration;
 
 /// Of this command's `--dir`. It outlasts the lock, since the directory is cleared up after that.
 static PIN: OnceLock<cutline_private::Pin> = OnceLock::new();
@@ -22,7 +22,7 @@ pub(super) fn pinned_identity() -> (u64, u64) {
 
 /// The folder is ours for as long as this lives.
 pub(super) struct Claim {
-    _lock: File,
+    _lock: DirLock,
     presence: Option<Presence>,
     journal_lock: Option<File>,
     /// What an earlier run left.
@@ -51,10 +51,14 @@ impl Claim {
             cutline_private::directory(&it, cutline_private::Missing::Fail).ok().map(File::from)
         });
         // Some file systems have no locks.
-        let is_locked = self.journal_lock.as_ref().is_some_and(|it| matches!(take(it), Ok(false)));
+        let is_locked =
+            self.journal_lock.as_ref().is_some_and(|it| matches!(insist(|| Ok(it.try_lock()?)), Ok(false)));
         if runs_in_original || is_locked {
             bail!(Refusal::usage(
-                format!("the job in {} is running from another copy of that directory", config.layout.0.display()),
+                format!(
+                    "the job in {} is running from another copy of that directory",
+                    config.layout.0.display()
+                ),
                 "wait for it to end",
             ));
         }
@@ -64,7 +68,7 @@ impl Claim {
 }
 
 /// `lock` is from [`occupy`].
-pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
+pub(super) fn claim(config: &Config, lock: DirLock) -> anyhow::Result<Claim> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let record =
         records::newest_on_disk(layout).with_context(|| format!("cannot resume the job in {dir}"))?;
@@ -82,25 +86,32 @@ pub(super) fn claim(config: &Config, lock: File) -> anyhow::Result<Claim> {
     {
         let before =
             earlier.map_or("no --archive".into(), |archive| format!("--archive {}", archive.0.display()));
-        bail!(Refusal::usage(format!("the job in {dir} was started with {before}"), "resume it the same way"));
+        bail!(Refusal::usage(
+            format!("the job in {dir} was started with {before}"),
+            "resume it the same way"
+        ));
     }
     Ok(Claim { _lock: lock, presence: None, journal_lock: None, record })
 }
 
 /// Returns the lock. With `fresh`, the folder is emptied of any earlier job.
-pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<File> {
+pub(super) fn occupy(config: &Config, fresh: bool) -> anyhow::Result<DirLock> {
     let (layout, dir) = (&config.layout, config.layout.0.display());
     let unwritable = || format!("cannot write in {dir}; choose another --dir");
     if let Err(path) = layout.seal().with_context(unwritable)? {
-        bail!(Refusal::usage(format!("{} is in the way, and is not cutline's", path.display()), "choose an empty --dir"));
+        bail!(Refusal::usage(
+            format!("{} is in the way, and is not cutline's", path.display()),
+            "choose an empty --dir"
+        ));
     }
     if PIN.get().is_none() {
         let pin = layout.pin().with_context(unwritable)?;
         PIN.get_or_init(|| pin);
     }
-    let lock = lock(layout)?;
+    let lock = DirLock::take(layout)?;
     // See `Layout::lock_holder`. A hole takes no room on a full disk.
-    cutline_private::with_retries(|| lock.set_len(lock.metadata()?.len() + 1)).with_context(unwritable)?;
+    cutline_private::with_retries(|| lock.file.set_len(lock.file.metadata()?.len() + 1))
+        .with_context(unwritable)?;
 
     if fresh {
         let disowned = config.disown_unfinished_runs(true);
@@ -130,19 +141,8 @@ pub(super) fn empty(config: &Config) -> io::Result<()> {
 
 /// Likewise, for a `--fresh` that does not use the directory itself.
 pub(super) fn discard(layout: &Layout) -> anyhow::Result<()> {
-    let _lock = lock(layout)?;
+    let _lock = DirLock::take(layout)?;
     remove_job(layout).with_context(|| format!("cannot discard the job in {}", layout.0.display()))
-}
-
-fn lock(layout: &Layout) -> anyhow::Result<File> {
-    let dir = layout.0.display();
-    let lock = cutline_private::append_to_file(&layout.lock())
-        .with_context(|| format!("cannot write in {dir}; choose another --dir"))?;
-    ensure!(
-        take(&lock)?,
-        "another `cutline run` is using {dir}; wait for it to end, or choose another --dir"
-    );
-    Ok(lock)
 }
 
 fn remove_job(layout: &Layout) -> io::Result<()> {
@@ -180,17 +180,4 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
         Err(absent) if absent.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
     }
-}
-
-/// Other commands hold the lock for an instant, to see whether the job is running.
-fn take(lock: &File) -> anyhow::Result<bool> {
-    for _ in 0..10 {
-        match cutline_private::with_retries(|| Ok(lock.try_lock()?)) {
-            Err(held) if held.kind() == ErrorKind::WouldBlock => {
-                std::thread::sleep(Duration::from_millis(20))
-            }
-            taken => return Ok(taken.map(|()| true)?),
-        }
-    }
-    Ok(false)
 }

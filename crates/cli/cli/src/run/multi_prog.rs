@@ -44,6 +44,7 @@ fn parse(text: &str, ranks: u32) -> anyhow::Result<Vec<Run>> {
     let text = text.replace("\\\n", "");
     for line in text.lines().map(str::trim_ascii_start).filter(|line| !line.starts_with('#')) {
         let words = split(line).with_context(|| format!("in `{line}`"))?;
+        words.iter().try_for_each(|word| crate::user_text::check_encoding(word))?;
         let Some((list, words)) = words.split_first() else { continue };
         let (program, arguments) =
             words.split_first().with_context(|| format!("`{line}` names no program"))?;

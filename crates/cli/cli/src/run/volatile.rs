@@ -1,21 +1,48 @@
 //! A commit is called saved, so it has to lie on a disk unless the user knows better.
 
-use anyhow::ensure;
-use cutline_agent::{is_in_memory, is_on_an_image_in_memory};
+use crate::refusal::Refusal;
+use cutline_agent::{is_in_memory, is_on_a_hidden_image, is_on_an_image_in_memory};
 use std::path::{Path, PathBuf};
 
 /// Unlike `/tmp`, it outlasts a reboot.
 pub(super) const LASTING: &str = "/var/tmp";
 
 /// Where the job works on a disk image in memory too, no `--dir` could carry it through a power cut.
-pub(super) fn check(dir: &Path, is_allowed: bool) -> anyhow::Result<()> {
-    ensure!(
-        is_allowed || !is_in_memory(dir) || [dir, ".".as_ref()].into_iter().all(is_on_an_image_in_memory),
-        "{} is in memory, so a power cut would lose every commit; choose a --dir on a disk, or accept that with \
-         --allow-memory-store",
-        dir.display()
-    );
+pub(super) fn check(dir: &Path, is_allowed: bool) -> Result<(), Refusal> {
+    const HINT: &str = "choose a --dir on a disk, or accept that with --allow-memory-store";
+    let shown = dir.display();
+    if is_allowed {
+        return Ok(());
+    }
+    if is_in_memory(dir) && ![dir, ".".as_ref()].into_iter().all(is_on_an_image_in_memory) {
+        return Err(Refusal::usage(
+            format!("{shown} is in memory, so a power cut would lose every commit"),
+            HINT,
+        ));
+    }
+    if is_on_a_hidden_image(dir) && !is_on_a_hidden_image(".".as_ref()) {
+        let cause = format!(
+            "{shown} lies on a loop device whose file cannot be seen from here, and if that file is in memory, a power \
+             cut would lose every commit"
+        );
+        return Err(Refusal::usage(cause, HINT));
+    }
     Ok(())
+}
+
+/// For a new job whose only undo journal will lie in `directory`.
+pub(super) fn check_journal(directory: &Path, is_allowed: bool) -> Result<(), Refusal> {
+    if is_allowed || !cutline_undo::is_on_unordered_data_disk(directory) {
+        return Ok(());
+    }
+    Err(Refusal::usage(
+        format!(
+            "{} is on an ext4 that has no journal of its own, so the job could not be resumed after a power cut",
+            directory.display()
+        ),
+        "work on another file system, give this one a journal with `tune2fs -O has_journal`, or accept that with \
+         --allow-memory-store",
+    ))
 }
 
 /// Where to make a `--dir` that the user has not named. `$TMPDIR` is often in memory on a machine that has a disk.

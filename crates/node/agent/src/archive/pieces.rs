@@ -165,7 +165,7 @@ impl Archive {
 /// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.
 fn lock(store: &Path, patience: Duration) -> io::Result<Option<File>> {
     let (file, started) = (cutline_private::append_to_file(&store.join("lock"))?, Instant::now());
-    let is_taken = || match file.try_lock() {
+    let is_taken = || match crate::file_lock::try_lock(&file) {
         Err(TryLockError::WouldBlock) => Ok(true),
         Err(TryLockError::Error(error)) if is_io_failure(&error) => Err(error),
         _ => Ok(false),

@@ -53,7 +53,8 @@ pub(super) fn require_original(journal: &Journal) -> Result<(), RollbackError> {
 
 /// Those that lie among the files that they protect. One in `$HOME` may have another path on each machine.
 fn journals(places: &Places, layout: &Layout) -> Vec<Journal> {
-    let shared = layout.journal(Domain::Shared).filter(|it| is_same(parent(&it.directory), &places.working_folder));
+    let shared =
+        layout.journal(Domain::Shared).filter(|it| is_same(parent(&it.directory), &places.working_folder));
     let own = layout.directories.iter().filter(|it| it.role != Role::Temporary).map(|it| it.journal());
     shared.into_iter().chain(own).collect()
 }

@@ -10,12 +10,12 @@
 //!
 //! On one machine, 6651ccef signs with two hashes, as this build does. Those need nothing of this.
 
-use super::undo_log::{parent, sync_path, unless_absent};
+use super::undo_log::{parent, unless_absent};
 use super::unfinished::{GIVEN_UP, SIGNATURE_FORMAT, SIGNATURE_PREFIX, is_there};
+use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::fs;
 
 const LONE_SIGNATURE: &str = ".serves.mark";
 const LONE_MARK: &str = ".given-up.mark";
@@ -57,19 +57,22 @@ impl EarlierJob {
         Ok(!String::from_utf8_lossy(&fs::read(&self.mark)?).lines().any(|it| it == command_hash))
     }
 
-    /// Returns false if the job was not in the command's way. One that is still running signs again at its next commit.
-    pub(super) fn give_up(&self, command_hash: &str) -> io::Result<bool> {
+    /// Does nothing if the job is not in the command's way. One that is still running signs again at its next commit.
+    pub(super) fn give_up(&self, command_hash: &str) -> io::Result<()> {
         if !self.is_in_the_way_of(command_hash)? {
-            return Ok(false);
+            return Ok(());
         }
         let directory = fs::File::open(parent(&self.mark))?;
-        let flags = cutline_private::OFlags::WRONLY | cutline_private::OFlags::CREATE | cutline_private::OFlags::APPEND;
-        let mut mark = cutline_private::file_in(&directory, self.mark.file_name().unwrap_or_default().as_ref(), flags)?;
+        let flags = cutline_private::OFlags::WRONLY
+            | cutline_private::OFlags::CREATE
+            | cutline_private::OFlags::APPEND;
+        let mut mark =
+            cutline_private::file_in(&directory, self.mark.file_name().unwrap_or_default().as_ref(), flags)?;
         // In one write, since all the machines of a cluster do this at once.
         mark.write_all(format!("{command_hash}\n").as_bytes())?;
         mark.sync_all().and_then(|()| directory.sync_all())?;
         self.signatures()?.iter().try_for_each(|it| unless_absent(fs::remove_file(it)).map(drop))?;
-        sync_path(parent(&self.mark)).map(|()| true)
+        directory.sync_all()
     }
 
     fn signatures(&self) -> io::Result<Vec<PathBuf>> {

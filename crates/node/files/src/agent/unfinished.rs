@@ -85,7 +85,9 @@ impl Unfinished {
         let command_marker = CommandMarker::of(places);
         for journal in cutline_private::with_retries(|| journals_of_others(places))? {
             match cutline_private::with_retries(|| command_marker.rivals_in(&journal)) {
-                Ok(rivals) if !rivals.is_empty() => return Err(io::Error::other(same_command(&journal, places))),
+                Ok(rivals) if !rivals.is_empty() => {
+                    return Err(io::Error::other(same_command(&journal, places)));
+                }
                 Err(error) if is_io_failure(&error) => return Err(error),
                 _ => {}
             }
@@ -140,9 +142,12 @@ impl Unfinished {
             (journals_of_others(places).unwrap_or_default(), CommandMarker::of(places));
         journals.retain(|journal| {
             let rivals = command_marker.rivals_in(journal).unwrap_or_default();
-            // If that fails, the job is still in the way, and the new one is refused.
-            let give_up_earlier = || EarlierJob::at(journal).give_up(command_marker.command_hash()).is_ok_and(|it| it);
-            rivals.iter().filter(|it| disown(it).is_ok()).count() > 0 || (is_fresh && give_up_earlier())
+            let is_disowned = rivals.iter().filter(|it| disown(it).is_ok()).count() > 0;
+            if is_fresh && !is_disowned {
+                // If this fails, that job is still in the way, and the new one is refused.
+                let _ = EarlierJob::at(journal).give_up(command_marker.command_hash());
+            }
+            is_disowned
         });
         journals
     }
@@ -244,10 +249,7 @@ impl CommandMarker {
         let hash = |part| {
             format!("{:016x}", xxh3_64(format!("{}\0{part}", places.working_folder.display()).as_bytes()))
         };
-        Self {
-            hashes: places.command.split('\0').map(hash).collect(),
-            signed: Mutex::default(),
-        }
+        Self { hashes: places.command.split('\0').map(hash).collect(), signed: Mutex::default() }
     }
 
     /// The signatures in another job's `journal` that nothing tells apart from this one.
@@ -271,7 +273,8 @@ impl CommandMarker {
     }
 
     fn find_in(&self, journal: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
-        let is_rival = |hashes: &str| hashes.split('.').zip(&self.hashes).all(|(theirs, ours)| theirs == ours);
+        let is_rival =
+            |hashes: &str| hashes.split('.').zip(&self.hashes).all(|(theirs, ours)| theirs == ours);
         let mut entries = fs::read_dir(journal)?.collect::<io::Result<Vec<_>>>()?;
         entries.retain(|it| it.file_name().to_string_lossy().strip_prefix(prefix).is_some_and(is_rival));
         Ok(entries.iter().map(fs::DirEntry::path).collect())

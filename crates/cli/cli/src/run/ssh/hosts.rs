@@ -1,11 +1,15 @@
 //! Which hosts the user has named, in the ways that `mpirun` and Slurm write them.
 
 use crate::arguments::Run;
-use anyhow::{Context, ensure};
-use std::collections::HashSet;
+use anyhow::{Context, bail, ensure};
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
-pub(crate) struct Hosts(pub(super) Vec<String>);
+pub(crate) struct Hosts {
+    pub(super) names: Vec<String>,
+    /// For those that are written `user@host`.
+    pub(super) users: BTreeMap<String, String>,
+}
 
 impl Hosts {
     pub(crate) fn find(run: &Run) -> anyhow::Result<Option<Self>> {
@@ -19,33 +23,75 @@ impl Hosts {
     pub(crate) fn read(file: &Path) -> anyhow::Result<Self> {
         let text = crate::user_text::read(file)
             .with_context(|| format!("cannot read --hostfile {}", file.display()))?;
-        Self::parse(&text)
+        Self::parse(&text).with_context(|| format!("cannot use --hostfile {}", file.display()))
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.0.len()
+        self.names.len()
     }
 
     /// For each host, the command that asks for its networks.
     pub(crate) fn probes(&self, run: &Run) -> anyhow::Result<Vec<std::process::Command>> {
         let (shell, command) =
-            (super::line::RemoteShell::of(run)?, crate::handover::ssh::on_host("networks"));
-        Ok(self.0.iter().map(|host| shell.command(host, &command)).collect())
+            (super::line::RemoteShell::of(run, &self.users)?, crate::handover::ssh::on_host("networks"));
+        Ok(self.names.iter().map(|host| shell.command(host, &command)).collect())
     }
 
     /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: ranks are dealt in even blocks.
     fn parse(text: &str) -> anyhow::Result<Self> {
-        let mut hosts = Vec::new();
-        for list in text.lines().filter_map(|line| line.split('#').next()?.split_whitespace().next()) {
-            let bare: Vec<_> = list.split(',').map(|host| host.split(':').next().unwrap_or(host)).collect();
-            let named = hostlist_parser::parse(&bare.join(",")).ok();
-            hosts.extend(named.with_context(|| format!("`{list}` is not a host or a list of hosts"))?);
+        let (mut names, mut users) = (Vec::new(), BTreeMap::new());
+        for line in text.lines().filter_map(|line| line.split('#').next()) {
+            for (user, name) in parse_line(line)? {
+                users.extend(user.map(|user| (name.clone(), user)));
+                names.push(name);
+            }
         }
         let mut seen = HashSet::new();
-        hosts.retain(|host| seen.insert(host.clone()));
-        ensure!(!hosts.is_empty(), "no host is named; write one on each line");
-        Ok(Self(hosts))
+        names.retain(|host| seen.insert(host.clone()));
+        ensure!(!names.is_empty(), "no host is named; write one on each line");
+        Ok(Self { names, users })
     }
+}
+
+/// The hosts of one line, each with the user to log in as.
+fn parse_line(line: &str) -> anyhow::Result<Vec<(Option<String>, String)>> {
+    crate::user_text::check_encoding(line)?;
+    // Open MPI allows `slots = 8`.
+    let joined = Vec::from_iter(line.split('=').map(str::trim)).join("=");
+    let mut words = joined.split_whitespace();
+    let Some(list) = words.next() else { return Ok(Vec::new()) };
+    // Grid Engine follows the count of slots with a queue and the processors.
+    let is_of_grid_engine =
+        matches!(Vec::from_iter(words.clone())[..], [slots, _, ..] if slots.parse::<u32>().is_ok());
+    let mut user = None;
+    for word in words.filter(|_| !is_of_grid_engine) {
+        match word.split_once('=') {
+            Some(("user" | "username", name)) => user = Some(name),
+            Some(_) => {}
+            None if word.parse::<u32>().is_ok() => {}
+            None => {
+                bail!("`{}` has `{word}` after its host; write each host on a line of its own", line.trim())
+            }
+        }
+    }
+    let mut hosts = Vec::new();
+    for item in split_at_commas(list).filter(|it| !it.is_empty()) {
+        let (user, host) = item.rsplit_once('@').map_or((user, item), |(user, host)| (Some(user), host));
+        let bare = host.split(':').next().filter(|_| host.parse::<std::net::Ipv6Addr>().is_err());
+        let named = bare.filter(|_| user != Some("")).and_then(|it| hostlist_parser::parse(it).ok());
+        let named = named.with_context(|| format!("`{item}` is not a host or a list of hosts"))?;
+        hosts.extend(named.into_iter().map(|name| (user.map(String::from), name)));
+    }
+    Ok(hosts)
+}
+
+/// Not at those in brackets, as in `node[1,3]`.
+fn split_at_commas(list: &str) -> impl Iterator<Item = &str> {
+    let mut is_in_brackets = false;
+    list.split(move |it| {
+        is_in_brackets = it == '[' || (is_in_brackets && it != ']');
+        it == ',' && !is_in_brackets
+    })
 }
 
 #[cfg(test)]
@@ -55,8 +101,38 @@ mod tests {
     #[test]
     fn hosts_are_read_as_mpirun_and_slurm_write_them() {
         let hosts = Hosts::parse("# ours\na slots=8\n\nb:4,c:4 # new\nnode[09-10,12]\na\n10.0.0.1").unwrap();
-        assert_eq!(hosts.0, ["a", "b", "c", "node09", "node10", "node12", "10.0.0.1"]);
+        assert_eq!(hosts.names, ["a", "b", "c", "node09", "node10", "node12", "10.0.0.1"]);
         assert!(Hosts::parse("# none").is_err());
+    }
+
+    #[test]
+    fn what_follows_a_host_is_understood_or_refused() {
+        for line in ["a slots = 8 max_slots=9", "a 4", "a 4 all.q@a UNDEFINED", "a:4 ifhn=a-ib"] {
+            assert_eq!(Hosts::parse(line).unwrap().names, ["a"], "{line}");
+        }
+        for line in
+            ["a b", "a, b", "a slots=2 b slots=2", "a\tb", "10.0.0.1 10.0.0.2", "a;b", "fe80::1", "@a"]
+        {
+            assert!(Hosts::parse(line).is_err(), "{line}");
+        }
+    }
+
+    #[test]
+    fn a_user_is_kept_apart_from_the_hosts_name() {
+        let hosts = Hosts::parse("ann@n[1,2]:4,c\nd username=bob").unwrap();
+        let users = Vec::from_iter(hosts.names.iter().map(|it| hosts.users.get(it).map_or("", |it| it)));
+        assert_eq!(users, ["ann", "ann", "", "bob"]);
+        assert_eq!(hosts.names, ["n1", "n2", "c", "d"]);
+    }
+
+    #[test]
+    fn only_a_comment_may_be_in_another_encoding() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = |bytes: &[u8]| Hosts::read(std::fs::write(&file, bytes).map(|()| file.path()).unwrap());
+        assert_eq!(read(b"# M\xfcller\na # \xe9\n").unwrap().names, ["a"]);
+        for bytes in [&b"m\xfcller\n"[..], b"\xff\xfe#\0\n\0a\0"] {
+            assert!(read(bytes).is_err_and(|it| format!("{it:#}").contains("UTF-8")));
+        }
     }
 
     #[test]
@@ -64,7 +140,7 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         for end in ["\n", "\r\n", "\r"] {
             std::fs::write(&file, ["\u{feff}a slots=8", "", "b # new", "c"].join(end)).unwrap();
-            assert_eq!(Hosts::read(file.path()).unwrap().0, ["a", "b", "c"], "{end:?}");
+            assert_eq!(Hosts::read(file.path()).unwrap().names, ["a", "b", "c"], "{end:?}");
         }
     }
 }

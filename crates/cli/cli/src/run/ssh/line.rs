@@ -9,10 +9,12 @@ use cutline_agent::signals::FORWARDED;
 use cutline_net::{receive, send};
 use cutline_protocol::{Event, Record};
 use rustix::process::Signal;
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -28,24 +30,29 @@ const SSH_OPTIONS: [&str; 5] =
 
 /// The words of `--ssh`.
 #[derive(Clone)]
-pub(super) struct RemoteShell(Vec<String>);
+pub(super) struct RemoteShell {
+    words: Vec<String>,
+    /// By host.
+    users: Arc<BTreeMap<String, String>>,
+}
 
 impl RemoteShell {
-    pub(super) fn of(run: &crate::arguments::Run) -> anyhow::Result<Self> {
+    pub(super) fn of(run: &crate::arguments::Run, users: &BTreeMap<String, String>) -> anyhow::Result<Self> {
         let words =
             Vec::from_iter(run.ssh.ssh.as_deref().unwrap_or("ssh").split_whitespace().map(String::from));
         anyhow::ensure!(!words.is_empty(), "--ssh names no command");
-        Ok(Self(words))
+        Ok(Self { words, users: Arc::new(users.clone()) })
     }
 
     pub(super) fn command(&self, host: &str, remote_command: &str) -> std::process::Command {
-        let mut command = std::process::Command::new(&self.0[0]);
-        command.args(&self.0[1..]);
+        let mut command = std::process::Command::new(&self.words[0]);
+        command.args(&self.words[1..]);
         // LSF's has none of ssh's options.
-        if !std::path::Path::new(&self.0[0]).ends_with("blaunch") {
+        if !std::path::Path::new(&self.words[0]).ends_with("blaunch") {
             command.args(SSH_OPTIONS).arg("--");
         }
-        command.args([host, remote_command]);
+        let destination = self.users.get(host).map_or(host.into(), |user| format!("{user}@{host}"));
+        command.args([&destination, remote_command]);
         // A batch system signals all of the job's processes, and the hosts stop as soon as their lines break.
         let ignore_signals = || {
             for signal in [Signal::TERM, Signal::USR1].into_iter().chain(FORWARDED) {

@@ -4,8 +4,8 @@ use super::decision::{Decision, Resume, ResumeFrom, cannot_go_back};
 use super::{Start, rerun};
 use crate::arguments::Run;
 use crate::refusal::Refusal;
-use crate::run::cleanup;
 use crate::run::folder::Claim;
+use crate::run::{cleanup, volatile};
 use crate::verify;
 use anyhow::{Context, bail};
 use cutline_agent::{Config, say};
@@ -63,12 +63,13 @@ fn check_new_job(config: &Config, run: &Run) -> anyhow::Result<()> {
         return Ok(());
     }
     // The journal is what shows that a `--dir` or an archive is missing or older than the job's files, so it lies in neither.
-    if config.find_shared_journal(Default::default()).is_none() {
+    let Some(journal) = config.find_shared_journal(Default::default()) else {
         bail!(Refusal::usage(
             format!("the undo journal has no place in {} or in $HOME", config.working_folder.display()),
             "name the directory of the job's output with --shared",
         ));
-    }
+    };
+    volatile::check_journal(journal.parent().unwrap_or(&journal), run.allow_memory_store)?;
     // The nodes would find this too, but only after they have made a journal of their own.
     config.objection_to_new_job().map_or(Ok(()), |objection| Err(Refusal::from(objection).into()))
 }
@@ -129,8 +130,10 @@ fn check_copies(config: &Config, known: &Record, snapshot: Epoch, are_all_here: 
             continue;
         }
         if let Some((store, Err(reason))) = copies.first() {
-            let cure =
-                format!("to try another machine's copy, remove {snapshot}-{block}.piece under {}", store.display());
+            let cure = format!(
+                "to try another machine's copy, remove {snapshot}-{block}.piece under {}",
+                store.display()
+            );
             bail!(cannot_go_back(snapshot, reason, (!needs_archive).then_some(cure)));
         }
         if needs_archive {

@@ -10,11 +10,16 @@ use std::path::Path;
 #[derive(Debug, PartialEq)]
 pub(super) enum Decision {
     /// This machine knows of no job. On a cluster it may join one, and come to coordinate it with this `--from`.
-    New { from: Option<Epoch> },
+    New {
+        from: Option<Epoch>,
+    },
     /// The job is over, and this machine has missed that. Its node finds out whether the others are running it again.
     AskTheOthers,
     /// Nothing runs. `kept` is the commit that `--retry` would resume the job from.
-    Finished { exit_code: i32, kept: Option<Epoch> },
+    Finished {
+        exit_code: i32,
+        kept: Option<Epoch>,
+    },
     Resume(Box<Resume>),
 }
 

@@ -37,10 +37,12 @@ pub(super) fn check(
         }
     }
     match note.zip(config.archive.as_ref()) {
-        Some((note, archive)) if note.shape.command != config.settings.shape.command => bail!(Refusal::usage(
-            format!("{} is the archive of another job, `{}`", archive.0.display(), note.shape.command),
-            "run that command, or choose another --archive",
-        )),
+        Some((note, archive)) if note.shape.command != config.settings.shape.command => {
+            bail!(Refusal::usage(
+                format!("{} is the archive of another job, `{}`", archive.0.display(), note.shape.command),
+                "run that command, or choose another --archive",
+            ))
+        }
         _ => Ok(()),
     }
 }
@@ -90,7 +92,11 @@ pub(crate) fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()
         return Ok(());
     }
     bail!(Refusal::usage(
-        format!("the job that is saved here ran in {}, and this command is in {}", theirs.display(), ours.display()),
+        format!(
+            "the job that is saved here ran in {}, and this command is in {}",
+            theirs.display(),
+            ours.display()
+        ),
         "a job can be resumed only at the path where it ran, so run the command there, or start anew here with --fresh \
          or another --dir and --archive",
     ))
@@ -106,7 +112,9 @@ fn check_programs(config: &mut Config, held: &Record) -> anyhow::Result<()> {
     let changed = changed.join(" and ");
     if !config.accepts_changed_inputs {
         bail!(Refusal::usage(
-            format!("the job is not resumed, because the program {changed} has been changed since it started"),
+            format!(
+                "the job is not resumed, because the program {changed} has been changed since it started"
+            ),
             "--resume goes on with the old program, and --fresh starts anew",
         ));
     }

@@ -125,8 +125,7 @@ pub(crate) fn find_earlier_segment(config: &Config, note: Option<&Record>) -> an
         && records::newest_on_disk(&config.layout)?
             .is_none_or(|here| here.job != note.job && !here.is_over());
     let theirs = note.working_directory.as_deref().filter(|_| is_taken);
-    theirs
-        .map_or(Ok(()), |theirs| require_directory(&config.working_folder, theirs.as_ref()))?;
+    theirs.map_or(Ok(()), |theirs| require_directory(&config.working_folder, theirs.as_ref()))?;
     Ok(note.exit_code.filter(|_| is_taken))
 }
 

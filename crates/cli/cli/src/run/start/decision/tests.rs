@@ -37,7 +37,8 @@ fn broken<T>() -> io::Result<T> {
 fn outcome(here: Option<Record>, note: Option<Record>, vary: fn(&mut Evidence)) -> String {
     let (here, note) = (here.as_ref(), note.as_ref());
     let archive = note.map(|_| Path::new("archive"));
-    let mut evidence = Evidence { here, note, archive, ..Evidence::empty(Options::default(), "dir".as_ref()) };
+    let mut evidence =
+        Evidence { here, note, archive, ..Evidence::empty(Options::default(), "dir".as_ref()) };
     vary(&mut evidence);
     match decide(evidence) {
         Ok(Decision::Resume(resume)) => {
@@ -46,7 +47,11 @@ fn outcome(here: Option<Record>, note: Option<Record>, vary: fn(&mut Evidence)) 
                 Some(Ok(note)) => format!(", founds on {}", note.last_snapshot),
                 Some(Err(refusal)) => format!(", founds nothing: {}", refusal.cause),
             };
-            format!("{:?}{founding}{}", resume.from, if resume.may_run_elsewhere { ", may be running" } else { "" })
+            format!(
+                "{:?}{founding}{}",
+                resume.from,
+                if resume.may_run_elsewhere { ", may be running" } else { "" }
+            )
         }
         Ok(decision) => format!("{decision:?}"),
         Err(error) => match error.downcast_ref::<Refusal>() {
