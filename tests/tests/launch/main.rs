@@ -10,3 +10,4 @@ mod security;
 mod slurm;
 mod slurm_state;
 mod ssh;
+mod starting;

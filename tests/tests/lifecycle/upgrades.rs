@@ -376,6 +376,82 @@ fn a_job_of_the_release_that_fresh_has_given_up_elsewhere_is_not_resumed() {
     }
 }
 
+/// Like [`suspended_by_the_release`], for a release whose jobs store their runtime. Its install is removed.
+fn suspended_by(commit: &str, plan: Plan) -> Option<Job> {
+    // This has the same need of the repository's history.
+    let target = released_build()?.with_file_name("");
+    let built =
+        Command::new(repository().join("scripts/released/build-for-tests.sh")).arg(&target).output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    let sandbox = child_log().sandbox();
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-R")
+            .arg(target.join("released").join(commit))
+            .arg(sandbox.path("old"))
+            .status()
+            .unwrap()
+            .success()
+    );
+    switch_to(&sandbox, "old");
+    assert!(sandbox.run(sandbox.cutline().arg("--version")).stdout.contains(commit));
+    let mut job = plan.start_in(sandbox);
+    suspend(&mut job);
+    upgrade(&job.sandbox);
+    Some(job)
+}
+
+fn resumes_through_a_loss(commit: &str) {
+    let Some(mut job) = suspended_by(commit, archived()) else { return };
+    job.cutline("status --exit-code").exits_with(75);
+    job.next_allocation(&archived());
+    assert!(job.next("restore_finished").snapshot().is_some());
+    assert!(!runs(&job, "new/bin/cutline"));
+    job.snapshot_now();
+    await_a_line(&mut job);
+    job.destroy_node(&job.node_of(1));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+
+    job.run_instead(&archived().options("--once"));
+    job.wait().exits_with(0).says("already finished");
+    fs::remove_file(job.sandbox.path("cues/hurry")).unwrap();
+    job.run_instead(&archived());
+    job.ranks_start(2);
+    assert!(runs(&job, "new/bin/cutline"));
+}
+
+#[test]
+fn a_job_of_882756b8_resumes_through_a_loss_and_the_next_job_gets_the_new_build() {
+    resumes_through_a_loss("882756b8");
+}
+
+#[test]
+fn a_job_of_6651ccef_resumes_through_a_loss_and_the_next_job_gets_the_new_build() {
+    resumes_through_a_loss("6651ccef");
+}
+
+/// B2011 and B2061. Only these releases can tell that another `--env` makes another job, and no cluster can.
+#[test]
+fn an_earlier_releases_job_keeps_a_cluster_out_until_fresh_gives_it_up() {
+    let plan = || local().options("--env MEMBER=1");
+    let releases: [&dyn Fn() -> Option<Job>; 2] =
+        [&|| suspended_by_the_release(plan()), &|| suspended_by("882756b8", plan())];
+    for suspended in releases {
+        let Some(mut job) = suspended() else { return };
+        Sshd::start(&job.sandbox, 2);
+        let cluster = || local().by_ssh().spares(0).options("--dir ../cluster --shared .");
+        let lines = job.sandbox.read("work/child.log");
+        job.run_instead(&cluster());
+        job.finish().exits_with(65).says("an earlier release");
+        assert_eq!(job.sandbox.read("work/child.log"), lines);
+        job.run_instead(&cluster().options("--fresh"));
+        job.finish().exits_with(0);
+        job.run_instead(&plan());
+        job.wait().exits_with(65).says("given up by a --fresh");
+    }
+}
+
 #[test]
 fn an_install_with_another_bundled_mpi_leaves_the_last_ones_files_as_they_are() {
     let sandbox = Sandbox::default();

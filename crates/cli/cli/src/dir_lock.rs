@@ -2,7 +2,7 @@
 //!
 //! The file lock does that on a machine's own disk, and on a file server that shares its locks. But on FUSE, under
 //! Lustre's `localflock` and under NFS's `nolock`, each machine has locks of its own. So on every file system that is not a
-//! machine's own, the holder also keeps touching an empty file, `holders/SCOPE.PID`. `SCOPE` is the same for two commands
+//! machine's own, the holder also keeps changing the length of a file that is one hole, `holders/SCOPE.PID`. `SCOPE` is the same for two commands
 //! only if each sees the other's lock.
 //!
 //! A command that finds a file of another scope watches it. If it stands still, its machine has died or rebooted.
@@ -19,7 +19,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// As long as an archive's job is watched before it is taken for dead.
@@ -96,7 +96,7 @@ fn is_held_elsewhere(layout: &Layout, scope: &str, own: Option<&Path>) -> io::Re
     while began.elapsed() < SILENCE_MAX && !now.keys().all(|it| is_of_scope(it)) {
         std::thread::sleep(HEARTBEAT / 2);
         now = other_holders(layout, own)?;
-        if now.iter().any(|(path, time)| first.get(path) != Some(time)) {
+        if now.iter().any(|(path, length)| first.get(path) != Some(length)) {
             return Ok(true);
         }
     }
@@ -105,8 +105,8 @@ fn is_held_elsewhere(layout: &Layout, scope: &str, own: Option<&Path>) -> io::Re
     Ok(false)
 }
 
-/// Each with the time at which it was last touched. Opening a file makes a client ask its server for that.
-fn other_holders(layout: &Layout, own: Option<&Path>) -> io::Result<BTreeMap<PathBuf, SystemTime>> {
+/// Each with the length of its file. Opening a file makes a client ask its server for that.
+fn other_holders(layout: &Layout, own: Option<&Path>) -> io::Result<BTreeMap<PathBuf, u64>> {
     let list =
         || fs::read_dir(layout.lock_holders())?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>();
     let paths = unless_gone(with_retries(list))?.unwrap_or_default();
@@ -115,8 +115,8 @@ fn other_holders(layout: &Layout, own: Option<&Path>) -> io::Result<BTreeMap<Pat
     let is_hidden =
         |path: &PathBuf| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
     for path in paths.into_iter().filter(|it| Some(&**it) != own && !is_hidden(it)) {
-        let time = with_retries(|| cutline_private::file(&path, OFlags::RDONLY)?.metadata()?.modified());
-        holders.extend(unless_gone(time)?.map(|time| (path, time)));
+        let status = with_retries(|| cutline_private::file(&path, OFlags::RDONLY)?.metadata());
+        holders.extend(unless_gone(status)?.map(|it| (path, it.len())));
     }
     Ok(holders)
 }
@@ -144,8 +144,12 @@ impl Heartbeat {
         let heartbeat = Self { path: path.clone(), stop: Some(stop) };
         let layout = layout.clone();
         std::thread::Builder::new().name("dir-lock".into()).spawn(move || {
-            while stopped.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Timeout) {
-                let touch = || cutline_private::file(&path, OFlags::WRONLY)?.set_modified(SystemTime::now());
+            // Not its time, which some FUSE servers do not set when they are asked to.
+            for length in (1..=4096).cycle() {
+                if stopped.recv_timeout(HEARTBEAT) != Err(RecvTimeoutError::Timeout) {
+                    return;
+                }
+                let touch = || cutline_private::file(&path, OFlags::WRONLY)?.set_len(length);
                 if matches!(unless_gone(touch()), Ok(None))
                     && other_holders(&layout, Some(&path)).is_ok_and(|others| !others.is_empty())
                     && stopped.try_recv() == Err(mpsc::TryRecvError::Empty)

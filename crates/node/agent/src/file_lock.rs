@@ -52,7 +52,7 @@ mod tests {
     fn either_kind_of_lock_keeps_the_next_one_out() {
         let directory = cutline_fuzz::scratch_folder();
         let holders: [fn(&File); 2] =
-            [|it| it.lock().unwrap(), |it| drop(record_lock(it, libc::F_OFD_SETLK, libc::F_WRLCK).unwrap())];
+            [|it| it.lock().unwrap(), |it| _ = record_lock(it, libc::F_OFD_SETLK, libc::F_WRLCK).unwrap()];
         for (name, hold) in ["flock", "record"].into_iter().zip(holders) {
             let open = || {
                 File::options()

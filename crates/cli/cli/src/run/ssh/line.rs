@@ -14,7 +14,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -135,7 +134,7 @@ impl Line {
         // In a group of its own, so that Ctrl-C leaves it time to see the host stop.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
         let mut ssh = (command.kill_on_drop(true).spawn())
-            .map_err(|error| io::Error::other(format!("cannot run {}: {error}", self.shell.0[0])))?;
+            .map_err(|error| io::Error::other(format!("cannot run {}: {error}", self.shell.words[0])))?;
         let (Some(down), Some(up), Some(mut stderr)) =
             (ssh.stdin.take(), ssh.stdout.take(), ssh.stderr.take())
         else {
