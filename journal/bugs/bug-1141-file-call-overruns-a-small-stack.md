@@ -15,7 +15,4 @@ Moving the whole call, its waits included, was given up on paper: a handler can 
 
 **Test.** `a_file_call_fits_a_coroutines_small_stack` paints the stack and measures 22 calls, before and after a restore. None may take more than 4,864 bytes.
 
-## B1450: what is left (open)
-
-A call still takes up to that much, where a plain run takes next to nothing. And a cut, or a trapped system call, puts the kernel's signal frame and some of our own on whatever stack it finds: about 4.5 KB with AVX-512.
-A fix needs a signal stack of ours for every thread, with the program's own kept apart from it. It was not tried. The case is `b1450_cut_overruns_a_nearly_full_stack.py`.
+What a call and a cut still took of the stack after that is [B1450](bug-1450-cut-overruns-a-nearly-full-stack.md), whose fix moves a coroutine's whole call after all.

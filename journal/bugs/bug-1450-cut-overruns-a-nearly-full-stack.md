@@ -1,9 +1,36 @@
-# B1450: A cut overruns a nearly full stack (open)
+# B1450: A cut overran a nearly full stack (fixed)
 
 **Found by** the work on [B1141](bug-1141-file-call-overruns-a-small-stack.md).
 
-**How it shows.** The signal's frame goes onto the stack that it finds. A fix needs a signal stack of ours for every thread, with the program's own kept apart from it.
+**How it showed.** With no failure. A coroutine worked on a stack of 1 KiB that lay above its field. A cut overwrote 153 cells, and the exit code was 0.
 
-**Fix.** None has been built.
+**Cause.** The kernel put the frame of our signal on whatever stack it found, about 4.5 KB with AVX-512. So did a trapped system call, a store that met a fence, and a batch system's notice.
+A call through the C library took up to 5 KB for our own frames.
 
-**Test.** `limits/b1450_cut_overruns_a_nearly_full_stack.py` among the known issues.
+**Fix.** Each thread has a stack of ours, of 1 MiB of addresses (`guest/src/signal_stack.rs`).
+
+- The kernel has that for the thread's signal stack, and all of our signals ask for it. The program's `sigaltstack` only sets variables.
+- Before one of the program's handlers runs, its frame is moved to where the kernel would have put it.
+- A system call moves to our stack too, unless it comes from the thread's ordinary stack and that has 16 KiB left. `makecontext` tells us of a coroutine that lives in a local variable.
+- If one of the program's signals interrupts us there, its handler keeps that stack and the thread gets another. So the handler may switch to another coroutine and come back much later.
+
+That replaced two other changes of stack: the one for fences, and the one that turned the program's signal stack off during a file call.
+
+| Considered | Why not |
+|---|---|
+| Refuse `makecontext` on a stack under 32 KiB | It misses a large stack that is nearly full, and libraries that switch stacks themselves. |
+| Give `makecontext` a larger stack of ours | A program that scans or copies its coroutines' stacks would go wrong in silence. |
+| Use the program's signal stack if it has one | It may have 2 KiB, or may have been freed by a program that never gets a signal. |
+| Move every call, also from the ordinary stack | A collector that stops threads in a handler scans from there to the stack's end. And each jump out of a waiting call would lose a stack. |
+| Copy our live frames aside while a handler runs | A cancellation unwinds through them. |
+
+**Cost.** Four instructions for each call from an ordinary stack, and a copy of the signal frame for each trapped call. Each thread has two more mappings. None of that was timed.
+
+**What is left.**
+
+- A call still takes up to about 500 bytes of its caller's stack, and a reading of the clock a few hundred. An MPI call takes what the MPI and our provider need, as it does in a plain run.
+- A program that switches stacks by its own assembly code, to a local variable on the thread's ordinary stack, still needs 5 KB there for a call. A cut needs nothing.
+- A handler that jumps out of a coroutine's call leaves our stack behind. After some 30,000 such jumps the process has no mappings left, and dies.
+- A handler with `SA_ONSTACK` that interrupts a coroutine's call runs on our stack and not on the program's signal stack. `sigaltstack` tells it so.
+
+**Tests.** `nothing_is_written_below_a_nearly_full_stack`, `a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away`, and `fixed/b1450_cut_overruns_a_nearly_full_stack.py` among the known issues.

@@ -43,6 +43,7 @@ promises! {
     no_call_has_its_effect_twice_at_a_protected_mapping: "results_into_mapping",
     a_signal_looks_the_same_after_a_restore: "signal_details",
     stacks_may_be_switched_and_handlers_left_by_a_jump: "coroutines",
+    nothing_is_written_below_a_nearly_full_stack: "tight_stacks",
     a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away: "preempted",
     a_leader_stays_one_and_a_sockets_name_is_undone: "standing",
     two_openings_of_one_pipe_stay_two: "pipe_twice",

@@ -10,7 +10,7 @@
 //! - [`interruptions`] counts the signals that would have failed a system call.
 //! - work in the [`background`] takes short turns with the program.
 //! - [`delays`] adds up for how long our code keeps the program's threads.
-//! - [`stack`] moves our code off the program's stack.
+//! - [`stack`] moves our code off the program's stack, and [`signal_stack`] our signals and the program's calls.
 //! - [`Heap`] is an allocator that a stopped thread can never be holding.
 //!
 //! Code that runs in a rank must not choose instructions by asking the processor: the answer would be
@@ -30,6 +30,7 @@ mod per_thread;
 pub mod pointers;
 pub mod private;
 mod shield;
+pub mod signal_stack;
 pub mod stack;
 mod syscall;
 pub mod taken;

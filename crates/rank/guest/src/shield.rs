@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed, Ordering::SeqC
 /// block it, wait for it or handle it, and leaves it open in its own helper threads.
 pub const PARK_SIGNAL: i32 = 33;
 
-/// Atomic only because a signal handler on the same thread looks at it.
+/// Atomic only because a signal handler on the same thread looks at it. Assembly code reads the depth.
+#[repr(C)]
 struct ThreadState {
     depth: AtomicU32,
     park_owed: AtomicBool,

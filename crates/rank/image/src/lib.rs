@@ -1,7 +1,7 @@
 //! Stops a process at any instruction, saves it while it runs on, and wakes it from the image.
 //!
 //! One thread, the *checkpointer*, does the work. It [`freeze`]s the others, which park in a signal handler with
-//! their registers on their own stacks. [`Frozen::capture`] notes in memory what else the kernel knows about
+//! their registers on their signal stacks. [`Frozen::capture`] notes in memory what else the kernel knows about
 //! the process, and clones it. The clone writes its copy-on-write memory out while the threads run on.
 //! So an image is nothing but memory: the restorer maps it, and the code in it puts back the rest.
 

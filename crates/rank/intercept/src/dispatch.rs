@@ -77,6 +77,19 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
     }
 }
 
+/// Likewise for a `syscall` instruction, whose stack pointer is `stack`.
+///
+/// # Safety
+/// As for [`dispatch`].
+#[inline]
+pub(crate) unsafe fn dispatch_from(stack: usize, number: c_long, mut arguments: Arguments) -> Outcome {
+    if number == libc::SYS_sigaltstack {
+        arguments[2] = stack;
+    }
+    // SAFETY: the caller's promise.
+    unsafe { dispatch(number, arguments) }
+}
+
 /// A system call does not change `errno`, whatever our code has called meanwhile.
 #[inline]
 fn keeping_errno(work: impl FnOnce() -> isize) -> isize {

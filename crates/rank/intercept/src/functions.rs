@@ -10,7 +10,7 @@ use crate::patch::{self, PatchError};
 use crate::processes;
 use cutline_guest::c_library;
 use cutline_guest::detour::{Arguments, c_result};
-use cutline_image::continuity::{addressed, cancel, clocks, pthread};
+use cutline_image::continuity::{addressed, cancel, clocks, pthread, stacks};
 use libc::*;
 use std::ffi::CStr;
 use std::ops::Range;
@@ -47,7 +47,14 @@ macro_rules! replacement {
             let $pattern = [a, b, c, d, e, f];
             $body
         }
-        replacement as *const ()
+        #[unsafe(naked)]
+        extern "C" fn entry() {
+            std::arch::naked_asm!(
+                ".cfi_startproc", "lea r11, [rip + {}]", "jmp {}", ".cfi_endproc",
+                sym replacement, sym cutline_guest::signal_stack::call_with_room,
+            )
+        }
+        entry as *const ()
     }};
     ($number:ident) => {
         replacement!(|arguments| c_result(call($number, arguments)))
@@ -174,6 +181,7 @@ extern "C" fn clock_by_caller() {
 extern "C" fn begin_thread() {
     // SAFETY: choosing the present locale again sets what the original would have.
     unsafe { uselocale(uselocale(std::ptr::null_mut())) };
+    stacks::begin_thread();
     crate::user_dispatch::enable_in_this_thread();
     cutline_image::lease_stop::begin_thread();
 }

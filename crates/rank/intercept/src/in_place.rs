@@ -1,7 +1,7 @@
 //! Makes a call with the caller's own registers and stack, after the signal handler has returned.
 //!
-//! `rt_sigreturn` reads the stack, returning from a handler would undo `sigaltstack`, and the child of `vfork` or a new
-//! thread cannot return through the handler. The instruction has to lie in our code, and what follows it has to find the
+//! `rt_sigreturn` reads the stack, and the child of `vfork` or a new thread
+//! cannot return through the handler. The instruction has to lie in our code, and what follows it has to find the
 //! way back with no register and no stack to go by. So each place that makes such calls is given a trampoline of its own.
 
 use crate::refusal::refuse;
@@ -26,11 +26,7 @@ pub(crate) fn trampoline_to(destination: usize) -> usize {
         slot.compare_exchange(0, destination, SeqCst, SeqCst).err().is_none_or(|it| it == destination)
     };
     let Some(index) = DESTINATIONS.iter().position(claim) else {
-        refuse(
-            "clone or sigaltstack",
-            "it has done from too many places in its code",
-            "use the C library's functions",
-        );
+        refuse("clone", "it has done from too many places in its code", "use the C library's functions");
     };
     trampolines as *const () as usize + index * TRAMPOLINE_BYTES
 }

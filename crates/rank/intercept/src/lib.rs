@@ -82,6 +82,7 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
             rewrite.apply();
         })?;
     }
+    continuity::stacks::begin_process();
     user_dispatch::enable_in_this_thread();
     cutline_image::on_thread_restored(user_dispatch::enable_in_this_thread);
     Ok(())
@@ -96,6 +97,7 @@ macro_rules! export_interposers {
         $crate::export_interposers! {
             clocks: gettimeofday time;
             ids: getpid;
+            stacks: makecontext;
             pthread: pthread_create pthread_cancel pthread_kill;
             deadlines: pthread_cond_timedwait pthread_cond_clockwait sem_timedwait sem_clockwait
                 pthread_mutex_timedlock pthread_mutex_clocklock pthread_timedjoin_np pthread_clockjoin_np

@@ -1,9 +1,9 @@
 //! Keeps `SIGSYS` for trapped calls, and lets the program believe that it has its own action for that signal.
 
 use cutline_guest::detour::{Arguments, syscall};
-use cutline_guest::{CriticalSection, identity};
+use cutline_guest::{CriticalSection, identity, signal_stack};
 use cutline_image::continuity::{Action, handlers};
-use libc::{SA_ONSTACK, SA_RESTART, SA_SIGINFO, SIGSYS, c_long, siginfo_t, ucontext_t};
+use libc::{SA_NODEFER, SA_ONSTACK, SA_RESTART, SIGSYS, c_long, siginfo_t, ucontext_t};
 use rustix::io;
 use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
 
@@ -33,23 +33,15 @@ impl SharedAction {
 
 pub(crate) fn install(handler: extern "C" fn(i32, &mut siginfo_t, &mut ucontext_t)) -> io::Result<()> {
     begin_process();
-    OURS.set(Action::new(handler, SA_RESTART as u64, !(1 << (SIGSYS - 1))));
-    accept(Action::of(SIGSYS)?)
+    // A trap while the handler is running must not find the signal blocked.
+    let ours = Action::new(handler, (SA_RESTART | SA_NODEFER | SA_ONSTACK) as u64, !(1 << (SIGSYS - 1)));
+    PROGRAMS.set(Action::of(SIGSYS)?);
+    OURS.set(ours);
+    ours.set(SIGSYS)
 }
 
 pub(crate) fn begin_process() {
     OWNER.store(identity::known_pid(), SeqCst);
-}
-
-/// Our handler runs on the alternate stack only if the program's would. Go needs that, because its threads' own stacks
-/// are tiny, whereas in other programs the alternate stack is the tiny one.
-fn accept(programs: Action) -> io::Result<()> {
-    PROGRAMS.set(programs);
-    let mut ours = OURS.get();
-    // A trap while the handler is running must not find the signal blocked.
-    ours.flags |= (libc::SA_NODEFER | SA_SIGINFO) as u64 | programs.flags & SA_ONSTACK as u64;
-    OURS.set(ours);
-    ours.set(SIGSYS)
 }
 
 /// `rt_sigaction`.
@@ -64,11 +56,8 @@ pub(crate) unsafe fn change_action(number: c_long, arguments: Arguments) -> isiz
             return handlers::change_action(number, arguments);
         }
         let (_shield, before) = (CriticalSection::raise(), PROGRAMS.get());
-        if new != 0
-            && OWNER.load(SeqCst) == identity::known_pid()
-            && let Err(error) = accept((new as *const Action).read_unaligned())
-        {
-            return -error.raw_os_error() as isize;
+        if new != 0 && OWNER.load(SeqCst) == identity::known_pid() {
+            PROGRAMS.set((new as *const Action).read_unaligned());
         }
         if old != 0 {
             (old as *mut Action).write_unaligned(before);
@@ -79,6 +68,15 @@ pub(crate) unsafe fn change_action(number: c_long, arguments: Arguments) -> isiz
 
 /// For a `SIGSYS` that somebody has sent, or that a seccomp filter has raised.
 pub(crate) fn deliver_to_program(info: &mut siginfo_t, context: &mut ucontext_t) {
+    signal_stack::go_on_in_programs_place(
+        PROGRAMS.get().flags & SA_ONSTACK as u64 != 0,
+        deliver,
+        info,
+        context,
+    );
+}
+
+extern "C" fn deliver(_: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     let action = PROGRAMS.get();
     if action.handler == libc::SIG_DFL {
         let (process, thread) = (rustix::process::getpid(), rustix::thread::gettid());

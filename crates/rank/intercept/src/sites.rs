@@ -4,7 +4,7 @@
 //! has a copy of the instructions from there up to the `syscall`, and then jumps to [`enter`]. The `syscall` itself
 //! stays, so code that jumps straight to it still runs correctly, and its call is trapped.
 
-use crate::dispatch::{Outcome, dispatch};
+use crate::dispatch::{Outcome, dispatch_from};
 use crate::find_sites::{self, SYSCALL, Site};
 use crate::object::Object;
 use crate::patch::{self, PatchError};
@@ -142,7 +142,9 @@ struct Registers {
 
 unsafe extern "C" fn make_call(caller: &mut Registers) {
     // SAFETY: the program's own call. The kernel reads only the lower half of the number.
-    let call = || unsafe { dispatch((caller.number_then_result as i32).into(), caller.arguments) };
+    let call = || unsafe {
+        dispatch_from(caller.stack, (caller.number_then_result as i32).into(), caller.arguments)
+    };
     let is_cancellable = caller.next_instruction == AFTER_CANCELLATION_POINT.load(Relaxed);
     // SAFETY: no frame of ours has anything to drop while a call waits.
     match if is_cancellable { unsafe { waits::cancellable(call) } } else { call() } {
@@ -222,7 +224,8 @@ extern "C" fn enter() {
         "movaps [rsp + 80 + 16 * \\n], xmm\\n",
         ".endr",
         "mov rdi, rsp",
-        "call {make_call}",
+        "lea r11, [rip + {make_call}]",
+        "call {call_with_room}",
         ".irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15",
         "movaps xmm\\n, [rsp + 80 + 16 * \\n]",
         ".endr",
@@ -237,6 +240,7 @@ extern "C" fn enter() {
         "jmp rcx",
         ".cfi_endproc",
         make_call = sym make_call,
+        call_with_room = sym cutline_guest::signal_stack::call_with_room,
         after_cancellation_point = sym AFTER_CANCELLATION_POINT,
         numbers = const table::NUMBERS,
         needs_nothing = sym table::NEEDS_NOTHING,

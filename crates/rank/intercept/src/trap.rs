@@ -1,10 +1,11 @@
 //! The handler for system calls that the kernel has trapped: those of inline assembly, of the dynamic loader, of a second
 //! C library and of the vDSO. The signal frame holds all of the caller's registers, so the call is made from here.
 
-use crate::dispatch::{Outcome, dispatch};
+use crate::dispatch::{Outcome, dispatch_from};
 use crate::refusal::refuse;
 use crate::{hot_sites, in_place, sigsys};
 use cutline_guest::detour::syscall;
+use cutline_guest::signal_stack;
 use cutline_image::continuity::handlers;
 use libc::{
     REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP, siginfo_t, ucontext_t,
@@ -33,6 +34,10 @@ extern "C" fn on_sigsys(_: i32, info: &mut siginfo_t, context: &mut ucontext_t) 
     if info.si_code != SYS_USER_DISPATCH {
         return sigsys::deliver_to_program(info, context);
     }
+    signal_stack::go_on_with_room(make_call, info, context);
+}
+
+extern "C" fn make_call(_: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     // SAFETY: this is how the kernel fills in the information for a trapped call.
     let Trapped { number, architecture, .. } = unsafe { (&raw const *info).cast::<Trapped>().read() };
     if architecture != AUDIT_ARCH_X86_64 {
@@ -47,8 +52,9 @@ extern "C" fn on_sigsys(_: i32, info: &mut siginfo_t, context: &mut ucontext_t) 
         // SAFETY: the vDSO asks the kernel what it could not answer by itself, and its caller translates the answer.
         return set(context, REG_RAX, unsafe { syscall(number, arguments) } as usize);
     }
+    let stack = context.uc_mcontext.gregs[REG_RSP as usize] as usize;
     // SAFETY: the program's own call.
-    handlers::outside_handler(context, |context| match unsafe { dispatch(number, arguments) } {
+    handlers::outside_handler(context, |context| match unsafe { dispatch_from(stack, number, arguments) } {
         Outcome::Done(result) => {
             set(context, REG_RAX, result as usize);
             hot_sites::count_trap(after_call, number);

@@ -18,7 +18,8 @@ cutline_guest::per_thread!(unsafe fn sender() -> &AtomicI32 = "cutline_cancel_se
 
 /// Installs the C library's action for [`SIGNAL`].
 pub(super) fn set_action(action: Action) -> io::Result<()> {
-    let ours = Action::new(on_cancel, action.flags, u64::MAX);
+    // The handler does not return, and so would keep our signal stack for good.
+    let ours = Action::new(on_cancel, action.flags & !libc::SA_ONSTACK as u64, u64::MAX);
     if !action.has_handler() || action.handler == ours.handler {
         return action.set(SIGNAL);
     }

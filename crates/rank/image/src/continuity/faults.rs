@@ -6,17 +6,14 @@
 use super::handlers::bit;
 use crate::kernel;
 use cutline_guest::detour::{Arguments, syscall};
-use cutline_guest::{CriticalSection, fence};
+use cutline_guest::{CriticalSection, fence, stack};
 use libc::{SIGSEGV, siginfo_t, ucontext_t};
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-use std::arch::naked_asm;
 use std::sync::OnceLock;
 
 const SEGV_ACCERR: i32 = 2;
 /// In the processor's error code.
 const WAS_WRITING: i64 = 2;
 const WAS_FETCHING: i64 = 16;
-const STACK_BYTES: usize = 256 << 10;
 
 static ON_FETCH: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
 
@@ -33,9 +30,6 @@ pub(super) fn kept_open() -> u64 {
 
 /// True if the handler should return at once, so that the store is made again.
 pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &mut ucontext_t) -> bool {
-    extern "C" fn admit(address: usize) -> bool {
-        fence::admit(&[address])
-    }
     if is_caught_fetch(signal, info, context) {
         return true;
     }
@@ -45,8 +39,7 @@ pub(super) fn is_ours(signal: i32, info: &siginfo_t, context: &mut ucontext_t) -
     }
     // SAFETY: a fault has an address.
     let address = unsafe { info.si_addr() } as usize;
-    // Without memory, the store and its fault come again.
-    on_own_stack(admit, address).unwrap_or(true)
+    undisturbed(|| fence::admit(&[address]))
 }
 
 pub(super) fn is_caught_fetch(signal: i32, info: &siginfo_t, context: &mut ucontext_t) -> bool {
@@ -58,39 +51,22 @@ pub(super) fn is_caught_fetch(signal: i32, info: &siginfo_t, context: &mut ucont
 
 /// After a cut, which may have put a fence before the results of the system call that this thread goes on with.
 pub(crate) fn make_way_for_interrupted_call() {
-    extern "C" fn make_way(_: usize) -> bool {
-        fence::make_way();
-        true
-    }
-    if fence::is_call_in_progress() && on_own_stack(make_way, 0).is_none() {
-        make_way(0);
+    if fence::is_call_in_progress() {
+        undisturbed(fence::make_way);
     }
 }
 
-/// For a signal handler, whose stack may be tiny. `None` if there is no memory for another.
-fn on_own_stack(work: extern "C" fn(usize) -> bool, argument: usize) -> Option<bool> {
-    // No other handler may run meanwhile: the kernel would take an alternate stack for unused.
+/// Keeps other handlers away meanwhile, and leaves `errno` as it was.
+fn undisturbed<T>(work: impl FnOnce() -> T) -> T {
     let mask = kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX);
-    let (_shield, access) = (CriticalSection::raise(), ProtFlags::READ | ProtFlags::WRITE);
-    // SAFETY: the stack is fresh and used for this call alone, and `errno` is ours.
-    let answer = unsafe {
-        let errno = libc::__errno_location().read();
-        let stack = mmap_anonymous(std::ptr::null_mut(), STACK_BYTES, access, MapFlags::PRIVATE);
-        let answer = stack.ok().map(|stack| {
-            let answer = call_on(argument, work, stack as usize + STACK_BYTES);
-            let _ = munmap(stack, STACK_BYTES);
-            answer
-        });
-        libc::__errno_location().write(errno);
-        answer
-    };
+    let _shield = CriticalSection::raise();
+    // SAFETY: each thread has its own `errno`.
+    let errno = unsafe { libc::__errno_location().read() };
+    let answer = stack::with_room(work);
+    // SAFETY: as above.
+    unsafe { libc::__errno_location().write(errno) };
     kernel::change_signal_mask(libc::SIG_SETMASK, mask);
     answer
-}
-
-#[unsafe(naked)]
-unsafe extern "C" fn call_on(argument: usize, work: extern "C" fn(usize) -> bool, stack_top: usize) -> bool {
-    naked_asm!("push rbp; mov rbp, rsp; mov rsp, rdx", "call rsi", "leave; ret")
 }
 
 /// `rt_sigprocmask`, which never blocks the signals that report a fence or a trapped call.

@@ -10,7 +10,7 @@ use crate::process::actions::{Action, Handler, catchable_signals};
 use crate::process::{pending, vdso};
 use crate::threads::vectors::{self, Stamp};
 use cutline_guest::detour::Arguments;
-use cutline_guest::{CriticalSection, PARK_SIGNAL, interruptions, stack};
+use cutline_guest::{CriticalSection, PARK_SIGNAL, interruptions, signal_stack};
 use libc::{SA_SIGINFO, siginfo_t, ucontext_t};
 use rustix::io::{self, Errno};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
@@ -23,10 +23,13 @@ const RUNS_ONCE: usize = 1 << 62;
 const INTERRUPTS: usize = 1 << 61;
 /// Marks one for any signal that lacks `SA_RESTART`.
 const LACKS_RESTART: usize = 1 << 60;
-const MARKS: usize = WANTS_INFO | RUNS_ONCE | INTERRUPTS | LACKS_RESTART;
+/// Marks one that lacks `SA_ONSTACK`. The kernel gets that all the same for a signal that the program may never see.
+const LACKS_STACK: usize = 1 << 59;
+const MARKS: usize = WANTS_INFO | RUNS_ONCE | INTERRUPTS | LACKS_RESTART | LACKS_STACK;
+const SA_ONSTACK: u64 = libc::SA_ONSTACK as u64;
 const SA_RESTART: u64 = libc::SA_RESTART as u64;
 const SA_RESETHAND: u64 = libc::SA_RESETHAND as u32 as u64;
-/// What parking may need of a stack: a signal frame, a second register area, and our own frames.
+/// What a handler may need of its stack after a restore: its signal frame, a second register area, and our own frames.
 const PARKING_STACK_BYTES: usize = 12 << 10;
 
 static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; _];
@@ -62,7 +65,6 @@ pub(super) fn install() {
 /// the one that the code goes on with. The context must be complete when `call` returns, since this may not return.
 pub fn outside_handler(context: &mut ucontext_t, call: impl FnOnce(&mut ucontext_t)) {
     let stamp = Stamp::now();
-    stack::note_signal_stack(&context.uc_stack);
     let added = if vectors::holds_tiles(context) { bit(PARK_SIGNAL) & !*mask_of(context) } else { 0 };
     kernel::change_signal_mask(libc::SIG_SETMASK, *mask_of(context) | added);
     call(context);
@@ -109,7 +111,9 @@ pub fn run_programs_handler(action: Action, info: &mut siginfo_t, context: &mut 
     if action.has_handler() {
         this_thread().handled.fetch_add(1, SeqCst);
         (action.flags & SA_RESTART == 0).then(interruptions::note);
-        outside_handler(context, |context| action.run(info.si_signo, info, context));
+        outside_handler(context, |context| {
+            signal_stack::run_handler(context, |context| action.run(info.si_signo, info, context));
+        });
     }
 }
 
@@ -138,6 +142,11 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if notice::is_for_the_job(info) {
         return rearm(signal, on_signal);
     }
+    let wants_signal_stack = HANDLERS[signal as usize].load(SeqCst) & LACKS_STACK == 0;
+    signal_stack::go_on_in_programs_place(wants_signal_stack, deliver, info, context);
+}
+
+extern "C" fn deliver(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     notice::unmark(info, cutline_guest::identity::Ids::now());
     this_thread().handled.fetch_add(1, SeqCst);
     let stamp = Stamp::now();
@@ -146,11 +155,14 @@ extern "C" fn on_signal(signal: i32, info: &mut siginfo_t, context: &mut ucontex
     if handler & RUNS_ONCE != 0 {
         let _ = exchange(signal, Some(Action::default()));
     }
-    let parking = if can_park_within(context) { bit(PARK_SIGNAL) } else { 0 };
-    kernel::change_signal_mask(libc::SIG_UNBLOCK, parking | faults::kept_open());
-    stack::note_signal_stack(&context.uc_stack);
-    CriticalSection::run_handler(signal, || Action::raw(handler & !MARKS, 0, 0).run(signal, info, context));
-    kernel::change_signal_mask(libc::SIG_BLOCK, bit(PARK_SIGNAL));
+    signal_stack::run_handler(context, |context| {
+        let parking = if can_park_within(context) { bit(PARK_SIGNAL) } else { 0 };
+        kernel::change_signal_mask(libc::SIG_UNBLOCK, parking | faults::kept_open());
+        CriticalSection::run_handler(signal, || {
+            Action::raw(handler & !MARKS, 0, 0).run(signal, info, context)
+        });
+        kernel::change_signal_mask(libc::SIG_BLOCK, u64::MAX);
+    });
     keep_faults_open(context);
     vectors::leave_handler(context, stamp);
 }
@@ -229,6 +241,7 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
         old.flags |= if handler & RUNS_ONCE != 0 { SA_RESETHAND } else { 0 };
         old.flags &= if handler & WANTS_INFO == 0 { !SA_SIGINFO as u64 } else { u64::MAX };
         old.flags &= if handler & INTERRUPTS != 0 { !SA_RESTART } else { u64::MAX };
+        old.flags &= if handler & LACKS_STACK != 0 { !SA_ONSTACK } else { u64::MAX };
         old.mask &= !bit(PARK_SIGNAL);
     }
     new.inspect(|new| deaths::note_action(signal, new));
@@ -239,14 +252,16 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
             let added = if is_notice { SA_RESTART & !new.flags } else { 0 };
             let mark = |flag: u64, mark: usize| if flag != 0 { mark } else { 0 };
             let marks = mark(new.flags & SA_SIGINFO as u64, WANTS_INFO) | mark(hidden, RUNS_ONCE);
-            let marks = marks | mark(SA_RESTART & !new.flags, LACKS_RESTART);
+            let marks = marks
+                | mark(SA_RESTART & !new.flags, LACKS_RESTART)
+                | mark(SA_ONSTACK & !new.flags, LACKS_STACK);
             slot.store(new.handler | marks | mark(added, INTERRUPTS), SeqCst);
+            let added = added | if is_notice || is_for_fences { SA_ONSTACK } else { 0 };
             Action::new(ours, new.flags & !hidden | added, new.mask | bit(PARK_SIGNAL)).set(signal)?;
         }
         // The slot is left alone: the caller may be a child of `vfork`, in its parent's memory.
         Some(new) if (new.handler == libc::SIG_DFL && is_notice) || is_for_fences => {
-            let flags = (libc::SA_RESTART | libc::SA_ONSTACK) as u64;
-            Action::new(on_unhandled, flags, bit(PARK_SIGNAL)).set(signal)?;
+            Action::new(on_unhandled, SA_RESTART | SA_ONSTACK, bit(PARK_SIGNAL)).set(signal)?;
         }
         Some(new) => new.set(signal)?,
         None => {}

@@ -18,6 +18,7 @@ pub mod pthread;
 pub mod random;
 mod restart;
 mod senders;
+pub mod stacks;
 pub mod timerfd;
 pub mod usage;
 pub mod waits;

@@ -1,7 +1,7 @@
 //! The thread functions of the C library that would hand the kernel an id from an earlier life.
 
 use super::ids::{self, known_id, real_thread_id};
-use super::{addressed, original};
+use super::{addressed, original, stacks};
 use crate::kernel::{self, call};
 use cutline_guest::{CriticalSection, PARK_SIGNAL};
 use libc::{pid_t, pthread_attr_t, pthread_key_t, pthread_self, pthread_t};
@@ -60,12 +60,15 @@ pub unsafe extern "C" fn pthread_create(
 ) -> i32 {
     unsafe extern "C" fn start(errand: *mut c_void) -> *mut c_void {
         // SAFETY: boxed below, for this thread alone.
-        let (routine, argument) = *unsafe { Box::<(Routine, *mut c_void)>::from_raw(errand.cast()) };
+        let (routine, argument, stack_bytes) =
+            *unsafe { Box::<(Routine, *mut c_void, usize)>::from_raw(errand.cast()) };
+        stacks::note_size(stack_bytes);
         ids::avoid_taken_id();
         // SAFETY: the program's own routine. It may unwind through here, where nothing is left to drop.
         unsafe { routine(argument) }
     }
-    let errand = Box::into_raw(Box::new((routine, argument)));
+    // SAFETY: the caller's promise.
+    let errand = Box::into_raw(Box::new((routine, argument, unsafe { stacks::size_of_new(attributes) })));
     // SAFETY: the program's own call. If it fails, no thread has taken the box.
     unsafe {
         let error = original!(pthread_create(thread, attributes, start as Routine, errand) -> i32);

@@ -1,6 +1,6 @@
 //! The signal handler in which the program's threads sit out a cut.
 //!
-//! The kernel has put all of a thread's registers on its stack by then, so they are in the image, and
+//! The kernel has put all of a thread's registers on its signal stack by then, so they are in the image, and
 //! returning from the handler resumes the thread, in this process or in a restored one.
 
 use super::bookmark::Life;
@@ -68,7 +68,7 @@ pub(crate) fn is_possible(context: &ucontext_t) -> bool {
 
 pub(super) fn install() -> rustix::io::Result<()> {
     note_c_library_action(Action::of(PARK_SIGNAL)?);
-    Action::new(on_signal, libc::SA_RESTART as u64, u64::MAX).set(PARK_SIGNAL)
+    Action::new(on_signal, (libc::SA_RESTART | libc::SA_ONSTACK) as u64, u64::MAX).set(PARK_SIGNAL)
 }
 
 /// The C library claims the signal when it makes its first thread, which in a rank's child may be after [`install`].

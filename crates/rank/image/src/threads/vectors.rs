@@ -127,10 +127,11 @@ pub(crate) fn holds_tiles(context: &ucontext_t) -> bool {
     saved(context).is_some_and(|(note, _)| note.components & note.components_in_use & 1 << TILE_DATA != 0)
 }
 
-/// Ends a signal handler that began at `then`. Returns if the usual way out will do.
+/// Ends a signal handler that began at `then`, with every signal blocked. Returns if the usual way out will do.
 pub(crate) fn leave_handler(context: &mut ucontext_t, then: Stamp) {
     let now = Stamp::now();
     then.interruption.end(context);
+    cutline_guest::signal_stack::leave_handler(context);
     if then.restores != now.restores {
         cutline_guest::identity::reconsider_call(context);
     }

@@ -19,6 +19,7 @@ use cutline_image::continuity::{clocks, deadlines, faults, host_name, random, ti
 const TIME: usize = 16;
 const SIGNALS: usize = 8;
 const ACTION: usize = 32;
+const STACK: usize = size_of::<libc::stack_t>();
 
 pub const CALLS: &[Group] = groups! {
     Rule::ByCommand, Kernel, "Each command has a row of its own.": [
@@ -99,7 +100,8 @@ pub const CALLS: &[Group] = groups! {
     Restored, Kernel, "Memory.": [SYS_brk, SYS_munmap => Files];
     Restored, Kernel, "Signal handlers, masks, stacks and pending signals. `SIGSYS` cannot be blocked.": [
         SYS_rt_sigaction(Reads(1, ACTION), Writes(2, ACTION)) => Run(sigsys::change_action),
-        SYS_rt_sigprocmask(Reads(1, SIGNALS)) => Run(faults::change_mask), SYS_sigaltstack => InPlace,
+        SYS_rt_sigprocmask(Reads(1, SIGNALS)) => Run(faults::change_mask),
+        SYS_sigaltstack(Reads(0, STACK), Writes(1, STACK)) => Run(cutline_guest::signal_stack::change),
     ];
     Restored, Kernel, "Timers, with the time that they have left.": [
         SYS_alarm, SYS_setitimer, SYS_timer_create(Reads(1, size_of::<libc::sigevent>())) => Run(deadlines::timer_create),
