@@ -3,7 +3,7 @@
 After 882756b8 came process trees, a proxy for messages, cheaper snapshots, a new layout of the manual, and more fixes of single cases with files. CI refused it, for tests that failed now and then.
 
 It is in the history as one commit, e3d2a988, which main has merged without its tree. Its own commits were not kept. `git diff 882756b8 e3d2a988 -- PATH` shows a part, and its pages are in `journal/bugs/` there.
-It does not ship, because it adds features, and process trees brought three new bugs.
+It did not ship then, because it adds features, and process trees brought three new bugs. [Process trees](process-trees.md) have since been carried over.
 
 | Its bugs | Since |
 |---|---|
@@ -16,4 +16,4 @@ It does not ship, because it adds features, and process trees brought three new 
 | B1026: a forwarded signal misses a rank's other processes | Open, by reading: only the rank gets it, where `mpirun` signals its group |
 | B1036, B1039: on NFS, stale pages or the remains of a pin stop a restore. B1038: stale pages are saved as old bytes, which could give a wrong result | Open, by reading. Their fixes, `page_cache.rs` and `count_removed_pins`, are small, but only `make test-nfs` tests them |
 | B1017: late messages during a snapshot. B1037: a slow disk holds up the ledger. B1040: ranks grow in the soak | Unknown. They had no fix there, and the runs that showed them were not repeated |
-| B995, B998, B1005, B1052 | About process trees, which 882756b8 lacks |
+| B995, B998, B1005, B1052 | About [process trees](process-trees.md#bugs) |

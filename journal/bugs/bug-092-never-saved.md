@@ -1,5 +1,7 @@
 # B92: A rank with a lasting child was never saved, and never refused
 
+A rank is now saved [with its children](../process-trees.md), so what follows holds only for a child that cannot be saved.
+
 **How it showed.** Behind `exec ./model > >(tee log)` a job ran unprotected to its end, with warnings that nobody reads.
 
 **The cause.** The child was named, and nothing followed.

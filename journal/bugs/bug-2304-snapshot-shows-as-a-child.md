@@ -14,6 +14,6 @@ Naming it before it is made was rejected: a wrapper would have borne that name f
 
 **Cost.** Each `getdents64` asks for its directory's name, and a listing of `/proc` reads each process's `stat`. It was not timed.
 
-**Left as it is.** Programs outside the job see the clone. So does one that reads `children` with `readv`, or waits with `__WALL`.
+**Left as it is.** Programs outside the job see the clone. So does one that reads `children` with `readv`, or waits with `__WALL`. The clone's processor time and memory still count in `getrusage` for children.
 
 **Test.** `a_rank_finds_its_own_family_in_proc_and_no_other`.
