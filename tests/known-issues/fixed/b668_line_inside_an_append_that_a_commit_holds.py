@@ -43,6 +43,10 @@ os.kill(rank, signal.SIGCONT)
 if not CONTROL and job.until(lambda: len(job.events("restore_started")) > 3, 30) and "could not finish an append" in job.said():
     broken("one restore after another fails for that line")
 [code] = finish(job)
+# Any line of another program in the lost work's log may stop the run once.
+if code == 65 and str(log) in job.said() and "--if-taken redo" in job.said():
+    job = Job(f"--interval off --exclude {CUES} --if-taken redo", command, cwd, job.home)
+    [code] = finish(job)
 CONTROL and other()
 
 code == 0 or void(f"exit {code}: {job.said()[-300:]}")

@@ -23,6 +23,7 @@ mod real_temporary;
 mod redone_inputs;
 mod redone_uses;
 mod replaced_inputs;
+mod restored_status;
 mod settled;
 mod spares_inputs;
 mod stale_writers;

@@ -59,6 +59,24 @@ pub(crate) fn record(
     if holes.is_empty() { Ok(()) } else { records.create(&key(file, extent), &holes).map(drop) }
 }
 
+/// The parts of `within` in which `file` may have other bytes than zeros. It moves the offset of `file`.
+pub fn data_in(file: &File, within: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+    let (mut data, mut at) = (Vec::new(), within.start);
+    while at < within.end {
+        let start = match rustix::fs::seek(file, SeekFrom::Data(at)) {
+            Err(Errno::NXIO) => break,
+            Ok(start) if start >= within.end => break,
+            Ok(start) => start.max(at),
+            // Not every file system can tell.
+            Err(_) => at,
+        };
+        let end = rustix::fs::seek(file, SeekFrom::Hole(start)).ok().filter(|it| *it > start);
+        at = end.unwrap_or(within.end).min(within.end);
+        data.push(start..at);
+    }
+    Ok(data)
+}
+
 /// For a `target` that has its old bytes back. `permit` is asked before each change.
 pub(crate) fn punch(
     past: &Past,

@@ -48,7 +48,8 @@ fn write(path: &Path, shown_ns: u64, file: Status) -> io::Result<()> {
 
 /// With no time, the note holds until now, by the clock of its file system.
 fn hold_until(path: &Path, time_ns: Option<u64>) -> io::Result<()> {
-    let exactly = |ns: u64| Timespec { tv_sec: (ns / 1_000_000_000) as i64, tv_nsec: (ns % 1_000_000_000) as i64 };
+    let exactly =
+        |ns: u64| Timespec { tv_sec: (ns / 1_000_000_000) as i64, tv_nsec: (ns % 1_000_000_000) as i64 };
     let time = time_ns.map_or(Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, exactly);
     let times = Timestamps { last_access: time, last_modification: time };
     Ok(rustix::fs::utimensat(CWD, &*Anchor::private(path)?, &times, AtFlags::SYMLINK_NOFOLLOW)?)
@@ -70,7 +71,8 @@ pub(crate) fn around_pin<T, E>(
     if read(&path, is_remote, before.changed_ns(), || Some(look(before))).is_none() {
         let _ = write(&path, before.changed_ns(), before);
         // The job may have renamed the file just now. If the count of links has changed, that is another rank's pin.
-        let has_changed = |it: &Status| it.changed_ns() != before.changed_ns() && it.links() == before.links();
+        let has_changed =
+            |it: &Status| it.changed_ns() != before.changed_ns() && it.links() == before.links();
         let _ = status().ok().filter(has_changed).map(|now| write(&path, now.changed_ns(), now));
     }
     let _ = hold_until(&path, Some(OPEN_NS));
@@ -93,7 +95,11 @@ pub(crate) fn pin<T, E>(
 }
 
 /// Runs `remove`, which removes the pin at `path`.
-pub(crate) fn unpin<T, E>(journal: &Path, path: &Path, remove: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+pub(crate) fn unpin<T, E>(
+    journal: &Path,
+    path: &Path,
+    remove: impl FnOnce() -> Result<T, E>,
+) -> Result<T, E> {
     match Inode::open(path) {
         Ok(Some(file)) if !file.file_system.is_remote() => pin(journal, &file, remove),
         Ok(Some(file)) => {

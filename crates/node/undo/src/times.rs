@@ -96,9 +96,11 @@ pub fn pin<T, E>(
 pub fn unpin(journal: &Path, path: &Path) -> io::Result<()> {
     let remove = || unless_absent(Anchor::private(path).and_then(|it| fs::remove_file(&*it))).map(drop);
     // A network client would not delete a file that we have open.
-    shown::unpin(journal, path, || match Inode::open(path).ok().flatten().filter(|it| !it.file_system.is_remote()) {
-        Some(file) => noting(journal, &file, (-1, None), remove),
-        None => remove(),
+    shown::unpin(journal, path, || {
+        match Inode::open(path).ok().flatten().filter(|it| !it.file_system.is_remote()) {
+            Some(file) => noting(journal, &file, (-1, None), remove),
+            None => remove(),
+        }
     })
 }
 

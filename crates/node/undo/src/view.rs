@@ -137,6 +137,29 @@ impl View {
         self.epochs().map(drop)
     }
 
+    /// The parts in which the file may have had other bytes than zeros. They may overlap.
+    pub fn data(&self, contents: &Contents) -> io::Result<Vec<std::ops::Range<u64>>> {
+        /// Smaller holes are read as quickly as the records are.
+        const HOLES_BYTES_MIN: u64 = 16 << 20;
+        let all = 0..contents.attributes.size_bytes;
+        let Some(file) = contents.file.as_ref().filter(|_| all.end >= HOLES_BYTES_MIN) else {
+            return Ok(vec![all]);
+        };
+        // A network client may answer from a cache that lacks another machine's writes.
+        if crate::identity::Medium::of(file)? != crate::identity::Medium::Attached {
+            return Ok(vec![all]);
+        }
+        let mut data = crate::holes::data_in(file, all.clone())?;
+        if all.end - data.iter().map(|it| it.end - it.start).sum::<u64>() < HOLES_BYTES_MIN {
+            return Ok(vec![all]);
+        }
+        // What the job has punched out or cut off since has a record.
+        let past = Past::read(&self.journal, self.epochs()?, &["bytes"])?;
+        let saved = past.extents.get(&contents.id).into_iter().flatten().map(|(_, extent)| extent);
+        data.extend(saved.filter(|it| it.data.is_some()).map(|it| it.range.clone()));
+        self.epochs().map(|_| data)
+    }
+
     /// All the names in the records. They are needed only where something has been moved or removed.
     fn read_past(&self) -> io::Result<Past> {
         Past::read(&self.journal, self.epochs()?, &["name", "location"])
@@ -227,11 +250,13 @@ impl View {
         };
         let present = now.as_ref().map(read).transpose()?;
         let recorded = self.earliest(|records| records.original(id))?.flatten();
-        let then = recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
+        let then =
+            recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
         let (attributes, changed_ns, number) =
             then.or(present).ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
         let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
-        let shown = (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
+        let shown =
+            (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
             Some(now) => Some(crate::disk::open_unseen(&magic_link(now.fd.as_fd())).map_err(|error| {

@@ -1,6 +1,7 @@
 //! The paths that one block has changed in its machine's own directories, and so takes along when it moves.
 
 use super::chunks::{Digest, StoredChunks};
+use super::holes::Holes;
 use super::manifest::{Item, Items, Listing, Parents, stays_inside};
 use super::tree::Tree;
 use super::undo_log::{Changes, Entry};
@@ -100,12 +101,17 @@ impl Carried {
         has_neighbours: bool,
     ) -> io::Result<Listing> {
         let (mut items, mut first_names, mut shown) = (Items::new(), BTreeMap::new(), BTreeMap::new());
+        let mut holes = BTreeMap::new();
         (self.files, self.links) = Default::default();
         for path in &self.paths {
             let (entry, seen) = tree.look_up_shown(path)?;
             shown.extend(seen.map(|it| (path.clone(), it)));
             match &entry {
-                Entry::File(contents) => self.files.push((path.clone(), contents.id)),
+                Entry::File(contents) => {
+                    self.files.push((path.clone(), contents.id));
+                    let found = Some(tree.holes(contents)?).filter(|it| it != Holes::NONE);
+                    holes.extend(found.map(|it| (path.clone(), it)));
+                }
                 Entry::Symlink(target, _) => self.links.push((path.clone(), Digest::of_link(target))),
                 Entry::Absent | Entry::Other(..) => {}
             }
@@ -134,6 +140,7 @@ impl Carried {
         Ok(Listing {
             parents,
             shown,
+            holes,
             root_rights: Rights::of(Status::at(&directory.path)?),
             role: directory.role.clone(),
             root: directory.path.clone(),

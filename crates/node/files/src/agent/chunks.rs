@@ -3,11 +3,15 @@
 //! Chunks start at whole mebibytes of a file. The journal tells which have changed, because no byte below a file's
 //! size at a cut changes without a record. A long run's history would otherwise be read at every snapshot.
 
+use super::holes::Holes;
 use super::undo_log::{FileChange, Shape};
+use cutline_undo::disk::read_or_zeros;
+use cutline_undo::holes::data_in;
 use cutline_undo::identity::FileId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::io::{self, Read};
+use std::fs::File;
+use std::io;
 use std::path::Path;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
@@ -28,8 +32,8 @@ pub trait Sink {
     fn repeat(&mut self, chunk: ChunkHash) -> bool;
 }
 
-/// A hash of all of a file's bytes, or of a symbolic link's target. A file's is made from one for each chunk, so a
-/// snapshot reads nothing for its sake.
+/// A hash of all of a file's bytes, or of a symbolic link's target. A file's is made from one for each chunk that has
+/// more than zeros, so a snapshot reads nothing for its sake.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Digest([u8; 16]);
 
@@ -38,18 +42,34 @@ impl Digest {
         Self(xxh3_128_with_seed(target.as_os_str().as_encoded_bytes(), 1).to_le_bytes())
     }
 
-    pub(super) fn of_file(mut file: impl Read) -> io::Result<Self> {
-        let (mut sums, mut chunk) = (Vec::new(), Vec::new());
-        while (&mut file).take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
-            sums.push(xxh3_128(&chunk));
-            chunk.clear();
-        }
-        Ok(Self::of_chunks(&sums))
+    pub(super) fn of_file(file: File) -> io::Result<Self> {
+        let size_bytes = file.metadata()?.len();
+        let holes = Holes::around(data_in(&file, 0..size_bytes)?, size_bytes);
+        Self::of(size_bytes, &holes, |offset, chunk| read_or_zeros(&file, chunk, offset))
     }
 
-    fn of_chunks(sums: &[u128]) -> Self {
-        Self(xxh3_128(&Vec::from_iter(sums.iter().flat_map(|it| it.to_le_bytes()))).to_le_bytes())
+    /// `read` fills a buffer from an offset, and is asked for the chunks outside the `holes` in their order.
+    pub(super) fn of(
+        size_bytes: u64,
+        holes: &Holes,
+        mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let mut sums = Vec::new();
+        for_each_chunk(size_bytes, holes, |offset, chunk| {
+            read(offset, chunk).map(|()| sums.push(sum_of(offset, chunk)))
+        })?;
+        Ok(Self::of_chunks(size_bytes, sums))
     }
+
+    fn of_chunks(size_bytes: u64, sums: Vec<Option<u128>>) -> Self {
+        let bytes = Vec::from_iter(sums.iter().flatten().flat_map(|it| it.to_le_bytes()));
+        Self(xxh3_128_with_seed(&bytes, size_bytes.wrapping_add(2)).to_le_bytes())
+    }
+}
+
+/// None for zeros, which may be a hole in another copy of the file.
+fn sum_of(offset: u64, chunk: &[u8]) -> Option<u128> {
+    chunk.chunks(4096).any(|page| page != &[0; 4096][..page.len()]).then(|| xxh3_128_with_seed(chunk, offset))
 }
 
 /// The chunks that the store was given for one piece.
@@ -66,9 +86,12 @@ struct StoredFile {
     shape: Shape,
     /// The least size that a record has shown since. None if there has been none.
     least_bytes: Option<u64>,
-    /// Each with the hash for the [`Digest`]. None where bytes have been overwritten since.
-    chunks: Vec<Option<(ChunkHash, u128)>>,
+    /// By their offsets. None where bytes have been overwritten since.
+    chunks: BTreeMap<u64, Option<StoredChunk>>,
 }
+
+/// With its part of the [`Digest`].
+type StoredChunk = (ChunkHash, Option<u128>);
 
 impl StoredChunks {
     pub(super) fn is_empty(&self) -> bool {
@@ -76,17 +99,18 @@ impl StoredChunks {
     }
 
     pub(super) fn digest(&self, file: FileId) -> Option<Digest> {
-        let sums: Option<Vec<_>> = self.files.get(&file)?.chunks.iter().map(|it| it.map(|it| it.1)).collect();
-        Some(Digest::of_chunks(&sums?))
+        let file = self.files.get(&file)?;
+        let sums: Option<Vec<_>> = file.chunks.values().map(|it| it.map(|it| it.1)).collect();
+        Some(Digest::of_chunks(file.shape.size_bytes, sums?))
     }
 
     /// Forgets the chunks that `changes`, made since the piece's cut, may have touched.
     pub(super) fn invalidate(&mut self, changes: &BTreeMap<FileId, FileChange>) {
         for (file, change) in self.files.iter_mut().filter_map(|(id, file)| Some((file, changes.get(id)?))) {
             file.least_bytes = file.least_bytes.into_iter().chain([change.least_bytes]).min();
-            for bytes in &change.overwritten {
-                let (first, end) = (bytes.start / CHUNK_BYTES, bytes.end.div_ceil(CHUNK_BYTES));
-                file.chunks.iter_mut().take(end as usize).skip(first as usize).for_each(|it| *it = None);
+            for bytes in change.overwritten.iter().filter(|it| !it.is_empty()) {
+                let first = bytes.start / CHUNK_BYTES * CHUNK_BYTES;
+                file.chunks.range_mut(first..bytes.end).for_each(|(_, it)| *it = None);
             }
         }
     }
@@ -94,13 +118,13 @@ impl StoredChunks {
 
 impl StoredFile {
     /// The chunk that begins at `offset`, if it is the same now that the file has `shape`.
-    fn chunk(&self, shape: Shape, offset: u64) -> Option<(ChunkHash, u128)> {
+    fn chunk(&self, shape: Shape, offset: u64) -> Option<StoredChunk> {
         let end_in = |shape: Shape| shape.size_bytes.min(offset + CHUNK_BYTES);
         let is_same = match self.least_bytes {
             Some(least_bytes) => end_in(shape) == end_in(self.shape) && end_in(shape) <= least_bytes,
             None => shape == self.shape,
         };
-        self.chunks.get((offset / CHUNK_BYTES) as usize).copied().flatten().filter(|_| is_same)
+        self.chunks.get(&offset).copied().flatten().filter(|_| is_same)
     }
 }
 
@@ -137,17 +161,18 @@ impl<'a> ChunkWriter<'a> {
     pub(super) fn file(
         &mut self,
         file: FileId,
-        shape: Shape,
+        (shape, holes): (Shape, &Holes),
         mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<()> {
-        let (stored, mut chunks) = (self.old.files.remove(&file), Vec::new());
-        for offset in (0..shape.size_bytes).step_by(CHUNK_BYTES as usize) {
-            let len_bytes = (shape.size_bytes - offset).min(CHUNK_BYTES);
+        let (stored, mut chunks) = (self.old.files.remove(&file), BTreeMap::new());
+        for range in holes.chunks(shape.size_bytes) {
+            let (offset, len_bytes) = (range.start, range.end - range.start);
             let known = stored.as_ref().and_then(|it| it.chunk(shape, offset));
             let repeated = self.repeat(known.map(|it| it.0), len_bytes).and(known);
             let chunk = &mut self.buffer[..len_bytes as usize];
-            let push = || read(offset, chunk).and_then(|()| Ok((self.sink.push(chunk)?, xxh3_128(chunk))));
-            chunks.push(Some(repeated.map_or_else(push, Ok)?));
+            let push =
+                || read(offset, chunk).and_then(|()| Ok((self.sink.push(chunk)?, sum_of(offset, chunk))));
+            chunks.insert(offset, Some(repeated.map_or_else(push, Ok)?));
         }
         self.new.files.insert(file, StoredFile { shape, least_bytes: None, chunks });
         Ok(())
@@ -167,14 +192,12 @@ impl<'a> ChunkWriter<'a> {
     }
 }
 
-/// Calls `work` with the offset of each chunk of a file, and a buffer of that chunk's length.
+/// Calls `work` with the offset of each chunk of a file outside its `holes`, and a buffer of that chunk's length.
 pub(super) fn for_each_chunk(
-    shape: Shape,
+    size_bytes: u64,
+    holes: &Holes,
     mut work: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
 ) -> io::Result<()> {
-    let len_from = |offset: u64| (shape.size_bytes - offset).min(CHUNK_BYTES) as usize;
-    let mut buffer = vec![0; len_from(0)];
-    (0..shape.size_bytes)
-        .step_by(CHUNK_BYTES as usize)
-        .try_for_each(|offset| work(offset, &mut buffer[..len_from(offset)]))
+    let mut buffer = vec![0; size_bytes.min(CHUNK_BYTES) as usize];
+    holes.chunks(size_bytes).try_for_each(|it| work(it.start, &mut buffer[..(it.end - it.start) as usize]))
 }

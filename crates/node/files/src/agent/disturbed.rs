@@ -7,6 +7,7 @@
 use super::chunks::Digest;
 use super::disk::Disk;
 use super::file_manager::FileManager;
+use super::holes::Holes;
 use super::manifest::{Item, Listing};
 use super::originals::Originals;
 use super::outputs;
@@ -58,8 +59,12 @@ pub(super) fn may_differ(path: &Path, shape: Shape) -> bool {
 }
 
 /// Takes the bytes of the snapshot's file from `source`.
-pub(super) fn differs(path: &Path, shape: Shape, source: impl Read) -> io::Result<bool> {
-    Ok(Some(Digest::of_file(source.take(shape.size_bytes))?) != digest_at(path))
+pub(super) fn differs(
+    path: &Path,
+    (shape, holes): (Shape, &Holes),
+    mut source: impl Read,
+) -> io::Result<bool> {
+    Ok(Some(Digest::of(shape.size_bytes, holes, |_, chunk| source.read_exact(chunk))?) != digest_at(path))
 }
 
 /// The inputs that the job has changed or removed, and that have their first bytes again. A script that fills

@@ -136,7 +136,7 @@ pub(crate) fn put_back(file: &Inode, offset: u64, bytes: &[u8]) -> io::Result<()
     if present == bytes { Ok(()) } else { file.write_all_at(bytes, offset) }
 }
 
-fn open_to_mend(file: &Inode) -> io::Result<File> {
+pub(crate) fn open_to_mend(file: &Inode) -> io::Result<File> {
     let open = || File::options().read(true).write(true).open(file.magic_link());
     match open() {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {

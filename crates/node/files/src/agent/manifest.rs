@@ -1,8 +1,10 @@
 //! How files are stored in a block's piece: those without a name, and those in a machine's own directories.
 //!
 //! The part begins with `version: u32 | length: u64 | Manifest`. The bytes of the files without a name follow, and
-//! then those of each [`Item::File`], all in the manifest's order. A machine that has the named files stops early.
+//! then those of each [`Item::File`], all in the manifest's order and without their holes. A machine that has the
+//! named files stops early.
 
+use super::holes::Holes;
 use super::undo_log::{Entry, Labels, Shape};
 use crate::places::{Domain, Role};
 use cutline_protocol::Block;
@@ -25,7 +27,7 @@ pub(super) struct Manifest {
     pub open: BTreeSet<RawPath>,
     /// Where it has had its temporary files before they came to where they are listed.
     pub former_temporaries: BTreeSet<RawPath>,
-    pub nameless: Vec<(Domain, FileId, Shape, Labels)>,
+    pub nameless: Vec<(Domain, FileId, Shape, Labels, Holes)>,
     pub directories: Vec<Listing>,
 }
 
@@ -46,6 +48,14 @@ pub(super) struct Listing {
     pub root_rights: Rights,
     /// Of the items and their parents.
     pub shown: BTreeMap<RawPath, Shown>,
+    /// Of the sparse files among the items.
+    pub holes: BTreeMap<RawPath, Holes>,
+}
+
+impl Listing {
+    pub(super) fn holes_of(&self, name: &Path) -> &Holes {
+        self.holes.get(name).unwrap_or(Holes::NONE)
+    }
 }
 
 /// What `stat` told the program of a file, and what no call can give to the one that is made from the piece.
@@ -124,10 +134,11 @@ mod fuzz {
             items,
             inputs: BTreeSet::new(),
             parents: Parents::new(),
+            holes: [("a/b".into(), Holes::around(Vec::new(), 3))].into(),
             shown: [("a/b".into(), Shown { changed_ns: 9, number: 2 })].into(),
             root_rights: Rights { mode: 0o40700, owner: 1, group: 1 },
         };
-        let nameless = vec![(Domain::Local, FileId(1), shape, Labels::new())];
+        let nameless = vec![(Domain::Local, FileId(1), shape, Labels::new(), Holes::default())];
         let seed = Manifest { nameless, directories: vec![listing], ..Manifest::default() };
         cutline_fuzz::check("files_manifest", &[seed.encode().unwrap()], |mut bytes| {
             Manifest::read(&mut bytes).is_ok()

@@ -220,7 +220,7 @@ impl Originals {
             Original { item: Item::from(&entry), file: None, users: BTreeMap::new(), saved: None };
         if let Entry::File(contents) = &entry {
             let copy = cutline_private::create_file(&self.copy_path(path))?;
-            for_each_chunk(contents.shape, |offset, chunk| {
+            for_each_chunk(contents.shape.size_bytes, &before.holes(contents)?, |offset, chunk| {
                 before.read(contents, offset, chunk)?;
                 if chunk.iter().any(|byte| *byte != 0) { copy.write_all_at(chunk, offset) } else { Ok(()) }
             })?;

@@ -6,8 +6,9 @@
 
 use super::chunks::for_each_chunk;
 use super::disk::Disk;
-use super::file_edits::is_direct;
-use super::manifest::{Item, Items, Listing, Parents};
+use super::file_edits::{is_direct, open_to_mend};
+use super::holes::Holes;
+use super::manifest::{Item, Items, Listing};
 use super::undo_log::{
     Labels, Shape, make_empty, open_to_shape, parent, put_back, redate, remove, reshape, sync_path, unlocking,
 };
@@ -15,6 +16,7 @@ use crate::places::Directory;
 use cutline_private::Anchor;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::is_directory;
+use cutline_undo::holes::data_in;
 use cutline_undo::identity::{Inode, Status};
 use cutline_undo::numbers::Renumbering;
 use rustix::fs::FileType;
@@ -33,8 +35,8 @@ pub(super) struct Placer<'a> {
     /// These get their modes and times last, since they may be read-only, and filling one changes its time.
     directories: Vec<(PathBuf, Shape, Labels)>,
     unsynced: BTreeSet<PathBuf>,
-    /// A missing directory that is not among these is made for its owner alone.
-    pub parents: Option<&'a Parents>,
+    /// The one that the items are from. A missing directory that is not among its parents is made for its owner alone.
+    pub listing: Option<&'a Listing>,
 }
 
 impl<'a> Placer<'a> {
@@ -46,7 +48,7 @@ impl<'a> Placer<'a> {
         permit: Permit<'a>,
     ) -> io::Result<Self> {
         let mut placer =
-            Self { root, permit, directories: Vec::new(), unsynced: BTreeSet::new(), parents: None };
+            Self { root, permit, directories: Vec::new(), unsynced: BTreeSet::new(), listing: None };
         for (name, item) in items.iter().rev() {
             let path = root.join(&**name);
             let Some(present) = present_at(&path) else { continue };
@@ -83,7 +85,8 @@ impl<'a> Placer<'a> {
             }
             Item::File(shape, labels) => {
                 self.make(path, |at| make_empty(at, shape.mode))?;
-                fill(path, *shape, labels, source, self.permit).and_then(|()| sync_path(path))
+                let holes = self.listing.map_or(Holes::NONE, |it| it.holes_of(name));
+                fill(path, (*shape, holes), labels, source, self.permit).and_then(|()| sync_path(path))
             }
             Item::Symlink(target, modified) => {
                 self.make(path, |at| std::os::unix::fs::symlink(&**target, at))?;
@@ -130,7 +133,7 @@ impl<'a> Placer<'a> {
 
     /// For one that the block did not make itself, and that this machine lacks.
     fn make_directory(&mut self, path: &Path) -> io::Result<()> {
-        let known = path.strip_prefix(self.root).ok().and_then(|name| self.parents?.get(name));
+        let known = path.strip_prefix(self.root).ok().and_then(|name| self.listing?.parents.get(name));
         self.directories.extend(known.map(|(shape, labels)| (path.into(), *shape, labels.clone())));
         self.make(path, |at| make_empty(at, FileType::Directory.as_raw_mode()))
     }
@@ -154,7 +157,8 @@ pub(super) fn show_as_saved(
     let are_numbers_free = others.iter().all(|it| *it == block || listing.peers.contains(it));
     for name in BTreeSet::from_iter(placed.keys().flat_map(|it| it.ancestors())) {
         // The job may have closed the directory.
-        let (Some(then), Ok(Some(now))) = (listing.shown.get(name), Inode::open(&directory.path.join(name))) else {
+        let (Some(then), Ok(Some(now))) = (listing.shown.get(name), Inode::open(&directory.path.join(name)))
+        else {
             continue;
         };
         journal.show_changed_ns(now.status()?, then.changed_ns)?;
@@ -173,17 +177,25 @@ pub(super) fn present_at(path: &Path) -> Option<Status> {
 /// Writes only what differs. So holes stay holes, and two nodes that share a disk may both fill one file.
 pub(super) fn fill(
     path: &Path,
-    shape: Shape,
+    (shape, holes): (Shape, &Holes),
     labels: &Labels,
     source: &mut impl Read,
     permit: Permit,
 ) -> io::Result<()> {
     let file = open_to_shape(path, shape)?;
-    for_each_chunk(shape, |offset, chunk| {
+    for_each_chunk(shape.size_bytes, holes, |offset, chunk| {
         source.read_exact(chunk)?;
         permit()?;
         runs_of_like_pages(chunk).try_for_each(|run| put_back(&file, offset + run.start as u64, &chunk[run]))
     })?;
+    // What was at the path before may have data there.
+    for hole in holes.ranges() {
+        for data in data_in(&open_to_mend(&file)?, hole.clone())? {
+            for_each_chunk(data.end - data.start, Holes::NONE, |offset, zeros| {
+                permit().and_then(|()| put_back(&file, data.start + offset, zeros))
+            })?;
+        }
+    }
     reshape(&file, shape, labels)
 }
 

@@ -59,14 +59,16 @@ impl FileManager {
     ) -> Result<(), RollbackError> {
         self.roster().advance_to(incarnation);
         self.check_shared_journal(epoch, precedent)?;
+        let mut later = Vec::new();
         for directory in &self.layout.directories {
             match self.rewind_directory(directory, epoch, incarnation) {
-                Ok(()) => {}
-                Err(error) if stops_the_attempt(&error) => return Err(error),
-                Err(error) => {
-                    drop(self.roster().failed_rollbacks.insert(directory.role.clone(), error.into()))
-                }
+                // The job may have linked the file into another of them, and have written to it there.
+                Err(RollbackError::Edited(_)) => later.push(directory),
+                outcome => self.note_rewound(directory, outcome)?,
             }
+        }
+        for directory in later {
+            self.note_rewound(directory, self.rewind_directory(directory, epoch, incarnation))?;
         }
         if let Some(left) = self.left_journal(epoch) {
             let left = left.stopping_if_taken(self.places.stops_if_taken);
@@ -78,6 +80,21 @@ impl FileManager {
         match floor.and_then(|floor| self.roll_back(&local, floor, incarnation, Missing::IsInSnapshot)) {
             Err(error) if stops_the_attempt(&error) => Err(error),
             Ok(()) | Err(_) => self.await_lease(incarnation),
+        }
+    }
+
+    /// Unless an error ends the attempt, it only keeps blocks from that directory.
+    fn note_rewound(
+        &self,
+        directory: &Directory,
+        outcome: Result<(), RollbackError>,
+    ) -> Result<(), RollbackError> {
+        match outcome {
+            Err(error) if !stops_the_attempt(&error) => {
+                self.roster().failed_rollbacks.insert(directory.role.clone(), error.into());
+                Ok(())
+            }
+            outcome => outcome,
         }
     }
 
@@ -184,12 +201,12 @@ impl FileManager {
         let (manifest, permit) = (Manifest::read(&mut source)?, || self.permit(incarnation));
         self.check_holds_shared(&manifest, block, epoch)?;
         temporary::check(&self.layout)?;
-        for (domain, id, shape, labels) in &manifest.nameless {
+        for (domain, id, shape, labels, holes) in &manifest.nameless {
             // Blocks that had one such file open between them all write it here, with the same bytes.
             let journal = self.layout.nearest(*domain).1;
             let path = journal.nameless_path(incarnation, *id);
             journal.begin(incarnation).and_then(|()| unlocking(&[&path], || create_private(&path)))?;
-            fill(&path, *shape, labels, &mut source, &permit)?;
+            fill(&path, (*shape, holes), labels, &mut source, &permit)?;
         }
         let mut files = BlockFiles {
             has_moved: manifest.has_moved,
@@ -229,7 +246,7 @@ impl FileManager {
                 brought.extend(placed);
             }
             let mut placer = Placer::begin(&directory.path, &wanted, |_, _| false, &permit)?;
-            placer.parents = Some(&listing.parents);
+            placer.listing = Some(listing);
             if Disk::of(&directory.journal()).was_made()? {
                 let root = Inode::open(&directory.path)?.filter(|it| it.glance.is_directory());
                 listing.root_rights.give_to(&root.ok_or(io::ErrorKind::NotFound)?, None)?;
@@ -243,18 +260,21 @@ impl FileManager {
                     }
                     continue;
                 }
-                let (is_staged, path) = (staged.contains(path), directory.path.join(&**path));
+                let (is_staged, holes) = (staged.contains(path), listing.holes_of(path));
+                let path = directory.path.join(&**path);
                 let is_disturbed = match item {
                     Item::File(shape, _) if may_be_disturbed && disturbed::may_differ(&path, *shape) => {
                         skip(&mut source, &mut unread_bytes)?;
-                        disturbed::differs(&path, *shape, &mut source)?
+                        disturbed::differs(&path, (*shape, holes), &mut source)?
                     }
                     Item::Absent => is_staged,
                     Item::Symlink(target, _) => {
                         may_be_disturbed && !path.read_link().is_ok_and(|it| it == **target)
                     }
                     _ => {
-                        unread_bytes += if let Item::File(shape, _) = item { shape.size_bytes } else { 0 };
+                        if let Item::File(shape, _) = item {
+                            unread_bytes += holes.stored_bytes(shape.size_bytes);
+                        }
                         may_be_disturbed && present_at(&path).is_none()
                     }
                 };

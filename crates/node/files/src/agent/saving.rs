@@ -186,15 +186,18 @@ impl FileManager {
             let contents = contents.ok_or_else(|| {
                 io::Error::other("a rank let go of a deleted file before it had been saved")
             })?;
-            manifest.nameless.push((domain, id, contents.shape, contents.labels.clone()));
-            nameless.push((domain, contents));
+            let holes = view.holes(&contents)?;
+            manifest.nameless.push((domain, id, contents.shape, contents.labels.clone(), holes.clone()));
+            nameless.push((domain, contents, holes));
         }
 
         let mut writer = ChunkWriter::new(sink, std::mem::take(&mut files.chunks));
         writer.bytes(&manifest.encode()?)?;
-        for (domain, contents) in &nameless {
+        for (domain, contents, holes) in &nameless {
             let view = views.get_mut(domain).expect("the file was opened through it");
-            writer.file(contents.id, contents.shape, |offset, chunk| view.read(contents, offset, chunk))?;
+            writer.file(contents.id, (contents.shape, holes), |offset, chunk| {
+                view.read(contents, offset, chunk)
+            })?;
         }
         for (listing, tree) in manifest.directories.iter().zip(&mut trees) {
             for (path, item) in &listing.items {
@@ -206,7 +209,9 @@ impl FileManager {
                         path.display()
                     ))
                 })?;
-                writer.file(contents.id, *shape, |offset, chunk| tree.read(&contents, offset, chunk))?;
+                writer.file(contents.id, (*shape, listing.holes_of(path)), |offset, chunk| {
+                    tree.read(&contents, offset, chunk)
+                })?;
             }
         }
         files.chunks = writer.finish();

@@ -1,5 +1,6 @@
 //! One of a machine's own directories, as it was at a cut.
 
+use super::holes::Holes;
 use super::manifest::Shown;
 use super::undo_log::{Contents, Entry, View};
 use crate::places::{Directory, Layout};
@@ -42,6 +43,10 @@ impl<'a> Tree<'a> {
 
     pub(super) fn exists(&mut self, path: &Path) -> io::Result<bool> {
         Ok(!matches!(self.look_up(path)?, Entry::Absent))
+    }
+
+    pub(super) fn holes(&self, contents: &Contents) -> io::Result<Holes> {
+        self.view.holes(contents)
     }
 
     pub(super) fn read(&mut self, contents: &Contents, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

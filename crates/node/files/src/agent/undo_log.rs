@@ -1,5 +1,6 @@
 //! What the agent needs from an undo journal, in the terms of the files that travel.
 
+use super::holes::Holes;
 use super::manifest::Shown;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::entries;
@@ -158,6 +159,10 @@ impl View {
     /// A file that had no name at the cut, and can be reached through `path`.
     pub(super) fn open_nameless(&mut self, path: &Path) -> io::Result<Entry> {
         self.0.open_nameless(path).map(Entry::from)
+    }
+
+    pub(super) fn holes(&self, contents: &Contents) -> io::Result<Holes> {
+        Ok(Holes::around(self.0.data(&contents.bytes)?, contents.shape.size_bytes))
     }
 
     pub(super) fn read(&mut self, contents: &Contents, offset: u64, buffer: &mut [u8]) -> io::Result<()> {

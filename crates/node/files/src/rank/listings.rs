@@ -111,7 +111,8 @@ unsafe fn read_visible(fd: RawFd, buffer: *mut u8, capacity: usize) -> isize {
 /// Moves the other entries to the front, with the inode numbers that `stat` shows, and returns their length.
 fn drop_reserved(fd: RawFd, entries: &mut [u8]) -> io::Result<usize> {
     let (reserved, mut start, mut kept) = (settings().layout.reserved(), 0, 0);
-    let directory = virtual_stat::may_show_others().then(|| cutline_undo::identity::Status::glance(borrow(fd)));
+    let directory =
+        virtual_stat::may_show_others().then(|| cutline_undo::identity::Status::glance(borrow(fd)));
     let device = directory.transpose()?.map(|it| it.inode().0);
     while start < entries.len() {
         let len = entry_len(&entries[start..]);

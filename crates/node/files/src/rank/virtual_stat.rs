@@ -203,7 +203,12 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
     let timed = |(_, journal): (Domain, cutline_undo::Journal)| {
         let directory = Inode::open(&journal.directory).ok()??;
         let (device, is_remote) = (directory.glance.inode().0, directory.file_system.is_remote());
-        Some(TimedJournal { device, is_remote, created_ns: journal.created_ns().ok()?, directory: journal.directory })
+        Some(TimedJournal {
+            device,
+            is_remote,
+            created_ns: journal.created_ns().ok()?,
+            directory: journal.directory,
+        })
     };
     // Most files have last been written, or are older than the job.
     (real != appearance.modified).then_some(())?;
@@ -219,8 +224,9 @@ fn noted_time(target: Target, follows: bool, appearance: Appearance, real: Time)
     let journals =
         Vec::from_iter(VIRTUAL_STATS.lock().timed_journals.iter().flatten().filter(may_have_it).cloned());
     let status = || Status::cached(&open(target, follows, inode).ok()??.fd).ok();
-    let ask =
-        |it: &TimedJournal| cutline_undo::shown::changed_ns((&it.directory, it.is_remote), (inode.1, real_ns), status);
+    let ask = |it: &TimedJournal| {
+        cutline_undo::shown::changed_ns((&it.directory, it.is_remote), (inode.1, real_ns), status)
+    };
     journals.iter().find_map(ask).map(|it| ((it / 1_000_000_000) as i64, (it % 1_000_000_000) as i64))
 }
 

@@ -365,7 +365,10 @@ impl<'a> Names<'a> {
     }
 
     /// The deepest first, since a directory's mode may close it.
-    pub(super) fn restore_directory_attributes(&self, numbers: &mut Renumbering) -> Result<(), RollbackError> {
+    pub(super) fn restore_directory_attributes(
+        &self,
+        numbers: &mut Renumbering,
+    ) -> Result<(), RollbackError> {
         let found = self
             .tree
             .places

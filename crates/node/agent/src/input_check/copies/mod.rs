@@ -204,8 +204,8 @@ impl Copies {
             if !scope.travels(&path) {
                 return RunFailure::InDoubt(format!(
                     "the ranks use {}, a temporary file of theirs that was removed or changed between two commands; add \
-                     --resume if that was meant, or start anew with --fresh (with --archive, snapshots have such files, and \
-                     an empty $TMPDIR gets them back)",
+                     --resume if that was meant; an empty $TMPDIR gets such files back from the snapshot, unless that \
+                     directory is shared; otherwise start anew with --fresh",
                     path.display()
                 ));
             }
