@@ -37,6 +37,10 @@ demo: build examples
 released: setup
 	@scripts/released/build.sh $(TARGET) || [ $$? = 3 ]
 
+# The later releases, whose jobs the tests resume.
+released-for-tests: setup
+	@scripts/released/build-for-tests.sh $(TARGET) || [ $$? = 3 ]
+
 # With micromamba, what is built runs on glibc 2.28, and has MPIs to swap in. Without, it runs on this machine's or later.
 portable: setup
 	@if command -v micromamba >/dev/null; then $(OLD_GLIBC) cargo build --locked --release --workspace && \
@@ -66,7 +70,7 @@ test-build: setup-tests
 	cargo build --locked --workspace
 
 test: setup-tests
-	@scripts/side-by-side.sh test-build lint released
+	@scripts/side-by-side.sh test-build lint released released-for-tests
 	if cargo nextest --version >/dev/null 2>&1; \
 	then cargo nextest run --workspace || { scripts/failures.py; exit 1; }; cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
@@ -124,4 +128,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released portable install dist matrix-install matrix test-build test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released released-for-tests portable install dist matrix-install matrix test-build test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean
