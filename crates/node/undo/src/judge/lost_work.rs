@@ -64,7 +64,7 @@ impl<'a> LostWork<'a> {
     fn is_log(&self, file: FileId, seal: Option<Seal>) -> bool {
         match self.ownership.was_changed(file) {
             true => self.ownership.is_log(file),
-            false => seal.is_some_and(|it| !it.is_rewritten && it.changed_before > self.target),
+            false => seal.is_some_and(|it| it.is_written && !it.is_rewritten),
         }
     }
 
@@ -85,6 +85,10 @@ impl<'a> LostWork<'a> {
                     changes |= seal.changes_of(&inode, has_lost_power)?;
                 }
             }
+            // An input to which the job has given a mode. The rollback leaves its bytes, and earlier reads are replayed.
+            let is_relabelled = seal.is_some_and(|it| !it.is_written && it.changed_before > self.target);
+            changes.bytes &=
+                !(has_lost_power && is_relabelled && self.reads(*file).iter().all(|it| it.is_foreign));
             let is_log = self.is_log(*file, *seal);
             let evidence = Evidence {
                 changes,

@@ -183,7 +183,7 @@ impl<'a> Guard<'a> {
                     is_output: listed.is_output,
                     is_log: listed.is_log,
                     // Until the first cut, no rank has said what it has open.
-                    is_used: (first == restored && listed.is_used)
+                    is_used: (first == restored && listed.is_output && listed.is_used)
                         || listed.is_open
                         || used.has(path, listed.is_log),
                     is_listed: used.has(parent(path), false),

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B18; P20: a rollback takes only the job's own lines out of a shared log.
 
-The model has appended to a log when the power is cut. A colleague appends a line afterwards, and the job is resumed. It ends with 0, and
-the log lacks that line, of which a warning names a copy. For the power cut, the job is killed, its notes are emptied, and its journal is made
+The model has appended to a log when the power is cut. A colleague appends a line afterwards, and the job is resumed. The line must stay in
+the log, or the run must stop and name the log. Then the cure has to keep a copy of the line. For the power cut, the job is killed, its notes are emptied, and its journal is made
 to name an earlier boot.
 
 `control`: the job is only killed.
@@ -29,7 +29,11 @@ if not CONTROL:
 with (job.cwd / "log").open("a") as log:
     log.write("colleague\n")
 job = Job(options, command, job.cwd, job.home)
-finish(job) == [0] or void(job.said()[-300:])
+[code], found = finish(job), (job.cwd / "log").read_text().split()
+"colleague" in found or broken(f"exit {code}; the log has {found}")
+code == 0 and held(f"the log has {found}")
+(code in (2, 65) and not CONTROL and str(job.cwd / "log") in job.said()) or broken(f"exit {code}: {job.said()[-300:]}")
 
-found, kept = (job.cwd / "log").read_text().split(), [it.name for it in job.dir.glob("nodes/*/set-aside/*")]
-held(f"the log has {found}") if "colleague" in found else broken(f"exit 0; the log has {found}, and the line is in {kept}")
+job = Job(f"{options} --if-taken redo", command, job.cwd, job.home)
+[code], kept = finish(job), [it.read_text() for it in job.dir.glob("nodes/*/set-aside/*")]
+(held if code == 0 and "colleague" in "".join(kept) else broken)(f"a stop; then exit {code}, and the copies have {kept}")
