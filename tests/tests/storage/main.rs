@@ -4,6 +4,7 @@ mod archive;
 mod copies;
 mod damage;
 mod disks;
+mod file_size_limit;
 mod in_flight;
 mod strangers;
 

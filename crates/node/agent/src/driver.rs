@@ -114,6 +114,8 @@ async fn serve(
 ) -> Result<Departure, Box<dyn Error + Send + Sync>> {
     // They reach the ranks through the command and the ledger, and must not kill a node that is sent one too.
     let _ignored = crate::signals::Forwarded::listen()?;
+    // A write beyond `ulimit -f` is to fail with an error that names its file. A handler is not passed on to the ranks.
+    let _ignored = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     Layout::create_private(&config.layout.node(&identity.name))?;
     let key = Key::load(&config.key_file)?;
     let network = Network::new(&key);
@@ -400,7 +402,8 @@ impl Driver<'_> {
     /// Only a coordinator suspends a job. A node can speak for the others if they have all had the notice with it: on one
     /// machine, or while they were being started together.
     fn ending_after_unanswered_notice(&self) -> Ending {
-        if self.config.is_local() || (self.config.is_started_together && self.node.desired_state().is_none()) {
+        if self.config.is_local() || (self.config.is_started_together && self.node.desired_state().is_none())
+        {
             return Ending::Suspended;
         }
         Ending::TooFewMachines(format!(

@@ -107,8 +107,8 @@ impl Batch {
         }
         let blocks = &mut self.buffer[..used_bytes.next_multiple_of(BLOCK_BYTES)];
         blocks[used_bytes..].fill(0);
-        let pack = open_piece.pack(age)?;
-        let start = pack.append(blocks)?;
+        let (pack, start) = open_piece.reserve(age, blocks.len() as u64)?;
+        pack.write(blocks, start)?;
         let place = |offset, length| Place { pack: pack.id, offset: start + offset, length };
         Ok(chunks
             .into_iter()

@@ -44,8 +44,8 @@ pub(crate) struct OpenPiece {
     pub(crate) store: Store,
     pub(crate) name: PieceName,
     pub(crate) origin: Origin,
-    /// By [`Age`], each made when it is first needed.
-    packs: Mutex<[Option<Arc<PackWriter>>; 2]>,
+    /// By [`Age`], each made when it is first needed. Only a limit on the size of files makes them more than one.
+    packs: Mutex<[Vec<Arc<PackWriter>>; 2]>,
     progress: Mutex<Progress>,
     progressed: Condvar,
 }
@@ -171,15 +171,20 @@ impl OpenPiece {
         });
     }
 
-    pub(crate) fn pack(&self, age: Age) -> Result<Arc<PackWriter>> {
-        let slot = &mut lock(&self.packs)[age as usize];
-        if let Some(pack) = slot {
-            return Ok(pack.clone());
+    /// A pack, and the offset at which it has room for so many bytes.
+    pub(crate) fn reserve(&self, age: Age, bytes: u64) -> Result<(Arc<PackWriter>, u64)> {
+        let packs = &mut lock(&self.packs)[age as usize];
+        if let Some(place) = packs.last().and_then(|pack| Some((pack.clone(), pack.reserve(bytes)?))) {
+            return Ok(place);
         }
         let id = PackId(RandomState::new().hash_one(self.name));
         let pin = self.store.catalog().pin(id);
         lock(&self.progress).pins.push(pin);
-        Ok(slot.insert(Arc::new(PackWriter::create(self.store.folder(), id)?)).clone())
+        let pack = Arc::new(PackWriter::create(self.store.folder(), id)?);
+        packs.push(pack.clone());
+        let too_large = || StoreError::writing(&pack.path, std::io::ErrorKind::FileTooLarge.into());
+        let offset = pack.reserve(bytes).ok_or_else(too_large)?;
+        Ok((pack, offset))
     }
 
     /// For a follower: waits a while for more than it has `seen`, and says how things stand.

@@ -8,6 +8,7 @@ use crate::folder::Folder;
 use crate::index::PackId;
 use crate::{Result, StoreError, lock};
 use rustix::fs::{Advice, FallocateFlags, OFlags, StatVfs};
+use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -50,6 +51,8 @@ pub(crate) struct PackWriter {
     direct: bool,
     length: AtomicU64,
     allocated_bytes: Mutex<u64>,
+    /// What `ulimit -f` allows.
+    bytes_max: u64,
 }
 
 impl PackWriter {
@@ -57,19 +60,25 @@ impl PackWriter {
         let path = folder.pack_path(id);
         let file = folder.create(&path)?;
         let direct = bypass_cache(&file);
-        Ok(PackWriter { id, path, file, direct, length: 0.into(), allocated_bytes: 0.into() })
+        let bytes_max = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        Ok(PackWriter { id, path, file, direct, length: 0.into(), allocated_bytes: 0.into(), bytes_max })
     }
 
-    /// Writes whole, aligned blocks, and returns their offset.
-    pub(crate) fn append(&self, blocks: &[u8]) -> Result<u64> {
-        let offset = self.length.fetch_add(blocks.len() as u64, Relaxed);
+    /// Sets so many bytes aside at the end, and returns their offset. `None` if the file may not be so long.
+    pub(crate) fn reserve(&self, bytes: u64) -> Option<u64> {
+        let extend = |length| Some(length + bytes).filter(|end| *end <= self.bytes_max);
+        self.length.fetch_update(Relaxed, Relaxed, extend).ok()
+    }
+
+    /// Writes whole, aligned blocks, at an offset that has been reserved for them.
+    pub(crate) fn write(&self, blocks: &[u8], offset: u64) -> Result<()> {
         self.allocate(offset + blocks.len() as u64)?;
         let write = |part: &[u8], at| self.file.write_all_at(part, offset + at);
         crate::queue::QUEUE.pass(blocks, write).map_err(|cause| StoreError::writing(&self.path, cause))?;
         if !self.direct {
             forget_cached(&self.file);
         }
-        Ok(offset)
+        Ok(())
     }
 
     pub(crate) fn length(&self) -> u64 {
@@ -94,7 +103,7 @@ impl PackWriter {
     fn allocate(&self, end: u64) -> Result<()> {
         let mut allocated_bytes = lock(&self.allocated_bytes);
         let Some(missing @ 1..) = end.checked_sub(*allocated_bytes) else { return Ok(()) };
-        let ample = missing + (end / 2).min(AHEAD_BYTES_MAX);
+        let ample = missing + (end / 2).min(AHEAD_BYTES_MAX).min(self.bytes_max - end);
         // Two packs must not fill a small disk with what neither needs.
         let room_bytes = rustix::fs::fstatvfs(&self.file).map_or(u64::MAX, room_bytes);
         let bytes = if room_bytes >= 8 * ample { ample } else { missing };

@@ -21,9 +21,16 @@ const FILES_OF_AGENT: u64 = 500;
 const FILES_PER_LOCAL_NODE: u64 = 3;
 /// For agents and for ranks; as many again for a node that may have to run etcd.
 const PORTS_PER_NODE: u64 = 2;
+/// Snapshots are split to fit `ulimit -f`. But it also limits shared memory: that of each rank with its agent, and the
+/// rings between a node's ranks, which grow with their number.
+const FILE_BYTES_MIN: u64 = 32 << 20;
+const FILE_BYTES_PER_RANK: u64 = 5 << 20;
+/// The files of etcd's log have 64 MB, and the last entry on top.
+const FILE_BYTES_OF_ETCD: u64 = 80 << 20;
 
 pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
     check_record(config)?;
+    check_file_size(config)?;
     let settings = &config.settings;
     let (ranks, blocks) = (u64::from(settings.shape.ranks), u64::from(settings.shape.blocks));
     let (ranks_here, nodes_here) =
@@ -89,6 +96,24 @@ pub(super) fn check(config: &Config, is_local: bool) -> anyhow::Result<()> {
         !is_local || config.ports.count().is_none_or(|count| ports <= count),
         "{nodes_here} nodes need {ports} ports; widen --ports {}",
         config.ports
+    );
+    Ok(())
+}
+
+/// The limit is not raised, since it is also the program's.
+fn check_file_size(config: &Config) -> anyhow::Result<()> {
+    let needed = match config.ledger {
+        LedgerChoice::Tended { .. } => FILE_BYTES_OF_ETCD,
+        _ => FILE_BYTES_MIN,
+    };
+    let shape = &config.settings.shape;
+    let needed = needed.max(u64::from(shape.ranks.div_ceil(shape.blocks)) * FILE_BYTES_PER_RANK);
+    let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+    ensure!(
+        needed <= limit,
+        "the job's state needs files of {}, and `ulimit -f` allows only {}; raise it",
+        units::bytes(needed),
+        units::bytes(limit)
     );
     Ok(())
 }
