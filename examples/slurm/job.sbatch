@@ -303,6 +303,14 @@ requeue() {
     exit 75
 }
 
+# `scancel` sends SIGTERM only to a job that has stopped running. Otherwise this node is being shut down, and srun takes
+# the step along.
+handle_sigterm() {
+    [ "$(ask_slurm %t)" != R ] || requeue
+    exit 143
+}
+trap handle_sigterm TERM
+
 # requeue_thrice NAME: for trouble that a new allocation may not cure. Returns if it has been tried three times.
 requeue_thrice() {
     for try in 1 2 3; do
@@ -313,6 +321,8 @@ requeue_thrice() {
 
 # Runs beside step or hook $1. Slurm requeues nothing at the time limit, and srun waits for ever for a node that hangs.
 watch() {
+    # The script itself acts on a signal only when srun has returned, which may be too late.
+    trap handle_sigterm TERM
     seconds=0 ask_at=0 overdue=0
     while kill -0 $$ 2>/dev/null && sleep 1; do
         # Written in place, so that a full disk does not stop it.
@@ -349,7 +359,7 @@ once() {
     watcher=$!
     "$@" && make_note "$name.done" && sync "$notes/$name.done" $notes
     code=$?
-    kill $watcher 2>/dev/null
+    kill -KILL $watcher 2>/dev/null
     return $code
 }
 

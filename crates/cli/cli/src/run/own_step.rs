@@ -4,6 +4,7 @@
 //! standard error how it has ended, behind a token that is drawn for the step, and the command takes that out again.
 
 use super::configure;
+use super::next_step::Steps;
 use super::step_nodes::{Listed, Usable};
 use crate::arguments::Run;
 use crate::{exit, handover, runtime};
@@ -16,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, IsTerminal, PipeReader, Write};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -50,6 +51,8 @@ enum Outcome {
     Ended(i32),
     /// With Slurm's reason. Nothing has run, and standard input is untouched.
     NoStep(String),
+    /// Its tasks are gone, with no word of the job's end.
+    Lost(ExitStatus),
 }
 
 pub(super) fn note_end_of_job() {
@@ -98,7 +101,8 @@ pub(super) fn run(run: Run, allocated: u32) -> anyhow::Result<i32> {
 
 /// Like `srun`, waits for the job's other steps. But no node that is lost meanwhile is waited for.
 async fn start_when_free(run: Run, allocated: u32) -> anyhow::Result<i32> {
-    let (mut requests, began, run) = (Requests::listen()?, Instant::now(), Arc::new(run));
+    let (mut requests, mut steps) = (Requests::listen()?, Steps::begin(&run)?);
+    let (mut began, mut run) = (Instant::now(), Arc::new(run));
     let (mut prepared, mut has_told) = (None::<(Listed, Usable, Run)>, false);
     let too_few = |reason| Ok(exit::announce(&Ending::TooFewMachines(reason)));
     loop {
@@ -111,9 +115,24 @@ async fn start_when_free(run: Run, allocated: u32) -> anyhow::Result<i32> {
             (_, code) = requests.next() => return Ok(code),
         };
         let asked = Instant::now();
-        let refusal = match start(&fitted, &nodes, &mut requests).await? {
+        let refusal = match start(&fitted, &nodes, &steps, &mut requests).await? {
             Outcome::Ended(code) => return Ok(code),
             Outcome::NoStep(refusal) => refusal,
+            Outcome::Lost(status) => match steps.next(&run) {
+                Ok(next) => {
+                    say!(
+                        "cutline: warning: the job's step is gone ({status}), so a new one goes on from the newest commit"
+                    );
+                    (began, run) = (Instant::now(), Arc::new(next));
+                    continue;
+                }
+                Err(reason) => {
+                    return too_few(format!(
+                        "srun has ended ({status}) before the job's end was reported, and no new step is started, because \
+                         {reason}; the same command resumes the job"
+                    ));
+                }
+            },
         };
         // `srun` gives up sooner only for a reason that waiting does not cure.
         let is_busy = asked.elapsed() >= ASK_AGAIN_AFTER - Duration::from_secs(1);
@@ -175,7 +194,7 @@ impl Requests {
     }
 }
 
-async fn start(run: &Run, nodes: &Usable, requests: &mut Requests) -> anyhow::Result<Outcome> {
+async fn start(run: &Run, nodes: &Usable, steps: &Steps, requests: &mut Requests) -> anyhow::Result<Outcome> {
     let token = format!("cutline{}", super::slurm::drawn_infix());
     // `srun` would split its line at a colon.
     let hide_colon = |word: &OsString| if word == ":" { token.clone().into() } else { word.clone() };
@@ -183,6 +202,9 @@ async fn start(run: &Run, nodes: &Usable, requests: &mut Requests) -> anyhow::Re
     srun.arg(handover::installed_command());
     srun.args(["run", crate::arguments::TASK_OF, &token]).args(run.words.iter().map(hide_colon));
     srun.stderr(their_stderr);
+    if let Some(input) = steps.input()? {
+        srun.stdin(input);
+    }
     // SIGTERM makes `srun` kill the step, so it is not to get ours. Only the foreground group may read a terminal.
     if !std::io::stdin().is_terminal() {
         srun.process_group(0);
@@ -241,6 +263,13 @@ async fn attend(
         let note = run.archive.clone().and_then(|it| Archive(it).newest_note().ok()?);
         note.is_some_and(|it| it.may_be_running())
     };
+    // Tasks that were killed say nothing. Those of an `srun` that was killed may still be there.
+    let has_only_left =
+        |it: &Verdict| !it.is_the_jobs && it.code == Ending::TooFewMachines(String::new()).exit_code();
+    let are_tasks_lost = verdicts.iter().all(has_only_left) && status.signal().is_none() && refusal.is_none();
+    if are_tasks_lost && asked_for.is_none() && (verdicts.is_empty() || is_left_running()) {
+        return Ok(Outcome::Lost(status));
+    }
     Ok(Outcome::Ended(
         match (conclude(&verdicts).filter(|code| *code != 0 || is_whole), asked_for, refusal) {
             (Some(code), ..) => code,
