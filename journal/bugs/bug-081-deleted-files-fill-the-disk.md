@@ -20,7 +20,11 @@ not counting the writing. The test is `a_rank_is_saved_before_it_writes_a_restar
 **Many small files, and those that a child deletes,** count too. A rank and its descendants add up what they have deleted since the cut, and look at the disk at each 16 MiB. A rank with a child cannot be saved, so it asks when it has waited for the last.
 The same test has both. That costs an early snapshot whenever the journal holds more for one rank than is free.
 
-**Left open.** That does not help under `--interval off` (B712, `b081_full_disk_without_snapshots.py`), if many ranks each delete less than 16 MiB, or if the child itself writes the successor.
+**Under `--interval off`** no snapshot is taken ahead of need (B712). But a rank that really waits for room, while the journal keeps files that it has deleted, asks for one, once in each epoch.
+Stopping such a job after a time was the other option, and would have ended runs that only wait for somebody to make room. The test is `fixed/b081_full_disk_without_snapshots.py`.
+
+**Left open.** With `--dir` on the same disk that snapshot comes too late, and so does the early one if many ranks each delete less than 16 MiB, or if the child itself writes the successor.
+Under `--interval off`, nobody asks if the process that waits is a child, or another rank than the one that has deleted the files. The job then waits for room, and says so.
 Kept room does not help on a file system that never overwrites in place, such as ZFS or Btrfs, or if one interval's new paths exceed it. On an own disk, an input that the job has deleted needs room for its copy.
 
 **Found by** the review of the rollback, at 493d1ef.

@@ -8,7 +8,7 @@ use super::process::{hooks, is_rank, page, settings};
 use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use rustix::fd::BorrowedFd;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 /// Less is not worth a question to the file server.
 const STEP_BYTES: u64 = 16 << 20;
@@ -37,6 +37,18 @@ pub(super) fn note(size_bytes: u64, disk: BorrowedFd) {
 /// The files may get no successors, so they are no reason for a snapshot that the user has turned off.
 fn may_ask() -> bool {
     !settings().is_unprotected && !HAS_GIVEN_UP.load(SeqCst)
+}
+
+/// The rank waits for room. If the journal is keeping files that it has deleted, only a commit ends that wait, so it asks
+/// for one even under `--interval off`.
+pub(super) fn ask_for_room() {
+    static ASKED_IN: AtomicU64 = AtomicU64::new(u64::MAX);
+    let _shield = CriticalSection::raise();
+    let epoch = page().epoch().0;
+    let holds_room = page().held_epoch.load(SeqCst) == epoch && page().held_bytes.load(SeqCst) > 0;
+    if holds_room && is_rank() && ASKED_IN.swap(epoch, SeqCst) != epoch {
+        (hooks().snapshot_wanted)();
+    }
 }
 
 /// A child has ended. Only the leader can ask for a snapshot.
