@@ -37,8 +37,14 @@ The test is `a_job_that_a_child_keeps_from_being_saved_again_stops_and_can_be_re
 **A connection that stayed was never refused either,** once its rank had been cut. It now gets the same ten timeouts, and must have cost five snapshots.
 The test is `a_job_that_a_connection_keeps_from_being_saved_again_stops`.
 
-**Left open.** Whether a child will ever end cannot be known. A first child that stays for two minutes while its rank works, and is neither waited nor listened for, is refused although it might have ended
-(`limits/b092_child_that_ends_after_all_is_refused.py`). Until it ends, such a job does just what one with a lasting monitor does, so no rule can refuse the one early and spare the other.
-A busy child beside a rank that mostly sleeps brings warnings only. So does a child that the rank waits for, and after a first cut a lack of memory for the clone.
+**One rule has replaced all those signs.** Each of them guessed whether a child would end, and a busy child beside a sleeping rank, or one that the rank waited for, still left the job unprotected for good.
+Now a rank only names the process or connection that keeps it from its cut. The coordinator stops the job with 2 once such hindrances have gone on for ten times `--rank-timeout` while a snapshot was due, with no cut
+of all ranks in between (`coordinator/hindrances.rs`). The time begins anew while anything hangs. The tests above still hold, and the simulator's `hindrances.rs` has the rule.
+
+**Not chosen:** stopping any job that commits nothing for so long. The coordinator cannot tell a full file server, or a large state on slow disks, from the program's fault, and P17 says that those only delay snapshots.
+So the rule does not cover [B1552](bug-1552-sparse-temporary-file.md), whose snapshot is being written all the while.
+
+**Left open.** Whether a child will ever end cannot be known. One that cannot be saved and stays for ten minutes stops the job, even if its rank waits for it, unless `--rank-timeout` is raised
+(`limits/b092_child_that_ends_after_all_is_refused.py`). After a first cut, a lack of memory for the clone brings warnings only.
 
 **Found by** the review of hangs and the review of the ranks, at 493d1ef.

@@ -10,12 +10,13 @@
 A file fails if the job has neither written nor moved it, the log has no copy of it, and neither its path nor a link in the journal has those bytes.
 The reader of each piece also compares the inputs that were open at its cut, and fails at one that somebody else has edited in place. That costs reading such a file again if it has been touched.
 
-**Tried.** The rollback's search for files that a script has taken was to be part of the check, but it writes down what it finds.
+**Taken files** were left out at first, because the rollback's search for them was thought to write down what it finds. Its first pass does not: it only completes the records of calls in which a
+process has died, which a rollback to any snapshot does too. So that pass is now part of the check, for the shared journal (`rollback/going_back.rs`), unless the command has `--if-taken redo`.
 
 The same check covers a link that the job has read, the source of a link or a rename, and an open input with no pin that is gone or replaced.
 
-**Left.** A taken file still stops the run only after it has gone back, and `--if-taken redo` gets past that. The check errs towards going back, since its only cure for a wrong refusal would be `--exclude`:
+**Left.** A file that is taken from a machine's own disk still stops the run only after it has gone back, and `--if-taken redo` gets past that. The check errs towards going back, since its only cure for a wrong refusal would be `--exclude`:
 it passes over open inputs on machines' own disks, and replacements that have no hash to compare.
 
 **Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, `so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.
-`open/b1104_going_back_stops_at_a_taken_file.py` shows what is left.
+`fixed/b1104_going_back_stops_at_a_taken_file.py` has the taken file.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B92; P14: a job that could be saved is not refused.
 
-A rank starts a command that cannot be saved but will end, computes meanwhile, and only then waits for it.
+A rank starts a command that cannot be saved but will end after more than ten rank timeouts, computes meanwhile, and only then waits for it.
 """
 import sys
 from pathlib import Path
@@ -10,7 +10,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from rig import
 
 script = fresh() / "model.py"
 script.write_text("""import subprocess, time
-child, end = subprocess.Popen(["sh", "-c", "exec sleep 15 3</dev/ptmx"]), time.time() + 15
+child, end = subprocess.Popen(["sh", "-c", "exec sleep 40 3</dev/ptmx"]), time.time() + 40
 while time.time() < end: pass
 child.wait()
 """)

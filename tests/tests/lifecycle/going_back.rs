@@ -58,6 +58,42 @@ fn from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone() {
     assert_eq!(job.sandbox.read("work/result"), "3000000\n");
 }
 
+/// B1990.
+#[test]
+fn so_it_is_at_an_input_that_the_user_has_changed_since_and_not_at_those_that_the_job_has() {
+    let body = "names = 'edited rewritten replaced removed renamed now/swapped'.split()
+text = ''.join(open(name).read() for name in names); at('older')
+open('rewritten', 'w').write('22'); open('new', 'w').write('22'); os.rename('new', 'replaced'); os.remove('removed')
+os.rename('renamed', 'away'); os.rename('now', 'last'); os.rename('next', 'now'); at('newest')
+with open('result', 'w') as file: file.write(text)";
+    let model = Workload::new(1, "python3")
+        .arg("-Ic")
+        .arg(&(MODEL.split("at('older')").next().unwrap().to_owned() + body));
+    let sandbox = model.sandbox();
+    shell(
+        &sandbox,
+        "mkdir now next; printf 1 | tee edited rewritten replaced removed renamed now/swapped; echo 22 >next/swapped",
+    );
+    let plan = model.protected().interval("off").options("--keep 2");
+    let mut job = plan.clone().start_in(sandbox);
+    job.prints("at older");
+    job.snapshot_now();
+    job.cue("older");
+    job.prints("at newest");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    let plan = plan.options("--from 1");
+    shell(&job.sandbox, "mv edited ..; echo 3 >edited");
+    job.run_instead(&plan);
+    job.wait().exits_with(65).says("edited has been changed").says("the job resumes as it is");
+    shell(&job.sandbox, "mv ../edited .");
+    job.run_instead(&plan);
+    assert_eq!(job.next("restore_finished").snapshot(), Some(1));
+    job.cue("newest");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "111111");
+}
+
 #[test]
 fn so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin() {
     let body = "file = open('../far/open'); at('older')

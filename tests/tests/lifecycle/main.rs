@@ -5,5 +5,6 @@ mod commands;
 mod endings;
 mod going_back;
 mod rerun;
+mod suspending;
 mod upgrades;
 mod views;

@@ -178,6 +178,13 @@ impl Group {
         self.hardware[machine.0].running.and_then(|pid| self.miss_snapshot(pid));
     }
 
+    /// As above, for something of the program's that cannot be saved.
+    pub fn hinder_a_rank(&mut self, machine: Machine) {
+        self.oracle.was_hindered = true;
+        self.hardware[machine.0].running.and_then(|pid| self.report_hindrance(pid));
+        self.keep_a_rank_busy(machine);
+    }
+
     pub fn signal_a_rank(&mut self, machine: Machine, signal: i32) {
         if let Some(pid) = self.hardware[machine.0].running {
             self.end_a_rank(pid, |rank| RunFailure::Signalled(rank, signal));

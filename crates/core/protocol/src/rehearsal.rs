@@ -30,6 +30,8 @@ pub struct Rehearsal {
     pub pieces: Vec<((PieceName, Digest), CopyPlace)>,
     pub checks_own_files: bool,
     pub checks_shared_files: bool,
+    /// This node has not seen the job run. Only a new command is held to the inputs that the job had read.
+    pub is_new_command: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

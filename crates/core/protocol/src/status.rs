@@ -80,6 +80,8 @@ pub struct BlockReport {
     pub relayed: Option<Epoch>,
     /// Why one of its ranks does not get ready for a snapshot.
     pub waiting: Option<Waiting>,
+    /// A process or a connection of the program's that cannot be saved, and has kept a rank from its cut.
+    pub hindrance: Option<Waiting>,
     /// In rank order, while all its ranks wait for messages or have exited.
     pub waits: Option<Vec<RankWait>>,
     /// The newest snapshot at whose cut they all did.

@@ -162,6 +162,8 @@ pub enum BlockNews {
     /// What a snapshot whose piece is saved has cost by now.
     Cost(Epoch, crate::SnapshotCost),
     Waiting(Waiting),
+    /// See [`crate::BlockReport::hindrance`].
+    Hindrance(Waiting),
     /// See [`crate::BlockReport::waits`].
     Waits(Option<Vec<crate::wait::RankWait>>),
     /// Comes before that snapshot's [`Saving::Counted`], if at all.

@@ -28,8 +28,31 @@ fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), Rehearsa
             }
         };
         let store = store.map_err(|reason| RehearsalFault { block: Some(piece.0.block), reason })?;
-        check_open_inputs(job_context, &store, piece).map_err(|reason| RehearsalFault { block: None, reason })
+        check_open_inputs(job_context, &store, piece)
+            .and_then(|()| {
+                if rehearsal.is_new_command { check_read_inputs(job_context, &store, piece) } else { Ok(()) }
+            })
+            .map_err(|reason| RehearsalFault { block: None, reason })
     })
+}
+
+fn check_read_inputs(
+    job_context: &JobContext,
+    store: &Store,
+    piece: (PieceName, Digest),
+) -> Result<(), String> {
+    let config = &job_context.site.config;
+    if config.accepts_changed_inputs {
+        return Ok(());
+    }
+    let part = store.read(piece.0, piece.1, input_check::PART).map_err(std::io::Error::other);
+    match part.and_then(|part| input_check::find_changed(config, &job_context.file_manager, part)) {
+        Ok(None) => Ok(()),
+        Ok(Some(changes)) => Err(format!(
+            "it was computed from other inputs: {changes}; add --resume to go back with what the job had read"
+        )),
+        Err(error) => Err(format!("its inputs cannot be checked: {error}")),
+    }
 }
 
 fn check_open_inputs(

@@ -6,7 +6,9 @@ use crate::Group;
 use crate::disk::Content;
 use crate::group::Pid;
 use crate::rank::{RankProcess, Saved};
-use cutline_protocol::{BlockNews, Digest, Epoch, Incarnation, PieceName, Saving, SnapshotStats, Step};
+use cutline_protocol::{
+    BlockNews, Digest, Epoch, Incarnation, PieceName, Saving, SnapshotStats, Step, Waiting,
+};
 use std::rc::Rc;
 
 /// What each simulated rank claims to weigh.
@@ -139,6 +141,15 @@ impl Group {
         let (content, figures) = self.draft(pid, incarnation, name)?.outlet.take()?;
         self.report_saving(pid, incarnation, name, Saving::Saved(content.digest, figures));
         Some(content)
+    }
+
+    pub(crate) fn report_hindrance(&mut self, pid: Pid) -> Option<()> {
+        let seat = self.seats(pid).pop()?;
+        let block = self.block_of[seat.rank.0 as usize];
+        let snapshot = self.supervisor(pid, seat.incarnation)?.blocks.get(&block)?.as_ref()?.epoch;
+        let hindrance = Waiting { snapshot, rank: seat.rank, reason: "it has a socket open".into() };
+        self.report_block(pid, block, BlockNews::Hindrance(hindrance));
+        Some(())
     }
 
     /// One rank gives up the open snapshot, as it does when it stays busy for too long.

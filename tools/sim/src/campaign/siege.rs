@@ -69,7 +69,8 @@ impl Group {
         self.try_until(within, holds)?.then_some(()).ok_or(Violation::NotLive(complaint))
     }
 
-    /// The one excuse: the ranks need a restore, and no healthy machine could get some piece in time from anywhere.
+    /// The one excuse: the ranks need a restore, or could commit only after one, and no healthy machine could get some piece
+    /// in time from anywhere.
     fn waits_for_piece_out_of_reach(&self, faulty: &[Machine]) -> bool {
         let record = self.record().expect("the job has committed");
         let is_healthy = |it: &Machine| !faulty.contains(it) && self.hardware[it.0].running.is_some();
@@ -82,7 +83,7 @@ impl Group {
                     .filter(is_healthy)
                     .any(|it| it == holder || self.network.connects(holder, it))
         };
-        (record.halted || record.is_restoring)
+        (record.halted || record.is_restoring || self.is_a_host_walled_in())
             && !record.is_archived()
             && self.shape.all_blocks().any(|block| !self.holders(block).iter().any(can_send))
     }

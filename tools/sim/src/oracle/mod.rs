@@ -47,6 +47,7 @@ pub(crate) struct Oracle {
     pub(crate) are_all_copies_lost: bool,
     pub(super) may_deadlock: bool,
     pub(crate) was_signalled: bool,
+    pub(crate) was_hindered: bool,
     pub(crate) is_ledger_behind: bool,
 }
 
@@ -70,6 +71,7 @@ impl Oracle {
             are_all_copies_lost: false,
             may_deadlock: false,
             was_signalled: false,
+            was_hindered: false,
             is_ledger_behind: false,
         }
     }
@@ -235,6 +237,7 @@ impl Oracle {
                 Ok(())
             }
             Ending::InDoubt(reason) if self.was_signalled && reason.contains("before signal") => Ok(()),
+            Ending::Unsupported(reason) if self.was_hindered && reason.contains("socket") => Ok(()),
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),
         }

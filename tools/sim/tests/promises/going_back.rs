@@ -1,5 +1,6 @@
 //! The newest commit is given up only for an older one that has been read back.
 
+use cutline_protocol::signals::{Recipients, Signal, receipt_for};
 use cutline_protocol::{Block, Ending, Epoch, PieceName, Retention, Then};
 use cutline_sim::{Group, Machine, Setup};
 
@@ -71,4 +72,26 @@ fn with_no_older_snapshot_intact_the_job_ends_on_its_newest() {
     group.setup.retry = true;
     group.start_all();
     assert_eq!(group.next_restore(), Some(newest));
+}
+
+#[test]
+fn a_step_back_that_would_undo_a_signal_stops_before_it_gives_up_the_newest_commit() {
+    let mut group = with_history(2);
+    let incarnation = group.record().map(|it| it.incarnation);
+    group.user_request(
+        Machine(0),
+        Then::Signal(Signal { id: 1, number: 12, to: Recipients::All, incarnation }),
+    );
+    group.until(|group| group.signalled_blocks == 3);
+    let (newest, older) = (group.next_commit(), offered(&group)[1]);
+    crash_thrice(&mut group);
+    let receipt = receipt_for(&group.endings()[0].to_string()).unwrap();
+    assert_eq!(group.committed(), newest);
+    group.setup.told.push(receipt);
+    group.start_all();
+    assert_eq!(group.next_restore(), Some(newest));
+    group.expect_step_back(older);
+    group.signal_a_rank(group.hosts()[1], 11);
+    assert_eq!(group.next_restore(), Some(older));
+    group.finish();
 }

@@ -14,6 +14,7 @@ mod exhaustive;
 mod going_back;
 mod handover;
 mod hangs;
+mod hindrances;
 mod limping;
 mod requests;
 mod restore;

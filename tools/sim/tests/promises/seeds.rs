@@ -109,9 +109,14 @@ fn a_machine_hands_its_copies_over_before_a_new_coordinator_has_placed_the_ranks
     outlasts(&[83_481]);
 }
 
-/// B1883 is open. Once this seed passes, it belongs in [`sieges_that_found_bugs_stay_clean`].
+/// B1883.
 #[test]
-fn a_slow_host_still_waits_for_a_spare_that_has_lately_hung() {
-    let stop = cutline_sim::Violation::NotLive("nothing commits");
-    assert_eq!(campaign::run(campaign::WITH_SIEGE + 96_745, false).map(drop), Err(stop));
+fn a_slow_host_does_not_wait_for_a_spare_that_has_lately_hung() {
+    outlasts(&[96_745]);
+}
+
+/// B2032.
+#[test]
+fn ranks_stay_on_a_walled_in_host_that_has_the_last_copy_in_reach() {
+    outlasts(&[511_819, 513_952, 516_551]);
 }

@@ -358,6 +358,7 @@ impl Agent {
                         relayed: None,
                         inputs: Default::default(),
                         waiting: None,
+                        hindrance: None,
                         waits: None,
                         wait_at_cut: None,
                         printed: Epoch(0),
@@ -435,6 +436,7 @@ fn update(block: &mut BlockReport, news: BlockNews) -> ReportPriority {
         BlockNews::Results(results) => block.results = results,
         BlockNews::Relaying(epoch) => block.relayed = Some(epoch),
         BlockNews::Waiting(waiting) => block.waiting = Some(waiting),
+        BlockNews::Hindrance(hindrance) => block.hindrance = Some(hindrance),
         BlockNews::Waits(waits) => {
             block.waits = waits;
             return ReportPriority::WithNextHeartbeat;
@@ -452,7 +454,10 @@ fn update(block: &mut BlockReport, news: BlockNews) -> ReportPriority {
             return ReportPriority::WithNextHeartbeat;
         }
         BlockNews::Printed(snapshot) => block.printed = block.printed.max(snapshot),
-        BlockNews::Saving(epoch, saving) => block.saving = Some((epoch, saving)),
+        BlockNews::Saving(epoch, saving) => {
+            block.hindrance.take_if(|_| !matches!(saving, Saving::Failed(_)));
+            block.saving = Some((epoch, saving))
+        }
     }
     if matches!(block.saving, Some((_, Saving::Failed(_)))) {
         ReportPriority::AtOnce

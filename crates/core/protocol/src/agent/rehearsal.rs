@@ -20,6 +20,7 @@ impl Agent {
             pieces: own.map(|((block, piece), &(_, place))| ((name(block), piece.digest), place)).collect(),
             checks_own_files: order.hosts.contains(&me),
             checks_shared_files: order.hosts.first() == Some(&me),
+            is_new_command: !self.facts.has_seen_job_run,
         };
         if rehearsal.checks_own_files || !rehearsal.pieces.is_empty() {
             work(Task::Rehearse(rehearsal));

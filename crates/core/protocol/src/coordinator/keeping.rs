@@ -78,10 +78,8 @@ impl Coordinator {
         }
         match self.rehearse(now, since, &trial, dead) {
             Verdict::Pending => {}
+            Verdict::UndoesSignal(reason) => self.stop(now, Ending::InDoubt(reason)),
             Verdict::Passed => {
-                if let Some(reason) = self.untold_objection_to(snapshot) {
-                    return self.stop(now, Ending::InDoubt(reason));
-                }
                 self.retreat(now, snapshot, format!("the job goes back to snapshot {snapshot}"));
                 self.record.asked_earlier.extend(Some(self.record.retreats.asked).filter(|it| it.0 > 0));
                 // The user may have mended what `--step-back` could not.
@@ -119,6 +117,7 @@ impl Coordinator {
         go_back(&mut trial, snapshot);
         match self.rehearse(now, since, &trial, dead) {
             Verdict::Pending => {}
+            Verdict::UndoesSignal(reason) => self.stop(now, Ending::InDoubt(reason)),
             Verdict::Passed => {
                 let reason = format!(
                     "these nodes no longer have all of snapshot {}, so the job goes back to the archive's, {snapshot}",
@@ -160,6 +159,7 @@ impl Coordinator {
         go_back(&mut trial, snapshot);
         let obstacle = match self.rehearse(now, since, &trial, dead) {
             Verdict::Pending => return,
+            Verdict::UndoesSignal(reason) => return self.stop(now, Ending::InDoubt(reason)),
             Verdict::Failed(reason) => reason,
             Verdict::Lacks(Shortage::Absent { block, .. } | Shortage::Destroyed { block, .. }) => {
                 format!("no node here has an intact copy of block {block}")

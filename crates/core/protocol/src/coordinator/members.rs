@@ -41,6 +41,8 @@ struct Entry {
     heard_at: Time,
     /// A node that has given trouble is used only where no other will do.
     avoided_until: Time,
+    /// That trouble was a hang, which has ended.
+    has_only_hung: bool,
     /// When it last reported a transient error.
     failed_at: Option<Time>,
     /// It has said that it must not run ranks.
@@ -71,6 +73,7 @@ impl Members {
                     status: None,
                     heard_at: now,
                     avoided_until: now,
+                    has_only_hung: false,
                     failed_at: None,
                     is_left_out: false,
                     is_given_up: false,
@@ -167,7 +170,17 @@ impl Members {
     }
 
     pub(super) fn avoid(&mut self, life: AgentInstance, until: Time) {
-        self.entries.entry(life).and_modify(|entry| entry.avoided_until = until);
+        self.entries
+            .entry(life)
+            .and_modify(|entry| (entry.avoided_until, entry.has_only_hung) = (until, false));
+    }
+
+    /// The nodes that are avoided for a hang that has ended become ordinary spares.
+    pub(super) fn forgive_hangs(&mut self, now: Time) {
+        self.entries
+            .values_mut()
+            .filter(|entry| entry.has_only_hung)
+            .for_each(|entry| entry.avoided_until = now);
     }
 
     /// Whether a peer that it could not reach has been moved, while it stayed.
@@ -263,6 +276,7 @@ impl Members {
         events: &mut Vec<Event>,
     ) {
         let Some(entry) = self.entries.get_mut(&life).filter(|entry| entry.is_given_up) else { return };
+        entry.has_only_hung |= now >= entry.avoided_until;
         (entry.is_given_up, entry.avoided_until, self.changed_at) = (false, avoided_until, now);
         events.extend(self.facts_of(life).map(|facts| node_up(&facts.member)));
     }
@@ -392,6 +406,7 @@ impl Members {
                 status: None,
                 heard_at: now,
                 avoided_until: now,
+                has_only_hung: false,
                 failed_at: None,
                 is_left_out: false,
                 is_given_up: false,

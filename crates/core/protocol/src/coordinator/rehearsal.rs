@@ -1,7 +1,7 @@
 //! Finds out whether an older commit could be restored, while the newest is still untouched.
 //!
-//! A copy of every piece is read to its last byte, the rollback is tried without changing anything, and the inputs that
-//! the work would read again are looked for.
+//! Every objection that the restore could raise belongs here. A copy of every piece is read to its last byte, the rollback
+//! is tried without changing anything, the inputs are compared, and the user is told of a signal that would be undone.
 
 use super::Coordinator;
 use super::phase::Phase;
@@ -29,6 +29,8 @@ pub(super) enum Verdict {
     Pending,
     Passed,
     Failed(String),
+    /// Nothing else is in the way, and the same command will go back.
+    UndoesSignal(String),
     Lacks(Shortage),
 }
 
@@ -47,6 +49,10 @@ impl Coordinator {
             Ok(_) if self.suspects(now, dead).next().is_some() => Verdict::Pending,
             Ok(hosts) => self.follow_rehearsal(trial, &hosts),
             Err(shortage) => Verdict::Lacks(shortage),
+        };
+        let verdict = match (verdict, self.untold_objection_to(trial.restore_point())) {
+            (Verdict::Passed, Some(reason)) => Verdict::UndoesSignal(reason),
+            (verdict, _) => verdict,
         };
         match verdict {
             Verdict::Pending => self.phase = Phase::Halted { since, refusal: None },

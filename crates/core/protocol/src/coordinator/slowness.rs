@@ -74,6 +74,12 @@ impl Coordinator {
         let is_leaving = self.slowness.departure.is_some();
         let is_due = |it: &&SlowNode| it.state == SlowState::Lasting && (is_leaving || self.is_outlier(it));
         let mut due = Vec::from_iter(self.record.slow_nodes.iter().filter(is_due).cloned());
+        let overdue = || self.schedule.overdue(now, &self.settings, &self.record);
+        let is_host = |slow: &SlowNode| self.blocks_of(slow.life).next().is_some();
+        if due.iter().any(is_host) && overdue() > Some(SAVING_MAX) && !self.has_idle_node(now) {
+            // A spare that may hang again is better than a host that lets nothing commit.
+            self.members.forgive_hangs(now);
+        }
         due.retain(|slow| may_move && self.has_better_spare(now, slow));
         if due.is_empty() {
             return self.slowness.departure = None;

@@ -84,7 +84,8 @@ impl Coordinator {
         let is_idle = self.suspension.is_some() && self.ending.is_none() && !self.is_writing_snapshot();
         let Some(suspension) = self.suspension.as_mut().filter(|_| is_idle) else { return };
         suspension.waited += since_last_review.min(SILENCE);
-        if suspension.waited > LAST_SNAPSHOT_PATIENCE || (self.is_beyond_saving() && self.snapshot.is_none()) {
+        if suspension.waited > LAST_SNAPSHOT_PATIENCE || (self.is_beyond_saving() && self.snapshot.is_none())
+        {
             self.suspend_once_archived(now);
         }
     }

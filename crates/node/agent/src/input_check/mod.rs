@@ -21,6 +21,7 @@ mod names;
 mod open;
 mod own_changes;
 mod programs;
+mod rehearsal;
 mod standard_input;
 mod summary;
 
@@ -45,6 +46,7 @@ use machine::Machine;
 pub(crate) use open::WrongInput;
 use open::{Changed, OpenInputs};
 use programs::Programs;
+pub(crate) use rehearsal::find_changed;
 use serde::{Deserialize, Serialize};
 pub(crate) use standard_input::InputGate;
 use standard_input::StandardInput;

@@ -6,7 +6,10 @@ use super::outputs;
 use crate::places::{Domain, Layout};
 use crate::{Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, Rehearsal};
+use cutline_undo::identity::FileId;
 use cutline_undo::reads::Read;
+use std::io;
+use std::path::Path;
 
 impl Places {
     /// [`Self::check_undo_records`], and that the journal holds these `blocks` as they were at `snapshot`.
@@ -31,6 +34,16 @@ impl Places {
 }
 
 impl FileManager {
+    /// Whether a rollback to `cut` may change what is at `path`, where `file` is now.
+    pub fn may_roll_back(&self, path: &Path, file: Option<FileId>, cut: Epoch) -> io::Result<bool> {
+        for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            if journal.has_changed_way_since(cut, path)? {
+                return Ok(true);
+            }
+        }
+        Ok(!self.changed_since(cut, &file.into_iter().collect())?.is_empty())
+    }
+
     /// For every host to do, while no rank runs anywhere. The error is a reason for the user.
     pub fn rehearse(&self, rehearsal: &Rehearsal) -> Result<(), String> {
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
@@ -43,6 +56,10 @@ impl FileManager {
                 self.places
                     .check_undo_records(rehearsal.snapshot, rehearsal.incarnation)
                     .map_err(|error| error.to_string().split("; ").next().unwrap_or_default().to_owned())?;
+                if self.places.stops_if_taken {
+                    cutline_undo::check_taken_since(&journal, rehearsal.snapshot)
+                        .map_err(|error| error.to_string())?;
+                }
             }
             let is_exempt = |read: &Read| {
                 Ok(self.layout.excludes(&read.path)

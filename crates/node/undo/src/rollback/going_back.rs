@@ -1,0 +1,34 @@
+//! Questions about a rollback that come before the job gives up its newer commits.
+
+use crate::RollbackError;
+use crate::journal::Journal;
+use crate::reads::{name_at, steps_to};
+use crate::record::Key;
+use cutline_protocol::Epoch;
+use std::io;
+use std::path::Path;
+
+/// Fails if another program has taken files that the job has made since `target`. No rank may be running.
+///
+/// It changes none of the job's files. It may complete the records of calls in which a process has died, as the next
+/// rollback would do, to whichever snapshot.
+pub fn check_taken_since(journal: &Journal, target: Epoch) -> Result<(), RollbackError> {
+    let epochs = journal.epochs_from(target).map_err(RollbackError::at(&journal.directory))?;
+    super::taken::check_first(&journal.clone().stopping_if_taken(true), &epochs)
+}
+
+impl Journal {
+    /// Whether the job may have made, removed or renamed something on the way to `path` since the cut of `target`.
+    pub fn has_changed_way_since(&self, target: Epoch, path: &Path) -> io::Result<bool> {
+        let names = Vec::from_iter(steps_to(path).iter().filter_map(|step| name_at(step)));
+        for records in self.epochs_from(target)? {
+            for name in &names {
+                records.refresh(&Key::of_name(name, "name"))?;
+                if records.entry(name)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
