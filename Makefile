@@ -37,6 +37,10 @@ demo: build examples
 released: setup
 	@scripts/released/build.sh $(TARGET) || [ $$? = 3 ]
 
+# The later releases, whose jobs the tests resume.
+released-for-tests: setup
+	@scripts/released/build-for-tests.sh $(TARGET) || [ $$? = 3 ]
+
 # With micromamba, what is built runs on glibc 2.28, and has MPIs to swap in. Without, it runs on this machine's or later.
 portable: setup
 	@if command -v micromamba >/dev/null; then $(OLD_GLIBC) cargo build --locked --release --workspace && \
@@ -53,14 +57,20 @@ dist: setup released
 	scripts/dist.sh $(RELEASE) build/dist $(BUNDLE)
 
 # CI tries the debug build, which is there already.
-matrix: setup-tests
+matrix-install: setup-tests
 	$(OLD_GLIBC) cargo build --locked --workspace $(if $(QUICK),,--release)
 	scripts/bundle.sh $(BUNDLE) mpich openmpi-5 $(if $(QUICK),openmpi-4-local,openmpi-4 etcd)
 	scripts/install.sh $(TARGET)/$(if $(QUICK),debug,release) build/matrix/prefix $(BUNDLE)
+
+matrix: matrix-install
 	CUTLINE=build/matrix/prefix/bin/cutline tests/matrix/run.py build/matrix '$(if $(QUICK),quick,$(ROWS))'
 
-test: lint released
+test-build: setup-tests
+	cargo build --locked --workspace --all-targets
 	cargo build --locked --workspace
+
+test: setup-tests
+	@scripts/side-by-side.sh test-build lint released released-for-tests
 	if cargo nextest --version >/dev/null 2>&1; \
 	then cargo nextest run --workspace || { scripts/failures.py; exit 1; }; cargo test --workspace --doc; \
 	else cargo test --workspace --no-fail-fast -- --test-threads $(TESTS_AT_ONCE); fi
@@ -102,9 +112,10 @@ fuzz: setup
 planted: setup-tests
 	@scripts/plant.sh
 
+# Clippy has a directory of its own, so that it need not wait for a build.
 lint: setup-tests
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	cargo clippy --locked --workspace --all-targets --target-dir $(TARGET)/lint -- -D warnings
 	scripts/lint-scripts.sh
 
 setup:
@@ -117,4 +128,4 @@ clean:
 	rm -rf build
 	cargo clean
 
-.PHONY: build examples demo released portable install dist matrix test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean
+.PHONY: build examples demo released released-for-tests portable install dist matrix-install matrix test-build test test-quick test-nfs known-issues generated chaos soak fuzz planted lint setup setup-tests clean

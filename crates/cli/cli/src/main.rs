@@ -3,11 +3,13 @@
 mod answer;
 mod arguments;
 mod confirm;
+mod dir_lock;
 mod doctor;
 mod exit;
 mod handover;
 mod job;
 mod manual;
+mod mounts;
 mod mpirun;
 mod nfs;
 mod node_off;
@@ -16,6 +18,7 @@ mod progress;
 mod prune;
 #[cfg(test)]
 mod reference;
+mod refusal;
 mod run;
 mod runtime;
 mod site_mpi;

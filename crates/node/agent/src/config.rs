@@ -128,12 +128,6 @@ pub struct Identity {
     pub listener: std::net::TcpListener,
 }
 
-fn is_in_batch_job() -> bool {
-    ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "PE_HOSTFILE", "SGE_TASK_ID"]
-        .iter()
-        .any(|it| std::env::var_os(it).is_some())
-}
-
 impl Config {
     pub fn is_local(&self) -> bool {
         self.local_printer.is_some()
@@ -189,6 +183,12 @@ impl Config {
         crate::fence::Fence::new(self.places(JobId::default(), ""))
     }
 
+    /// The `$TMPDIR` that `--env` gives the first program.
+    fn given_temporary(&self) -> Option<PathBuf> {
+        let (_, value) = self.programs.first()?.environment.iter().rfind(|(name, _)| name == "TMPDIR")?;
+        Some(value.into())
+    }
+
     /// Enough to find journals and to remove them.
     pub(crate) fn places(&self, job: JobId, node: &str) -> Places {
         let shares_all = self.settings.shape.shares_all_files;
@@ -196,13 +196,12 @@ impl Config {
             job,
             undo_key: Secret::default(),
             command: self.signed_command(),
-            released_command: Some(self.ensemble_member()),
             own_folder: self.layout.node(node),
             kept_files: crate::kept_files::directory(self, job),
             stops_if_taken: self.stops_if_taken,
             working_folder: self.working_folder.clone(),
-            temporary: Some(std::env::temp_dir()),
-            may_change_machine: shares_all && (self.archive.is_some() || is_in_batch_job()),
+            temporary: Some(self.given_temporary().filter(|_| shares_all).unwrap_or_else(std::env::temp_dir)),
+            is_on_one_machine: shares_all,
             shared: shares_all.then(|| "/".into()).into_iter().chain(self.shared_folders.clone()).collect(),
             local: self.local_folders.clone(),
             excluded: self.excluded_paths.clone(),
@@ -222,6 +221,12 @@ impl Config {
     /// Notes that `--dir` is being emptied of `job`. Its journals outside must stay for now: the job may be
     /// running on other machines, or be about to come back from the archive.
     pub fn give_up(&self, job: JobId) {
+        let places = self.places(job, "");
+        if !matches!(places.find_copied_directory(), Ok(None)) {
+            // The journals in other directories are the original's.
+            return places.remove_copied_journals();
+        }
+        Unfinished::forget_mark_of_earlier_release(&places);
         // Without the note they are left behind, which costs space but no result.
         let _ =
             cutline_private::create_file(&self.layout.given_up()).and_then(|mut it| write!(it, "{}", job.0));
@@ -244,11 +249,9 @@ impl Config {
     }
 
     /// For a command that knows of no job: why it may not start one, if an unfinished run of it has left its journal.
-    pub fn objection_to_new_job(&self) -> Option<String> {
-        match Unfinished::look(&self.places(JobId::default(), ""))? {
-            Unfinished::SameCommand(journal) => Some(Unfinished::objection(&journal)),
-            Unfinished::Neighbour(_) => None,
-        }
+    pub fn objection_to_new_job(&self) -> Option<cutline_files::Objection> {
+        let places = self.places(JobId::default(), "");
+        Unfinished::look(&places)?.objection(&places)
     }
 
     /// The user has said to start anew, whatever files an earlier run of this command has left. Returns their journals.

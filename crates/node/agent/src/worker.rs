@@ -229,7 +229,10 @@ impl JobContext {
         config.discard_old_journals(job, |places| calls_in_flight::discard(&site, places));
         let file_manager = FileManager::new(config.places_with_key(job, &secret, &site.name))
             .on_machine(calls_in_flight::machine_name(&site))
-            .unprotected(config.settings.interval == Interval::Off);
+            .unprotected(
+                config.settings.interval == Interval::Off,
+                config.settings.rank_timeout.saturating_mul(10),
+            );
         let storage = Storage::open((config, &site.name), job, &secret, site.inputs.clone())?;
         let forwarder = Forwarder::start(job, site.network.clone(), printer);
         Ok(Self {
@@ -374,12 +377,13 @@ impl ActiveWork {
 
     fn load(&mut self, launch: Launch, first: Option<cutline_protocol::FirstInputs>) {
         let (site, job) = (&self.job_context.site, self.job_context.job);
-        let find_unfinished = || Unfinished::find(&site.config.places(job, &site.name));
-        match launch.piece.is_none().then(find_unfinished).flatten() {
-            Some(Unfinished::SameCommand(journal)) => {
-                let objection = Unfinished::objection(&journal);
-                return self.job_context.report(Report::RunFailure(launch.incarnation, RunFailure::InDoubt(objection)));
-            }
+        let places = site.config.places(job, &site.name);
+        let unfinished = launch.piece.is_none().then(|| Unfinished::find(&places)).flatten();
+        if let Some(objection) = unfinished.as_ref().and_then(|it| it.objection(&places)) {
+            let failure = RunFailure::InDoubt(objection.to_string());
+            return self.job_context.report(Report::RunFailure(launch.incarnation, failure));
+        }
+        match unfinished {
             Some(Unfinished::Neighbour(journal)) if launch.block == Block(0) => site.inputs.send(Input::Warning(format!(
                 "this job starts from the BEGINNING, but {} belongs to an unfinished one, whose files are still here \
                  and may be appended to; to resume that, stop this and give its --dir or --archive",
@@ -563,6 +567,7 @@ fn sync_after_abort(job_context: &JobContext, blocks: &[Block]) {
         // The ranks may have written anywhere, but only the second call reports errors.
         rustix::fs::sync();
         let synced = std::fs::File::open(&config.working_folder).and_then(|it| Ok(rustix::fs::syncfs(it)?));
+        let synced = synced.and_then(|()| job_context.file_manager.sync_unfinished(blocks));
         if let Some(error) = synced.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
             job_context.site.shortfall.get_or_init(|| format!("its files could not be synced: {error}"));
         }
@@ -628,7 +633,7 @@ fn rewind(
         Unfinished::find_replaced(&job_context.site.config.places(job_context.job, &job_context.site.name))
     };
     let objection = match (shared && is_new_command).then(|| cutline_private::with_retries(find_mark)) {
-        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark))),
+        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark).to_string())),
         Some(Err(error)) if cutline_protocol::is_io_failure(&error) => {
             Some(failure::run_failure("cannot read the undo journal", &error))
         }

@@ -39,12 +39,15 @@ pub struct View {
     /// Whether it is reading files for a snapshot, and when it first missed a directory then.
     is_saving: bool,
     first_miss: OnceLock<Instant>,
+    numbers: OnceLock<crate::numbers::Table>,
 }
 
 /// What was at a path.
 pub struct Contents {
     pub id: FileId,
     pub attributes: Attributes,
+    /// The time of change and the inode number that the program was shown.
+    pub shown: (u64, u64),
     /// None if it is no regular file, or all its bytes are in the journal.
     file: Option<File>,
 }
@@ -65,6 +68,7 @@ impl View {
             directories: BTreeMap::new(),
             is_saving: false,
             first_miss: OnceLock::new(),
+            numbers: OnceLock::new(),
         }
     }
 
@@ -131,6 +135,29 @@ impl View {
         }
         bytes::correct(&self.epochs()?, contents.id, offset, buffer)?;
         self.epochs().map(drop)
+    }
+
+    /// The parts in which the file may have had other bytes than zeros. They may overlap.
+    pub fn data(&self, contents: &Contents) -> io::Result<Vec<std::ops::Range<u64>>> {
+        /// Smaller holes are read as quickly as the records are.
+        const HOLES_BYTES_MIN: u64 = 16 << 20;
+        let all = 0..contents.attributes.size_bytes;
+        let Some(file) = contents.file.as_ref().filter(|_| all.end >= HOLES_BYTES_MIN) else {
+            return Ok(vec![all]);
+        };
+        // A network client may answer from a cache that lacks another machine's writes.
+        if crate::identity::Medium::of(file)? != crate::identity::Medium::Attached {
+            return Ok(vec![all]);
+        }
+        let mut data = crate::holes::data_in(file, all.clone())?;
+        if all.end - data.iter().map(|it| it.end - it.start).sum::<u64>() < HOLES_BYTES_MIN {
+            return Ok(vec![all]);
+        }
+        // What the job has punched out or cut off since has a record.
+        let past = Past::read(&self.journal, self.epochs()?, &["bytes"])?;
+        let saved = past.extents.get(&contents.id).into_iter().flatten().map(|(_, extent)| extent);
+        data.extend(saved.filter(|it| it.data.is_some()).map(|it| it.range.clone()));
+        self.epochs().map(|_| data)
     }
 
     /// All the names in the records. They are needed only where something has been moved or removed.
@@ -216,11 +243,20 @@ impl View {
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {
-        let present = now.as_ref().map(|it| Attributes::read(it.fd.as_fd(), it.status()?)).transpose()?;
+        let read = |file: &Inode| {
+            let status = file.status()?;
+            let changed_ns = self.journal.shown_changed_ns(file, status);
+            io::Result::Ok((Attributes::read(file.fd.as_fd(), status)?, changed_ns, status.inode().1))
+        };
+        let present = now.as_ref().map(read).transpose()?;
         let recorded = self.earliest(|records| records.original(id))?.flatten();
-        let attributes = recorded.map(|Original { attributes, .. }| attributes).or(present);
-        let attributes =
-            attributes.ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
+        let then =
+            recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
+        let (attributes, changed_ns, number) =
+            then.or(present).ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
+        let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
+        let shown =
+            (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
             Some(now) => Some(crate::disk::open_unseen(&magic_link(now.fd.as_fd())).map_err(|error| {
@@ -229,7 +265,7 @@ impl View {
             })?),
             None => self.open_gone(id, attributes.size_bytes)?,
         };
-        Ok(Contents { id, attributes, file })
+        Ok(Contents { id, attributes, shown, file })
     }
 
     /// The copy of a file that is nowhere to be found. None if the job has saved all its bytes before removing it.

@@ -1,7 +1,7 @@
 //! Stops a process at any instruction, saves it while it runs on, and wakes it from the image.
 //!
 //! One thread, the *checkpointer*, does the work. It [`freeze`]s the others, which park in a signal handler with
-//! their registers on their own stacks. [`Frozen::capture`] notes in memory what else the kernel knows about
+//! their registers on their signal stacks. [`Frozen::capture`] notes in memory what else the kernel knows about
 //! the process, and clones it. The clone writes its copy-on-write memory out while the threads run on.
 //! So an image is nothing but memory: the restorer maps it, and the code in it puts back the rest.
 
@@ -22,7 +22,7 @@ pub use memory::{
     Backings, Packing, Pressure, Reserve, WriteError, Writer, copy_own_code, find_sharing, is_memory_short,
     madvise, memory_limit_bytes, note_mapping, scratch,
 };
-pub use process::retitle;
+pub use process::{inherit_limits_from, lowered_limits, retitle};
 pub use threads::{
     FreezeError, Frozen, forbid_parking_in, freeze, lease_stop, lease_timer, note_processors, on_summons,
     on_thread_restored, rseq, sched_setaffinity, spawn_checkpointer,

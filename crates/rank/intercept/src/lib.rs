@@ -22,6 +22,7 @@ mod hooks;
 mod hot_sites;
 mod in_place;
 mod interrupted;
+mod left_out;
 mod object;
 mod patch;
 mod processes;
@@ -81,6 +82,7 @@ pub fn install(hooks: Hooks) -> Result<(), InstallError> {
             rewrite.apply();
         })?;
     }
+    continuity::stacks::begin_process();
     user_dispatch::enable_in_this_thread();
     cutline_image::on_thread_restored(user_dispatch::enable_in_this_thread);
     Ok(())
@@ -95,6 +97,7 @@ macro_rules! export_interposers {
         $crate::export_interposers! {
             clocks: gettimeofday time;
             ids: getpid;
+            stacks: makecontext;
             pthread: pthread_create pthread_cancel pthread_kill;
             deadlines: pthread_cond_timedwait pthread_cond_clockwait sem_timedwait sem_clockwait
                 pthread_mutex_timedlock pthread_mutex_clocklock pthread_timedjoin_np pthread_clockjoin_np

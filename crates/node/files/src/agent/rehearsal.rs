@@ -52,10 +52,9 @@ impl FileManager {
                 if !rehearsal.checks_shared_files {
                     continue;
                 }
-                // The rollback's own advice is for a job that has no other snapshot.
                 self.places
                     .check_undo_records(rehearsal.snapshot, rehearsal.incarnation)
-                    .map_err(|error| error.to_string().split("; ").next().unwrap_or_default().to_owned())?;
+                    .map_err(|error| error.cause())?;
                 if self.places.stops_if_taken {
                     cutline_undo::check_taken_since(&journal, rehearsal.snapshot)
                         .map_err(|error| error.to_string())?;

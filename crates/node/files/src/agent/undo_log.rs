@@ -1,5 +1,7 @@
 //! What the agent needs from an undo journal, in the terms of the files that travel.
 
+use super::holes::Holes;
+use super::manifest::Shown;
 use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::entries;
 use cutline_undo::identity::{FileId, Medium, RawPath, Time};
@@ -140,7 +142,13 @@ impl View {
     }
 
     pub(super) fn look_up(&mut self, path: &Path) -> io::Result<Entry> {
-        Ok(self.0.look_up(path)?.map_or(Entry::Absent, Entry::from))
+        self.look_up_shown(path).map(|(entry, _)| entry)
+    }
+
+    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<Shown>)> {
+        let found = self.0.look_up(path)?;
+        let shown = found.as_ref().map(|it| Shown { changed_ns: it.shown.0, number: it.shown.1 });
+        Ok((found.map_or(Entry::Absent, Entry::from), shown))
     }
 
     /// The names that were in a directory, and perhaps some that were not.
@@ -151,6 +159,10 @@ impl View {
     /// A file that had no name at the cut, and can be reached through `path`.
     pub(super) fn open_nameless(&mut self, path: &Path) -> io::Result<Entry> {
         self.0.open_nameless(path).map(Entry::from)
+    }
+
+    pub(super) fn holes(&self, contents: &Contents) -> io::Result<Holes> {
+        Ok(Holes::around(self.0.data(&contents.bytes)?, contents.shape.size_bytes))
     }
 
     pub(super) fn read(&mut self, contents: &Contents, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
