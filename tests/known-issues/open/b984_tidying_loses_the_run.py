@@ -5,6 +5,7 @@ The model appends to its output. After a commit, the user runs one command in th
 
 `chmod`: `chmod -R g+rwX .`
 `links`: `find . -xtype l -delete`
+`links-then-saved`: likewise, and the loss comes only after the snapshot that the job then takes by itself.
 `empty`: `find . -type d -empty -delete`, which comes after the loss. A snapshot must then still commit.
 `files`: `find . -empty -delete`
 `control`: there is no such command.
@@ -20,6 +21,7 @@ from scene import CONTROL, Scene, form
 COMMANDS = {
     "chmod": "chmod -R g+rwX .",
     "links": "find . -xtype l -delete",
+    "links-then-saved": "find . -xtype l -delete",
     "empty": "find . -type d -empty -delete",
     "files": "find . -empty -delete",
 }
@@ -31,6 +33,8 @@ scene.step("saved", "two")
 if FORM == "empty":
     scene.lose(), scene.reach("saved")
 CONTROL or scene.script(f"{COMMAND} || true")
+if FORM == "links-then-saved" and not CONTROL:
+    scene.job.until(lambda: scene.job.events("snapshot_committed")[1:]) or broken("the job has not saved itself")
 if FORM != "empty":
     scene.lose()
 elif not any(scene.try_snapshot(15) for _ in range(2)):

@@ -29,5 +29,6 @@ mod settled;
 mod spares_inputs;
 mod stale_writers;
 mod taken_output;
+mod twin_disks;
 mod undo_journal;
 mod unproved_inputs;

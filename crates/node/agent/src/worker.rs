@@ -212,6 +212,7 @@ async fn work(
                 shift.pass_on_warnings();
                 shift.job_context.pass_on_notices();
                 shift.report_lost_journal();
+                shift.save_if_tidied();
                 shift.report_objection();
             }
         }
@@ -535,6 +536,15 @@ impl ActiveWork {
         {
             let reason = format!("the journal of {}'s own files was deleted", self.job_context.site.name);
             self.job_context.report(Report::RunFailure(incarnation, RunFailure::Interrupted(reason)));
+        }
+    }
+
+    fn save_if_tidied(&self) {
+        let Some((warning, after)) = self.job_context.file_manager.take_tidied() else { return };
+        self.job_context.site.inputs.send(Input::Warning(warning));
+        if let Some(after) = after {
+            let request = cutline_protocol::UserRequest { after, then: cutline_protocol::Then::Continue };
+            self.job_context.report(Report::UserRequest(request));
         }
     }
 

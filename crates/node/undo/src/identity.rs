@@ -85,7 +85,8 @@ impl Medium {
 pub struct FileSystem {
     /// Its type, as `statfs` gives it.
     magic: u32,
-    /// Tells network file systems apart. Each client numbers its devices in its own way, so this hashes the mount point.
+    /// Tells file systems apart. Each network client numbers its devices in its own way, so there this hashes the mount
+    /// point. On ext4 it comes from the UUID, since the roots of two that were made in one second are otherwise alike.
     salt: u32,
 }
 
@@ -104,7 +105,13 @@ impl FileSystem {
         if let Some(packed @ 1..) = known.map(|(_, packed)| packed.load(SeqCst)) {
             return Ok(Self { magic: packed as u32, salt: (packed >> 32) as u32 });
         }
-        let mut found = Self { magic: rustix::fs::fstatfs(fd)?.f_type as u32, salt: 0 };
+        let disk = rustix::fs::fstatfs(fd)?;
+        let mut found = Self { magic: disk.f_type as u32, salt: 0 };
+        if found.magic == EXT4 {
+            // SAFETY: the kernel's `fsid_t` is two integers.
+            let [low, high] = unsafe { std::mem::transmute::<rustix::fs::Fsid, [u32; 2]>(disk.f_fsid) };
+            found.salt = low ^ high;
+        }
         if matches!(found.medium(), Medium::Network | Medium::Unknown) {
             let path = kernel_name(fd)?;
             let is_on_device = |it: &&Path| Status::at(it).is_ok_and(|it| it.inode().0 == device);

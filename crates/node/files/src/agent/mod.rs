@@ -61,6 +61,7 @@ mod stale_journal;
 mod taken;
 mod temporary;
 mod threads;
+mod tidying;
 mod tree;
 mod undo_log;
 mod unfinished;

@@ -37,6 +37,8 @@ pub(super) struct Roster {
     pub is_new_command_everywhere: bool,
     /// Some block has found other names here than on its first machine.
     pub lists_uses: bool,
+    /// A journal that has lost its symbolic links. See [`super::tidying`].
+    pub tidied: Option<PathBuf>,
     /// Why this incarnation must not go on.
     pub objection: Option<RunFailure>,
 }

@@ -67,3 +67,29 @@ pub(crate) fn check_moved(past: &Past, directory: FileId, path: &Path) -> io::Re
     }
     Ok(())
 }
+
+/// Fails if the root `directory` at `path` has the identity of another disk's, as two copies of one image have.
+pub(super) fn check_no_twin(
+    records: &crate::Records,
+    directory: &crate::identity::Inode<rustix::fd::BorrowedFd>,
+    path: &std::path::Path,
+) -> io::Result<()> {
+    let key = crate::record::Key::of_file(directory.id, "location");
+    let is_local = !directory.file_system.is_remote();
+    let Some(Record::Location(_, Location::Root(other), _)) =
+        is_local.then(|| records.read(&key)).transpose()?.flatten()
+    else {
+        return Ok(());
+    };
+    let is_twin =
+        |it: crate::identity::Inode| it.id == directory.id && it.glance.inode() != directory.glance.inode();
+    if !crate::identity::Inode::open(&other).ok().flatten().is_some_and(is_twin) {
+        return Ok(());
+    }
+    let cause = format!(
+        "{} and {} are copies of one disk, whose files cannot be told apart; give one a new UUID with `tune2fs -U random`",
+        path.display(),
+        other.display()
+    );
+    Err(io::Error::new(io::ErrorKind::Unsupported, cause))
+}
