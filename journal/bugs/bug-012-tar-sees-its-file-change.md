@@ -19,11 +19,7 @@ the name under which it was pinned. So anybody else's change still shows, and a 
 
 That costs about ten system calls for each pin that comes or goes, a `readlink` for some calls of `stat`, and an inode for each pinned file until the job deletes it or ends.
 
-**Left open.** An incremental backup can still take too much:
-
-- after a restore, for a file that was open at the cut or is on another disk (see [B1169](bug-1169-oldest-restart-looks-the-newest.md));
-- on a file server, where the notes would add requests to the pause;
-- if the file has been renamed while it was pinned, or two pins come and go in the same instant.
+**Restores, file servers and renamed files** were left open by that, and are mended with [B1169](bug-1169-oldest-restart-looks-the-newest.md). The notes above now only prove inputs unchanged, and the program is shown others.
 
 **A `tar` outside the job** saw the time move when a commit removed the pin of a finished file that the model had renamed. If the process had written that file in the interval before, and it is small, a copy now takes
 the pin's place before the rename, as at a `close`. That costs such a rename a copy of up to 32 MiB, once in an interval. The test is `b012_tar_returns_1.py`.

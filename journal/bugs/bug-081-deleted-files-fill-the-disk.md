@@ -1,4 +1,4 @@
-# B81: Deleted restart files fill the disk, and no commit can free them (open)
+# B81: Deleted restart files fill the disk, and no commit can free them (partly fixed)
 
 **How it shows.** A model that replaces its restart files fills the disk with the deleted ones, and then waits for ever.
 
@@ -20,7 +20,10 @@ not counting the writing. The test is `a_rank_is_saved_before_it_writes_a_restar
 **Many small files, and those that a child deletes,** count too. A rank and its descendants add up what they have deleted since the cut, and look at the disk at each 16 MiB. A rank with a child cannot be saved, so it asks when it has waited for the last.
 The same test has both. That costs an early snapshot whenever the journal holds more for one rank than is free.
 
-**Left open.** That does not help under `--interval off` (B712, `b081_full_disk_without_snapshots.py`), if many ranks each delete less than 16 MiB, or if the child itself writes the successor.
+**Under `--interval off`** a rank asks for that snapshot only when it has really run out of room (B712). A job that cannot be saved is then refused. Any other wait for room stops the run with 2 after ten rank timeouts,
+and the same command goes on once there is room. The tests are in `full_disks.rs`.
+
+**Left open.** No snapshot is asked for if many ranks each delete less than 16 MiB, or if the child itself writes the successor. Under `--interval off` it comes too late for a `--dir` on the same disk.
 Kept room does not help on a file system that never overwrites in place, such as ZFS or Btrfs, or if one interval's new paths exceed it. On an own disk, an input that the job has deleted needs room for its copy.
 
 **Found by** the review of the rollback, at 493d1ef.

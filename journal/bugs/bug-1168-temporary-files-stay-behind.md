@@ -1,4 +1,4 @@
-# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (fixed with an archive or in a batch job, and otherwise a stop)
+# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (fixed)
 
 Found by independent testing of real programs.
 
@@ -25,13 +25,13 @@ leads elsewhere by then. That also concerns a cluster's ranks that have resolved
 **Cost.** The files that a job changes in `$TMPDIR` are copied into its snapshots, and each snapshot syncs one more journal. Neither was measured.
 Renaming a directory or a symbolic link across the edge of `$TMPDIR` gives `EXDEV`, as on a cluster. `--shared "$TMPDIR"` turns all of this off.
 
-**Where the directory does not travel,** a new command looks for the job's listed outputs in it, and the run stops when it uses one that has gone, as in [B1571](bug-1571-cleaned-tmpdir-is-not-refilled.md).
-That takes two syncs at the job's start. Letting it travel for every job would refuse hard links out of `/tmp` that 882756b8 allowed.
-The tests are `a_file_that_the_job_has_removed_itself_is_not_missed` and `b1168_reboot_empties_tmpdir.py`.
+**At first the directory travelled only with an archive or in a batch job.** Elsewhere a new command compared the job's files with stamps, and stopped the run when it used one that had gone. That lost the run after
+a reboot, and missed empty directories in silence. So the directory now always travels on one machine, also if `--env` names it, and the stamps are gone.
 
-That also holds for a `$TMPDIR` that is set with `--env` (`b1168_tmpdir_from_env_is_emptied.py`), and by the notes of [B1660](bug-1660-input-is-staged-over-the-jobs-file.md) for symbolic links
-(`so_does_a_link_that_has_gone_from_a_directory_that_does_not_travel`).
+**What still stays behind** is a `$TMPDIR` on a file server, one that the user has called shared, and that of a second program with an `--env` of its own. No reboot empties the first two, but a batch system may.
+So the look for the job's listed outputs there has been kept, and the run stops when it uses one that has gone. Deleting it would have turned that stop into a wrong result. It misses links and empty directories.
+A `$TMPDIR` that holds the working directory shares the fate of the journal.
 
-**Left as it is.** Such a run is lost (`b1571_wiped_temporary_file_stops_the_run.py`). The loss goes unnoticed for a job that 882756b8 has begun, which keeps that build, for a `$TMPDIR` that holds the working directory, and for empty directories. Missing those would stop every job that makes a scratch directory anew after a reboot. A journal that is deleted alone from `$TMPDIR` looks like a cleaned directory, so files that lost work has made there stay.
+**Cost.** Every job on one machine now has a journal in its `$TMPDIR`, and a hard link out of that directory fails with `EXDEV`, as it did under a batch system. A script that does not check its `ln` goes on without the link.
 
-**Test.** `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`.
+**Tests.** `all_that_a_reboot_has_wiped_comes_back_without_an_archive`, `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`, and the cases of B1168.

@@ -1,4 +1,4 @@
-# B1169: A rollback makes the oldest restart file look the newest (fixed on local disks)
+# B1169: A rollback makes the oldest restart file look the newest (fixed)
 
 **Found by** independent testing with real programs and their habits.
 
@@ -13,10 +13,18 @@ The pins of the epochs that it has undone are now removed one by one, as a commi
 
 **Cost.** One more link in the journal for each file and directory that a rollback touches. After a restore, `stat` makes up to two `readlink` calls for a file whose two times differ.
 
-**Left open.** The kernel's time is still shown:
-- for a file that was open at the cut, once the job has closed it (B1394, `limits/b012_restore_moves_the_time_of_change.py`);
-- on a file server, where pins leave no notes either;
-- for a file that is made from a snapshot, on a spare's own disk;
-- for a file with several names, or in a directory that the job renames, once a pin has come or gone under another path.
+**The whole fix.** That left out file servers, spares, files that were open at the cut, and files with several names or in a renamed directory. One note now serves the program for pins, rollbacks and files from a snapshot
+(`undo/src/shown.rs`), and the notes that prove an input unchanged stay apart.
+- The note has no name in it. The name was there for a rename within the tick of the pin, so the job's own rename, link or change of attributes now removes the note.
+- A network client cannot look at a file after removing its pin without keeping it open, which makes NFS rename it. So a note holds up to its own time of modification, which the server's clock sets.
+- The note is written before the pin comes or goes, so no other process sees the kernel's time in between.
+- For a file that was open at the cut, the rollback had taken the time from after the pin (B1394).
+- A piece has the time of each of its files.
 
-**Test.** `nor_does_a_rollback_move_it`.
+**Cost, not timed.** About eight more calls for each pin that comes or goes, which on a file server are requests. There a commit also lists the epoch that it removes, and a `stat` of a file that has changed
+since the job began, and was not last written, makes up to four more requests.
+
+**Left as it is.** A note that a full disk has no room for, or that a program has deleted, leaves the kernel's time. On a file server, two clients that pin one file in the same instant may leave the time of the first pin.
+An input that each machine has of its own has that machine's time, as under `mpirun`. The time of birth of a file that is made again is new.
+
+**Tests.** `nor_does_a_rollback_move_it`, and `restored_status.rs`, whose file server is FUSE. None runs on NFS.

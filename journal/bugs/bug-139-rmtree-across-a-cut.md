@@ -1,4 +1,4 @@
-# B139: Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link"
+# B139: Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" (fixed)
 
 **How it showed.** Ranks that removed a directory at each step were killed at random, and one of them ended with that exception.
 
@@ -13,7 +13,13 @@ last did, and any other thread's call undid that.
 
 **The cost.** Up to 32 calls of `stat` before each cut, outside the pause.
 
-**Left open.** Other directories that are made again have new numbers, as the case in `tests/known-issues` shows. On a disk with another device number only the very last keeps
-its own, since it then looks like a mount point.
+**The second fix.** The list left every other directory, and every other process, with a new number. Now a record has the old number, and a restore writes each number that it gives out into the journal (`undo/src/numbers.rs`).
+Every process of the job reads that table once, and `stat` and listings show the old number. That covers files which are made from a copy, and whatever comes from a snapshot. The kernel may give the old number to a new file,
+which is then shown another one for good. The tests are in `restored_status.rs`, and a property test holds the table to one number for each file.
+
+**Not chosen.** A list without a limit would cost a `stat` for each directory at each cut, and would not reach children.
+
+**Left as it is.** The list of 32 stays for the directories that a spare has of its own, of which no journal knows. The device number is the present machine's, except for the very last directory. A block that is packed beside
+a stranger on one disk gets no numbers from its snapshot, since the two may have had the same.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# B1571: Once a script has asked, a `$TMPDIR` that is cleaned around its journal is not refilled (now a stop)
+# B1571: Once a script has asked, a `$TMPDIR` that is cleaned around its journal is not refilled (a stop with a cure)
 
 **Found by** independent testing of the fix of [B1501](bug-1500-edge-of-a-travelling-tmpdir.md).
 
@@ -16,3 +16,5 @@ The doubts are in each later piece, in the place of those about an earlier run's
 The blocks of a new command wait for each other's look through the directory, which takes one more sync each.
 
 **Tests.** `a_file_that_has_gone_between_two_commands_stops_the_run_once_it_is_needed` and `b1571_question_makes_a_scratch_file_stay_away.py`.
+
+**The cure** is an empty `$TMPDIR`, into which the snapshot's files come back, or `--resume` if the file was meant to go. `b1571_wiped_temporary_file_stops_the_run.py` follows the first.

@@ -1,4 +1,4 @@
-# B1660: An input that is staged again takes the place of what the job had made of it (fixed where `$TMPDIR` travels, and otherwise a stop)
+# B1660: An input that is staged again takes the place of what the job had made of it (fixed, or a stop with a cure)
 
 **Found by** independent testing of the fix of [B1168](bug-1168-temporary-files-stay-behind.md), as a lead.
 
@@ -11,7 +11,6 @@ Any other change between two commands stops the run when the file is used, as in
 
 **Cost.** A new command reads each such file whose size or time has changed. A script that converts the job's files in `$TMPDIR` between two commands needs `--resume` if the model uses them again.
 
-**With neither an archive nor a batch system** no snapshot has the file. Each snapshot notes the size and time of the job's closed files there, on a local disk, and any other stops the run likewise.
-That costs two syncs, and a few calls for each such file. The lists of outputs would not do, since they have versions from after the cut. The test is `b1660_input_is_staged_again_without_an_archive.py`.
+**With neither an archive nor a batch system** the directory did not travel at first, and such a run stopped. It now [always travels](bug-1168-temporary-files-stay-behind.md), so `b1660_input_is_staged_again_without_an_archive.py` goes on.
 
 **Test.** `an_input_that_is_staged_again_does_not_take_the_place_of_what_the_job_has_made_of_it`.

@@ -1,4 +1,4 @@
-# B1665: A file that the job links between two own directories, and then writes, makes the next loss fatal (partly fixed)
+# B1665: A file that the job links between two own directories, and then writes, makes the next loss fatal (fixed)
 
 **Found by** looking for the mistake of [B1663](bug-1663-failed-link-enters-a-second-journal.md) elsewhere.
 
@@ -13,7 +13,11 @@ A job that only links its inputs or finished outputs goes on as before.
 
 **Cost.** Such a job used to finish if no machine was lost, and now has to start anew with the other option. The first write to a file in an interval takes one or two more calls.
 
-**Left open.** If the job removes the first name of an older file and then writes to it, a loss before the next commit still stops the run with 65 (`b1665_moved_file_is_written_before_a_commit.py`).
-Links from before the job are not known. The marks do not travel, and on a spare the two names are two files.
+**A move by link and unlink** still stopped the next restore, since the first journal took the writes under the second name for a stranger's. Such a file's bytes are now saved when it loses a name, as at a rename between two journals.
+If the cut has come between the link and the unlink, the file must stay one, so a directory whose rollback finds an edit is tried again after the others. The case is `b1665_moved_file_is_written_before_a_commit.py`.
+
+**Not chosen.** Refusing every such link is shorter, but would stop the jobs that only link their inputs or finished outputs.
+
+**Left as it is.** If that cut comes while two files are moving in opposite directions, the restore stops with 65. Links from before the job are not known. The marks do not travel, and on a spare the two names are two files.
 
 **Test.** `b1665_link_between_two_own_directories.py`, which also follows the cure.

@@ -1,4 +1,4 @@
-# B423: An edit of an input that the job has open makes the next loss fatal (open)
+# B423: An edit of an input that the job has open makes the next loss fatal (a stop with two cures)
 
 **How it shows.** An input that a rank had open at the snapshot is edited in place, or is replaced where it could not be pinned. The next restore stops with 65 and names the file. The commit is intact, and the job resumes once the old version is back, or with `--resume`, which the message now names too.
 
@@ -10,6 +10,6 @@ would go dead without a word. The restore would have to know at which read the e
 
 The notes of spans do not help: they cover only bytes that differ from the snapshot's. Going on would take a note of every range that is read, which must outlast the machine.
 
-**The test.** `limits/b423_edit_of_an_open_input_ends_the_run.py`, which is expected to fail.
+**The test.** `b423_edit_of_an_open_input_ends_the_run.py` requires the stop, the file's name and an intact commit, and follows both cures.
 
 **Found by:** not recorded.

@@ -1,4 +1,4 @@
-# B424: An edit of a large output before its copy is done makes the next loss fatal (partly fixed)
+# B424: An edit of a large output before its copy is done makes the next loss fatal (fixed, or a stop with a cure)
 
 **How it showed.** A large output was open at the snapshot. The job closed it, and a script edited it in place at once. A loss before the next commit then stopped the run with 65, and `--if-taken redo` was no cure.
 
@@ -10,7 +10,8 @@
 
 **Cost, not timed.** Such a `close` takes as long as a synced copy of the file's bytes at the snapshot, once for each file. It adds to the pause if a snapshot is open.
 
-**Left open.** The agent still makes the copy of a file that had over 4 GiB, or that was not open at the cut. The run then goes on only with `--exclude` ([B1184](bug-1184-rotated-log-loses-the-run.md)). The case is `b424_edit_of_a_reopened_large_file.py`.
+**What remains is a stop.** The agent still makes the copy of a file that had over 4 GiB, or that was not open at the cut. If an edit comes first, the old bytes are gone. The run stops and names the file, and `--exclude` accepts the edit
+([B1184](bug-1184-rotated-log-loses-the-run.md)). That rollback still takes the lost work's record out, which `b424_edit_of_a_reopened_large_file.py` checks. Later ones leave the file alone for as long as the option is given.
 
 **Test.** `b424_edit_before_the_large_copy_ends_the_run.py`. It now gives `--if-taken redo`, without which [any such edit](bug-1030-correction-in-place.md) stops the run once.
 

@@ -14,3 +14,5 @@ After a restore that one finishes its write and appends to the log, perhaps befo
 **Limits.** A rank that had not waited for room, or that appends to another file first, did not hold back until [B862](bug-862-append-cut-short-loses-every-race.md).
 
 **Found by** a review.
+
+**Since then** no commit holds a half-made append, so the holding back and its test are gone: see [B668](bug-668-line-inside-another-on-a-full-disk.md).

@@ -1,4 +1,4 @@
-# B835: After a power cut, a small input that the job had just closed counts as open (fixed outside a burst)
+# B835: After a power cut, a small input that the job had just closed counts as open (fixed outside a burst, and otherwise a stop with a cure)
 
 **How it showed.** The model read and closed its forcing, and the power was cut in the next moment. A script copied the next month's over it with `cp`. Every resume stopped with 65, saying that the file
 was edited in place while the job had it open, although the journal had the old bytes. The commit is intact, and the job resumes once the old version is back.
@@ -12,3 +12,5 @@ was edited in place while the job had it open, although the journal had the old 
 **Test.** `b835_closed_input_counts_as_open_after_a_power_cut.py`.
 
 **Found by** an independent tester, with the extended check of the promises (seed 91261).
+
+**The cure** for that stop is to put the old version back with `cp -p`, which `b835_input_is_closed_in_a_burst.py` follows.

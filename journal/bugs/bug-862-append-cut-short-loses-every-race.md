@@ -14,3 +14,5 @@ With 32 ranks that once went on until the run stopped with 65. No log was wrong.
 **Limits.** A rank that needs more than those two seconds to go on with its append can still be overtaken. That is part of B668.
 
 **Found by** an independent tester.
+
+**Since then** no commit holds a half-made append, so the holding back and its test are gone: see [B668](bug-668-line-inside-another-on-a-full-disk.md).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Found by** an independent tester who attacked the fix of B862.
+
+**Since then** no commit holds a half-made append, so the holding back and its test are gone: see [B668](bug-668-line-inside-another-on-a-full-disk.md).

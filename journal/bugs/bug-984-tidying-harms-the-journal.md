@@ -25,4 +25,9 @@ without a sync or a free block. Three other forms were tried outside cutline, on
 The last two rest on how one version of one program treats an error, and a test with `-e` takes them all the same. They would also have to reach some thirty kinds of link at once, since a journal that keeps its records
 and loses the mark of a rollback is worse than one that is seen to be gone. So neither was built. A target that leads somewhere has room for one bit in two or three bytes, which is too little.
 
+**Narrowed.** The next commit needs none of the deleted links, also after a restore. So each node looks for the journal's first link with its heartbeat, every ten seconds, and if that has gone it warns and asks for a snapshot
+(`agent/tidying.rs`). The run is now lost only by a failure in those seconds, or by a tidying between two commands. The test is the form `links-then-saved`.
+
+Two more ways were thought through. A file under the name that each link leads to would double the calls for every record. A journal that cannot be listed would keep `find` out, but also `cp -a`, `tar` and `du`, and not root.
+
 **Found by** independent testing of the files.
