@@ -1,5 +1,4 @@
-//! What an NFS client sends when it returns after it has been given up. `make test-nfs` runs the tests that hold. Those in
-//! `only_the_server_could_fence` show a limit, and are expected to fail.
+//! What an NFS client sends when it returns after it has been given up.
 
 use cutline_tests::NfsVersion::{V3, V4_2};
 use cutline_tests::*;
@@ -90,7 +89,7 @@ fn a_rename_begins_after_the_cut(version: NfsVersion) {
     cluster.assert_as_plain();
 }
 
-/// The log keeps its inode for the colleague's sake, whose second line lies where the client's cached lines belong.
+/// The colleague's second line lies where the client's cached lines belong.
 fn appends_to_a_shared_log_are_cached(version: NfsVersion) {
     let (mut cluster, rank) = after_a_commit_and_more_steps(version);
     let (victim, spare) = (cluster.client_of(rank), cluster.spare());
@@ -106,18 +105,16 @@ fn appends_to_a_shared_log_are_cached(version: NfsVersion) {
 
 /// Makes two tests of each function, one for each version.
 macro_rules! on_both_versions {
-    ($($(#[$attribute:meta])* $test:ident),* $(,)?) => {$(
+    ($($test:ident),* $(,)?) => {$(
         mod $test {
             #[test]
             #[ignore = "it boots four machines"]
-            $(#[$attribute])*
             fn version_3() {
                 $crate::late_requests::$test($crate::late_requests::V3);
             }
 
             #[test]
             #[ignore = "it boots four machines"]
-            $(#[$attribute])*
             fn version_4_2() {
                 $crate::late_requests::$test($crate::late_requests::V4_2);
             }
@@ -130,12 +127,6 @@ on_both_versions!(
     a_rename_is_under_way,
     a_client_reboots_in_a_rename,
     a_client_dies_in_a_rename_and_is_said_to_be_off,
-    a_rename_begins_after_the_cut
+    a_rename_begins_after_the_cut,
+    appends_to_a_shared_log_are_cached,
 );
-
-mod only_the_server_could_fence {
-    on_both_versions!(
-        #[should_panic(expected = "the client that has returned has changed")]
-        appends_to_a_shared_log_are_cached,
-    );
-}

@@ -6,6 +6,8 @@ use cutline_files::RollbackError;
 use cutline_protocol::{Block, Epoch, Incarnation, Secret};
 use cutline_undo::{Journal, Survey};
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -153,4 +155,31 @@ fn a_snapshot_is_saved_while_the_archive_catches_up_with_earlier_ones() {
     node = stage.lone_node();
     node.restore(last, &piece).unwrap();
     stage.assert_tree(&at_cut, "on another disk");
+}
+
+/// B100. A descriptor from before the rollback stands for the cache of a client that was cut off.
+#[test]
+fn lines_that_a_lost_client_sends_late_do_not_reach_a_log_that_others_append_to() {
+    for is_in_snapshot in [true, false] {
+        let Some(mounted) = Mounted::by("bindfs -o attr_timeout=0 $0 $0") else { return };
+        let stage = Stage::within(mounted.0.path(), 0).redoing();
+        let (node, log) = (stage.sharing_node(), stage.path("log"));
+        let mut ranks = node.start(1, Epoch(0));
+        obey(&mut ranks[0], if is_in_snapshot { "append log saved" } else { "stat log" });
+        let piece = commit(&stage, &node, &mut ranks, Epoch(1));
+        let at_cut = fs::read_to_string(&log).ok();
+        obey(&mut ranks[0], "open log; write first");
+        let mut colleague = File::options().append(true).open(&log).unwrap();
+        colleague.write_all(b"colleague").unwrap();
+        // So many that the last ones are not sent at once.
+        (0..30).for_each(|_| obey(&mut ranks[0], "write lost"));
+        let cache = File::options().write(true).open(&log).unwrap();
+        drop(ranks);
+        node.restart().restore(Epoch(1), &piece).unwrap();
+        cache.write_all_at(b"late", 50).unwrap();
+        colleague.write_all(b"more").unwrap();
+        assert_eq!(fs::read_to_string(&log).ok(), at_cut);
+        let aside = fs::read_to_string(stage.path("log.set-aside-2")).unwrap();
+        assert!(aside.contains("colleague") && aside.ends_with("more"), "{aside}");
+    }
 }

@@ -542,6 +542,11 @@ impl Ownership {
         self.accounts(file).count() == 1 && self.accounts(file).any(|it| it.pairs().any(is_broken))
     }
 
+    /// Whether a process may have appended lines that its machine has not sent yet, and has not been seen to end.
+    pub(super) fn may_have_cached_appends(&self, file: FileId) -> bool {
+        self.accounts(file).any(|it| it.is_open() && !it.has_all_runs && !it.is_sealed)
+    }
+
     fn judge_log(&self, file: FileId, size_at_cut: u64, size_bytes: u64) -> Verdict {
         let mut unexplained = crate::bytes::ranges(size_at_cut..size_bytes);
         let (mut sure_below, mut pending_bytes, mut has_lost_runs) = (u64::MAX, 0, false);
