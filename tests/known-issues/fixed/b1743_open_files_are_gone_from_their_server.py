@@ -5,6 +5,7 @@ The model holds files and directories on a server, open, mapped and as its worki
 the server says ESTALE, as NFS does. The job must commit, and after each of two losses see what it saw before. The server is a few lines of FUSE.
 
 `outage`: nothing is removed, but for a while the server says ESTALE of everything. No snapshot may make that last.
+`writing`: the file that is still served is open for writing. No copy can stand for it, so the snapshot must be given up.
 """
 import sys
 from pathlib import Path
@@ -19,7 +20,7 @@ from stages import *
 
 LOOKUP, FORGET, GETATTR, OPEN, READ, STATFS, RELEASE, INIT, OPENDIR, RELEASEDIR, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 17, 18, 26, 27, 29, 36, 42
 KEEP_CACHE, CLONE_NEWNS, MNT_DETACH = 2, 0x20000, 2
-libc, share, is_outage = ctypes.CDLL(None), fresh(), "outage" in sys.argv[1:]
+libc, share, is_outage, is_writing = ctypes.CDLL(None), fresh(), "outage" in sys.argv[1:], "writing" in sys.argv[1:]
 # Like an NFS 4 server, this one goes on serving the reads of `kept`.
 names, stale, KEPT = {b"restart\0": 2, b"table\0": 3, b"kept\0": 4, b"scratch\0": 5}, set(), 4
 
@@ -70,7 +71,7 @@ program = build(FRAME + r"""
 #define CHECK(claim) if (!(claim)) printf("not so: %s (%m)\n", #claim)
 #define IS_STALE(call) (call < 0 && errno == ESTALE)
 static void model(void) {
-    int restart = open(SHARE "/restart", O_RDONLY), twin = dup(restart), kept = open(SHARE "/kept", O_RDONLY);
+    int restart = open(SHARE "/restart", O_RDONLY), twin = dup(restart), kept = open(SHARE "/kept", ACCESS);
     int table = open(SHARE "/table", O_RDONLY), scratch = open(SHARE "/scratch", O_RDONLY);
     volatile char *shared = mmap(0, 8192, PROT_READ, MAP_SHARED, table, 0), *own = mmap(0, 8192, PROT_READ, MAP_PRIVATE, table, 0);
     char byte;
@@ -89,7 +90,7 @@ static void model(void) {
     }
     CHECK(!close(restart) && !close(twin) && !close(kept) && !close(scratch) && !chdir("/"));
     puts("done");
-}""", flags=f"""-w '-DSHARE="{share}"' -DIS_OUTAGE={int(is_outage)}""")
+}""", flags=f"""-w '-DSHARE="{share}"' -DIS_OUTAGE={int(is_outage)} -DACCESS={"O_RDWR" if is_writing else "O_RDONLY"}""")
 job = Job(f"--interval off --exclude {CUES}", f"-n 1 {program}")
 reach(job, 1)
 
@@ -109,7 +110,11 @@ def lose_rank():
     reach(job, 1)
 
 
-if is_outage:
+if is_writing:
+    names, stale = {}, {2, 3, 4, 5}
+    reason = try_snapshot().get("reason", "it has committed")
+    (held if "/kept open or mapped for writing" in reason else broken)(reason)
+elif is_outage:
     snapshot(job)
     stale = {1, 2, 3, 4, 5}
     try_snapshot()

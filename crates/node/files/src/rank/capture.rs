@@ -15,7 +15,7 @@ use cutline_descriptors::Share;
 use cutline_guest::{CriticalSection, private};
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
-use rustix::fd::AsRawFd;
+use rustix::fd::{AsFd, AsRawFd};
 use rustix::fs::{Mode, OFlags};
 use std::io;
 use std::ops::Range;
@@ -41,6 +41,7 @@ pub fn hold() -> Result<Hold, Busy> {
 pub fn find_names() {
     let _shield = CriticalSection::raise();
     aliases::forget_confirmed();
+    super::gone::look();
     super::virtual_stat::check_directories();
     // A name that is not found now is missed at the seal, which gives the snapshot up.
     let _ = refresh_aliases();
@@ -52,7 +53,9 @@ fn refresh_aliases() -> io::Result<()> {
     let links = programs.chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
     // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
     let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-    links.chain([".".into()]).filter_map(open).try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
+    let mut present =
+        links.chain([".".into()]).filter_map(open).filter(|fd| !super::gone::is_gone(fd.as_fd()));
+    present.try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
 }
 
 impl Hold {

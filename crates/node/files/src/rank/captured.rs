@@ -110,6 +110,10 @@ pub(super) enum Object {
         /// Set if the process was writing to it, and then whether only by appending.
         output: Option<bool>,
     },
+    /// A file or directory that its server has forgotten.
+    Gone {
+        offset: u64,
+    },
     /// A pipe or the like, which is in `Captured::non_files`.
     NonFile,
 }
@@ -132,6 +136,8 @@ pub(super) struct Captured {
     pub working_directory: Option<Whereabouts>,
     /// In its place, a working directory that has been deleted, and its former path.
     pub deleted_working_directory: Option<(Whereabouts, PathBuf)>,
+    /// Or the former path of one that its server has forgotten.
+    pub gone_working_directory: Option<PathBuf>,
     pub umask: u32,
     pub rights: BTreeMap<super::exchanged::Handle, cutline_undo::attributes::Rights>,
     pub files: Vec<OpenFile>,

@@ -5,7 +5,7 @@ use super::captured::{CaptureError, Captured, Descriptor, Draft, Object, OpenFil
 use super::kernel::{borrow, open_descriptors};
 use super::process::page;
 use super::views::{self, MAPPED};
-use super::{foreign, known, locks, recorders, unseen, virtual_stat};
+use super::{foreign, gone, known, locks, recorders, unseen, virtual_stat};
 use crate::places::Domain;
 use cutline_descriptors::{self as descriptors, Share, Unsupported, path_after_restore};
 use cutline_guest::private::{self, Fd};
@@ -32,7 +32,10 @@ struct Survey {
 
 pub(super) fn take(share: Share) -> Result<Captured, CaptureError> {
     let mut survey = Survey { open: Vec::new(), found: Captured::default() };
-    for fd in open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd())) {
+    let programs = open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
+    let (gone, present): (Vec<_>, _) = programs.partition(|fd| gone::is_stand_in(*fd) || gone::is_gone(*fd));
+    survey.add_gone(&gone, share)?;
+    for fd in present {
         survey.open.push(Open { fd, status: Status::glance(fd)?, flags: rustix::fs::fcntl_getfl(fd)? });
     }
     for index in 0..survey.open.len() {
@@ -41,6 +44,8 @@ pub(super) fn take(share: Share) -> Result<Captured, CaptureError> {
         let object = survey.object(index, share)?;
         survey.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
     }
+    survey.found.descriptors.sort_by_key(|it| it.number);
+    views::give_up(&mut MAPPED.lock(), gone::is_gone)?;
     let views = views::list(&mut MAPPED.lock())?;
     let mut sizes = std::collections::BTreeMap::new();
     for (view, fd) in views {
@@ -55,16 +60,7 @@ pub(super) fn take(share: Share) -> Result<Captured, CaptureError> {
     survey.found.non_files =
         descriptors::Saved::capture(&Vec::from_iter(non_files.map(|it| borrow(it.number))), share)?;
 
-    // A directory of a process that has ended cannot even be opened.
-    path_after_restore(std::fs::read_link("/proc/thread-self/cwd")?)?;
-    let working = Inode::new(rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
-    // A program may well delete the scratch directory that it is in, so this is supported.
-    if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
-        let former = kernel_name(working.fd.as_fd())?.to_string_lossy().trim_end_matches(" (deleted)").into();
-        survey.found.deleted_working_directory = Some((survey.whereabouts(&working.borrowed())?, former));
-    } else {
-        survey.found.working_directory = Some(survey.whereabouts(&working.borrowed())?);
-    }
+    survey.add_working_directory(share)?;
     let open = BTreeSet::from_iter(survey.found.files.iter().map(|it| it.id));
     ALIASES.lock().retain(|file, _| open.contains(file));
     virtual_stat::forget_closed(survey.open.iter().map(|it| it.status.inode()).collect());
@@ -97,20 +93,83 @@ fn restorable_seals(fd: BorrowedFd, name: &Path) -> Result<SealFlags, CaptureErr
     Ok(seals)
 }
 
+fn offset_of(fd: BorrowedFd) -> Result<u64, Errno> {
+    match rustix::fs::tell(fd) {
+        Err(Errno::BADF | Errno::SPIPE) => Ok(0),
+        offset => offset,
+    }
+}
+
 impl Survey {
+    fn add_working_directory(&mut self, share: Share) -> Result<(), CaptureError> {
+        // A directory of a process that has ended cannot even be opened.
+        let name = std::fs::read_link("/proc/thread-self/cwd")?;
+        path_after_restore(name.clone())?;
+        if !matches!(share, Share::Watches) && gone::is_gone(rustix::fs::CWD) {
+            self.found.gone_working_directory = Some(gone::former_name(&name));
+            return Ok(());
+        }
+        let working = Inode::new(rustix::fs::open(c".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)?;
+        // A program may well delete the scratch directory that it is in, so this is supported.
+        if working.file_system.medium() != Medium::Synthetic && aliases::name_of(&working)?.is_none() {
+            let former = gone::former_name(&kernel_name(working.fd.as_fd())?);
+            self.found.deleted_working_directory = Some((self.whereabouts(&working.borrowed())?, former));
+        } else {
+            self.found.working_directory = Some(self.whereabouts(&working.borrowed())?);
+        }
+        Ok(())
+    }
+
+    /// For the descriptors of files that their server has forgotten. Only a rank's leader can save those.
+    fn add_gone(&mut self, all: &[BorrowedFd], share: Share) -> Result<(), CaptureError> {
+        for (index, &fd) in all.iter().enumerate() {
+            let (flags, offset, is_stand_in) =
+                (rustix::fs::fcntl_getfl(fd)?, offset_of(fd)?, gone::is_stand_in(fd));
+            if !is_stand_in && flags.intersects(OFlags::RWMODE) {
+                return Err(gone::still_writable(fd).into());
+            } else if !is_stand_in && matches!(share, Share::Watches) {
+                return Err(Errno::STALE.into());
+            }
+            let is_original = |it: &&BorrowedFd| {
+                !matches!(share, Share::Watches)
+                    && rustix::fs::fcntl_getfl(it) == Ok(flags)
+                    && share_description(**it, fd, flags)
+            };
+            let object = if let Some(original) = all[..index].iter().find(is_original) {
+                Object::Duplicate(original.as_raw_fd())
+            } else if let Some(copy) = if is_stand_in { None } else { gone::copy(fd)? } {
+                let copy = Inode::new(copy)?;
+                let (status, then) = (copy.status()?, rustix::fs::fstat(fd).map(|it| (it.st_dev, it.st_ino)));
+                self.found.orphans.insert(copy.id, (Domain::Local, Fd::adopt(copy.fd)?));
+                Object::File {
+                    whereabouts: Whereabouts::Orphan(Domain::Local, copy.id),
+                    offset,
+                    size_bytes: status.size_bytes(),
+                    shown: virtual_stat::shown(then.unwrap_or(status.inode())),
+                    locks: locks::held_by(fd)?,
+                    output: None,
+                }
+            } else {
+                Object::Gone { offset }
+            };
+            let closes_on_exec = rustix::io::fcntl_getfd(fd)?.contains(FdFlags::CLOEXEC);
+            // What takes its place may not allow that flag.
+            let flags = flags - OFlags::DIRECT;
+            self.found.descriptors.push(Descriptor { number: fd.as_raw_fd(), flags, closes_on_exec, object });
+        }
+        Ok(())
+    }
+
     fn object(&mut self, index: usize, share: Share) -> Result<Object, CaptureError> {
         let this @ Open { fd, status, flags } = self.open[index];
         // The search for duplicates changes a flag for an instant, which other processes would see.
         let searched = if matches!(share, Share::Watches) { 0 } else { index };
         let mut earlier = self.open[..searched].iter().filter(|it| it.status.inode() == status.inode());
-        if let Some(original) = earlier.find(|it| it.flags == flags && share_description(it.fd, this)) {
+        if let Some(original) = earlier.find(|it| it.flags == flags && share_description(it.fd, fd, flags)) {
             return Ok(Object::Duplicate(original.fd.as_raw_fd()));
         }
         let name = kernel_name(fd)?;
-        let offset = || match rustix::fs::tell(fd) {
-            Err(Errno::BADF | Errno::SPIPE) => Ok(0),
-            offset => offset,
-        };
+        let offset = || offset_of(fd);
         let shown = virtual_stat::shown(status.inode());
         if let Some(stream) = self.standard_stream(this).filter(|_| !flags.contains(OFlags::ASYNC)) {
             Ok(Object::Standard(stream))
@@ -219,14 +278,14 @@ pub(super) fn note_standard(standard: [BorrowedFd; 3]) -> io::Result<()> {
 }
 
 /// A flag that is changed through one descriptor shows through its duplicates. `kcmp` is often forbidden.
-fn share_description(other: BorrowedFd, this: Open) -> bool {
+fn share_description(other: BorrowedFd, fd: BorrowedFd, flags: OFlags) -> bool {
     let flip = || {
         io::Result::Ok(
-            rustix::fs::fcntl_setfl(this.fd, this.flags ^ OFlags::NONBLOCK)
+            rustix::fs::fcntl_setfl(fd, flags ^ OFlags::NONBLOCK)
                 .and_then(|()| rustix::fs::fcntl_getfl(other))?,
         )
     };
-    let shows = flip().is_ok_and(|flags| flags != this.flags);
-    let _ = rustix::fs::fcntl_setfl(this.fd, this.flags);
+    let shows = flip().is_ok_and(|it| it != flags);
+    let _ = rustix::fs::fcntl_setfl(fd, flags);
     shows
 }

@@ -4,7 +4,7 @@ use super::memory_map::{self, Line};
 use super::process::Part;
 use super::readers::{self, Reason};
 use cutline_guest::fence;
-use cutline_undo::identity::{FileId, Status, identify, kernel_name};
+use cutline_undo::identity::{FileId, Inode, Status, kernel_name};
 use rustix::fd::BorrowedFd;
 use rustix::mm::ProtFlags;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,10 @@ pub(super) struct MappedFile {
     pub may_write: bool,
     /// The locks of descriptors that the program has closed meanwhile, which a mapping may still hold.
     pub closed_with: BTreeSet<String>,
+    /// For when its server no longer tells.
+    inode: (u64, u64),
+    /// Its mappings are then left to the image.
+    is_gone: bool,
 }
 
 /// The files that the program may have mapped. Each has a reader.
@@ -58,26 +62,56 @@ pub(super) fn add(
     fd: BorrowedFd,
     may_write: bool,
 ) -> io::Result<(FileId, bool)> {
-    let file = identify(fd)?;
+    let Inode { id: file, glance, .. } = Inode::new(fd)?;
     readers::keep(file, fd, Reason::Mapped)?;
     let earlier = mapped.remove(&file);
     let may_write = may_write || earlier.as_ref().is_some_and(|it| it.may_write);
     let closed_with = earlier.as_ref().map(|it| it.closed_with.clone()).unwrap_or_default();
-    mapped.insert(file, MappedFile { only_view: None, may_write, closed_with });
+    mapped.insert(
+        file,
+        MappedFile { only_view: None, may_write, closed_with, inode: glance.inode(), is_gone: false },
+    );
     Ok((file, earlier.is_none()))
+}
+
+/// In the pause. From now on [`list`] leaves out the files of which `is_gone` holds, unless the program could store to one.
+pub(super) fn give_up(
+    mapped: &mut BTreeMap<FileId, MappedFile>,
+    is_gone: impl Fn(BorrowedFd) -> bool,
+) -> io::Result<()> {
+    for (file, it) in mapped.iter_mut().filter(|(_, it)| !it.is_gone) {
+        let Some(reader) = readers::kept(*file).filter(|it| is_gone(*it)) else { continue };
+        if it.may_write {
+            return Err(super::gone::still_writable(reader));
+        }
+        it.is_gone = true;
+    }
+    Ok(())
 }
 
 /// The mappings that there are now, each with a descriptor for its file. Files that no longer have one are let go.
 pub(super) fn list(
     mapped: &mut BTreeMap<FileId, MappedFile>,
 ) -> io::Result<Vec<(View, BorrowedFd<'static>)>> {
+    let mut views = list_all(mapped)?;
+    views.retain(|(view, _)| !mapped[&view.file].is_gone);
+    Ok(views)
+}
+
+fn list_all(mapped: &mut BTreeMap<FileId, MappedFile>) -> io::Result<Vec<(View, BorrowedFd<'static>)>> {
     if mapped.is_empty() {
         return Ok(Vec::new());
     }
     let mut candidates = Vec::new();
     for (file, reader) in mapped.keys().filter_map(|file| Some((*file, readers::kept(*file)?))) {
-        candidates.push((Status::glance(reader)?.inode(), kernel_name(reader)?, file, reader));
+        let inode = match Status::glance(reader) {
+            Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => mapped[&file].inode,
+            status => status?.inode(),
+        };
+        candidates.push((inode, kernel_name(reader)?, file, reader));
     }
+    // A server gives the number of a file that is gone to another, so the name counts first.
+    candidates.sort_by_key(|it| !mapped[&it.2].is_gone);
     // The device in the map is not always the one that `stat` gives, but an inode's kind of name is.
     let is_deleted = |name: &[u8]| name.ends_with(b" (deleted)");
     // Another file system may have an inode of the same number, and the map shows our own tables too.
@@ -87,7 +121,8 @@ pub(super) fn list(
     };
     let view = |Line { addresses, access, is_shared, offset, device, inode, name }| {
         let mut same_inode = candidates.iter().filter(|it| it.0.1 == inode);
-        let exact = same_inode.clone().find(|it| it.0.0 == device || it.1.as_os_str().as_bytes() == name);
+        let named = same_inode.clone().find(|it| it.1.as_os_str().as_bytes() == name);
+        let exact = named.or_else(|| same_inode.clone().find(|it| it.0.0 == device));
         let &(_, _, file, reader) =
             exact.or_else(|| same_inode.find(|it| !is_deleted(name) && !is_another(name, it.0)))?;
         Some((
