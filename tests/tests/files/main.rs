@@ -19,6 +19,7 @@ mod old_disks;
 mod outsiders;
 mod overlays;
 mod real_temporary;
+mod redone_answers;
 mod redone_inputs;
 mod redone_uses;
 mod replaced_inputs;

@@ -19,20 +19,20 @@ def burst(name='absent', count=100):
 const INPUTS: &str = "mkdir in other; echo 1 >in/a; echo 2 >in/b; echo 3 >other/a; touch warm; ln -s in first; ln -s other second
     touch -r in/a in/b other/a; sync -f .";
 
-fn model(script: &str) -> Workload {
+pub(super) fn model(script: &str) -> Workload {
     Workload::new(1, "python3").arg("-Ic").arg(&format!("{TOOLS}{script}"))
 }
 
-fn plan(model: &Workload) -> Plan {
+pub(super) fn plan(model: &Workload) -> Plan {
     model.protected().spares(1).interval("off").options("--archive ../archive")
 }
 
-fn shell(sandbox: &Sandbox, script: &str) {
+pub(super) fn shell(sandbox: &Sandbox, script: &str) {
     sandbox.run(sandbox.command("sh").args(["-ec", script])).exits_with(0);
 }
 
 /// Starts the job, and saves it at `saved`.
-fn save(model: &Workload, sandbox: Sandbox) -> Job {
+pub(super) fn save(model: &Workload, sandbox: Sandbox) -> Job {
     shell(&sandbox, INPUTS);
     let mut job = plan(model).start_in(sandbox);
     job.prints("at saved");
@@ -73,7 +73,7 @@ fn resume_after_a_power_cut(before: &str, lost: &str, after: &str) -> Option<(Jo
     Some((job, disk))
 }
 
-fn finish(job: &mut Job) -> Outcome {
+pub(super) fn finish(job: &mut Job) -> Outcome {
     ["saved", "lost"].iter().for_each(|it| job.cue(it));
     job.wait()
 }
@@ -404,7 +404,7 @@ fn an_input_that_has_grown_while_open_and_has_then_been_replaced_stops_the_run()
 }
 
 /// Has a script make a `change` while the lost work waits at `two`, and `undo` it before the loss.
-fn lose_after_two_changes(script: &str, [change, undo]: [&str; 2]) -> Job {
+pub(super) fn lose_after_two_changes(script: &str, [change, undo]: [&str; 2]) -> Job {
     let model = model(script);
     let mut job = save(&model, model.sandbox());
     job.cue("saved");

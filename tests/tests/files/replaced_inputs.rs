@@ -186,25 +186,47 @@ fn a_spare_with_a_stale_copy_is_passed_over_for_one_with_the_same_bytes() {
 
 #[test]
 fn an_open_input_that_is_linked_again_and_again_while_it_is_saved_is_read_on() {
-    for how in ["open", "mapped"] {
-        let mut job = reader(how).protected().interval("off").start();
-        job.prints("step 2 ");
-        let (input, link) = (job.sandbox.path("work/forcing"), job.sandbox.path("backup"));
-        let (stop, stopped) = mpsc::channel::<()>();
-        let backup = std::thread::spawn(move || {
-            while stopped.recv_timeout(Duration::from_micros(20)) == Err(mpsc::RecvTimeoutError::Timeout) {
-                fs::hard_link(&input, &link).and_then(|()| fs::remove_file(&link)).unwrap();
-            }
-        });
+    let mut job = reader("open").protected().interval("off").start();
+    job.prints("step 2 ");
+    while_it_is_linked(&mut job, |job| {
         for _ in 0..2 {
             job.snapshot_now();
             job.kill_rank(0);
             job.next("restore_finished");
         }
-        drop(stop);
-        backup.join().unwrap();
-        job.ends_as_a_plain_run_bar_repeats();
-    }
+    });
+    job.ends_as_a_plain_run_bar_repeats();
+}
+
+/// B982. A link that has come and gone leaves the same trace as an edit that was put back, and no hash shows what a load has met.
+#[test]
+fn a_mapped_one_is_read_on_if_a_link_stays_and_otherwise_once_the_user_accepts_it() {
+    let plan = reader("mapped").protected().interval("off");
+    let mut job = plan.start();
+    job.prints("step 2 ");
+    while_it_is_linked(&mut job, |job| _ = job.snapshot_now());
+    fs::hard_link(job.sandbox.path("work/forcing"), job.sandbox.path("backup")).unwrap();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.kill_everything();
+    fs::remove_file(job.sandbox.path("backup")).unwrap();
+    job.run_again();
+    job.wait().exits_with(2).says("work/forcing mapped").says("--resume");
+    job.run_instead(&plan.options("--resume"));
+    job.ends_as_a_plain_run_bar_repeats();
+}
+
+fn while_it_is_linked(job: &mut Job, work: impl FnOnce(&mut Job)) {
+    let (input, link) = (job.sandbox.path("work/forcing"), job.sandbox.path("backup"));
+    let (stop, stopped) = mpsc::channel::<()>();
+    let backup = std::thread::spawn(move || {
+        while stopped.recv_timeout(Duration::from_micros(20)) == Err(mpsc::RecvTimeoutError::Timeout) {
+            fs::hard_link(&input, &link).and_then(|()| fs::remove_file(&link)).unwrap();
+        }
+    });
+    work(job);
+    drop(stop);
+    backup.join().unwrap();
 }
 
 /// With its hole it is too large to be hashed. The rollback gives it a new inode, because the job had mapped it.

@@ -148,7 +148,6 @@ fn an_edit_under_a_wrappers_descriptor_or_mapping_stops_the_redone_work() {
 }
 
 #[test]
-#[ignore = "B991 is open for this case, which gives a wrong result also in a rank that is never saved with a child"]
 fn so_does_one_under_an_inherited_descriptor_after_another_child_has_opened_the_edited_file() {
     an_edit_stops_the_redone_work_of(
         r#"{ read a; sh stage open; cat input >/dev/null; echo "got $(dd bs=3 count=1 status=none)"; } <input"#,

@@ -125,7 +125,12 @@ pub(crate) fn shown_ns_at_any_path(journal: &Path, now: Status) -> Option<u64> {
         .map(|it| it.shown_ns)
 }
 
-/// Likewise for the program, which is not shown that a rollback has moved it either.
+/// The time of change that the making or the removal of its last pin has given the file, whether or not it still has that.
+pub(crate) fn pinned_ns(journal: &Path, now: Status) -> Option<u64> {
+    Note::read(&note_path(journal, now.inode().1)).map(|it| it.real_ns)
+}
+
+/// Like [`shown_ns`] for the program, which is not shown that a rollback has moved it either.
 pub fn shown_to_program_ns(
     journal: &Path,
     (inode_number, real_ns): (u64, u64),

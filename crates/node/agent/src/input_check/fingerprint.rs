@@ -82,6 +82,20 @@ impl Fingerprint {
                 || (now.version.id != self.version.id && is_rebuilt().is_ok_and(|it| it)))
     }
 
+    /// Whether somebody may have written to the very file, which is `now` at `path`, since the snapshot of `epoch`.
+    pub(super) fn may_be_written(
+        &self,
+        now: &Self,
+        file_manager: &FileManager,
+        path: &Path,
+        epoch: Epoch,
+    ) -> io::Result<bool> {
+        match self.changed_ns.filter(|_| self.version == now.version && !self.is_untouched(now)) {
+            Some(changed_ns) => file_manager.may_hide_an_edit(path, changed_ns as u64, epoch),
+            None => Ok(self.version.modified_ns != now.version.modified_ns),
+        }
+    }
+
     /// Whether they are known to have the same bytes.
     pub(super) fn is_same(&self, now: &Self) -> bool {
         self.is_untouched(now) || (self.hash.is_some() && self.hash == now.hash)

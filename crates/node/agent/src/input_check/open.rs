@@ -141,9 +141,13 @@ impl OpenInputs {
         }
     }
 
-    /// Also those that may have been written between the rank's look and the loss of their names.
+    /// Also those that may have been written between the rank's look and the loss of their names, and those that are mapped,
+    /// since no hash shows what they have held in between.
     fn unhashed(&self) -> impl Iterator<Item = (&Path, Option<FileId>)> {
-        let unhashed = self.0.iter().filter(|(_, it)| it.fingerprint.hash.is_none() || it.had_lost_its_name);
+        let unhashed = self
+            .0
+            .iter()
+            .filter(|(_, it)| it.fingerprint.hash.is_none() || it.had_lost_its_name || it.is_mapped);
         unhashed.map(|(path, input)| (&**path, Some(input.id)))
     }
 
@@ -234,7 +238,9 @@ impl OpenInputs {
                     file_manager.note_grown(block, input.id);
                 } else if is_very_file
                     && input.is_mapped
-                    && now.is_some_and(|it| it.version.modified_ns != then.modified_ns)
+                    && now.map_or(Ok(false), |it| {
+                        input.fingerprint.may_be_written(&it, file_manager, &path, epoch)
+                    })?
                 {
                     // Loads are not noted, so nothing tells which bytes the lost work has seen.
                     let reason = format!(

@@ -34,6 +34,7 @@ mod file_edits;
 mod file_manager;
 mod first_use;
 mod gate_pass;
+mod hidden_edits;
 mod input_pins;
 mod kept_place;
 mod lease_timer;

@@ -17,17 +17,42 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The operating system's files differ from one machine to the next, and are no job's input.
-const SYSTEM_PREFIXES: [&str; 10] = [
+const SYSTEM_PREFIXES: [&str; 9] = [
     "/proc/",
     "/sys/",
     "/etc/",
-    "/run/",
     "/lib/",
     "/lib64/",
     "/usr/lib",
     "/usr/share/locale/",
     "/usr/share/zoneinfo/",
     "/var/lib/sss/",
+];
+
+/// Below `/run`, users mount disks and stage inputs in memory. Only these belong to the system and its services there.
+const SERVICES: [&str; 22] = [
+    ".containerenv",
+    "NetworkManager",
+    "blkid",
+    "booted-system",
+    "credentials",
+    "current-system",
+    "dbus",
+    "host",
+    "lock",
+    "mount",
+    "munge",
+    "nscd",
+    "nvidia",
+    "opengl-driver",
+    "resolvconf",
+    "secrets",
+    "setrans",
+    "slurm",
+    "systemd",
+    "udev",
+    "utmp",
+    "wrappers",
 ];
 
 /// Hashes of what has been told. A collision only makes something be told again.
@@ -141,7 +166,8 @@ pub(super) fn cached_version_of(file: impl AsFd) -> Option<FileVersion> {
 }
 
 pub(super) fn is_system_file(path: &[u8]) -> bool {
-    SYSTEM_PREFIXES.iter().any(|prefix| path.starts_with(prefix.as_bytes()))
+    let is_among = |prefixes: &[&str], path: &[u8]| prefixes.iter().any(|it| path.starts_with(it.as_bytes()));
+    is_among(&SYSTEM_PREFIXES, path) || path.strip_prefix(b"/run/").is_some_and(|it| is_among(&SERVICES, it))
 }
 
 fn version_with(file: impl AsFd, flags: AtFlags) -> Option<FileVersion> {

@@ -137,7 +137,7 @@ fn entry_len(entry: &[u8]) -> usize {
     u16::from_ne_bytes(*len.expect("the kernel gives whole entries")).into()
 }
 
-fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
+pub(super) fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
     let mut entries = Vec::new();
     loop {
         let len = entries.len();

@@ -49,6 +49,7 @@ pub(super) fn show_in_stat(then: Appearance, stat: &mut libc::stat) {
     if stat.st_mode & libc::S_IFMT == libc::S_IFDIR {
         stat.st_nlink = then.links.into();
     }
+    stat.st_mode = former_mode(then, stat.st_mode);
 }
 
 pub(super) fn show_in_statx(then: Appearance, stat: &mut libc::statx) {
@@ -59,6 +60,11 @@ pub(super) fn show_in_statx(then: Appearance, stat: &mut libc::statx) {
     if u32::from(stat.stx_mode) & libc::S_IFMT == libc::S_IFDIR {
         stat.stx_nlink = then.links;
     }
+    stat.stx_mode = former_mode(then, stat.stx_mode.into()) as u16;
+}
+
+fn former_mode(then: Appearance, mode: u32) -> u32 {
+    if (then.mode ^ mode) & libc::S_IFMT == 0 { then.mode } else { mode }
 }
 
 /// For an `lseek` from the end, or to data or a hole.

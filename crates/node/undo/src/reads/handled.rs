@@ -68,6 +68,10 @@ impl Handled {
         self.committed.0.contains(&name_hash(name))
     }
 
+    pub fn has_commits(&self) -> bool {
+        !self.committed.0.is_empty()
+    }
+
     pub fn has_committed_write(&self, file: FileId) -> bool {
         self.committed.1.contains(&file)
     }
@@ -144,9 +148,22 @@ impl Handled {
         all.committed.1.extend(&self.committed.1);
         all.filled.retain(|name, _| !self.names.contains(name));
         all.filled.extend(&self.filled);
+        all.write(lost)
+    }
+
+    /// Likewise for a log without a gap, which only needs to know where the rollback leaves the directories.
+    pub(super) fn add_directories_to(&self, lost: &Records) -> io::Result<()> {
+        let mut all = Self::read(lost)?;
+        let before = all.left.clone();
+        all.left.extend(&self.left);
+        all.left.retain(|_, it| matches!(it, Entry::Directory(_)));
+        if all.left == before { Ok(()) } else { all.write(lost) }
+    }
+
+    fn write(&self, lost: &Records) -> io::Result<()> {
         let draft = lost.directory.join(format!("handled.{:x}", random()?));
         let file = open_or_create(&draft)?;
-        write_all_at(&file, &encode(&lost.key, &lost.place("handled"), &all), 0)?;
+        write_all_at(&file, &encode(&lost.key, &lost.place("handled"), self), 0)?;
         rustix::fs::fdatasync(file)?;
         std::fs::rename(draft, lost.directory.join("handled"))?;
         disk::sync(&lost.directory)
@@ -210,7 +227,8 @@ impl Journal {
         self.all_lost()?.iter().try_for_each(|it| unless_absent(it.set_mark(INCOMPLETE, true)).map(drop))
     }
 
-    /// Whether `path` is another directory than the last call of `incarnation` has put there. The `lost` log has what commits have kept of those calls.
+    /// Whether `path` is another directory than the last call of `incarnation` has put there, or else the rollback. The `lost`
+    /// log has what commits have kept of those calls.
     pub fn is_exchanged(&self, incarnation: Incarnation, path: &Path, lost: &Lost) -> io::Result<bool> {
         let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);
         let Some((directory, last)) = directory.zip(path.file_name()) else { return Ok(false) };
@@ -221,8 +239,11 @@ impl Journal {
         let placed = match call {
             Some((_, placed)) => placed,
             None => {
-                let handled = Some(lost.handled()?).filter(|it| it.filled_in == incarnation);
-                handled.and_then(|it| it.filled.get(&name_hash(&name)).copied())
+                let handled = lost.handled()?;
+                let left = handled.left_at(&name).map(|it| lost.successor_of(it));
+                let filled =
+                    handled.filled.get(&name_hash(&name)).filter(|_| handled.filled_in == incarnation);
+                filled.copied().or(left.transpose()?)
             }
         };
         let is_another =

@@ -69,7 +69,8 @@ impl InputReplay {
         }
         // A script takes the file that was put back for its last delivery.
         if has_next
-            && found == Some(read.file)
+            && found
+                .map_or(Ok(false), |it| Ok::<_, io::Error>(it == read.file || lost.was_rebuilt_as(it)?))?
             && !lost.own.has_written(read.file)
             && let Some((_, now)) = super::what_is_named(path, false)?
             && (now.size_bytes(), now.modified_ns()) != (read.size_bytes, read.modified_ns)

@@ -2,7 +2,7 @@
 
 use super::super::process::settings;
 use super::names::resolve;
-use super::owners::{Owner, Owners, of_names};
+use super::owners::{Owner, Owners, of_directory};
 use super::{Answer, InputReplay, check_replay, stamp, stop, what_is_at};
 use cutline_undo::disk::parent;
 use cutline_undo::identity::{Inode, RawPath, Status, kernel_name};
@@ -70,7 +70,9 @@ impl InputReplay {
             None => what_is_at(name)?.filter(|it| it.0.id == read.file && it.1.is_directory()).map(|it| it.1),
         };
         let then = link.unwrap_or(read.appearance());
-        let Some(now) = now.filter(|it| it.modified_ns() != then.modified_ns) else { return Ok(None) };
+        let differs =
+            |it: &Status| it.modified_ns() != then.modified_ns || (link.is_none() && it.mode() != then.mode);
+        let Some(now) = now.filter(differs) else { return Ok(None) };
         let (key, version) = (key.join(follows.to_string()), (lost.entry.numbers.start, Some(stamp(now))));
         if self.answers.get(&key).is_none_or(|it| (it.0, it.1) != version) {
             let is_others = || match link {
@@ -78,7 +80,7 @@ impl InputReplay {
                     let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
                     io::Result::Ok(Owners::read(&lost, &so_far)?.of_way(name)? == Owner::Other)
                 }
-                None => Ok(of_names(&lost)? == Owner::Other),
+                None => Ok(of_directory(&lost)? == Owner::Other),
             };
             let answer = if !lost.is_given_up() && is_others()? { Answer::Hidden } else { Answer::AsItIs };
             self.answers.insert(key.clone(), (version.0, version.1, answer));

@@ -14,13 +14,13 @@ use super::super::readers::{self, Reason};
 use super::super::views::MAPPED;
 use super::owners::is_only_named;
 use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
-use crate::agent::is_any_output;
+use crate::agent::{has_handled, is_any_output};
 use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
-use cutline_undo::reads::{Own, Read};
+use cutline_undo::reads::{Change, Own, Read, Version};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -287,11 +287,22 @@ fn find_edit<'a>(
         }
         result => result?,
     };
+    // A load may have met other bytes in between.
+    let was_written = || {
+        let is_handled = || Ok(has_handled(&journal, file)? || is_any_output(&journal, now)?);
+        let last =
+            Version { file, size_bytes: then.1, modified_ns: then.2, changed_ns: then.3, ..read.version() };
+        let change = journal.change_between([last, Version::of(file, now)], &Inode::new(fd)?, &is_handled)?;
+        io::Result::Ok(change == Change::Hidden || (change == Change::Written && !is_handled()?))
+    };
+    let has_old_bytes = has_old_bytes && !(is_mapped && !is_too_long && was_written()?);
     // A rank that had not cut yet may have gone on writing to it.
     if has_old_bytes && (!is_too_long || (is_any_output(&journal, now)? && !is_only_named(&journal, file)?)) {
         WATCH.lock().fixed_bytes.entry(file).and_modify(|it| *it = now.size_bytes());
         is_too_long.then(|| WATCH.lock().first_bytes.insert(file, now.size_bytes()));
-        WATCH.lock().files.entry(file).and_modify(|it| it.1 = stamp(now));
+        WATCH.lock().files.entry(file).and_modify(|it| {
+            (it.0.mode, it.0.links, it.1) = (now.mode(), now.links(), stamp(now));
+        });
     // A file that the job has made has no record, and a child hears of no commit.
     } else if Own::so_far(&journal, settings().incarnation)?.has_written(file)
         || (!is_rank() && is_any_output(&journal, now)?)

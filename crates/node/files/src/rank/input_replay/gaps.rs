@@ -74,7 +74,9 @@ pub(super) fn outcome(read: &Read) -> Outcome {
     let (kind, hash) = (FileType::from_raw_mode(read.mode), read.hash.unwrap_or(0) as u64);
     match read.kept {
         Kept::Absence => Outcome::ABSENT,
-        Kept::Presence if kind.is_file() => Outcome::of([0, read.size_bytes, read.modified_ns]),
+        Kept::Presence if kind.is_file() => {
+            Outcome::of([read.mode.into(), read.size_bytes, read.modified_ns])
+        }
         Kept::Presence => Outcome::of([kind.as_raw_mode().into(), 0, 0]),
         _ if kind.is_dir() => Outcome::of([read.file.0, 0, 0]),
         _ if read.size_bytes <= noting::COPY_BYTES_MAX[0] => Outcome::of([hash, read.size_bytes, 0]),

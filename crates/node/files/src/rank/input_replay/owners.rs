@@ -204,6 +204,14 @@ impl<'a> Owners<'a> {
         }
     }
 
+    /// For a file or a directory that the lost work was not allowed to write to, and that the job may write to now.
+    pub(super) fn of_mode(&self) -> io::Result<Owner> {
+        let read = &self.lost.entry.read;
+        let is_unknown =
+            is_excluded(&read.real) || self.has_written(read.file)? || self.may_lack_records()?;
+        Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
+    }
+
     /// For a change of any name on the way to `path`.
     pub(super) fn of_way(&self, path: &Path) -> io::Result<Owner> {
         let is_changed = |step: &PathBuf| name_at(step).is_some_and(|it| self.may_have_changed(&it));
@@ -216,6 +224,9 @@ impl<'a> Owners<'a> {
     /// that entry is that very call's, and excuses nothing.
     pub(super) fn of_source(&self, path: &Path, found: Option<FileId>) -> io::Result<Owner> {
         let then = self.lost.entry.read.end.clone();
+        if found.is_some() && then.as_ref().map_or(Ok(false), |it| is_lost_delivery(self.lost, path, it))? {
+            return Ok(Owner::Other);
+        }
         let Some(entry) = then.filter(|it| Some(it) == end_of(path, found).as_ref()) else {
             return Ok(Owner::Unknown);
         };
@@ -224,6 +235,11 @@ impl<'a> Owners<'a> {
             () if self.may_lack_records()? => Owner::Unknown,
             () => Owner::Other,
         })
+    }
+
+    /// Whether the job has written, linked or renamed `file`, or given it other attributes.
+    pub(super) fn has_handled(&self, file: FileId) -> io::Result<bool> {
+        Ok(self.has_recorded(file) || self.may_lack_records()? || has_handled(&self.lost.journal, file)?)
     }
 
     fn was_waiting(&self, found: Option<FileId>) -> bool {
@@ -266,7 +282,11 @@ impl<'a> Owners<'a> {
         if (is_output || !changed.is_empty()) && ends.iter().any(|it| self.may_have_changed(&it.entry)) {
             return Ok(Owner::Unknown);
         }
-        if changed.is_empty() || matches!(&ends[..], [then, now] if then.entry == now.entry) {
+        let is_same_entry = match &ends[..] {
+            [then, now] => self.is_same_entry(&then.entry, &now.entry)?,
+            _ => false,
+        };
+        if changed.is_empty() || is_same_entry {
             return Ok(Owner::Other);
         }
         for step in changed {
@@ -275,6 +295,16 @@ impl<'a> Owners<'a> {
             }
         }
         Ok(Owner::Unknown)
+    }
+
+    /// A rollback makes a directory again that the job has removed. Commits in between would know it by yet another identity.
+    fn is_same_entry(&self, then: &Name, now: &Name) -> io::Result<bool> {
+        let is_comparable =
+            self.lost.incarnation.0 + 1 == settings().incarnation.0 || !self.handled.has_commits();
+        Ok(then == now
+            || (then.name == now.name
+                && is_comparable
+                && self.lost.successor_of(then.directory)? == now.directory))
     }
 
     fn has_changed(&self, entry: &Name) -> bool {
@@ -323,9 +353,19 @@ fn is_rolled_back_in_place(domain: crate::places::Domain) -> bool {
 
 /// For a directory that has other names than the `lost` work has seen, or a file that has. The job records either first.
 pub(super) fn of_names(lost: &Lost) -> io::Result<Owner> {
+    if lost.own.has_recorded(lost.entry.read.file) { Ok(Owner::Unknown) } else { of_names_so_far(lost) }
+}
+
+/// Likewise for a directory that the job had not yet changed at the `lost` look. What it has done there later is undone, and
+/// so excuses nothing. Only a file server's client may have missed another's record.
+pub(super) fn of_directory(lost: &Lost) -> io::Result<Owner> {
+    let was_unchanged = !lost.entry.read.is_own && lost.is_of_first_epoch() && !lost.journal.is_remote()?;
+    if was_unchanged { of_names_so_far(lost) } else { of_names(lost) }
+}
+
+fn of_names_so_far(lost: &Lost) -> io::Result<Owner> {
     let (read, file) = (&lost.entry.read, lost.entry.read.file);
-    let is_unknown = lost.own.has_recorded(file)
-        || read.is_during_cut
+    let is_unknown = read.is_during_cut
         || !lost.journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
         || lost.handled()?.has_file(file)
         || lost.is_handled_incomplete();

@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 // The keys of counters, which are part of the rank's image.
 /// The [`moment`] at which the rank last put a file in place.
 const PUT_AT: &str = "\0put at";
-/// Likewise before the first commit since the restore, when that may have been a file of the lost work.
+/// Likewise, when that may have been a file of the lost work.
 const EARLY_PUT_AT: &str = "\0early put at";
 const LOST_OUTPUT: &str = "\0lost output";
 /// For a name: that moment, as it was when the rank repeated a wait there.
@@ -45,11 +45,11 @@ const STAGE: &str = "\0answered";
 const LAST_FILE: &str = "\0last answer";
 
 /// None if the table is full, since a shared counter numbers the opens of other paths.
-fn counter(key: &Path) -> Option<&'static AtomicU64> {
+pub(super) fn counter(key: &Path) -> Option<&'static AtomicU64> {
     Some(&page().reads.counter(key).count).filter(|_| page().reads.has_counter(key))
 }
 
-fn value(key: &Path) -> u64 {
+pub(super) fn value(key: &Path) -> u64 {
     if page().reads.has_counter(key) { page().reads.count(key) } else { 0 }
 }
 
@@ -127,7 +127,7 @@ impl Appended {
     }
 }
 
-fn is_active() -> bool {
+pub(super) fn is_active() -> bool {
     settings().stops_if_taken && settings().incarnation.0 > 1
 }
 
@@ -136,7 +136,8 @@ pub(super) fn handle_putting(name: &Path) {
     let _shield = cutline_guest::CriticalSection::raise();
     if is_active() && !settings().layout.excludes(name) {
         counter(PUT_AT.as_ref()).inspect(|it| it.store(moment(), SeqCst));
-        if last_commit() == Epoch(0) && has_lost_output() {
+        counter(super::waits::PUTS.as_ref()).map(|it| it.fetch_add(1, SeqCst));
+        if has_lost_output() {
             counter(EARLY_PUT_AT.as_ref()).inspect(|it| it.store(moment(), SeqCst));
         }
     }
@@ -178,11 +179,15 @@ pub(super) fn handle_absent(name: &Path) {
     }
 }
 
+/// Whether the last file that the rank has put in place may be one of the lost work's.
+pub(super) fn may_have_repeated_a_request() -> bool {
+    let put_at = if is_active() { value(PUT_AT.as_ref()) } else { return false };
+    is_since_restore(put_at) && put_at == value(EARLY_PUT_AT.as_ref())
+}
+
 /// Whether the rank has begun to wait at `name` for the answer to a request that was lost before any look for that.
 fn is_first_wait(name: &Path) -> bool {
-    let put_at = if is_active() { value(PUT_AT.as_ref()) } else { return false };
-    is_since_restore(put_at)
-        && put_at == value(EARLY_PUT_AT.as_ref())
+    may_have_repeated_a_request()
         && value(&name.join(LOOKS)) > 2
         && !is_since_restore(value(&name.join(ASKED_AT)))
         && !super::names::is_software(name)
@@ -200,14 +205,14 @@ fn watch_until_told(name: &Path) {
     }
 }
 
-/// It is looked up once after each restore.
+/// Whether any has yet to be made again. That is looked up once in each epoch, until none has.
 fn has_lost_output() -> bool {
-    let (known, no) = (value(LOST_OUTPUT.as_ref()), settings().incarnation.0 << 32);
-    if is_since_restore(known) {
+    let (known, no) = (value(LOST_OUTPUT.as_ref()), settings().incarnation.0 << 32 | u64::from(u32::MAX));
+    if [no, moment()].contains(&known) {
         return known != no;
     }
     let has_any = with_room(|| settings().layout.journals().any(|it| it.1.has_lost_output().unwrap_or(true)));
-    counter(LOST_OUTPUT.as_ref()).inspect(|it| it.store(no | u64::from(has_any), SeqCst));
+    counter(LOST_OUTPUT.as_ref()).inspect(|it| it.store(if has_any { moment() } else { no }, SeqCst));
     has_any
 }
 
@@ -339,6 +344,35 @@ fn find_delivery(name: &Path, range: Range<Epoch>) -> io::Result<Option<(Journal
         }
     }
     Ok(None)
+}
+
+/// For a second new version of a file that is always there. An input from before the job is no answer, and a script that
+/// asks answers no request that can be lost.
+pub(super) fn stop_unless_asked(name: &Path) -> io::Result<()> {
+    let Some((file, status)) = super::what_is_at(name)? else { return Ok(()) };
+    let real = kernel_name(file.fd.as_fd())?;
+    match foreign_place(&real, &file)? {
+        Some((journal, path))
+            if (journal.created_ns()?..=status.changed_ns()).contains(&status.modified_ns())
+                && !has_any_script_asked()?
+                && !is_steering(name)
+                && !super::owners::may_ever_have_written(&journal, file.id)?
+                && !has_rerouted(&journal, name)? =>
+        {
+            unless_output(journal, path, &file)?.map_or(Ok(()), stop)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether the job may itself have led `name` to another file, by a link or a directory on its way.
+fn has_rerouted(journal: &Journal, name: &Path) -> io::Result<bool> {
+    for step in cutline_undo::reads::steps_to(name) {
+        if journal.has_record_of_name(&step)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn stop_if_foreign(name: &Path, file: &Inode) -> io::Result<()> {

@@ -7,7 +7,7 @@ use super::super::kernel::as_path;
 use super::super::operation::{self, Stall};
 use super::super::process::{hooks, page, settings};
 use super::super::readers;
-use super::names::{RETRIES_MAX, resolve};
+use super::names::{RETRIES_MAX, check_delivery, resolve};
 use super::owners::{Owner, Owners, end_of, has_outputs_in, is_output};
 use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::places::Domain;
@@ -172,6 +172,9 @@ fn compare(
         let is_hidden = new.map(|it| owner(it.0.id)).transpose()? == Some(Owner::Other);
         is_hidden.then(|| super::check_replay(lost, name, "come")).transpose()?;
         return Ok(Some(if is_hidden { -libc::ENOENT as isize } else { 0 }));
+    }
+    if let Some(then) = read.end.as_ref().filter(|_| found.is_none()) {
+        check_delivery(lost, name, then)?;
     }
     let is_same = match found {
         // The job had put it there, and the rank that did so may be behind this time.

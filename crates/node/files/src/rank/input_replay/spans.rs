@@ -12,15 +12,15 @@ use super::edits::WATCH;
 use super::noting::COPY_BYTES_MAX;
 use super::owners::{Owner, Owners, is_known_as_written};
 use super::second_answers::Appended;
-use super::{InputReplay, ends, what_is_at};
+use super::{InputReplay, ends, gaps, inherited, syncing, what_is_at};
 use crate::read_counts::ENDS;
+use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
-use cutline_guest::{CriticalSection, private};
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{FileId, Status, identify};
-use cutline_undo::reads::{Kept, Limit, Lost, Own, Read};
+use cutline_undo::reads::{Change, Kept, Limit, Lost, Own, Read, Version};
 use rangemap::RangeSet;
-use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
+use rustix::fd::{BorrowedFd, RawFd};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
@@ -95,16 +95,14 @@ fn set_proof(file: FileId, proof: Proof) {
 
 /// Comes after an open that has found `status`. Its note is that of the `lost` work, or else a new one.
 pub(super) fn handle_open(fd: RawFd, status: Status, lost: Option<&Read>) -> io::Result<()> {
-    let Some(subject) = known::subject(fd)?.filter(|_| owns_memory()) else { return Ok(()) };
+    let Some(subject) = known::subject(fd)? else { return Ok(()) };
     let (size_bytes, opened_ns) = lost.map_or(version(status), |it| (it.size_bytes, it.modified_ns));
-    let has_changed = WATCH.lock().proofs.get(&subject.file).is_some_and(|it| it.opened_ns != opened_ns);
+    let last_ns =
+        owns_memory().then(|| WATCH.lock().proofs.get(&subject.file).map(|it| it.opened_ns)).flatten();
     // Redone work would not get this version through an older descriptor.
-    let is_older = |it: &BorrowedFd| {
-        it.as_raw_fd() != fd
-            && !private::is_ours(it.as_raw_fd())
-            && Status::glance(it).is_ok_and(|it| it.inode() == status.inode())
-    };
-    if !has_changed || is_known_as_written(fd, subject)? || !open_descriptors()?.iter().any(is_older) {
+    if last_ns == Some(opened_ns)
+        || !inherited::has_older_descriptor((fd, subject), status, last_ns.is_some())?
+    {
         set_proof(subject.file, Proof::new(status, size_bytes, opened_ns));
     }
     Ok(())
@@ -128,7 +126,7 @@ pub(super) fn may_need_note(fd: RawFd) -> bool {
     })
 }
 
-/// The redone work has repeated a read that got nothing, and its next has got nothing either, at `end_bytes`.
+/// The rank waits for `file` to grow beyond `end_bytes`.
 pub(super) fn handle_waiting(file: FileId, end_bytes: u64) {
     if let Some(proof) =
         WATCH.lock().proofs.get_mut(&file).filter(|it| !matches!(it.appended, Some(Appended::Answered(_))))
@@ -153,7 +151,8 @@ impl InputReplay {
         let (status, epoch) = (Status::cached(borrow(fd))?, Some(page().epoch()));
         // Nothing is known of a descriptor that a program has inherited.
         let known = WATCH.lock().proofs.get(&file).cloned();
-        let mut proof = known.unwrap_or_else(|| Proof::new(status, 0, status.modified_ns()));
+        let inherit = || inherited::opened_ns(fd, file, status).map(|it| Proof::new(status, 0, it));
+        let mut proof = known.map_or_else(inherit, Ok)?;
         proof.follow(version(status));
         let spans = range.as_ref().map(|it| proof.lacking(it));
         if proof.written_in == epoch || spans.as_ref().map_or(proof.mapped_in == epoch, Vec::is_empty) {
@@ -196,11 +195,11 @@ impl InputReplay {
             (read.kept == Kept::ReadBack).then(|| self.sync_if_read_back(domain, read)).transpose()?;
         }
         // Nothing else would show after a power cut that this version has been used.
-        if status.modified_ns() != opened_ns
-            && notes.iter().any(|it| matches!(it.kept, Kept::Span { .. }))
-            && proof.synced.replace(version(status)) != Some(version(status))
-        {
-            self.sync(domain)?;
+        if status.modified_ns() != opened_ns && notes.iter().any(|it| matches!(it.kept, Kept::Span { .. })) {
+            match proof.synced.replace(version(status)) == Some(version(status)) {
+                true => page().reads.syncs(domain).mark(|| syncing::logs(domain))?,
+                false => self.sync(domain)?,
+            }
         }
         set_proof(file, proof);
         Ok(())
@@ -264,14 +263,30 @@ fn find_change(fd: BorrowedFd, lost: &Lost) -> io::Result<Option<FileId>> {
     let read = &lost.entry.read;
     if let Kept::Mapping { opened_ns } = read.kept {
         let now = what_is_at(&read.real)?.filter(|it| it.0.id == read.file);
+        let is_handled = || {
+            Owners::read(lost, &Own::so_far(&lost.journal, settings().incarnation)?)?.has_handled(read.file)
+        };
+        let has_changed = |(file, now): (_, Status)| {
+            let versions = [read.version(), Version::of(read.file, now)];
+            io::Result::Ok(
+                now.modified_ns() != read.modified_ns
+                    || (now.size_bytes() == read.size_bytes
+                        && lost.journal.change_between(versions, &file, &is_handled)? == Change::Hidden),
+            )
+        };
         let is_written = (read.modified_ns != opened_ns && read.modified_ns != Status::of(fd)?.modified_ns())
-            || now.is_some_and(|it| it.1.modified_ns() != read.modified_ns);
+            || now.map_or(Ok(false), has_changed)?;
         return Ok(is_written.then_some(read.file));
     }
     let file = identify(fd)?;
     // A power cut can keep a new time, and take the bytes.
     let is_new = matches!(read.kept, Kept::Span { opened_ns, .. } if opened_ns != read.modified_ns)
         && read.hash.is_some();
+    // Only the first span of each version is synced, so a large file may have had more that are lost.
+    let may_lack_spans = is_new && read.size_bytes >= GRAIN_BYTES && gaps::has_come_after(lost.incarnation);
+    if may_lack_spans && file == read.file && Status::of(fd)?.modified_ns() != read.modified_ns {
+        return Ok(Some(file));
+    }
     let is_there = (!is_new && file == read.file && Status::of(fd)?.modified_ns() == read.modified_ns)
         || readers::with(file, fd, |reader| read.is_start_of(reader, &lost.journal))
             .or_else(|it| if it.kind() == io::ErrorKind::PermissionDenied { Ok(false) } else { Err(it) })?;

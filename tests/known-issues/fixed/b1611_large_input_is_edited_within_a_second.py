@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""B1611: where times are whole seconds, redone work notices that an input which is too large to hash was edited in the second of its read.
+"""B1611: where times are whole seconds, redone work notices that an input which is too large to hash was edited just after its read.
+
+The delivery comes as a second begins, and the edit as soon as the model has read it. Only the model's own wait puts them into different seconds.
 
 `control`: no node is lost.
 """
@@ -10,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from rig import fresh, void
+from rig import fresh
 from scene import CONTROL, Scene, own_mounts, shell
 
 own_mounts()
@@ -22,8 +24,6 @@ scene.save()
 time.sleep(1.02 - time.time() % 1)
 scene.script("printf 1 >forcing; truncate -s 1G forcing")
 scene.step("saved", "lost")
-first = (scene.cwd / "forcing").stat().st_mtime
 scene.script("printf 2 1<>forcing")
-(scene.cwd / "forcing").stat().st_mtime == first or void("the edit has come a second later")
 CONTROL or scene.lose()
 scene.right_or_stopped("1")

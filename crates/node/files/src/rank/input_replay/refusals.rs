@@ -1,0 +1,114 @@
+//! Changes of names that have failed in the lost work because a directory was not empty, or could not be written to.
+//!
+//! The removal of a directory depends on its names as a listing does, and is redone as one. A call that was refused for lack
+//! of permission stops redone work if somebody has given that permission since.
+
+use super::super::kernel::borrow;
+use super::super::operation::{self, Stall};
+use super::super::process::{hooks, page, settings};
+use super::super::{known, listings};
+use super::names::{is_software, resolve, shielded};
+use super::owners::{Owner, Owners};
+use super::{InputReplay, gaps, is_due, listed, may_have_lost, name_of, stamp, what_is_at, with};
+use crate::read_counts::{LISTINGS, REFUSALS};
+use cutline_undo::disk::parent;
+use cutline_undo::identity::{Inode, kernel_name};
+use cutline_undo::reads::{Kept, Own, Read};
+use rustix::fd::{AsFd, AsRawFd, RawFd};
+use rustix::fs::{Access, Mode, OFlags};
+use std::ffi::CStr;
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Comes before a call that removes or replaces `path`, and that fails if this is a directory with anything in it. Any
+/// result but 0 takes the place of the call's.
+pub(in super::super) fn handle_directory_removal(from: RawFd, path: &CStr) -> isize {
+    let is_removable = |it: &PathBuf| shielded(|| !settings().working_directory.starts_with(it));
+    let Some(name) = name_of(from, path).filter(is_removable) else { return 0 };
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    operation::change(&[], || {
+        // The program's own call says what is wrong.
+        let Ok(directory) = rustix::fs::open(&name, flags, Mode::empty()) else { return Ok(0) };
+        let fd = directory.as_raw_fd();
+        let (Some(subject), Ok(now)) =
+            (known::classify(&Inode::new(directory.as_fd())?)?, listings::read_to_end(fd))
+        else {
+            return Ok(0);
+        };
+        let is_empty = |entries: &[u8]| listed::names_in(entries).all(|it| gaps::is_ours(&name.join(it)));
+        let (key, is_empty_now) = (kernel_name(borrow(fd))?.join(LISTINGS), is_empty(&now));
+        // A note of a listing may take a sync, and only a failure needs one.
+        if is_empty_now && !(is_due(&key) && with(|it| it.covering(&key))?.is_some()) {
+            with(|it| it.count_redone(&key));
+            return Ok(0);
+        }
+        let is_refused = !is_empty(&listed::listing(fd, subject, now)?) && is_empty_now;
+        Ok::<_, Stall>(if is_refused { -libc::ENOTEMPTY as isize } else { 0 })
+    })
+}
+
+/// What a call needs permission to write, if it makes, removes or opens `name`.
+fn obstacles(name: &Path) -> [&Path; 2] {
+    [parent(name), name]
+}
+
+/// Comes after such a call has failed with `EACCES`.
+pub(in super::super) fn handle_refusal(from: RawFd, path: &CStr) {
+    let Some(name) = name_of(from, path).filter(|it| !is_software(it)) else { return };
+    let is_closed = |it: &&Path| rustix::fs::access(*it, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS);
+    let note = |it: &mut InputReplay| {
+        obstacles(&name).into_iter().filter(is_closed).try_for_each(|path| it.note_refusal(path))
+    };
+    operation::change(&[], || Ok(with(note).map(|()| 0)?));
+}
+
+/// Comes before it. Any result but 0 takes the place of the call's.
+pub(in super::super) fn check_permission(from: RawFd, path: &CStr) -> isize {
+    let is_wanted = |name: &PathBuf| obstacles(name).iter().any(|it| is_due(&it.join(REFUSALS)));
+    let Some(name) = may_have_lost().then(|| name_of(from, path)).flatten().filter(is_wanted) else {
+        return 0;
+    };
+    let check =
+        |it: &mut InputReplay| obstacles(&name).into_iter().try_for_each(|path| it.check_refusal(path));
+    operation::change(&[], || Ok(with(check).map(|()| 0)?))
+}
+
+impl InputReplay {
+    fn note_refusal(&mut self, path: &Path) -> io::Result<()> {
+        let (key, Some((file, status))) = (path.join(REFUSALS), what_is_at(path)?) else { return Ok(()) };
+        let mut noted_in = None;
+        let describe = |(domain, real): (_, PathBuf)| {
+            noted_in = Some(domain);
+            (
+                domain,
+                Read { kept: Kept::Refusal(-libc::EACCES), ..Read::of_file(&key, &real, file.id, status) },
+            )
+        };
+        let version = (stamp(status).0, status.mode().into(), 0, 0);
+        self.note_name(&key, version, &[], || Ok(resolve(path)?.map(describe)))?;
+        // No gap covers this kind of note.
+        noted_in.filter(|it| page().reads.syncs(*it).may_sync_singly()).map_or(Ok(()), |it| self.sync(it))
+    }
+
+    fn check_refusal(&mut self, path: &Path) -> io::Result<()> {
+        // After a failure, another mode is the user's cure.
+        let lost =
+            self.covering(&path.join(REFUSALS))?.filter(|it| !settings().is_begun_anew && !it.is_given_up());
+        let Some(lost) = lost.filter(|_| rustix::fs::access(path, Access::WRITE_OK).is_ok()) else {
+            return Ok(());
+        };
+        let (read, now) = (&lost.entry.read, what_is_at(path)?);
+        if now.is_some_and(|it| it.0.id == read.file)
+            && Owners::read(&lost, &Own::so_far(&lost.journal, settings().incarnation)?)?.of_mode()?
+                == Owner::Other
+        {
+            (hooks().doubt)(&format!(
+                "is redoing lost work that was not allowed to write to {0}, and somebody has allowed that since; give it the \
+                 mode {1:o} and run the same command again, or start anew with --fresh",
+                path.display(),
+                read.mode & 0o7777
+            ));
+        }
+        Ok(())
+    }
+}

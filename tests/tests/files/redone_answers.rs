@@ -1,0 +1,245 @@
+//! Redone work gets the answers that the lost work got, or stops with a cure that works, where little shows what a script has done.
+
+use super::redone_uses::{finish, lose_after_two_changes, model, plan, save, shell};
+use cutline_tests::*;
+use rustix::thread::CapabilitySet;
+
+const MAP: &str = "view = mmap.mmap(os.open('in/a', 0), 0, prot=mmap.PROT_READ)";
+const EDIT_AND_PUT_BACK: [&str; 2] = ["cp -p in/a backup; printf 2 1<>in/a", "cp -p backup in/a"];
+
+/// B982.
+#[test]
+fn a_mapped_input_that_is_edited_and_put_back_with_its_old_time_stops_the_run_until_the_user_accepts_it() {
+    let script = format!("{MAP}; at('saved'); at('two'); say(view[:1].decode()); at('lost')");
+    let mut job = lose_after_two_changes(&script, EDIT_AND_PUT_BACK);
+    finish(&mut job).exits_with(65).says("work/in/a mapped").says("--resume");
+    job.run_instead(&plan(&model(&script)).options("--resume"));
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n");
+}
+
+/// B982.
+#[test]
+fn so_it_does_if_that_happens_while_the_work_is_redone() {
+    let script = format!("{MAP}; at('saved'); at('two'); say(view[0]); at('lost')");
+    let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/two"]);
+    job.next("restore_finished");
+    shell(&job.sandbox, &EDIT_AND_PUT_BACK.join(";"));
+    job.cue("two");
+    finish(&mut job).exits_with(65).says("work/in/a");
+}
+
+#[test]
+fn the_jobs_own_links_and_modes_and_another_jobs_pin_are_no_edits_of_a_mapped_input() {
+    let others = "more = [mmap.mmap(os.open(it, 0), 0, prot=mmap.PROT_READ) for it in ('in/b', 'other/a')]";
+    let own = "os.chmod('in/a', 0o400); os.link('in/b', 'linked')";
+    let script =
+        format!("{MAP}; {others}; at('saved'); {own}; at('two'); say(view[:1].decode()); at('lost')");
+    let mut job = lose_after_two_changes(&script, ["ln other/a pin", "rm ../cues/saved"]);
+    job.next("restore_finished");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n");
+}
+
+/// Starts `script` on a disk that can lose power, and saves it at `saved`.
+fn save_on_a_disk(script: &str) -> Option<(Job, Disk)> {
+    let model = model(script);
+    let sandbox = model.sandbox();
+    let disk = Disk::forgetful(sandbox.path("work"))?;
+    Some((save(&model, sandbox), disk))
+}
+
+/// Lets the job go from one stage to the next, and then has a script make a `change`.
+fn step(job: &mut Job, [from, to]: [&str; 2], change: &str) {
+    job.cue(from);
+    job.prints(&format!("at {to}"));
+    shell(&job.sandbox, change);
+}
+
+/// B982. Only the note of the first piece is synced.
+#[test]
+fn a_power_cut_does_not_hide_that_a_later_piece_of_a_large_input_was_edited_and_put_back() {
+    let reads = "seen = os.pread(fd, 1, 0), os.pread(fd, 1, 2**19)";
+    let model =
+        model(&format!("fd = os.open('large', 0); at('saved'); at('two'); {reads}; at('lost'); say(seen)"));
+    let sandbox = model.sandbox();
+    let Some(disk) = Disk::forgetful(sandbox.path("work")) else { return };
+    shell(&sandbox, "truncate -s 1M large");
+    let mut job = save(&model, sandbox);
+    let edit = |byte| format!("printf '{byte}' | dd of=large bs=512K seek=1 conv=notrunc,fsync");
+    step(&mut job, ["saved", "two"], &edit("2"));
+    step(&mut job, ["two", "lost"], "true");
+    disk.stop();
+    job.kill_everything();
+    disk.lose_power();
+    shell(&job.sandbox, &edit("\\0"));
+    job.run_again();
+    finish(&mut job).exits_with(65).says("work/large");
+}
+
+/// B2203.
+#[test]
+fn a_delivery_that_the_lost_work_has_changed_and_removed_is_not_skipped_after_a_power_cut() {
+    let script = "def take():
+    say(exists('in/a') and read('in/a'))
+    if exists('in/a'): print('taken', file=open('in/a', 'a')); os.remove('in/a')
+at('saved'); take(); at('two'); take(); at('lost')";
+    let Some((mut job, disk)) = save_on_a_disk(script) else { return };
+    step(&mut job, ["saved", "two"], "echo 2 >next; mv next in/a");
+    step(&mut job, ["two", "lost"], "rm ../cues/two; sync -f .");
+    job.kill_everything();
+    disk.lose_power();
+    job.run_again();
+    job.wait().exits_with(65).says("work/in/a and deliver the files again");
+
+    job.run_instead(&plan(&model(script)).options("--exclude in/a"));
+    job.wait_until("the first item's removal", |job| !job.sandbox.path("work/in/a").exists());
+    shell(&job.sandbox, "echo 2 >next; mv next in/a; touch ../cues/two");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
+}
+
+/// B1183 and B1612.
+#[test]
+fn a_directory_that_a_script_has_emptied_or_given_another_mode_is_met_as_it_was() {
+    let fails = "def fails(call, *paths):
+    try: return call(*paths) or False
+    except OSError: return True";
+    let calls =
+        "fails(os.rmdir, 'in'), fails(os.rename, 'new', 'other'), os.stat('box').st_mode & 0o777 == 0o700";
+    let before = "os.mkdir('new'); os.mkdir('box', 0o700); at('saved')";
+    let script = format!("{fails}\n{before}; say({calls}); at('two'); say({calls}); at('lost')");
+    let mut job = lose_after_two_changes(&script, ["rm in/* other/*; chmod 755 box", "true"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True True True\nFalse False False\n");
+}
+
+/// Makes modes bind the programs that this thread starts, even as root. Returns a model that begins with `make()`.
+fn refused_creation(rest: &str) -> String {
+    for it in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::DAC_READ_SEARCH] {
+        // Any other user has neither.
+        let _ = rustix::thread::remove_capability_from_bounding_set(it);
+    }
+    let make = "def make():\n    try: os.mkdir('in/new'); say(True)\n    except OSError: say(False)";
+    format!("{make}\nos.chmod('in', 0o555); at('saved'); {rest}")
+}
+
+/// The redone work comes in another order, as two ranks may.
+#[test]
+fn the_job_may_itself_allow_a_refused_creation_sooner_when_it_is_redone() {
+    let allow = "os.chmod('in', 0o755)";
+    let script = format!(
+        "exists(os.environ['TEST_CUES'] + '/two') and {allow}; make(); at('two'); {allow}; at('lost')"
+    );
+    let mut job = lose_after_two_changes(&refused_creation(&script), ["true", "true"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True\n");
+}
+
+/// B1183.
+#[test]
+fn a_creation_that_a_script_has_allowed_does_not_succeed_early() {
+    let script = refused_creation("make(); at('two'); at('lost'); make()");
+    let mut job = lose_after_two_changes(&script, ["chmod 755 in", "true"]);
+    job.wait().exits_with(65).says("work/in, and somebody has allowed").says("mode 555");
+    shell(&job.sandbox, "chmod 555 in; rm ../cues/two");
+    job.run_again();
+    job.wait_until("the refusal", |job| job.sandbox.read("work/result") == "False\n");
+    shell(&job.sandbox, "chmod 755 in; touch ../cues/two");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "False\nTrue\n");
+}
+
+/// B990.
+#[test]
+fn a_delivery_that_the_job_only_renames_out_of_its_new_directory_is_neither_missed_nor_exchanged() {
+    let take = "try: os.rename('new/a', 'taken')\nexcept OSError: say('missed')";
+    let script = format!("at('saved'); os.mkdir('new'); at('two')\n{take}\nat('lost')");
+    for again in ["true", "echo 2 >new/a"] {
+        let mut job = lose_after_two_changes(&script, ["echo 1 >new/a", "rm ../cues/two"]);
+        job.next("restore_finished");
+        job.wait_until("the directory", |job| job.sandbox.path("work/new").exists());
+        shell(&job.sandbox, &format!("{again}; touch ../cues/two"));
+        finish(&mut job).exits_with(65).says("work/new/a");
+    }
+}
+
+/// B990. The redone work has not come to the renames, as if another rank were behind.
+#[test]
+fn a_directory_that_a_script_has_exchanged_since_the_rollback_is_listed_as_it_was() {
+    let own =
+        "exists(os.environ['TEST_CUES'] + '/lose') or (os.rename('in', 'away'), os.rename('away', 'in'))";
+    let script = format!("at('saved'); {own}; say(*sorted(os.listdir('in'))); at('two'); at('lost')");
+    let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/saved"]);
+    job.next("restore_finished");
+    shell(&job.sandbox, "mv in aside; mv other in; touch ../cues/lose");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "a b\n");
+}
+
+/// B1031.
+#[test]
+fn a_run_that_has_missed_such_a_delivery_stops_each_time_until_it_gets_it() {
+    let obey = "say(exists('new/a') and not os.remove('new/a'))";
+    let script = format!("at('saved'); os.mkdir('new'); {obey}; {obey}; at('two'); {obey}; at('lost')");
+    let mut job = lose_after_two_changes(&script, ["touch new/a", "true"]);
+    finish(&mut job).exits_with(65).says("work/new/a");
+    job.run_again();
+    job.wait().exits_with(65).says("work/new/a");
+    shell(&job.sandbox, "rm ../cues/two");
+    job.run_again();
+    job.wait_until("the first looks", |job| job.sandbox.read("work/result") == "False\nFalse\n");
+    shell(&job.sandbox, "touch new/a ../cues/two");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "False\nFalse\nTrue\n");
+}
+
+/// B138. The loss comes before the first answer, and the script then answers the lost request and the repeated one.
+#[test]
+fn a_second_answer_stops_the_run_if_it_replaces_a_file_or_is_awaited_by_its_size_or_follows_commits() {
+    let (put, append) = ("echo 1 >next; mv next in/answer", "echo 1 >>in/a");
+    let replace = "echo 1 >next; mv next in/a";
+    let table = [
+        ("seen = stamp(); wait(n, lambda: stamp() != seen); read('in/a')", replace, false),
+        ("wait(n, lambda: os.fstat(fd).st_size > 2 * n); os.read(fd, 2)", append, false),
+        ("wait(n, lambda: exists('in/answer')); os.remove('in/answer')", put, true),
+    ];
+    for (take, answer, commits) in table {
+        let script = format!(
+            "stamp, fd = lambda: os.stat('in/a').st_mtime_ns, os.open('in/a', 0); os.read(fd, 2)
+def wait(n, has_come):
+    for look in range(9999):
+        if has_come(): return
+        look == 9 and print('waits', n, flush=True); time.sleep(0.02)
+at('saved')
+for n in 1, 2:
+    print(n, file=open('request', 'w')); n == 1 and at('two'); n == 1 and at('lost'); {take}"
+        );
+        let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/saved"]);
+        job.next("restore_finished");
+        commits.then(|| job.snapshot_now());
+        ["saved", "lost"].iter().for_each(|it| job.cue(it));
+        for n in 1..=2 {
+            job.prints(&format!("waits {n}"));
+            commits.then(|| job.snapshot_now());
+            shell(&job.sandbox, answer);
+        }
+        job.wait().exits_with(65).says("second answer").says("work/in/a");
+    }
+}
+
+/// B1613. The cues lie on another disk, so the look is the last thing that this one is asked to sync.
+#[test]
+fn damage_to_the_notes_of_the_last_sync_before_a_power_cut_stops_the_run() {
+    let script = "at('saved'); seen = exists('flag'); at('lost'); say(seen)";
+    let Some((mut job, disk)) = save_on_a_disk(script) else { return };
+    step(&mut job, ["saved", "lost"], "true");
+    disk.stop();
+    job.kill_everything();
+    disk.lose_power();
+    shell(&job.sandbox, "truncate -s 64 .cutline-*/epoch.1.*/reads.0; touch flag");
+    job.run_again();
+    finish(&mut job).exits_with(65).says("deleted or damaged");
+}
