@@ -189,7 +189,9 @@ impl InputReplay {
             let slack = next_slack_max(counter.unsure_slack.load(SeqCst));
             counter.unsure_end.fetch_max(end.max(read.first) + 1 + u64::from(slack), SeqCst);
         }
-        if read.first >= counter.unsure_end.load(SeqCst) || counter.outcome() == outcome(read) {
+        // Only once, since another of the rank's processes may just be storing this very outcome.
+        let last = counter.outcome();
+        if read.first >= counter.unsure_end.load(SeqCst) || last == outcome(read) {
             return Ok(());
         }
         // That the job has moved a name excuses only what the job has put there.
@@ -202,7 +204,7 @@ impl InputReplay {
             }
         }
         // A new command that begins the work anew is meant to find the files that have come since.
-        let (mut changed, last) = (BTreeSet::new(), counter.outcome());
+        let mut changed = BTreeSet::new();
         for gap in gaps.iter_mut().filter(|_| read.is_file() || !settings().is_begun_anew) {
             match read.kept {
                 Kept::Listing => changed.extend(gap.changes_in_listing(&read.real, copy)?),
