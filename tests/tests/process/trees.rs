@@ -233,12 +233,13 @@ fn a_lock_that_only_a_mapping_holds_is_refused() {
     job.wait().exits_with(2).says("a lock that only its mapping");
 }
 
-/// B997. The children that exit, or that the rank itself ends, must cost no restore.
+/// B997 and B1006. The children that exit, or that the rank itself ends, must cost no restore.
 #[test]
 fn a_kill_from_outside_is_noticed_though_nobody_waits_for_the_victim() {
     const PARENT: &str = "#include <signal.h>\n#include <stdlib.h>\n\
         int main(int count, char **words) { if (count > 1) signal(SIGCHLD, SIG_IGN);\n\
-        system(\"kill $$\"), system(\"kill -9 $$\"), system(\"exit 3\"); system(\"exec sh victim\"); }";
+        system(\"kill $$\"), system(\"kill -9 $$\"), system(\"exit 3\");\n\
+        system(\"kill -PIPE $$\"), system(\"ulimit -c 0; kill -SEGV $$\"); system(\"exec sh victim\"); }";
     let check = |(flag, argument)| {
         let workload = wrapped("sh", &format!("../bin/parent {argument}; $M"))
             .input("victim", "echo $$ >$TEST_CUES/pid.$R; sh stage victim; echo done >work.$R");
@@ -255,6 +256,7 @@ fn a_kill_from_outside_is_noticed_though_nobody_waits_for_the_victim() {
         job.cue("hurry");
         job.wait().exits_with(0);
         assert_eq!(job.sandbox.read("work/work.0"), "done\n");
+        assert_eq!(job.all("restore_started").len(), 1);
     };
     let parents = [("-O", "ignores"), ("-static", "")];
     std::thread::scope(|scope| parents.into_iter().for_each(|it| _ = scope.spawn(move || check(it))));

@@ -60,6 +60,14 @@ pub(super) fn install() {
     }
 }
 
+/// For a signal whose default action has come to need [`on_unhandled`].
+pub(super) fn stand_in_for_default(signal: i32) {
+    if let Some(default) = Action::of(signal).ok().filter(|it| it.handler == libc::SIG_DFL) {
+        // It fails only for the C library's own two signals.
+        let _ = exchange(signal, Some(default));
+    }
+}
+
 /// For the handler of a trapped system call, which is entered with every other signal blocked. It runs `call` as the
 /// interrupted code would have: under its mask, and so with cuts and restores possible. The mask that `call` leaves is
 /// the one that the code goes on with. The context must be complete when `call` returns, since this may not return.
@@ -180,7 +188,7 @@ fn interrupt_call(handler: usize, context: &mut ucontext_t) {
 /// Stands in for the default action, which is to die.
 extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
     if !notice::is_for_the_job(info) && !faults::is_ours(signal, info, context) {
-        notice::SIGNALS.contains(&signal).then(deaths::note_dying);
+        deaths::note_dying();
         let _ = Action::default().set(signal);
         pending::queue_for_this_thread(info);
     }
@@ -260,7 +268,10 @@ fn exchange(signal: i32, new: Option<Action>) -> io::Result<Action> {
             Action::new(ours, new.flags & !hidden | added, new.mask | bit(PARK_SIGNAL)).set(signal)?;
         }
         // The slot is left alone: the caller may be a child of `vfork`, in its parent's memory.
-        Some(new) if (new.handler == libc::SIG_DFL && is_notice) || is_for_fences => {
+        Some(new)
+            if (new.handler == libc::SIG_DFL && (is_notice || deaths::is_reported(signal)))
+                || is_for_fences =>
+        {
             Action::new(on_unhandled, SA_RESTART | SA_ONSTACK, bit(PARK_SIGNAL)).set(signal)?;
         }
         Some(new) => new.set(signal)?,
