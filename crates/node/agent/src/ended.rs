@@ -35,8 +35,7 @@ pub fn script() -> Option<u64> {
 
 /// No other process has the same name, on any machine. `process` is its directory in `/proc`.
 pub(crate) fn name_process(process: &Path) -> Option<u64> {
-    let stat = std::fs::read_to_string(process.join("stat")).ok()?;
-    let (id, started) = (stat.split(' ').next()?, stat.rsplit_once(") ")?.1.split(' ').nth(19)?);
+    let (id, started) = crate::proc_stat::at(process).map(|it| (it.pid, it.starttime))?;
     let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     Some(xxhash_rust::xxh3::xxh3_64(format!("{boot} {id} {started}").as_bytes()))
 }

@@ -33,6 +33,7 @@ pub mod orphans;
 mod outage;
 pub mod output;
 mod overflow;
+mod proc_stat;
 mod rates;
 pub mod records;
 mod rehearsal;

@@ -1,5 +1,6 @@
 //! Processes that the agent did not start but must answer for: whatever its ranks have started.
 
+use crate::proc_stat;
 use cutline_files::TreeState;
 use cutline_protocol::{Rank, RunFailure};
 use rustix::io::Errno;
@@ -56,13 +57,9 @@ fn reaped_as_killed() -> MutexGuard<'static, BTreeMap<i32, i32>> {
     PIDS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// What a zombie has died of, unless it is the clone that writes an image, which has no exit signal.
+/// What a zombie has died of, unless it is the clone that writes an image.
 fn fatal_signal(pid: i32) -> Option<i32> {
-    let stat = std::fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
-    let stat = String::from_utf8_lossy(&stat);
-    // They are numbered as in proc(5).
-    let field = |number: usize| stat.rsplit_once(") ")?.1.split_whitespace().nth(number - 3);
-    let status = field(52).filter(|_| field(3) == Some("Z") && field(38) != Some("0"))?.parse().ok()?;
+    let status = proc_stat::of(pid).filter(|it| it.state == 'Z' && !proc_stat::is_writer(it))?.exit_code?;
     libc::WIFSIGNALED(status).then(|| libc::WTERMSIG(status))
 }
 
@@ -131,13 +128,12 @@ pub fn job_processes() -> Vec<Pid> {
     if matches!(waitid(WaitId::All, any | of_any_kind), Err(Errno::CHILD)) {
         return Vec::new();
     }
-    let me = getpid().to_string();
+    let me = getpid().as_raw_pid();
     let child = |entry: std::fs::DirEntry| {
         let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = std::fs::read(entry.path().join("stat")).ok()?;
-        let (name, rest) = str::from_utf8(&stat).ok()?.rsplit_once(") ")?;
+        let stat = proc_stat::of(pid)?;
         let is_inherited = INHERITED.get().is_some_and(|inherited| inherited.contains(&pid));
-        (rest.split(' ').nth(1)? == me && !name.ends_with("(etcd") && !is_inherited).then_some(pid)
+        (stat.ppid == me && stat.comm != "etcd" && !is_inherited).then_some(pid)
     };
     std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
 }

@@ -65,8 +65,7 @@ impl Log {
 }
 
 fn parent(process: &Path) -> Option<PathBuf> {
-    let stat = fs::read_to_string(process.join("stat")).ok()?;
-    Some(Path::new("/proc").join(stat.rsplit_once(") ")?.1.split(' ').nth(1)?))
+    Some(Path::new("/proc").join(crate::proc_stat::at(process)?.ppid.to_string()))
 }
 
 /// The files into which a `tee` or an `srun` copies all that is written to a pipe, each with its size when the last lines had arrived.

@@ -73,8 +73,7 @@ fn share_of(pid: u32, first: &Sample, last: &Sample, cores: u32) -> Option<f64> 
 impl Usage {
     fn of(pid: u32) -> Option<Self> {
         let times = numbers(&read(&format!("/proc/{pid}/schedstat")));
-        let ticks: u64 =
-            numbers(read(&format!("/proc/{pid}/stat")).rsplit_once(") ")?.1).get(11..13)?.iter().sum();
+        let ticks = crate::proc_stat::of(pid).map(|it| it.utime + it.stime)?;
         Some(Self {
             ran: *times.first()? as f64 / 1e9,
             delayed: *times.get(1)? as f64 / 1e9,

@@ -1,5 +1,6 @@
 //! Finds the processes that ranks have started, so that the user can be told which one holds the job up.
 
+use crate::proc_stat;
 use cutline_files::ChildPolls;
 use cutline_guest::AGENT_FD;
 use cutline_protocol::Rank;
@@ -91,29 +92,25 @@ fn candidates() -> BTreeSet<u32> {
 
 fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
     let directory = Path::new("/proc").join(pid.to_string());
-    let stat = String::from_utf8_lossy(&fs::read(directory.join("stat")).ok()?).into_owned();
-    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
-    let fields = Vec::from_iter(fields.split(' '));
-    let (state, parent, exit_signal) =
-        (*fields.first()?, fields.get(1)?.parse::<u32>().ok()?, *fields.get(35)?);
-    // The clone that writes a rank's image sends no signal when it ends, so that the program does not notice it.
-    if exit_signal == "0" || ranks.iter().any(|rank| rank.pid == pid) {
+    let stat = proc_stat::at(&directory)?;
+    if proc_stat::is_writer(&stat) || ranks.iter().any(|rank| rank.pid == pid) {
         return None;
     }
     let socket = fs::read_link(directory.join(format!("fd/{AGENT_FD}"))).ok();
-    let rank = ranks.iter().find(|it| it.pid == parent || Some(&it.inodes.socket) == socket.as_ref())?;
+    let rank =
+        ranks.iter().find(|it| it.pid == stat.ppid as u32 || Some(&it.inodes.socket) == socket.as_ref())?;
     let descriptors = fs::read_dir(directory.join("fd")).into_iter().flatten().flatten();
     let mut open = descriptors.filter(is_the_programs).filter_map(|entry| fs::read_link(entry.path()).ok());
     let words =
         String::from_utf8_lossy(&fs::read(directory.join("cmdline")).unwrap_or_default()).into_owned();
     let words = words.replace(char::is_control, " ");
-    let command = if words.trim().is_empty() { name } else { words.trim() };
+    let command = if words.trim().is_empty() { &stat.comm } else { words.trim() };
     Some(Child {
         rank: rank.rank,
         pid,
-        start_ticks: fields.get(19)?.parse().ok()?,
+        start_ticks: stat.starttime,
         command: command.chars().take(COMMAND_CHARS_MAX).collect(),
-        is_at_work: matches!(state, "R" | "D"),
+        is_at_work: matches!(stat.state, 'R' | 'D'),
         can_print: open.any(|file| rank.inodes.outputs.contains(&file)),
     })
 }
@@ -157,9 +154,7 @@ pub(super) async fn stays(
 
 /// Of the process's main thread.
 fn is_running(pid: u32) -> bool {
-    let stat =
-        String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).unwrap_or_default()).into_owned();
-    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('R'))
+    proc_stat::of(pid).is_some_and(|it| it.state == 'R')
 }
 
 /// Whether the process sleeps until a child ends or speaks, as in `system`, with `popen`, or in `dash`'s `wait`.

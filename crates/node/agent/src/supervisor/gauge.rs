@@ -198,11 +198,9 @@ impl Span {
     }
 }
 
-/// The user time is the twelfth field after the name, which may itself hold spaces and brackets.
+/// Of the process's main thread.
 fn user_seconds(pid: u32) -> Option<f64> {
-    let stat = fs::read(format!("/proc/{pid}/task/{pid}/stat")).ok()?;
-    let ticks: f64 =
-        String::from_utf8_lossy(&stat).rsplit(')').next()?.split_whitespace().nth(11)?.parse().ok()?;
+    let ticks = crate::proc_stat::of(format_args!("{pid}/task/{pid}"))?.utime as f64;
     Some(ticks / rustix::param::clock_ticks_per_second() as f64)
 }
 

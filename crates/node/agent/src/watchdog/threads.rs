@@ -116,10 +116,8 @@ fn inspect(task: &Path, pid: u32, mut owner: Owner) -> Option<Thread> {
     Some(Thread { id, pid, owner, halt, switches, name })
 }
 
-/// Also before it has given itself a name: it alone sends no signal when it ends.
 fn is_writer(pid: u32) -> bool {
-    let stat = read(format!("/proc/{pid}/stat").as_ref());
-    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.split(' ').nth(35) == Some("0"))
+    crate::proc_stat::of(pid).is_some_and(|it| crate::proc_stat::is_writer(&it))
 }
 
 /// Empty for a thread that has ended meanwhile.
