@@ -212,6 +212,7 @@ async fn work(
                 shift.pass_on_warnings();
                 shift.job_context.pass_on_notices();
                 shift.report_lost_journal();
+                shift.save_if_tidied();
                 shift.report_objection();
             }
         }
@@ -377,12 +378,13 @@ impl ActiveWork {
 
     fn load(&mut self, launch: Launch, first: Option<cutline_protocol::FirstInputs>) {
         let (site, job) = (&self.job_context.site, self.job_context.job);
-        let find_unfinished = || Unfinished::find(&site.config.places(job, &site.name));
-        match launch.piece.is_none().then(find_unfinished).flatten() {
-            Some(Unfinished::SameCommand(journal)) => {
-                let objection = Unfinished::objection(&journal);
-                return self.job_context.report(Report::RunFailure(launch.incarnation, RunFailure::InDoubt(objection)));
-            }
+        let places = site.config.places(job, &site.name);
+        let unfinished = launch.piece.is_none().then(|| Unfinished::find(&places)).flatten();
+        if let Some(objection) = unfinished.as_ref().and_then(|it| it.objection(&places)) {
+            let failure = RunFailure::InDoubt(objection.to_string());
+            return self.job_context.report(Report::RunFailure(launch.incarnation, failure));
+        }
+        match unfinished {
             Some(Unfinished::Neighbour(journal)) if launch.block == Block(0) => site.inputs.send(Input::Warning(format!(
                 "this job starts from the BEGINNING, but {} belongs to an unfinished one, whose files are still here \
                  and may be appended to; to resume that, stop this and give its --dir or --archive",
@@ -469,9 +471,14 @@ impl ActiveWork {
         }
         // A node that is in doubt may be leaving while others go on.
         if has_commit && !matches!(ending, Ending::Finished(0) | Ending::InDoubt(_)) {
-            let job_context = job_context.clone();
+            let (job_context, suspended) =
+                (job_context.clone(), (ending == Ending::Suspended).then(|| blocks.clone()));
             // If this fails, a resume after a reboot is only more wary.
-            let _ = spawn_blocking(move || job_context.file_manager.rest()).await;
+            let _ = spawn_blocking(move || {
+                let _ = suspended.map(|it| job_context.file_manager.note_suspended(&it));
+                job_context.file_manager.rest()
+            })
+            .await;
         }
         let remove = move || match ending {
             Ending::Finished(code) if code == 0 || !has_commit => {
@@ -534,6 +541,15 @@ impl ActiveWork {
         {
             let reason = format!("the journal of {}'s own files was deleted", self.job_context.site.name);
             self.job_context.report(Report::RunFailure(incarnation, RunFailure::Interrupted(reason)));
+        }
+    }
+
+    fn save_if_tidied(&self) {
+        let Some((warning, after)) = self.job_context.file_manager.take_tidied() else { return };
+        self.job_context.site.inputs.send(Input::Warning(warning));
+        if let Some(after) = after {
+            let request = cutline_protocol::UserRequest { after, then: cutline_protocol::Then::Continue };
+            self.job_context.report(Report::UserRequest(request));
         }
     }
 
@@ -632,7 +648,7 @@ fn rewind(
         Unfinished::find_replaced(&job_context.site.config.places(job_context.job, &job_context.site.name))
     };
     let objection = match (shared && is_new_command).then(|| cutline_private::with_retries(find_mark)) {
-        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark))),
+        Some(Ok(Some(mark))) => Some(RunFailure::InDoubt(Unfinished::objection_to_resume(&mark).to_string())),
         Some(Err(error)) if cutline_protocol::is_io_failure(&error) => {
             Some(failure::run_failure("cannot read the undo journal", &error))
         }
