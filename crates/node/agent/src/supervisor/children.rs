@@ -1,5 +1,6 @@
 //! Finds the processes that ranks have started, so that the user can be told which one holds the job up.
 
+use crate::proc_stat;
 use cutline_guest::AGENT_FD;
 use cutline_protocol::Rank;
 use std::collections::BTreeSet;
@@ -87,26 +88,23 @@ fn candidates() -> BTreeSet<u32> {
 
 fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
     let directory = Path::new("/proc").join(pid.to_string());
-    let stat = String::from_utf8_lossy(&fs::read(directory.join("stat")).ok()?).into_owned();
-    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
-    let fields = Vec::from_iter(fields.split(' '));
-    let (parent, exit_signal) = (fields.get(1)?.parse::<u32>().ok()?, *fields.get(35)?);
-    // The clone that writes a rank's image sends no signal when it ends, so that the program does not notice it.
-    if exit_signal == "0" || ranks.iter().any(|rank| rank.pid == pid) {
+    let stat = proc_stat::at(&directory)?;
+    if proc_stat::is_writer(&stat) || ranks.iter().any(|rank| rank.pid == pid) {
         return None;
     }
     let socket = fs::read_link(directory.join(format!("fd/{AGENT_FD}"))).ok();
-    let rank = ranks.iter().find(|it| it.pid == parent || Some(&it.inodes.socket) == socket.as_ref())?;
+    let rank =
+        ranks.iter().find(|it| it.pid == stat.ppid as u32 || Some(&it.inodes.socket) == socket.as_ref())?;
     let descriptors = fs::read_dir(directory.join("fd")).into_iter().flatten().flatten();
     let mut open = descriptors.filter(is_the_programs).filter_map(|entry| fs::read_link(entry.path()).ok());
     let words =
         String::from_utf8_lossy(&fs::read(directory.join("cmdline")).unwrap_or_default()).into_owned();
     let words = words.replace(char::is_control, " ");
-    let command = if words.trim().is_empty() { name } else { words.trim() };
+    let command = if words.trim().is_empty() { &stat.comm } else { words.trim() };
     Some(Child {
         rank: rank.rank,
         pid,
-        start_ticks: fields.get(19)?.parse().ok()?,
+        start_ticks: stat.starttime,
         command: command.chars().take(COMMAND_CHARS_MAX).collect(),
         can_print: open.any(|file| rank.inodes.outputs.contains(&file)),
     })
