@@ -79,8 +79,14 @@ fn a_spare_in_a_copy_of_a_hosts_directory_leaves_that_hosts_files_alone() {
     let mut cluster = Cluster::new(&model(), 2, 1).after_shell(CHOOSE_DIRECTORY).options("--interval off");
     (0..2).for_each(|machine| start_in(&mut cluster, machine, &format!("disk{machine}/run")));
     await_ranks(&mut cluster);
+    // A name in the journal may go while it is copied.
+    shell(&cluster.sandbox, "cp -a disk0 disk2 || ls disk2/run/.cutline-*/disk");
     cluster.cutline(0, "snapshot").exits_with(0);
-    shell(&cluster.sandbox, "cp -a disk0 disk2");
+    // After a restore, the copy looks like a disk that its block has left, which a spare cleans at the job's end.
+    cluster.skip_to_now();
+    let rank = rustix::process::Pid::from_raw(cluster.all("rank_started")[0].number("pid") as i32).unwrap();
+    rustix::process::kill_process(rank, Signal::KILL).unwrap();
+    cluster.next("restore_finished");
     start_in(&mut cluster, 2, "disk2/run");
     cluster.wait_until("the spare", |it| it.all("node_up").iter().any(|up| it.machine_in(up) == 2));
     cluster.hurry();

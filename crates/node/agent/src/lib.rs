@@ -62,7 +62,7 @@ pub use driver::{Console, Departure, StartError, run};
 pub use event_loop::event_loop;
 pub use fence::Fence;
 pub use layout::{Layout, LockHolder};
-pub use rejoin::{EarlierEnd, find_earlier_end, has_finished_elsewhere};
+pub use rejoin::{EarlierEnd, find_earlier_end, has_finished_elsewhere, has_succeeded_by_note};
 pub use say::say_line;
 pub use startup::{known_paths, mask_allocation};
 pub use volatile::{is_in_memory, is_on_a_hidden_image, is_on_an_image_in_memory, is_visibly_in_memory};

@@ -69,7 +69,7 @@ pub(crate) fn before_showing(dir: &Path) -> anyhow::Result<()> {
 fn hand_over_if(dir: &Path, needs_its_build: impl Fn(&Label) -> bool) -> anyhow::Result<()> {
     let Ok(dir) = std::path::absolute(dir) else { return Ok(()) };
     let (layout, archive) = (Layout(dir.clone()), Archive(dir.clone()));
-    let build = match label_in(&layout, None).or_else(|| archive.label()) {
+    let build = match label_in(&layout, None, None).or_else(|| archive.label()) {
         Some(label) => needs_its_build(&label).then(|| label.into()),
         None => find_unrecorded(&layout),
     };
@@ -82,8 +82,10 @@ pub(crate) fn before_running(run: &Run, dirs: &[PathBuf], archive: Option<&Path>
     let noted = archive.as_ref().and_then(Archive::label);
     let layouts = Vec::from_iter(dirs.iter().filter_map(|it| std::path::absolute(it).ok()).map(Layout));
     let unfinished = |label: Label| label.job.exit_code.is_none().then(|| label.into());
+    let key_file = run.cluster.key.as_deref().filter(|_| run.etcd.is_empty());
     let here = layouts.iter().find_map(|layout| {
-        let build = label_in(layout, noted.as_ref()).map_or_else(|| find_unrecorded(layout), unfinished);
+        let build =
+            label_in(layout, noted.as_ref(), key_file).map_or_else(|| find_unrecorded(layout), unfinished);
         build.map(|build| (build, &*layout.0))
     });
     let archive = archive.as_ref().map(|it| &*it.0);
@@ -127,10 +129,14 @@ impl From<Label> for Build {
     }
 }
 
-/// With the job's exit code also if this machine has missed the end, or could not write it down.
-fn label_in(layout: &Layout, noted: Option<&Label>) -> Option<Label> {
+/// With the job's exit code also if this machine has missed the end, or could not write it down. The archive's
+/// label, `noted`, may tell of that end. So may the note that the machines of a cluster leave under its `key_file`.
+fn label_in(layout: &Layout, noted: Option<&Label>, key_file: Option<&Path>) -> Option<Label> {
     let mut label = Label::in_directory(layout)?;
-    let missed = noted.and_then(|it| it.job.exit_code_of(&label.job));
+    let missed = noted.and_then(|it| it.job.exit_code_of(&label.job)).or_else(|| {
+        let key_file = key_file.filter(|_| label.job.exit_code.is_none() && !label.is_own())?;
+        cutline_agent::has_succeeded_by_note(key_file, label.job.id()).then_some(0)
+    });
     label.job.exit_code =
         label.job.exit_code.or(missed).or(layout.exit_code_returned().exists().then_some(0));
     Some(label)
@@ -232,8 +238,9 @@ pub(crate) fn convert_finished_job(config: &Config) -> anyhow::Result<()> {
     let layout = &config.layout;
     let Some(stored) = Label::in_directory(layout).filter(|it| !it.is_own()) else { return Ok(()) };
     // Beside a site's etcd, a machine that has missed the end may be a late spare, which only its own build can tell.
-    let archive = config.archive.as_ref().filter(|_| !matches!(config.ledger, LedgerChoice::Site { .. }));
-    let label = label_in(layout, archive.and_then(Archive::label).as_ref());
+    let may_ask = !matches!(config.ledger, LedgerChoice::Site { .. });
+    let noted = config.archive.as_ref().filter(|_| may_ask).and_then(Archive::label);
+    let label = label_in(layout, noted.as_ref(), may_ask.then_some(&config.key_file));
     let Some(label) = label.filter(|it| it.job.exit_code.is_some()) else { return Ok(()) };
     let unwritable = || format!("cannot write in {}", layout.0.display());
     // Without these, `--once` would take the finished job for one with another archive or directory.

@@ -1,7 +1,7 @@
 //! The end notice as a note in the user's home folder, which the machines of most sites share.
 //!
 //! The working folder would do too, but it must end as a plain run leaves it. There is one note for each key, and
-//! the next run under that key removes it.
+//! the next run under that key sets it aside.
 
 use super::end_notice::EndNotice;
 use super::local_view::LocalView;
@@ -70,7 +70,20 @@ impl Home {
     }
 
     pub(super) fn forget(&self) {
-        let _ = fs::remove_file(&self.0);
+        let _ = fs::rename(&self.0, self.set_aside().0).or_else(|_| fs::remove_file(&self.0));
+    }
+
+    /// The note before this one. It answers only [`Self::has_ever_succeeded`].
+    fn set_aside(&self) -> Self {
+        Self(self.0.with_extension("set-aside"))
+    }
+
+    /// Like [`Self::tells_of_success`], also once later runs have begun.
+    pub(super) fn has_ever_succeeded(&self, job: JobId) -> bool {
+        [self.read(), self.set_aside().read()].into_iter().flatten().any(|note| {
+            (note.end_notice.job == job && note.end_notice.is_success())
+                || note.earlier_jobs.iter().any(|it| (it.job, it.exit_code) == (job, 0))
+        })
     }
 
     pub(super) fn earlier_end(&self) -> EarlierEnd {

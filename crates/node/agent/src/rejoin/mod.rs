@@ -291,6 +291,11 @@ pub fn has_finished_elsewhere(config: &Config, record: &Record) -> bool {
     home.is_some_and(|home| home.tells_of_success(record.job))
 }
 
+/// Whether the home folder says so of a job of another build, whose machines this one cannot ask.
+pub fn has_succeeded_by_note(key_file: &std::path::Path, job: cutline_protocol::JobId) -> bool {
+    Key::load(key_file).ok().and_then(|key| Home::find(&key)).is_some_and(|home| home.has_ever_succeeded(job))
+}
+
 /// Call it as soon as the command has started.
 pub fn find_earlier_end(config: &Config) -> EarlierEnd {
     let home = Key::load(&config.key_file).ok().and_then(|key| Home::find(&key));
