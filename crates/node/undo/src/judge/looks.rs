@@ -41,6 +41,10 @@ impl Look {
         Some(Self { stamp, labels: Labels::of(file.fd.as_fd()).ok()?, hash, is_fresh })
     }
 
+    pub(super) fn size_bytes(self) -> u64 {
+        self.stamp.size_bytes
+    }
+
     /// For a file that the job has not changed in between.
     pub(super) fn has_other_bytes_than(self, then: Self) -> bool {
         self.stamp.size_bytes == then.stamp.size_bytes

@@ -128,7 +128,10 @@ impl<'a> LostWork<'a> {
             if is_handled && (may_lack_uses || all.iter().any(Option::is_some)) {
                 let is_log = self.is_log(*file, *seal);
                 let mut listed = Listed {
-                    is_output: was_mapped || self.is_output(*file, may_lack_uses),
+                    // On a file server the replay cannot tell a file that the job has renamed from one that it has written.
+                    is_output: was_mapped
+                        || self.is_output(*file, may_lack_uses)
+                        || (self.ownership.is_remote && renamed.contains(file)),
                     is_log,
                     is_used: is_observed(self.reads(*file), is_log),
                     may_lack_uses,

@@ -8,6 +8,7 @@ use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::reads::name_at;
 use crate::reads::observed::Used;
+use crate::receipts::{Account, log};
 use crate::record::Key;
 use crate::records::Records;
 use crate::seals::{self, Act, Found, Seal};
@@ -31,6 +32,8 @@ struct Left {
     changes: Changes,
     /// None if the job may have been changing the file.
     look: Option<Look>,
+    /// At the cut, if it has no seal.
+    size_bytes: Option<u64>,
 }
 
 type AllLeft = BTreeMap<RawPath, Left>;
@@ -50,6 +53,17 @@ fn has_changed_way(epochs: &[Records], path: &Path, is_remote: bool) -> io::Resu
         }
     }
     Ok(false)
+}
+
+/// `look` has come before these records, of the epochs since a cut, are read.
+fn size_at_cut(after: &[Records], file: FileId, look: Look) -> io::Result<u64> {
+    for records in after {
+        records.refresh(&Key::of_file(file, "inode"))?;
+        if let Some(original) = records.original(file)? {
+            return Ok(original.map_or(0, |it| it.attributes.size_bytes));
+        }
+    }
+    Ok(look.size_bytes())
 }
 
 /// What is at a guarded path.
@@ -120,6 +134,16 @@ impl<'a> Guard<'a> {
         Ok(Present { file: file.id, look, seal: read_seal()?.flatten(), was_in_hand })
     }
 
+    /// Whether a file that the job may have open has grown by the cut, although the job has only stored to it.
+    fn is_lengthened(&self, file: FileId, sizes: Option<(u64, u64)>) -> io::Result<bool> {
+        if sizes.is_none_or(|(then, now)| now <= then) {
+            return Ok(false);
+        }
+        let mut accounts = BTreeMap::from([(file, Account::default())]);
+        log::read_into(&mut accounts, &log::epochs(self.journal)?, &Default::default())?;
+        Ok(!accounts[&file].may_have_grown())
+    }
+
     /// Returns the path for which the run must stop, or else what the snapshot `cut` hands on. The work has begun at `first`.
     fn judge(
         &self,
@@ -157,6 +181,7 @@ impl<'a> Guard<'a> {
                 found.is_written_over |= it.is_written_over;
             }
             let (then_look, mut look) = (then.filter(|it| it.file == file).and_then(|it| it.look), None);
+            let mut size_bytes = None;
             match now {
                 Some(Present { seal: Some(seal), look: now, was_in_hand, .. }) => {
                     let is_at_rest =
@@ -169,6 +194,9 @@ impl<'a> Guard<'a> {
                 Some(Present { seal: None, look: Some(now), .. }) => {
                     let noted = noted.get(&file).unwrap_or(&no_notes);
                     found.changes |= noted.changes(then_look, now);
+                    size_bytes = Some(size_at_cut(after, file, now)?);
+                    let size_then = then.filter(|it| it.file == file).and_then(|it| it.size_bytes);
+                    found.changes.end |= self.is_lengthened(file, size_then.zip(size_bytes))?;
                     look = Some(now).filter(|it| !noted_after.contains_key(&file) && noted.vouches_for(*it));
                 }
                 _ => {}
@@ -199,7 +227,7 @@ impl<'a> Guard<'a> {
             let is_settled =
                 || file != FileId(0) && matches!(has_changed_way(after, path, self.is_remote), Ok(false));
             if found.changes.has_any() || is_settled() {
-                next.insert(path.clone(), Left { file, changes: found.changes, look });
+                next.insert(path.clone(), Left { file, changes: found.changes, look, size_bytes });
             }
         }
         Ok(Ok(next))
@@ -224,7 +252,12 @@ pub(crate) fn begin(watch: &Watch, target: Epoch, restored: &BTreeSet<PathBuf>) 
         let mut left = then.copied();
         if let Some(now) = now {
             let look = guard.examine(&now, (&listed, then), target)?.look;
-            let left = left.get_or_insert(Left { file: now.id, changes: Changes::default(), look });
+            let left = left.get_or_insert(Left {
+                file: now.id,
+                changes: Changes::default(),
+                look,
+                size_bytes: look.map(Look::size_bytes),
+            });
             // An earlier rollback has guarded it, and the work since then has left it alone.
             if then.is_some() && !guard.is_remote {
                 left.changes |= broken.get(&now.id).map_or(Changes::default(), |it| it.changes);

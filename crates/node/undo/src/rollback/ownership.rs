@@ -78,7 +78,7 @@ pub(crate) struct Ownership {
     /// Some process has lost all its notes of an epoch, so it may have written to any file.
     has_lost_notes: bool,
     /// A lost machine takes with it the runs of the files that it had open.
-    pub(super) is_remote: bool,
+    pub(crate) is_remote: bool,
 }
 
 impl Ownership {

@@ -332,7 +332,9 @@ impl Watch {
         let Some((kept, now, is_fresh)) = self.status_if_unfinished(mark)? else { return Ok(false) };
         let differs = match (is_fresh, is_log) {
             (false, _) if looks_on || !has_one_writer => false,
-            (_, true) => now.size_bytes() < left.0,
+            // An append would have made it longer.
+            (true, true) => now.size_bytes() <= left.0 && version(now) != left,
+            (false, true) => now.size_bytes() < left.0,
             (true, false) => version(now) != left,
             (false, false) => now.size_bytes() != left.0,
         };

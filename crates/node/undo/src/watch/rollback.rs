@@ -160,6 +160,12 @@ impl Watch {
         Ok(self.peek(hash_path(path))?.is_some_and(|it| it.state.was_seen_closed))
     }
 
+    /// Whether the job has asked for this restore since it found the file at `path` edited, and that is still so.
+    pub(crate) fn has_found_edit(&self, path: &Path) -> io::Result<bool> {
+        let mark = self.peek(hash_path(path))?.filter(|it| it.state.stays_pinned);
+        mark.map_or(Ok(false), |it| self.is_edited(&it, false))
+    }
+
     /// Comes after a rollback: a file that the job needs, and that is still as a script has edited it.
     pub(crate) fn find_edited(&self) -> io::Result<Option<PathBuf>> {
         for mark in self.peek_all() {
