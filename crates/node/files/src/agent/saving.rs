@@ -125,13 +125,16 @@ impl FileManager {
     /// Makes durable all that the block has written. An error may hold a [`DiskError`].
     pub fn finish(&self, block: Block) -> io::Result<Results> {
         let (incarnation, mut files) = self.files_of(block);
+        let last_saved = files.next_epoch;
         let changes = self.take_in_changes(incarnation, block, LAST_CUT, &mut files)?;
         self.check_receipts(incarnation, block, None)?;
         self.finish_watched(incarnation, block)?;
         files.open.clear();
         // The list is a convenience, and must not keep a job from ending on a full disk.
         let alone = self.lock_disks();
-        let is_unlisted = self.list_outputs(incarnation, block, &files, &changes).is_err();
+        let end_list = |journal| outputs::end_list(&journal, (incarnation, block, last_saved));
+        let ended = self.layout.journal(Domain::Shared).map_or(Ok(()), end_list);
+        let is_unlisted = self.list_outputs(incarnation, block, &files, &changes).and(ended).is_err();
         for (_, journal) in outputs::journals(&self.layout) {
             match cutline_private::with_retries(|| outputs::note_unlisted(&journal, block, is_unlisted)) {
                 Err(error) if cutline_protocol::is_io_failure(&error) => return Err(error),

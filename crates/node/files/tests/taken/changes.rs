@@ -149,9 +149,7 @@ fn commits_in_the_middle_of_redone_work_do_not_end_that_watch() {
             scene.commit();
             scene.commit();
             scene.script(&format!("{LATER}; {script}"));
-            scene.obey(second);
-            let ending = scene.node.file_manager.finish(Block(0));
-            assert_eq!(ending.is_ok(), script == "true", "{first} | {script} | {second}");
+            assert_eq!(scene.goes_on_with(second), script == "true", "{first} | {script} | {second}");
         }
     }
 }

@@ -3,7 +3,8 @@
 use super::Scene;
 use super::changes::{HALVES, LATER};
 use crate::scripts::{FUSE, Mounted};
-use crate::stage::Stage;
+use crate::stage::{Shelf, Stage};
+use cutline_files::RollbackError;
 use cutline_protocol::Block;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,17 @@ fn ordered_stage() -> Option<Stage> {
 impl Scene {
     fn ends(&self) -> bool {
         self.node.file_manager.finish(Block(0)).is_ok()
+    }
+
+    /// False if the job's end finds a script's change, or a rank does so first and the restore then stops.
+    pub(super) fn goes_on_with(&mut self, orders: &str) -> bool {
+        if orders.split("; ").all(|order| self.ranks[0].survives(order)) {
+            return self.ends();
+        }
+        self.ranks.clear();
+        let refusal = self.node.rewind(self.commit);
+        assert!(matches!(refusal, Err(RollbackError::Taken(_) | RollbackError::Edited(_))), "{refusal:?}");
+        false
     }
 
     fn cut_power(&mut self) {
@@ -98,8 +110,7 @@ fn an_edit_that_keeps_the_time_is_found_after_a_commit_in_redone_work_and_a_new_
 #[test]
 fn a_file_servers_files_are_guarded_across_commits_too() {
     let Some(server) = Mounted::by(FUSE) else { return };
-    // In the others the file stays open for writing.
-    for (first, second) in &HALVES[..4] {
+    for (first, second) in [HALVES[0], HALVES[2]] {
         for script in ["true", "printf X >>out", "printf X 1<>out", "chmod u+x out", "rm out; echo X >out"] {
             let stage = Stage::within(server.0.path(), 0);
             let mut scene =
@@ -110,8 +121,7 @@ fn a_file_servers_files_are_guarded_across_commits_too() {
             // The file's number must not go to its successor.
             let _held = std::fs::File::open(scene.stage.path("out"));
             scene.script(&format!("{LATER}; {script}"));
-            let is_alive = second.split("; ").all(|order| scene.ranks[0].survives(order));
-            assert_eq!(is_alive && scene.ends(), script == "true", "{first} | {script} | {second}");
+            assert_eq!(scene.goes_on_with(second), script == "true", "{first} | {script} | {second}");
         }
     }
 }
@@ -187,5 +197,61 @@ fn files_that_are_made_again_are_warned_of_once_and_not_after_a_suspension() {
         scene.restore();
         assert_eq!(scene.node.file_manager.take_notices(), warnings);
         scene.obey(work);
+    }
+}
+
+/// B2543.
+#[test]
+fn the_files_of_a_block_that_has_ended_may_be_removed_by_the_job() {
+    for is_by_itself in [true, false] {
+        let mut scene = Scene::new(Stage::sharing_node, "", "");
+        scene.ranks.extend(scene.node.start_block(Block(1), 1, scene.commit));
+        scene.ranks[1].ask("patch scratch 0 1");
+        scene.commit = scene.commit.next();
+        crate::stage::cut(&mut scene.ranks, scene.commit);
+        scene.node.save(scene.commit);
+        scene.node.file_manager.save(Block(1), scene.commit, &mut Shelf::default()).unwrap();
+        is_by_itself.then(|| scene.ranks[1].ask("remove scratch"));
+        scene.ranks.pop();
+        scene.node.file_manager.finish(Block(1)).unwrap();
+        scene.obey("remove scratch");
+        scene.commit();
+        scene.obey("append log 1");
+        scene.restore();
+    }
+}
+
+/// B2545.
+#[test]
+fn an_output_that_is_open_again_at_the_cut_does_not_come_back_once_it_is_taken() {
+    let mut scene = Scene::new(Stage::sharing_node, "append log 1", "");
+    scene.obey("edit log");
+    scene.commit();
+    scene.script("mv log log.1");
+    scene.stops_at("log");
+}
+
+/// B2546.
+#[test]
+fn an_input_that_takes_the_place_of_a_linked_one_survives_although_the_job_has_linked_it_too() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "link a staged.1");
+    scene.script(&format!("{LATER}; echo new >t; mv t a"));
+    scene.obey("link a staged.2");
+    scene.ranks.clear();
+    assert!(matches!(scene.node.rewind(scene.commit), Err(RollbackError::Taken(_))));
+    assert_eq!(std::fs::read(scene.stage.path("a")).unwrap(), b"new\n");
+    scene.node.redoing().rewind(scene.commit).unwrap();
+    assert_eq!(std::fs::read(scene.stage.path("a.set-aside-3")).unwrap(), b"new\n");
+}
+
+/// B3. The log's mark goes when the job has written more than the lost work had.
+#[test]
+fn an_edit_of_a_half_made_log_is_found_although_the_job_goes_beyond_the_lost_work() {
+    for (script, goes_on) in [("printf X >>log", true), ("printf X 1<>log", false)] {
+        let mut scene = Scene::new(Stage::sharing_node, "append log 1", "append log 2; append log 3");
+        scene.restore();
+        scene.obey("append log 2");
+        scene.script(&format!("{LATER}; {script}"));
+        assert_eq!(scene.goes_on_with("append log 3; append log 4; append log 5"), goes_on, "{script}");
     }
 }

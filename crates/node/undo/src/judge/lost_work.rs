@@ -56,6 +56,12 @@ impl<'a> LostWork<'a> {
         self.observed.get(&file).map_or(&[], |it| it)
     }
 
+    /// Where the file was at the snapshot.
+    fn home_of(&self, file: FileId) -> Option<PathBuf> {
+        let home = self.past.original(file)?.home.as_ref().filter(|it| self.tree.has(it.directory));
+        home.map(|it| self.tree.path_of(it))
+    }
+
     /// A power cut may have taken the notes that would tell.
     fn is_output(&self, file: FileId, has_lost_power: bool) -> bool {
         (has_lost_power || self.ownership.was_changed(file)) && !self.ownership.is_unwritten(file)
@@ -88,7 +94,7 @@ impl<'a> LostWork<'a> {
             // An input to which the job has given a mode. The rollback leaves its bytes, and earlier reads are replayed.
             let is_relabelled = seal.is_some_and(|it| !it.is_written && it.changed_before > self.target);
             changes.bytes &=
-                !(has_lost_power && is_relabelled && self.reads(*file).iter().all(|it| it.is_foreign));
+                !(has_lost_power && is_relabelled && self.reads(*file).iter().all(|it| !it.is_own));
             let is_log = self.is_log(*file, *seal);
             let evidence = Evidence {
                 changes,
@@ -102,12 +108,7 @@ impl<'a> LostWork<'a> {
             };
             if evidence.stops_the_run() {
                 // The user may know it by the name that it had at the snapshot.
-                let home = self
-                    .past
-                    .original(*file)
-                    .and_then(|it| it.home.as_ref())
-                    .filter(|it| self.tree.has(it.directory));
-                changed.extend(home.map(|it| self.tree.path_of(it)).into_iter().chain([path.clone()]));
+                changed.extend(self.home_of(*file).into_iter().chain([path.clone()]));
             }
         }
         Ok(changed)
@@ -138,6 +139,11 @@ impl<'a> LostWork<'a> {
                     ..Listed::default()
                 };
                 all.into_iter().flatten().for_each(|it| listed.add_uses(it.clone()));
+                // On a file server nothing but a look shows a change that comes before the job has renamed it again.
+                let home = self
+                    .home_of(*file)
+                    .filter(|it| self.ownership.is_remote && it != path && !self.journal.excludes(it));
+                home.inspect(|it| Listed::add(&mut list, it.into(), listed.clone()));
                 Listed::add(&mut list, path.into(), listed);
             }
         }

@@ -134,14 +134,14 @@ impl<'a> Guard<'a> {
         Ok(Present { file: file.id, look, seal: read_seal()?.flatten(), was_in_hand })
     }
 
-    /// Whether a file that the job may have open has grown by the cut, although the job has only stored to it.
-    fn is_lengthened(&self, file: FileId, sizes: Option<(u64, u64)>) -> io::Result<bool> {
-        if sizes.is_none_or(|(then, now)| now <= then) {
+    /// Whether a file that the job may have open has another size at the cut, although the job has only stored to it.
+    fn is_resized(&self, file: FileId, sizes: Option<(u64, u64)>) -> io::Result<bool> {
+        if sizes.is_none_or(|(then, now)| now == then) {
             return Ok(false);
         }
         let mut accounts = BTreeMap::from([(file, Account::default())]);
         log::read_into(&mut accounts, &log::epochs(self.journal)?, &Default::default())?;
-        Ok(!accounts[&file].may_have_grown())
+        Ok(!accounts[&file].may_be_resized())
     }
 
     /// Returns the path for which the run must stop, or else what the snapshot `cut` hands on. The work has begun at `first`.
@@ -169,6 +169,8 @@ impl<'a> Guard<'a> {
         let (noted, noted_after, no_notes) = (noted?, noted_after?, Noted::default());
         let (broken, mut used, mut next) = (seals::found_broken(&epochs, Epoch(0))?, None, AllLeft::new());
 
+        // The job may have renamed it since.
+        let by_file = BTreeMap::from_iter(earlier.values().map(|it| (it.file, it)));
         for (path, listed, now) in present {
             let (then, file) = (earlier.get(path), now.as_ref().map_or(FileId(0), |it| it.file));
             let mut found =
@@ -180,7 +182,8 @@ impl<'a> Guard<'a> {
                 found.changes |= it.changes;
                 found.is_written_over |= it.is_written_over;
             }
-            let (then_look, mut look) = (then.filter(|it| it.file == file).and_then(|it| it.look), None);
+            let same = then.filter(|it| it.file == file).or_else(|| by_file.get(&file).copied());
+            let (then_look, mut look) = (same.and_then(|it| it.look), None);
             let mut size_bytes = None;
             match now {
                 Some(Present { seal: Some(seal), look: now, was_in_hand, .. }) => {
@@ -195,8 +198,8 @@ impl<'a> Guard<'a> {
                     let noted = noted.get(&file).unwrap_or(&no_notes);
                     found.changes |= noted.changes(then_look, now);
                     size_bytes = Some(size_at_cut(after, file, now)?);
-                    let size_then = then.filter(|it| it.file == file).and_then(|it| it.size_bytes);
-                    found.changes.end |= self.is_lengthened(file, size_then.zip(size_bytes))?;
+                    let size_then = same.and_then(|it| it.size_bytes);
+                    found.changes.bytes |= self.is_resized(file, size_then.zip(size_bytes))?;
                     look = Some(now).filter(|it| !noted_after.contains_key(&file) && noted.vouches_for(*it));
                 }
                 _ => {}

@@ -24,7 +24,14 @@ impl Journal {
     ) -> io::Result<BTreeSet<PathBuf>> {
         match self.gone_since(at, outputs)? {
             Some((gone, past)) if has_shown_anything(self, &past)? => Ok(gone),
-            _ => Ok(BTreeSet::new()),
+            // The rollback would bring back a file that was open at the cut, whose taker has all that it held (B2545).
+            Some((mut gone, past)) => {
+                let homes =
+                    BTreeSet::from_iter(past.originals.values().flatten().filter_map(|it| it.home.as_ref()));
+                gone.retain(|path| name_at(path).is_some_and(|it| homes.contains(&it)));
+                Ok(gone)
+            }
+            None => Ok(BTreeSet::new()),
         }
     }
 
@@ -54,11 +61,14 @@ impl Journal {
         if outputs.is_empty() {
             return Ok(None);
         }
+        // So do the directories on the way, which a running job may be removing.
+        let way = |path: PathBuf| (Vec::from_iter(path.ancestors().filter_map(name_at)), path);
+        let ways = Vec::from_iter(outputs.into_iter().map(way));
         let mut epochs = self.epochs_from(target)?;
         epochs.retain(|it| it.incarnation < incarnation);
         let past = Past::read(self, epochs, &["name", "inode"])?;
-        let is_recorded = |path: &Path| name_at(path).is_some_and(|it| past.entry(&it).is_some());
-        outputs.retain(|path| !path.ancestors().any(is_recorded));
+        let unrecorded = ways.into_iter().filter(|(way, _)| way.iter().all(|it| past.entry(it).is_none()));
+        let outputs = BTreeSet::from_iter(unrecorded.map(|it| it.1));
         Ok((!outputs.is_empty()).then_some((outputs, past)))
     }
 }
