@@ -46,7 +46,13 @@ An edit after the truncation is that of a slow script, since the job is then bey
 **If it overwrites a part of the log**, the same copy is made, of the 4 KiB at each end of the call, and the job's processes take turns. Each byte of a line must then be the line's, or that of a write
 over it. Before, every receipt that a write overlapped was left out. The price is 4 or 8 KiB of receipts for each such call while that log is being made again. The test is `and_beside_bytes_that_the_job_overwrites`.
 
-**Still open.** An append by `pwrite` that races with another program's is not compared, since that call does not tell where its bytes have landed. Nor are the lines of several writers on a file server (`b003_edit_of_a_log_with_two_writers.py`).
+**Several writers on a file server** may overwrite one another's lines, so those were not compared. But a client that does so has expected an outdated size, and its receipt then lies on another's or is taken back.
+So the lines are now compared unless the receipts show such a race (`b003_edit_of_a_log_with_two_writers.py`). A line with a zero in it is excused, since a client may send a whole stale page. That was reasoned, and not run on NFS.
+
+**A log whose mark had gone.** The mark goes when the job has written more than the lost work, and with it went the comparison that was still due. Now a process that opens the log again also minds a new time at the same size.
+
+**Still open.** An append by `pwrite` that races with another program's is not compared, since that call does not tell where its bytes have landed. Nor are the lines of a log on a file server whose writers have raced.
+On FUSE and SMB, an edit of a log that the job never reads is missed if the job gets beyond the lost work before the next snapshot.
 
 Since [B1030](bug-1030-correction-in-place.md) an edit that is found stops the run. Under `--if-taken redo`, a script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 

@@ -23,9 +23,12 @@ Until a script has asked, each snapshot looks up each output that is still there
 
 The test `a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warning` had just this script. It now asks first, and is called `a_file_that_is_taken_once_it_is_settled_…`.
 
+**A slow script** may remove the files only after the rollback has looked. So the same look is now repeated while the job runs, until a commit has all the lost work's files again, and for four snapshots at most
+(`b004_slow_packer_meets_the_marker_twice.py`). The price is that a person who clears committed output away just after a resume stops the run too, unless anybody has asked.
+
 **Left open.**
-- A script that removes the files only after the rollback has looked, or in the moment between the cut and its snapshot's list.
-- Files on a machine's own disk.
+- A script that removes the files in the moment between the cut and its snapshot's list, or more than four snapshots after the rollback.
+- Files on a machine's own disk, and those of a block that has ended ([B2543](bug-2543-ended-block-vouches-for-removed-files.md)).
 - One question vouches for all scripts of the job.
 
 **Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the four after it.

@@ -31,8 +31,9 @@ On a file server an ordinary loss may bring such a warning and a small file for 
 ## What is left open
 - If the writer's own node is lost after a burst of its lines, or the job has several writers there, the colleague's is still taken out of the log and kept (`limits/b018_line_after_a_burst_is_taken_out_of_the_log.py`). To vouch for every line would cost three
   requests for each line of every rank's log. The burst's last line is not known for the last until time has passed, and a process has no thread of its own that could wait for that.
-- So it is within two minutes of a power cut of a local disk, even if it is appended after the power has come back (`limits/b018_power_cut_hides_whose_lines_they_are.py`). The job's last lines may have
-  reached the disk without their notes, and a file's one time does not say where they end. Left in the log, they would be doubled.
+  No stop can take its place. A client that dies after it has sent a line, and before it has sent the receipt, leaves the same bytes. Nor does it prove anything that the redone work writes other ones, since logs hold timings.
+- After a power cut of a local disk, the log's [seal](../seals.md) shows that somebody else has written, and the run stops (`fixed/b018_power_cut_hides_whose_lines_they_are.py`). Where their line begins is not known, so
+  `--if-taken redo` takes it out and keeps a copy. That happens without a stop if the log is on another disk than the journal, or on another file system than ext4 and XFS, and the job has not appended since.
 
 Since [receipts](../receipts.md), a named copy always has those lines, and outlives the node. None of this has been run on real NFS.
 

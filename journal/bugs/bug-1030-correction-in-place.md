@@ -29,12 +29,14 @@ If the lost work has made no call on that file, the run stops. That takes one mo
 **Cost.** After a loss, an `ncatted`, a `touch` or a `chmod u+x` of unsettled output stops the run, and so does a stranger's line in a log that the model reads. A program that the job starts under `--exclude` counts as another program.
 Let scripts wait for `cutline confirm`, or give `--if-taken redo`. A rollback reads the lost work's bytes once more, and copies each file below 32 MiB that is read back, so that an edit of it costs no more than a stop. Each call that sets attributes writes two notes, of which a file server is sent the first. None of this was timed.
 
+**Since then,** [seals](../seals.md) show any edit between two calls of the job's: of an open file, far from its writes, under later ones, in a file that it has since removed, and near a power cut.
+The watch on mapped files (`undo/src/seals/mapped.rs`) tells the job's own calls from others', which mends the form `writes`. The first store to an older file waits until it is watched,
+for about 20 ms, and new files are watched too. A private mapping counts as a use.
+
 **Left open.**
-- An edit of mapped bytes if the lost work has also written to that file by a call (the form `writes`), if the script maps it too, in the instant of the loss, or on a file server or an own disk.
-- An edit of bytes that the job has overwritten since while it held the file open.
-- An edit of old bytes of an open file, more than 64 KiB from all that the lost work had written. It stays, and redone work can read it early.
-- An edit within two minutes of a power cut, or on a file server of a file that the job has open. The job's own writes may have lost their receipts there, so a stop would end runs that no script has touched.
-- After a power cut has taken the notes, redone work can read a file that a script has put in the place of its log.
+- An edit of mapped bytes if the script maps the file too, during one of the job's own calls on it, in the instant of the loss, or on a file server or an own disk.
+- An edit before the loss of a file that the job has open on a file server. The job's own writes may have lost their receipts there, so a stop would end runs that no script has touched.
+- An edit that puts the time back, of old bytes far from the lost work's writes, or before a power cut.
 - A file that the lost work had created and never looked at loses a script's `chmod g+w` when it is made again. Stopping there would end a run for every `chmod -R g+rwX` (B984).
 
 **Tests.** `crates/node/files/tests/taken/changes.rs`, and the four forms of `b1030_script_corrects_a_file_that_is_read_back.py`.

@@ -21,3 +21,5 @@ That costs one link for each log. The case is `fixed/b1180_old_output_on_an_own_
 **Left open.** They still excuse after such a restore, before the first commit, and in a `$TMPDIR` that travels. The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.
+
+[Seals](../seals.md) do not reach the rest. It concerns files that the lost work has only looked at, on a disk where an agent has put other inodes in their place. The agent would have to record which file it has brought to each path.

@@ -17,8 +17,10 @@ Watching every listed file whether or not it is used would have stopped archiver
 **Cost.** While a file is listed, each snapshot takes three more syncs for the agent and for each rank that names it, and reads the logs of reads. None of that was timed. A file that the job keeps open and reads is watched
 until it is closed, so a `chmod` of it stops the run long after a loss. `--if-taken redo` goes on, and a script's `cutline confirm` ends the watch.
 
-**Left open.** The removal, after such a commit, of a file that the lost work had made or renamed: a stop there would also end a model that polls until a script has taken its file.
-The replacement of one that it had only renamed, which is not listed, or that it holds open. `tests/generated/product.txt` has those cases.
-An edit of mapped bytes (B1030). On a file server, and on a spare's own disk, only files that are still being made again are compared.
+**Since then,** [seals and one judge](../seals.md) have replaced the stamps and their exemptions. A removal, and the replacement of a renamed or open file, stop the run too.
+On a file server the guard goes by the notes of each close, the receipts and a hash. The tests are in `files/tests/taken/seals.rs`.
+
+**Left open.** An edit of mapped bytes on a file server (B1030). A change on a machine's own disk to which the restore has brought the files from a snapshot, since that ends the guard.
+On a file server, an append to a log with several writers. There and anywhere, an edit that keeps the size and the time of a resting file of over 32 MiB.
 
 **Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.

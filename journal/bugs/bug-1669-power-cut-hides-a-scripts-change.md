@@ -23,7 +23,10 @@ Of 89 cases with a script and a power cut, 37 were wrong, in one run each. Some 
 **Cost.** Up to 24 more syncs for each rank and snapshot, and then one every 5 s. One or two more links for each older file and snapshot, and three more calls for each change of its attributes. None of that was timed.
 After a power cut, a script's change of a file that the lost work had both changed and used stops the run whenever the job next meets it.
 
-**Left open.** What the job could have done itself, just before the power cut: an edit in place, any change of the size of a file that it has made, and an append to one that it has lengthened. The removal of a new file that it has only listed. An edit of a mapped input after redone work has renamed it or changed its mode.
-Files beyond the allowance of syncs, and those on another disk than the journal. `tests/generated/product.txt` has the cases.
+**Since then,** [seals](../seals.md) have replaced the records of kinds (`ordered.rs`). They outlast the power cut, so an edit in place and any change of a size stop the rollback.
+Every file of the lost work is guarded, used or not. For sixteen snapshots it also stops the run if the job writes over a script's change. No generated case is wrong any more.
+
+**Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Files on another disk than the journal's,
+and on other file systems than ext4 and XFS, where no order between a seal and its file is known.
 
 **Tests.** `nor_does_a_power_cut_that_takes_the_notes_of_the_writes`, `a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut`, and the generated cases with `power`.

@@ -7,3 +7,5 @@
 **Left open.** Twenty-one further runs held, fifteen of them with that seed, and so did three on later code with `--if-taken redo`. No test shows it.
 
 **Found by** a rerun of B1's reproducer, under load.
+
+With [seals](../seals.md) and `--if-taken redo`, six more runs held on a loaded machine, three of them with that seed. Without that option such a script now stops the run by rule.

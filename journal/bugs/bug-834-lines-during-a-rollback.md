@@ -20,3 +20,8 @@ and if the node freezes just then, the log cannot be opened for 45 s. The tests 
 The late lines were also lost if the machine died before their copy was synced, which came after the truncation. Now it comes first, and is repeated until the log has stopped growing ([receipts](../receipts.md)).
 
 **Found by** an independent tester, with the extended check of the promises (seed 91249).
+
+**Ways that were weighed for the form `held`, and not built.** A [seal](../seals.md) cannot help, since the truncation is the rollback's own call and takes the line's trace with it.
+A stop whenever no lease can be had would end every restore of two jobs that keep one log open. A new inode would lose all the colleague's later lines.
+`inotify` on the directory can report that a line has come, but not bring it back. `FALLOC_FL_COLLAPSE_RANGE` removes bytes from the middle of a file and cannot lose an append, so it could close this on ext4 and XFS.
+It takes whole blocks only, so the rollback would have to pad the log and move its last kept block first, and an interrupted attempt would have to tell that padding from others' lines.
