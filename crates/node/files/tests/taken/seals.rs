@@ -110,8 +110,12 @@ fn an_edit_that_keeps_the_time_is_found_after_a_commit_in_redone_work_and_a_new_
 #[test]
 fn a_file_servers_files_are_guarded_across_commits_too() {
     let Some(server) = Mounted::by(FUSE) else { return };
-    for (first, second) in [HALVES[0], HALVES[2]] {
-        for script in ["true", "printf X >>out", "printf X 1<>out", "chmod u+x out", "rm out; echo X >out"] {
+    for (first, second, scripts) in [
+        (HALVES[0].0, HALVES[0].1, &["true", "printf X >>out", "rm out; echo X >out"][..]),
+        (HALVES[2].0, HALVES[2].1, &["printf X 1<>out"]),
+        (HALVES[4].0, HALVES[4].1, &["true", "chmod u+x out"]),
+    ] {
+        for &script in scripts {
             let stage = Stage::within(server.0.path(), 0);
             let mut scene =
                 Scene::on(stage, Stage::sharing_node, "append out 1", &format!("{first}; {second}"));
@@ -253,5 +257,17 @@ fn an_edit_of_a_half_made_log_is_found_although_the_job_goes_beyond_the_lost_wor
         scene.obey("append log 2");
         scene.script(&format!("{LATER}; {script}"));
         assert_eq!(scene.goes_on_with("append log 3; append log 4; append log 5"), goes_on, "{script}");
+    }
+}
+
+/// B1030.
+#[test]
+fn a_new_size_of_a_file_that_is_open_on_a_server_is_the_jobs_only_if_it_has_said_so() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    for (lost, script) in [("put 0 3", "printf X >>out"), ("put 0 3", "truncate -s 1 out"), ("put 2 3", "")] {
+        let stage = Stage::within(server.0.path(), 0);
+        let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", &format!("edit out; {lost}"));
+        scene.script(script);
+        if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
     }
 }

@@ -23,7 +23,7 @@ const HASHED_BYTES_MAX: u64 = 32 << 20;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Look {
     stamp: Stamp,
-    labels: Labels,
+    pub labels: Labels,
     hash: Option<u64>,
     /// Whether its times can be believed.
     is_fresh: bool,
@@ -106,15 +106,20 @@ impl Noted {
         sizes.clone().all(|it| it.is_some()) && (look.is_fresh || has_heard)
     }
 
+    /// Likewise for its mode and attributes, which stay the same while the job writes.
+    pub(super) fn lasting_labels(&self, look: Look) -> Option<Labels> {
+        (look.is_fresh || !self.is_relabelled).then_some(look.labels)
+    }
+
     /// What others have done between two looks, if these are all the notes of that time. Of several writers no order is known.
-    pub(super) fn changes(&self, then: Option<Look>, now: Look) -> Changes {
+    pub(super) fn changes(&self, (then, labels): (Option<Look>, Option<Labels>), now: Look) -> Changes {
         let mut changes = Changes::default();
         let created = self
             .sessions
             .first()
             .filter(|it| it.is_creation)
             .map(|it| Labels::new(it.found_mode.into(), None));
-        if let Some(own) = created.or(then.map(|it| it.labels)).filter(|_| !self.is_relabelled) {
+        if let Some(own) = created.or(labels).filter(|_| !self.is_relabelled) {
             // cutline itself lets the owner read and write for a moment, to open a file.
             changes.attributes = (own.permissions ^ now.labels.permissions) & 0o177 != 0
                 || own.xattrs.zip(now.labels.xattrs).is_some_and(|it| it.0 != it.1);

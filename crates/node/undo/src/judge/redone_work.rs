@@ -3,6 +3,7 @@
 
 use super::looks::{Look, Noted};
 use super::rule::{Changes, Evidence};
+use crate::attributes::Labels;
 use crate::disk::parent;
 use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
@@ -34,6 +35,7 @@ struct Left {
     look: Option<Look>,
     /// At the cut, if it has no seal.
     size_bytes: Option<u64>,
+    labels: Option<Labels>,
 }
 
 type AllLeft = BTreeMap<RawPath, Left>;
@@ -141,7 +143,7 @@ impl<'a> Guard<'a> {
         }
         let mut accounts = BTreeMap::from([(file, Account::default())]);
         log::read_into(&mut accounts, &log::epochs(self.journal)?, &Default::default())?;
-        Ok(!accounts[&file].may_be_resized())
+        Ok(!accounts[&file].may_be_resized(0))
     }
 
     /// Returns the path for which the run must stop, or else what the snapshot `cut` hands on. The work has begun at `first`.
@@ -184,7 +186,7 @@ impl<'a> Guard<'a> {
             }
             let same = then.filter(|it| it.file == file).or_else(|| by_file.get(&file).copied());
             let (then_look, mut look) = (same.and_then(|it| it.look), None);
-            let mut size_bytes = None;
+            let (mut size_bytes, mut labels) = (None, None);
             match now {
                 Some(Present { seal: Some(seal), look: now, was_in_hand, .. }) => {
                     let is_at_rest =
@@ -196,7 +198,8 @@ impl<'a> Guard<'a> {
                 }
                 Some(Present { seal: None, look: Some(now), .. }) => {
                     let noted = noted.get(&file).unwrap_or(&no_notes);
-                    found.changes |= noted.changes(then_look, now);
+                    found.changes |= noted.changes((then_look, same.and_then(|it| it.labels)), now);
+                    labels = noted.lasting_labels(now);
                     size_bytes = Some(size_at_cut(after, file, now)?);
                     let size_then = same.and_then(|it| it.size_bytes);
                     found.changes.bytes |= self.is_resized(file, size_then.zip(size_bytes))?;
@@ -230,7 +233,7 @@ impl<'a> Guard<'a> {
             let is_settled =
                 || file != FileId(0) && matches!(has_changed_way(after, path, self.is_remote), Ok(false));
             if found.changes.has_any() || is_settled() {
-                next.insert(path.clone(), Left { file, changes: found.changes, look, size_bytes });
+                next.insert(path.clone(), Left { file, changes: found.changes, look, size_bytes, labels });
             }
         }
         Ok(Ok(next))
@@ -260,6 +263,7 @@ pub(crate) fn begin(watch: &Watch, target: Epoch, restored: &BTreeSet<PathBuf>) 
                 changes: Changes::default(),
                 look,
                 size_bytes: look.map(Look::size_bytes),
+                labels: look.map(|it| it.labels),
             });
             // An earlier rollback has guarded it, and the work since then has left it alone.
             if then.is_some() && !guard.is_remote {

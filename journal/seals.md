@@ -1,0 +1,77 @@
+# Seals: one rule for a script that changes the job's files
+
+## The problem
+A rollback undoes the job's changes, and the job makes them again. If a script has changed one of those files too, the rollback can undo its change, or the
+redone work can see it too early. Four rounds of special checks had left 47 of the 1,597 recorded cases of `tests/generated/product.py` with a wrong result
+and exit code 0, and 44 of 1,000 further ones.
+
+| Cases | Cause |
+|---|---|
+| 15 | A power cut took the notes of how the job had left the file. |
+| 13 | After a commit within redone work, removals, open files and renamed files were exempt. |
+| 11 | An edit of mapped bytes was recorded, but only a rollback looked. |
+| 7 | After a power cut, a file that was only renamed or given a mode was not compared. |
+| 1 | After a power cut, all listings of a directory in which the job had changed a name were dropped. |
+
+## The design
+A file is *in hand* during a call of the job's, and *sealed* otherwise (`undo/src/seals.rs`). The seal has its size, time, mode and attributes. It is an
+extended attribute of an empty file in the journal, so ext4 and XFS write it in order with the file's own time, and it outlasts a power cut without a sync.
+
+The judge (`undo/src/judge`) compares seals and uses with the disk before a rollback, before each commit that follows one, and at the end. Its rule is one pure
+function: a change stops the run if the job could see it too early, or could destroy it. The lost work's files stay *guarded* across commits, until every rank
+has repeated its uses of them or a script has asked `cutline confirm`. After a power cut the number of uses is not known, so only the second ends the guard.
+
+## What was tried
+| Option | Outcome |
+|---|---|
+| Compare `ctime` with the cut or with the death | It cannot work, since these edits lie between the job's own writes. |
+| Commit nothing until the job has caught up | It cannot work, since after a power cut nobody knows how far that is. |
+| Sync each receipt before its write | It would close the rest, at a guessed 0.1 to 5 ms for each write. It was not built. |
+| Stop for every broken seal (e27eda35) | No recorded case was wrong. But 28 right cases stopped, 7 of them for good, and so did a run with a colleague's line in its log. Ten tests failed. |
+| One exclusive lock for each file (e27eda35) | A rank that was held up in a write held up all other writers of that file, and two tests hung. Now the lock is shared: the first to come compares, and the last to go seals. |
+| Drop the check of receipts (e27eda35) | It missed edits that keep the time, and left file servers with no guard. The check is back. |
+| Let a moved `ctime` break the seal | Every link moves it: the journal's pins, `cp -al`, another job that reads the file. Only a lock around each of our own would keep a job that is alone from stopping. It was not built. |
+| Let a moved `ctime` ask for a hash | This was kept, for guarded files of up to 32 MiB that the job reads and is not changing. |
+| Seals on a file server | A client's cached status cannot be held against another client's call. The note that each process already sends at its first change and at its close serves as the seal, and costs no request. |
+| Guard the bytes of an input that the job has only renamed | That caused the seven lost runs. The replay of inputs gets those right, so only their names are guarded, except on a file server and after a power cut. |
+| Excuse all writes to a mapped file once the job has made a call on it | That was B1030's rest. Now the seal's own events, in the same `inotify` queue, bracket each of the job's calls. |
+
+## Numbers
+Each case ran once, on a machine with a load of about 100. "Wrong" is `FILES` or `SEEN`. From e27eda35's successor on, the working directories were on tmpfs,
+except in the row for the 91 cases and for power cuts, which have an ext4 of their own. The file server is `bindfs`; no real NFS was tried.
+
+| Cases | RIGHT | STOP | LOST | Wrong |
+|---|---|---|---|---|
+| 1,597 recorded, 6651ccef | 620 | 860 | 62 | 47 |
+| The same, e27eda35 | 630 | 901 | 66 | 0 |
+| The same, with the judge | 643 | 893 | 61 | 0 |
+| The 91 that had been wrong, with the judge | 7 | 82 | 2 | 0 |
+| `--server --sample 150 --seed 65`, with the first guard for servers | 35 | 92 | 6 | 17 |
+@ROWS@
+
+With e27eda35 an append rose from 32 to 56 µs and a creation from 645 to 906 µs, in a debug build. The shared lock adds four calls to each write, which was not timed.
+
+@WANDER@
+
+## Wrong guesses
+- The first guard for file servers passed its own test, and the first sample had 17 wrong results. A client's modes were not believed, an edit that the watch had found
+  was set aside without a stop, and a log's check ended as soon as the job had written more than the lost work.
+- A look for taken outputs that had only ever run before a rollback, or for a warning, was made to stop a running job. It read the records before the names of the
+  directories, and so raced with a job that was removing them. One seed of `wander.py` found that.
+- Replaying listings after a power cut mended one case, and let another miss that its directory had been exchanged.
+
+## What leaves no evidence
+Three acts were said to leave none. Each claim was too wide, and this is what stands.
+
+1. **An edit during one of the job's own calls on that file, followed by a power cut.** The seal takes it in, and the receipts are gone. With a write every millisecond 1 of 12
+   edits was undone, and with no pause 7 of 12. That is unavoidable only for bytes that the job may have written itself. For other bytes the seal could hold the
+   range of all writes, at no sync. It was not built, since a file with a header and growing records has one range over everything.
+   An edit that puts the time of modification back before a power cut is missed likewise, at any moment.
+2. **A store through another program's mapping, to a file that the job has mapped for writing too.** It raises no event, and moves the time as the job's own store does.
+   The rest of the claim is refuted. A `write` to a file that the job both maps and writes is now found, unless it comes during one of the job's calls or in the last
+   milliseconds of a lost node. A store to a file that the job has not mapped moves its time, and so breaks the seal, unless that page was dirty already.
+   On a file server and on a machine's own disk no edit of mapped bytes is seen.
+3. **A plain read of a half-remade file.** It is not true that this leaves no evidence: on the same machine `inotify` reports a `read`, also under `noatime`. But a viewer
+   leaves the very same events as an archiver, and must not stop the run. A load through a mapping, and a read on another client, leave none.
+
+A file server adds a fourth. If the job has a file open there when its machine is lost, its last receipts may be lost too, and a script's bytes look like its own.
