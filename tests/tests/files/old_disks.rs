@@ -51,7 +51,7 @@ fn one_that_has_lost_its_journal_and_every_note_of_its_use_stops_the_run_at_an_o
 fn so_does_a_backup_that_had_copied_the_whole_journal_before_the_file_was_made() {
     stops_at_the_file_of_lost_work(
         true,
-        "cp -a disk/.cutline-* ../tmp",
-        "rm -r disk/.cutline-*; cp -a ../tmp/.cutline-* disk",
+        "mkdir ../tmp/backup; cp -a disk/.cutline-* ../tmp/backup",
+        "rm -r disk/.cutline-*; cp -a ../tmp/backup/.cutline-* disk",
     );
 }

@@ -156,3 +156,24 @@ fn the_nodes_log_has_the_stage_at_which_a_rollback_has_stopped() {
     let stop = lines.iter().position(|it| it.contains("stopped: ") && it.contains("work/out")).expect(&text);
     assert!(lines[..stop].iter().any(|it| it.contains("stage{name=") && it.contains("begun")), "{text}");
 }
+
+/// B2544
+#[test]
+fn a_deleted_file_that_is_open_keeps_its_time_and_its_number_for_a_child_too() {
+    let script = "file = open('scratch', 'wb+', 0); file.write(b'x'); os.remove('scratch')
+at('one'); then = os.fstat(file.fileno()); at('saved'); now = os.fstat(file.fileno())
+assert (now.st_ino, now.st_ctime_ns) == (then.st_ino, then.st_ctime_ns)
+assert int(subprocess.check_output('stat -c %i -'.split(), stdin=file)) == then.st_ino
+";
+    survives(&format!("{script}{LOST}"), Place::Disk);
+}
+
+/// B2542. An ordinary user may give a file the owners that it has, which moves only its time of change.
+#[test]
+fn a_change_of_owners_is_rolled_back() {
+    let script = "names = ['a', 'b', 'link']; write('a'); write('b'); os.symlink('a', 'link')
+at('one'); then = status('%.9Z', names); at('saved'); same(status('%.9Z', names), then)
+os.chown('a', -1, os.getgid()); os.fchown(os.open('b', os.O_RDONLY), -1, os.getgid()); os.lchown('link', -1, os.getgid())
+";
+    survives(&format!("{script}{LOST}"), Place::Disk);
+}

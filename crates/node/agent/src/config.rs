@@ -294,6 +294,17 @@ impl Config {
         }
     }
 
+    /// For a command that has had all the job's nodes on this machine, once they have ended.
+    pub fn tidy_temporary_directory(&self) {
+        if let Ok(Some(record)) = crate::records::newest_on_disk(&self.layout) {
+            // A journal that stays changes no result.
+            let _ = FileManager::remove_idle_temporary_journal(
+                &self.places(record.job, ""),
+                record.restore_point(),
+            );
+        }
+    }
+
     /// Removes the journals of the job that was given up, unless it has turned out to be `current`.
     pub(crate) fn discard_old_journals(
         &self,

@@ -4,6 +4,7 @@ use super::disk::Disk;
 use super::error::without_advice;
 use super::file_manager::{AFTER_THE_END, FileManager};
 use super::first_use::FirstUse;
+use super::originals::Originals;
 use super::undo_log::{parent, sync_path, unless_absent};
 use super::{earlier_runs, outputs, temporary};
 use crate::places::{Directory, Layout, Places, Role};
@@ -132,6 +133,20 @@ impl FileManager {
         let _alone = self.lock_disks();
         self.roster().advance_to(AFTER_THE_END);
         remove_temporary(&self.places, &self.layout)
+    }
+
+    /// When no node of the job is left on this machine. Others use the real `$TMPDIR` too, and nobody cleans up there
+    /// after a job that is never resumed. So a journal that knows of no file goes, and a resume from `snapshot` makes another.
+    pub fn remove_idle_temporary_journal(places: &Places, snapshot: Epoch) -> io::Result<()> {
+        let layout = Layout::find(places);
+        let Some(journal) = layout.directory(&Role::RealTemporary).map(Directory::journal) else {
+            return Ok(());
+        };
+        let has_carried = || io::Result::Ok(Originals::read(&Disk::of(&journal))?.paths().next().is_some());
+        if !is_own_directory(&journal.directory) || !journal.is_idle(snapshot)? || has_carried()? {
+            return Ok(());
+        }
+        remove_at_once(&journal.directory, places, remove_journal)
     }
 
     /// When the whole job has stopped, and may be resumed after a reboot.

@@ -7,7 +7,8 @@
 use super::conflicts::Target;
 use super::kernel::borrow;
 use super::known;
-use super::process::{Part, hooks, settings};
+use super::process::{Part, hooks, is_rank, journal_fd, settings};
+use crate::page::Note;
 use crate::places::Domain;
 use cutline_guest::CriticalSection;
 use cutline_guest::identity::{is_restored, real_pid_in_proc};
@@ -104,6 +105,8 @@ fn with_numbers<T>(work: impl FnOnce(&mut Numbers) -> T) -> T {
             // One that cannot be read fails the job's next change.
             let _ = cutline_guest::stack::with_room(|| journal.add_numbers_to(numbers));
         }
+        let open: Vec<(InodeNumber, InodeNumber)> = Note::Numbers.read(journal_fd()).unwrap_or_default();
+        open.into_iter().for_each(|(real, shown)| numbers.give(real, shown));
     }
     let result = work(numbers);
     ANY.fetch_or(!numbers.is_empty(), SeqCst);
@@ -113,8 +116,10 @@ fn with_numbers<T>(work: impl FnOnce(&mut Numbers) -> T) -> T {
 
 pub(super) fn handle_restore() {
     let virtual_stats = &mut *VIRTUAL_STATS.lock();
-    *virtual_stats =
-        VirtualStats { directories: std::mem::take(&mut virtual_stats.directories), ..VirtualStats::new() };
+    // A deleted file comes back as a copy, of whose time no journal has a note.
+    let sightings = virtual_stats.sightings.map(|it| it.filter(|it| it.appearance.names == 0));
+    let directories = std::mem::take(&mut virtual_stats.directories);
+    *virtual_stats = VirtualStats { directories, sightings, ..VirtualStats::new() };
     HAS_READ_NUMBERS.store(false, SeqCst);
 }
 
@@ -146,7 +151,12 @@ pub(super) fn check_directories() {
 
 /// Takes each real number with the one to show.
 pub(super) fn set(pairs: impl Iterator<Item = (InodeNumber, InodeNumber)>) {
-    with_numbers(|numbers| pairs.for_each(|(real, shown)| numbers.give(real, shown)));
+    let pairs = Vec::from_iter(pairs);
+    with_numbers(|numbers| pairs.iter().for_each(|(real, shown)| numbers.give(*real, *shown)));
+    if is_rank() {
+        // Tens of thousands of open files may not fit, and then only a child sees other numbers.
+        let _ = Note::Numbers.write(journal_fd(), &pairs);
+    }
 }
 
 /// For a file that has taken another's place while that was open.
@@ -265,6 +275,7 @@ fn time_of_change((target, follows): (Target, bool), appearance: Appearance, lin
     if FileType::from_raw_mode(appearance.mode) != FileType::RegularFile {
         return real;
     }
+    let appearance = Appearance { inode: shown(appearance.inode), ..appearance };
     let slot = &mut VIRTUAL_STATS.lock().sightings[appearance.inode.1 as usize % SIGHTINGS];
     let is_ours =
         |last: &Sighting| last.real == real || last.links != links || matches!(target, Target::Fd(_));

@@ -146,16 +146,13 @@ pub const CALLS: &[Group] = groups! {
         SYS_rmdir(Path(0)), SYS_rename(Path(0), Path(1)), SYS_renameat(Path(1), Path(3)), SYS_renameat2(Path(1), Path(3)),
         SYS_bind(Sized(1, 2)),
     ];
-    Journalled, Files, "They change a file's mode, times or extended attributes.": [
+    Journalled, Files, "They change a file's mode, owners, times or extended attributes.": [
         SYS_chmod(Path(0)), SYS_fchmod, SYS_fchmodat(Path(1)), SYS_utime(Path(0)), SYS_utimes(Path(0)),
         SYS_futimesat(Path(1)), SYS_utimensat(Path(1)), SYS_setxattr(Path(0), Path(1)), SYS_lsetxattr(Path(0), Path(1)),
         SYS_fsetxattr(Path(1)), SYS_removexattr(Path(0), Path(1)), SYS_lremovexattr(Path(0), Path(1)),
-        SYS_fremovexattr(Path(1)),
+        SYS_fremovexattr(Path(1)), SYS_chown(Path(0)), SYS_lchown(Path(0)), SYS_fchown, SYS_fchownat(Path(1)),
     ];
 
-    Hint, Files, "A rollback does not put a file's owner or group back. The repeated work sets them again.": [
-        SYS_chown(Path(0)), SYS_lchown(Path(0)), SYS_fchown, SYS_fchownat(Path(1)),
-    ];
     Hint, Kernel, "Advice about the page cache.": [SYS_fadvise64, SYS_readahead];
     Hint, Run(about_process), "Where single pages lie. A restore places each by its range's NUMA policy, or else on the rank's node.": [
         SYS_move_pages, SYS_migrate_pages, SYS_set_mempolicy_home_node => Kernel,
