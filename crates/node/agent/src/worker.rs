@@ -212,6 +212,7 @@ async fn work(
                 shift.pass_on_warnings();
                 shift.job_context.pass_on_notices();
                 shift.report_lost_journal();
+                shift.save_if_tidied();
                 shift.report_objection();
             }
         }
@@ -470,9 +471,14 @@ impl ActiveWork {
         }
         // A node that is in doubt may be leaving while others go on.
         if has_commit && !matches!(ending, Ending::Finished(0) | Ending::InDoubt(_)) {
-            let job_context = job_context.clone();
+            let (job_context, suspended) =
+                (job_context.clone(), (ending == Ending::Suspended).then(|| blocks.clone()));
             // If this fails, a resume after a reboot is only more wary.
-            let _ = spawn_blocking(move || job_context.file_manager.rest()).await;
+            let _ = spawn_blocking(move || {
+                let _ = suspended.map(|it| job_context.file_manager.note_suspended(&it));
+                job_context.file_manager.rest()
+            })
+            .await;
         }
         let remove = move || match ending {
             Ending::Finished(code) if code == 0 || !has_commit => {
@@ -535,6 +541,15 @@ impl ActiveWork {
         {
             let reason = format!("the journal of {}'s own files was deleted", self.job_context.site.name);
             self.job_context.report(Report::RunFailure(incarnation, RunFailure::Interrupted(reason)));
+        }
+    }
+
+    fn save_if_tidied(&self) {
+        let Some((warning, after)) = self.job_context.file_manager.take_tidied() else { return };
+        self.job_context.site.inputs.send(Input::Warning(warning));
+        if let Some(after) = after {
+            let request = cutline_protocol::UserRequest { after, then: cutline_protocol::Then::Continue };
+            self.job_context.report(Report::UserRequest(request));
         }
     }
 
