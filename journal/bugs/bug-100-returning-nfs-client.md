@@ -1,6 +1,6 @@
 # B100: A returning NFS client overwrites a shared log, or sends a rename again
 
-This page has the first attempt. [The fence without a clock](../fence-without-a-clock.md) has replaced its gate, and has closed what it leaves open, but for the shared log and a late creation.
+This page has the first attempt. [The fence without a clock](../fence-without-a-clock.md) has replaced its gate, and has closed what it leaves open, but for the shared log and a late creation. The shared log has been fixed since; see the end.
 
 **How it shows.** A client that was cut off sends its cached writes, or an unanswered rename or delete, after the rollback, and the job ends with 0.
 [`nfs_late_requests.rs`](../../tests/tests/nfs/late_requests.rs) shows it on Linux's own NFS: it unplugs a client just as a rank enters a call, lets the job end on the
@@ -23,9 +23,7 @@ out of date. It refuses just one thing: a file handle whose file has gone. So a 
 
 **What it cost.** On NFS, one more request for each change of a name, and three more for a delete. A file with several names is copied in the restore.
 
-**Left open: what only the server could fence.** The first two are shown by
-
-    cargo test -p cutline-tests --test nfs_late_requests -- --ignored only_the_server_could_fence
+**Left open by the first attempt.**
 
 - *A rename that is under way.* Its one request names the job's two directories and nothing else. A rollback cannot replace those: they are the working directories of other
   people's shells and scripts, and one may be the export itself. Two renames by way of the gate would be fenced, but between them the file has neither name. With a link first
@@ -49,5 +47,19 @@ The gate stays, since a late delete takes a finished file without a word.
 Nothing on the client says when it has. So a dead holder proves nothing now, except on FUSE, which keeps a killed caller until the answer has come. A ticket goes back if the agent has seen its holder stopped, or if the count of
 calls in the ranks' shared pages shows that none was in flight. Any other is renamed `doubt.*`, and the restore waits for a reboot or `cutline node off`. That holds for a killed agent's rollback too. A node that leaves now lets its ranks' calls return first, or an ordinary
 suspension could have needed a person. The test is `a_killed_process_is_waited_for_unless_its_agent_knows_that_it_was_in_no_call`.
+
+**The shared log.** The notes say whether a process may have had lines in its cache: its log was open, its last run was not final, and its machine has not sealed its notes. In that case alone, the log's inode is set aside and the job
+gets a new one ([`late_appends.rs`](../../crates/node/undo/src/rollback/late_appends.rs)). The others' lines since the snapshot, their open descriptors and any late writes all stay with `NAME.set-aside-N`, which a warning names.
+
+| Option | Why not |
+|---|---|
+| A ticket and a sync around each append | Every line of every log would cost four requests, and most losses would wait for a person. |
+| Stopping or waiting at such a log | A dead machine never seals its notes, so the job would need a person although its result can be had. |
+| A new inode that takes the others' lines along | What they write through open descriptors afterwards would be lost. |
+
+The tests are `lines_that_a_lost_client_sends_late_do_not_reach_a_log_that_others_append_to`, and on NFS `appends_to_a_shared_log_are_cached`, which used to expect the damage.
+
+**What is left.** A shared log with hard links that the journal does not know keeps its inode. A creation that was under way can make its name again, if that is free when the client returns; the restore warns of it. Its request names only the job's directory, which no
+rollback may replace. Making the file in the journal and linking it would be fenced, but the file would not inherit its directory's group, ACL or layout, and a directory cannot be linked. Waiting for it would make many more losses need a person.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

@@ -1,9 +1,11 @@
-# B2051: On NFS, a loss stops a sound job at its `.nfs` files (open)
+# B2051, B2202: On NFS, a loss stopped a sound job at its `.nfs` files, or at a cached name
 
-**Found by** `make test-nfs` at ca7f08d0. It was not tried on 882756b8, and may be a regression.
+**Found by** `make test-nfs` at ca7f08d0. B2051 was a regression from 2f7b601d, and hid B2202.
 
-**How it shows, and why.** The restore stops with 65, and calls `.nfsXXXX` files taken by another program. Those are a client's own names for deleted files that are still open. The cause has not been traced further.
+**B2051.** A write to a deleted open file listed its `.nfs` name as an output. The client removes that name when the rank is killed, and the restore blamed a script. Such names are now no outputs.
 
-**Fix.** None has been built.
+A review of that fix found that every name which began with `.nfs` passed for one. A user's `.nfs-settings` would have dropped out of the outputs, and a rollback would have removed it from a directory that it clears. Only hexadecimal digits may follow now.
 
-**Test.** All ten of `nfs_late_requests.rs` that the target runs, which are unchanged.
+**B2202.** The look for taken files resolved a name before it refreshed the directory, and so held a cached name against fresh records. It now refreshes first. That alone does nothing for FUSE, which caches each name, so the name is dropped too.
+
+**Tests.** `a_clients_name_for_a_deleted_open_file_is_no_output_and_a_users_similar_name_is` and `the_look_for_taken_files_asks_the_server_for_each_name`, on FUSE. Those of `late_requests.rs` show both on NFS.
