@@ -121,3 +121,8 @@ pub(crate) fn shown_ns_at_any_path(journal: &Path, now: Status) -> Option<u64> {
         .filter(|it| it.holds_for(now, it.name))
         .map(|it| it.shown_ns)
 }
+
+/// The time of change that the making or the removal of its last pin has given the file, whether or not it still has that.
+pub(crate) fn pinned_ns(journal: &Path, now: Status) -> Option<u64> {
+    Note::read(&note_path(journal, now.inode().1)).map(|it| it.real_ns)
+}
