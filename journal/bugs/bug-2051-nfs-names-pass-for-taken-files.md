@@ -8,4 +8,4 @@ A review of that fix found that every name which began with `.nfs` passed for on
 
 **B2202.** The look for taken files resolved a name before it refreshed the directory, and so held a cached name against fresh records. It now refreshes first. That alone does nothing for FUSE, which caches each name, so the name is dropped too.
 
-**Tests.** `a_clients_name_for_a_deleted_open_file_is_no_output_and_a_users_similar_name_is` and `the_look_for_taken_files_asks_the_server_for_each_name`, on FUSE. Those of `late_requests.rs` show both on NFS.
+**Tests.** `a_clients_name_for_a_deleted_open_file_is_no_output_and_a_users_similar_name_is` and, on FUSE, `each_look_asks_the_file_server`. Those of `late_requests.rs` show both on NFS.

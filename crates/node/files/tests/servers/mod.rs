@@ -1,10 +1,9 @@
 //! File servers, their clients' caches, and work that is late. FUSE stands for the client.
 
-use crate::scripts::{FUSE, Mounted};
+use crate::scripts::Mounted;
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::RollbackError;
-use cutline_protocol::{Block, Epoch, Incarnation, Secret};
-use cutline_undo::{Journal, Survey};
+use cutline_protocol::{Block, Epoch, Incarnation};
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -64,34 +63,14 @@ fn cutlines_own_reads_leave_no_page_that_hides_another_machines_write() {
     }
 }
 
-/// B2202.
-#[test]
-fn the_look_for_taken_files_asks_the_server_for_each_name() {
-    let Some(client) = Client::with("entry_timeout=3600,attr_timeout=3600") else { return };
-    let node = client.stage.sharing_node();
-    let mut ranks = node.start(1, Epoch(0));
-    obey(&mut ranks[0], "append out result");
-    let is_journal = |it: &PathBuf| it.join("incarnation.1").exists();
-    let first = client.stage.journal_paths().into_iter().next().unwrap();
-    let journal =
-        Journal::at(first.ancestors().find(|it| is_journal(&it.into())).unwrap(), Secret::default());
-    let taken = || Vec::from_iter(Survey::of_running_job(&journal, Incarnation(1)).unwrap().taken());
-    assert!(taken().is_empty());
-    fs::remove_file(client.on_server("out")).unwrap();
-    assert_eq!(taken(), [client.stage.path("out")]);
-}
-
-/// B2051.
+/// B2051. The kernel of an NFS client knows a deleted open file by such a name.
 #[test]
 fn a_clients_name_for_a_deleted_open_file_is_no_output_and_a_users_similar_name_is() {
-    let Some(mounted) = Mounted::by(FUSE) else { return };
-    let stage = Stage::within(mounted.0.path(), 0);
+    let stage = Stage::with_inputs(0);
     let node = stage.sharing_node();
     let mut ranks = node.start(1, Epoch(0));
-    obey(&mut ranks[0], "scratch gone; remove gone; put 0 bytes; append .nfs-settings result");
+    obey(&mut ranks[0], "scratch .nfs000000000002a1f300000001; put 0 bytes; append .nfs-settings result");
     commit(&stage, &node, &mut ranks, Epoch(1));
-    obey(&mut ranks[0], "put 0 other");
-    commit(&stage, &node, &mut ranks, Epoch(2));
     let outputs = Vec::from_iter(node.file_manager.outputs_so_far().unwrap().into_keys());
     assert_eq!(outputs, [stage.path(".nfs-settings")]);
 }
@@ -143,11 +122,17 @@ fn a_snapshot_is_saved_while_the_archive_catches_up_with_earlier_ones() {
         stage::cut(&mut ranks, epoch);
         node.save(epoch);
     }
-    (0..100).for_each(|it| obey(&mut ranks[0], &format!("append new.{it} result")));
+    (0..400).for_each(|it| obey(&mut ranks[0], &format!("append new.{it} result")));
     let (last, at_cut, file_manager) = (Epoch(BEHIND + 1), stage.tree(), &node.file_manager);
     stage::cut(&mut ranks, last);
     let piece = std::thread::scope(|scope| {
-        scope.spawn(|| (1..=BEHIND).for_each(|it| file_manager.committed(Epoch(it)).unwrap()));
+        // Spread over the saving. If none falls into it, the test only proves less.
+        scope.spawn(|| {
+            for epoch in (1..=BEHIND).map(Epoch) {
+                std::thread::sleep(Duration::from_millis(2 * epoch.0));
+                file_manager.committed(epoch).unwrap();
+            }
+        });
         node.save(last)
     });
     drop(ranks);
