@@ -43,6 +43,7 @@ The rule behind it is that no code may wait for a snapshot behind a shield, unle
 | [B995, B996, B997, B1006](bugs/bug-995-killed-member.md) | Which deaths of a child fail its rank |
 | [B998, B1005](bugs/bug-998-what-an-exited-model-holds.md) | What a model that has exited still holds |
 | [B1052](bugs/bug-1052-child-misses-a-nameless-file.md) | A restored child looked for a file without a name |
+| [B2500](bugs/bug-2500-edit-under-a-childs-mapping.md) | An edit under a child's mapping was missed |
 | [B2300](bugs/bug-2300-start-time-changes.md), [B2304](bugs/bug-2304-snapshot-shows-as-a-child.md) | What `/proc` shows of a rank's processes |
 
 ## What is left

@@ -1,6 +1,6 @@
 //! A rank is a tree of processes: wrappers, pipelines and drivers are saved with the model, and their work happens once.
 
-use cutline_tests::{Job, Workload, program};
+use cutline_tests::{Job, Sshd, Workload, program};
 
 /// `sh stage NAME` returns once that cue has come. It forks without rest, and checks what it learns of its children.
 const STAGE: &str = r#"#!/bin/sh
@@ -325,4 +325,45 @@ fn a_member_that_polls_for_a_flag_does_not_wait_for_its_own_snapshot() {
     }
     job.cue("hurry");
     job.wait().exits_with(0);
+}
+
+/// B2500. The lost work had read the 3 through the mapping, before the edit came.
+#[test]
+fn an_edit_of_an_output_that_a_child_has_mapped_stops_the_redone_work() {
+    const MAPS: &str = "import ctypes as c, os\nlibc = c.CDLL(None); libc.mmap.restype = c.c_void_p\n\
+        open('own', 'w').write('1'); fd = os.open('own', 0); view = libc.mmap(None, 1, 1, 2, fd, 0); os.close(fd)\n\
+        os.system('sh stage saved'); open('own', 'r+').write('3'); os.system('touch $TEST_CUES/wrote; sh stage written')\n\
+        open('result', 'wb').write(c.string_at(view, 1)); os.system('sh stage lost')";
+    let workload = Workload::new(1, "sh").arg("-c").arg("R=0 python3 maps.py; exit $?");
+    let mut job = workload.input("maps.py", MAPS).input("stage", STAGE).protected().interval("off").start();
+    job.prints("at saved");
+    job.snapshot_now();
+    ["saved", "written"].into_iter().for_each(|it| job.cue(it));
+    job.prints("at lost");
+    for cue in ["written", "wrote"] {
+        std::fs::remove_file(job.sandbox.path(format!("cues/{cue}"))).unwrap();
+    }
+    job.kill_rank(0);
+    job.wait_until("the redone write", |job| job.sandbox.path("cues/wrote").exists());
+    (0..2).for_each(|_| _ = job.snapshot_now());
+    let own = std::fs::File::options().write(true).open(job.sandbox.path("work/own")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&own, b"2", 0).unwrap();
+    job.finish().exits_with(65).says("work/own");
+}
+
+#[test]
+fn a_pipeline_comes_through_the_loss_of_a_machine_of_a_cluster() {
+    let workload = wrapped("bash", "timeout 1000 $M popen 'gzip -n >steps.gz' | tee log.$R; sh stage after");
+    let sandbox = workload.sandbox();
+    Sshd::start(&sandbox, 3);
+    let mut job = workload.protected().by_ssh().spares(1).start_in(sandbox);
+    job.sandbox.make_folder("cues/model");
+    job.prints("step 1");
+    job.fresh_commit();
+    job.destroy_node(&job.node_of(1));
+    job.next("restore_finished");
+    job.cue("model/hurry");
+    job.prints("at after");
+    lose_ranks(&mut job, 1);
+    job.ends_as_a_plain_run();
 }

@@ -72,6 +72,12 @@ impl Hold {
         let mut captured = survey::take(Share::Objects { borrowed: &numbers })?;
         captured.borrowed = numbers;
         captured.files.extend(borrowed.files);
+        captured.mapped_by_members = borrowed
+            .open
+            .iter()
+            .filter(|it| it.is_mapped)
+            .map(|it| (it.file, it.path.clone().into()))
+            .collect();
         captured.rights = super::exchanged::note_rights(&captured);
         super::open_files::announce(&captured, borrowed.open, epoch)?;
         let files =

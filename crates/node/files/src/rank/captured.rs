@@ -131,6 +131,8 @@ pub(super) struct Captured {
     pub descriptors: Vec<Descriptor>,
     /// The numbers among them that stand for the descriptors of the rank's other processes.
     pub borrowed: std::collections::BTreeSet<RawFd>,
+    /// The data files that those processes have mapped.
+    pub mapped_by_members: std::collections::BTreeMap<FileId, PathBuf>,
     pub non_files: descriptors::Saved,
     pub views: Vec<(View, Whereabouts)>,
     pub working_directory: Option<Whereabouts>,
