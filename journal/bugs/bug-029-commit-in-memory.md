@@ -24,6 +24,10 @@ written and synced, and if it is still dirty, there was no disk to write it to. 
 since an ext4 with `data=journal` may leave pages dirty. By hand, overlays on tmpfs and ramfs were refused, and those on ext4, XFS and btrfs were let in, `volatile` or not.
 It costs a few syncs at the start on an overlay, and none in `status`. The case is `fixed/b029_hidden_upper_layer_in_memory.py` among the known issues.
 
-**What remains.** An overlay has no files without a name before Linux 6.10, and a loop device whose file is hidden writes its pages as a disk does. Both are taken for disks. The case is `open/b029_hidden_loop_file_in_memory.py`.
+Before Linux 6.10 an overlay has no files without a name, so that file then has a name for an instant. No such kernel was at hand to try it.
+
+**A hidden loop file.** Such a device writes its pages as a disk does, so nothing shows where they go. A `--dir` on it is refused without `--allow-memory-store`, and the message says that the file may be
+in memory. It is let in if the working directory is on such a device too, as in a container that has no other disk. A default `--dir` avoids such a `$TMPDIR`. A file that
+the user may not look at is judged by the nearest directory above it. The case is `fixed/b029_hidden_loop_file_in_memory.py`.
 
 **Found by** the review of commits, at 493d1ef.

@@ -28,6 +28,13 @@ is removed, since a lost record is then missed. The test is `a_power_cut_under_a
 two were left, since a link's inode cannot be synced. A record in a synced file took 0.8 ms against 0.03, and a change of a name makes about ten. A pin's count of links would need a sync too. So the stop stays,
 and `b102_power_cut_under_an_ext4_without_a_journal.py` shows it. Still untried is to withdraw the mark whenever the whole disk has been synced and no record has been made since.
 
+**A data disk of that kind is now refused.** A new job of one machine stops with 2 if its undo journal would lie on an ext4 that is known to have no journal, unless it is given `--allow-memory-store`.
+The test is `a_data_disk_whose_ext4_has_no_journal_is_refused_before_anything_is_written`, in `tests/tests/launch/starting.rs`.
+
+The disk from which the system runs is not refused, and nor is any disk in a container, where that one cannot be told from the others. The machines on which cutline is developed and tested have
+just such a root and no other disk, as many virtual machines do. Refusing it would stop every job there, also those that never meet a power cut. So on that disk a power cut still ends in the stop, and the case
+stays open. A cluster's own disks are not refused either, since a machine whose disk is in doubt is left out and the job goes on.
+
 **The wiped machine, once there is a commit,** is now searched too. It is left out if a file from the job's time lies beside something that is older than the job. A directory
 that has been filled for a resume has nothing so old. The test is `so_it_is_after_a_commit_and_one_whose_files_are_all_new_is_not` in `crates/node/files/tests/disks`.
 

@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-const HEARTBEAT: Duration = Duration::from_millis(500);
+const HEARTBEAT: Duration = Duration::from_secs(2);
 /// As long as an archive's job is watched before it is taken for dead.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
@@ -94,7 +94,7 @@ fn is_held_elsewhere(layout: &Layout, scope: &str, own: Option<&Path>) -> io::Re
     let (first, began) = (other_holders(layout, own)?, Instant::now());
     let mut now = first.clone();
     while began.elapsed() < SILENCE_MAX && !now.keys().all(|it| is_of_scope(it)) {
-        std::thread::sleep(HEARTBEAT / 2);
+        std::thread::sleep(HEARTBEAT / 8);
         now = other_holders(layout, own)?;
         if now.iter().any(|(path, length)| first.get(path) != Some(length)) {
             return Ok(true);
@@ -143,7 +143,7 @@ impl Heartbeat {
         let (stop, stopped) = mpsc::channel();
         let heartbeat = Self { path: path.clone(), stop: Some(stop) };
         let layout = layout.clone();
-        std::thread::Builder::new().name("dir-lock".into()).spawn(move || {
+        std::thread::Builder::new().name(cutline_agent::UNWATCHED_THREAD.into()).spawn(move || {
             // Not its time, which some FUSE servers do not set when they are asked to.
             for length in (1..=4096).cycle() {
                 if stopped.recv_timeout(HEARTBEAT) != Err(RecvTimeoutError::Timeout) {

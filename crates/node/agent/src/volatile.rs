@@ -34,9 +34,14 @@ pub fn is_on_a_hidden_image(directory: &Path) -> bool {
 
 /// Follows so many loop devices to their files.
 fn rests_on_memory(directory: &Path, loops: u32, counts_hidden: bool) -> bool {
+    // A file that this user may not look at is judged by the nearest directory that can be seen.
     let is_in_memory = |image: &Path| {
         loops > 0
-            && if image.exists() { rests_on_memory(image, loops - 1, counts_hidden) } else { counts_hidden }
+            && if !matches!(image.try_exists(), Ok(false)) {
+                rests_on_memory(image, loops - 1, counts_hidden)
+            } else {
+                counts_hidden
+            }
     };
     let look =
         |path: &Path| Ok((path.canonicalize()?, rustix::fs::statfs(path)?.f_type, path.metadata()?.dev()));

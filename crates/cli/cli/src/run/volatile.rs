@@ -48,7 +48,8 @@ pub(super) fn check_journal(directory: &Path, is_allowed: bool) -> Result<(), Re
 /// Where to make a `--dir` that the user has not named. `$TMPDIR` is often in memory on a machine that has a disk.
 pub(super) fn on_a_disk(temporary: PathBuf, is_memory_allowed: bool) -> PathBuf {
     let lasting = Path::new(LASTING);
+    let may_be_lost = |path: &Path| is_in_memory(path) || is_on_a_hidden_image(path);
     let is_better =
-        || !is_in_memory(lasting) && rustix::fs::access(lasting, rustix::fs::Access::WRITE_OK).is_ok();
-    if !is_memory_allowed && is_in_memory(&temporary) && is_better() { lasting.into() } else { temporary }
+        || !may_be_lost(lasting) && rustix::fs::access(lasting, rustix::fs::Access::WRITE_OK).is_ok();
+    if !is_memory_allowed && may_be_lost(&temporary) && is_better() { lasting.into() } else { temporary }
 }

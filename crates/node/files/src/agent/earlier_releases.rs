@@ -12,6 +12,7 @@
 
 use super::undo_log::{parent, unless_absent};
 use super::unfinished::{GIVEN_UP, SIGNATURE_FORMAT, SIGNATURE_PREFIX, is_there};
+use crate::Places;
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -28,7 +29,15 @@ pub(super) struct EarlierJob {
 
 impl EarlierJob {
     /// `path` is any name that another job has left among the files. Most are of no such job.
-    pub(super) fn at(path: &Path) -> Self {
+    ///
+    /// Only on one machine did those releases sign in another way, and there the journal lies in the working directory
+    /// if that can be written. The journals in `$HOME`, which all of a user's clusters may share, are in nobody's way.
+    pub(super) fn at(path: &Path, places: &Places) -> Option<Self> {
+        let is_writable = || rustix::fs::access(&places.working_folder, rustix::fs::Access::WRITE_OK).is_ok();
+        (parent(path) == places.working_folder || !is_writable()).then(|| Self::named(path))
+    }
+
+    fn named(path: &Path) -> Self {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let beside = |job: &str, suffix: &str| path.with_file_name(format!("{job}{suffix}"));
         match name.strip_suffix(LONE_SIGNATURE).or(name.strip_suffix(LONE_MARK)) {
@@ -110,6 +119,23 @@ mod tests {
     use crate::{Places, Unfinished};
     use cutline_protocol::JobId;
     use std::fs;
+
+    #[test]
+    fn one_that_ran_elsewhere_and_has_its_journal_beside_this_ones_is_left_alone() {
+        let [working, home] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let places = Places {
+            job: JobId(2),
+            working_folder: working.path().into(),
+            shared: vec![home.path().into()],
+            ..Places::default()
+        };
+        let signature =
+            places.find_shared_journal().unwrap().with_file_name(".cutline-1/serves.0123456789abcdef");
+        fs::create_dir(signature.parent().unwrap()).and_then(|()| fs::write(&signature, "")).unwrap();
+        assert!(Unfinished::look(&places).is_none());
+        Unfinished::disown_all(&places, true);
+        assert!(signature.exists() && !signature.starts_with(&working));
+    }
 
     #[test]
     fn such_a_job_keeps_out_every_command_that_has_not_given_it_up() {

@@ -73,7 +73,7 @@ impl Unfinished {
         let beside = journals
             .iter()
             .find(|journal| journal.parent() == Some(&places.working_folder) && is_signed(journal));
-        let earlier = || journals.iter().find(|it| command_marker.may_be_rival(it).is_ok_and(|it| it));
+        let earlier = || journals.iter().find(|it| is_earlier_in_the_way(places, it).is_ok_and(|it| it));
         (same.cloned().map(Self::SameCommand))
             .or_else(|| earlier().cloned().map(Self::OfEarlierRelease))
             .or(beside.cloned().map(Self::Neighbour))
@@ -91,7 +91,7 @@ impl Unfinished {
                 Err(error) if is_io_failure(&error) => return Err(error),
                 _ => {}
             }
-            match cutline_private::with_retries(|| command_marker.may_be_rival(&journal)) {
+            match cutline_private::with_retries(|| is_earlier_in_the_way(places, &journal)) {
                 Ok(true) => return Err(io::Error::other(of_earlier_release(&journal))),
                 Err(error) if is_io_failure(&error) => return Err(error),
                 _ => {}
@@ -145,7 +145,7 @@ impl Unfinished {
             let is_disowned = rivals.iter().filter(|it| disown(it).is_ok()).count() > 0;
             if is_fresh && !is_disowned {
                 // If this fails, that job is still in the way, and the new one is refused.
-                let _ = EarlierJob::at(journal).give_up(command_marker.command_hash());
+                let _ = EarlierJob::at(journal, places).map(|it| it.give_up(command_marker.command_hash()));
             }
             is_disowned
         });
@@ -188,6 +188,12 @@ impl Unfinished {
             ),
         }
     }
+}
+
+/// Whether an earlier release has left `journal` for a job that cannot be told apart from that of `places`.
+fn is_earlier_in_the_way(places: &Places, journal: &Path) -> io::Result<bool> {
+    let is_in_the_way = |job: EarlierJob| job.is_in_the_way_of(CommandMarker::of(places).command_hash());
+    EarlierJob::at(journal, places).map_or(Ok(false), is_in_the_way)
 }
 
 fn same_command(journal: &Path, places: &Places) -> Objection {
@@ -255,11 +261,6 @@ impl CommandMarker {
     /// The signatures in another job's `journal` that nothing tells apart from this one.
     fn rivals_in(&self, journal: &Path) -> io::Result<Vec<PathBuf>> {
         self.find_in(journal, SIGNATURE_PREFIX)
-    }
-
-    /// Whether an earlier release has left `journal` for a job that cannot be told apart from this one.
-    fn may_be_rival(&self, journal: &Path) -> io::Result<bool> {
-        EarlierJob::at(journal).is_in_the_way_of(self.command_hash())
     }
 
     /// The part that is the same on one machine and on a cluster.
