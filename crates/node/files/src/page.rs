@@ -56,12 +56,6 @@ pub(crate) struct Page {
     pub has_started_unguarded: AtomicBool,
     /// The rank or a descendant has locked a file. A lock can outlast both `exec` and the child that took it.
     pub has_locked: AtomicBool,
-    /// How often the rank has asked after its children without waiting for them.
-    pub child_polls: AtomicU64,
-    /// How often a thread other than its first has done so.
-    pub child_polls_by_threads: AtomicU64,
-    /// How often it has looked for a file that was not there.
-    pub vain_looks: AtomicU64,
     pub tree: TreeState,
     /// The descendants that run without our library, each in the slot of its id, until they are waited for.
     pub unguarded: [AtomicI32; 256],

@@ -71,7 +71,7 @@ mod watch_poller;
 pub use chunks::{ChunkHash, Sink};
 pub use earlier_runs::read_earlier_runs;
 pub use error::DiskError;
-pub use file_manager::{ChildPolls, FileManager};
+pub use file_manager::FileManager;
 pub use input_pins::InputPin;
 pub(crate) use kept_place::SECOND_PLACE;
 pub use kept_place::UNWATCHED_THREAD;

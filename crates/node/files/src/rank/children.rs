@@ -62,10 +62,7 @@ pub(super) fn wait(number: c_long, given: Arguments) -> isize {
     let (status, kind) = (words[0], words[2]);
     let (pid, code, signal) = match (result, is_old) {
         (..0, _) => return result,
-        (0, true) => {
-            note_vain_poll();
-            return 0;
-        }
+        (0, true) => return 0,
         (pid, true) => (
             pid as i32,
             libc::WIFEXITED(status).then(|| libc::WEXITSTATUS(status)),
@@ -77,7 +74,6 @@ pub(super) fn wait(number: c_long, given: Arguments) -> isize {
             matches!(kind, libc::CLD_KILLED | libc::CLD_DUMPED).then_some(words[6]),
         ),
     };
-    (pid == 0).then(note_vain_poll);
     if let Some(signal) = signal {
         let _shield = CriticalSection::raise();
         if ids.known(pid) == known_pid_of(page().tree.leader.load(SeqCst)) {
@@ -112,19 +108,6 @@ pub(super) fn wait(number: c_long, given: Arguments) -> isize {
         true => 0,
         false => -libc::EFAULT as isize,
     }
-}
-
-fn note_vain_poll() {
-    let _shield = CriticalSection::raise();
-    page().child_polls.fetch_add(is_rank().into(), SeqCst);
-    let is_main = rustix::thread::gettid() == rustix::process::getpid();
-    page().child_polls_by_threads.fetch_add((is_rank() && !is_main).into(), SeqCst);
-}
-
-/// A rank may wait for its child by looking for a file that the child is to leave.
-pub(super) fn note_vain_look() {
-    let _shield = CriticalSection::raise();
-    page().vain_looks.fetch_add(is_rank().into(), SeqCst);
 }
 
 /// False if the program's `address` is neither null nor writable.
