@@ -22,3 +22,12 @@ fn a_limit_that_is_too_low_for_that_is_refused() {
     let plan = Workload::new(1, "true").protected().launched_by("prlimit --fsize=16000000");
     plan.run().exits_with(2).says("`ulimit -f`");
 }
+
+#[test]
+fn a_rank_that_prints_beyond_the_limit_stops_the_job_by_its_name() {
+    let sandbox = Sandbox::default();
+    let mut command = sandbox.command("sh");
+    let script = r#"prlimit --fsize=36000000 "$0" run --interval off -n 1 yes "$1" >/dev/null"#;
+    command.args(["-c", script]).arg(sandbox.cutline().get_program()).arg("y".repeat(999));
+    sandbox.run(&mut command).exits_with(2).says("raise `ulimit -f`");
+}

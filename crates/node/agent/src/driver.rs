@@ -114,8 +114,6 @@ async fn serve(
 ) -> Result<Departure, Box<dyn Error + Send + Sync>> {
     // They reach the ranks through the command and the ledger, and must not kill a node that is sent one too.
     let _ignored = crate::signals::Forwarded::listen()?;
-    // A write beyond `ulimit -f` is to fail with an error that names its file. A handler is not passed on to the ranks.
-    let _ignored = signal(SignalKind::from_raw(libc::SIGXFSZ))?;
     Layout::create_private(&config.layout.node(&identity.name))?;
     let key = Key::load(&config.key_file)?;
     let network = Network::new(&key);

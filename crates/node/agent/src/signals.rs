@@ -14,7 +14,9 @@ const RECEIPT: &str = ".told-";
 pub struct Forwarded(Vec<(Signal, unix::Signal)>);
 
 impl Forwarded {
+    /// From now on a write beyond `ulimit -f` also fails with an error, and kills nobody. The ranks inherit no handler.
     pub fn listen() -> io::Result<Self> {
+        drop(unix::signal(SignalKind::from_raw(libc::SIGXFSZ))?);
         let listen = |signal: Signal| Ok((signal, unix::signal(SignalKind::from_raw(signal.as_raw()))?));
         FORWARDED.into_iter().map(listen).collect::<Result<_, _>>().map(Self)
     }

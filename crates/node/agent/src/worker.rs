@@ -560,8 +560,8 @@ impl ActiveWork {
     }
 
     fn report_failed_log(&self) {
-        if let Some((incarnation, reason)) = self.job_context.forwarder.failure() {
-            self.job_context.report(Report::RunFailure(incarnation, RunFailure::NodeFailed(reason)));
+        if let Some((incarnation, failure)) = self.job_context.forwarder.failure() {
+            self.job_context.report(Report::RunFailure(incarnation, failure));
         }
     }
 

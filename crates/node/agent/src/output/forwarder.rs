@@ -4,7 +4,7 @@ use super::log::Log;
 use super::text::{Batch, Receipt, Stream, Text};
 use crate::clock;
 use cutline_net::{Connection, Network, Purpose};
-use cutline_protocol::{Epoch, Incarnation, JobId, Time};
+use cutline_protocol::{Epoch, Incarnation, JobId, RunFailure, Time};
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -129,7 +129,7 @@ impl Forwarder {
     }
 
     /// The incarnation that cannot go on because one of its logs has failed, and why.
-    pub(crate) fn failure(&self) -> Option<(Incarnation, String)> {
+    pub(crate) fn failure(&self) -> Option<(Incarnation, RunFailure)> {
         let reason = self.logs().iter().find_map(|log| log.failure())?;
         Some((self.0.lease.lock().unwrap().0, reason))
     }

@@ -3,7 +3,7 @@
 use super::text::{OutputMode, Stream, Text};
 use cutline_files::{ChunkHash, Sink};
 use cutline_private::{OFlags, with_retries};
-use cutline_protocol::{Epoch, Rank, is_io_failure};
+use cutline_protocol::{Epoch, Rank, RunFailure, is_io_failure};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -115,12 +115,22 @@ impl Log {
     }
 
     /// Why this log is of no more use. A restore makes a new one from the snapshot.
-    pub(super) fn failure(&self) -> Option<String> {
+    pub(super) fn failure(&self) -> Option<RunFailure> {
         let mut state = self.lock();
         let written = with_retries(|| state.try_write_out());
+        let is_too_large = written.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::FileTooLarge);
+        if is_too_large && state.unwritten.len() >= UNWRITTEN_BYTES_MAX {
+            return Some(RunFailure::Unsupported(format!(
+                "rank {} has printed more than its log can hold; raise `ulimit -f`, and run the same command again",
+                self.rank
+            )));
+        }
         let unwritable = written.err().filter(is_lasting).map(|error| error.to_string());
         let error = state.failure.get().cloned().or(unwritable)?;
-        Some(format!("the log of rank {}'s output cannot be kept: {error}", self.rank))
+        Some(RunFailure::NodeFailed(format!(
+            "the log of rank {}'s output cannot be kept: {error}",
+            self.rank
+        )))
     }
 
     pub(crate) fn append(&self, bytes: &[u8]) {
