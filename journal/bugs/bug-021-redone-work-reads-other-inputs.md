@@ -90,4 +90,7 @@ The tests are `a_changed_python_package_stops_redone_work_and_a_path_that_resemb
 A package that is first imported after the move is still not compared: a stop there would hit every true copy. The test is
 `another_version_of_a_python_package_that_is_in_use_stops_the_run_and_a_true_copy_does_not`. Nothing was built for the system's files or for task farms.
 
-The case that shows a changed file of the operating system's is `open/b021_system_file_changes_under_redone_work.py` among the known issues.
+The case that shows a changed file of the operating system's is `fixed/b021_system_file_changes_under_redone_work.py` among the known issues.
+
+**All of `/run` counted as the operating system's,** though users mount disks and stage inputs there. Only the places of the system and its services do now, so that case is fixed.
+`/etc` and `/usr/lib` stay exempt: they differ between sound machines and are updated under running jobs, so a stop there would hit jobs that nobody has meant to touch. Nothing was built for task farms, or for packages on a spare.

@@ -30,3 +30,6 @@ the hash over at their next snapshot. Until then a new mode no longer explains a
 **Redone work trusts a hash that came after such an edit.** A fix let the hash vouch only for reads that had found the file's time of change as it was then. Independent testing of that fix found B1952:
 a large input that a script delivers by `ln` and `rm` then stopped the run after a loss, though no byte had changed. That is far likelier than an edit which keeps size and time, so the fix was taken out.
 The test of that is `tests/known-issues/fixed/b1952_untouched_large_input_passes_for_edited.py`.
+
+**That is closed now.** An agent stores the version that it has hashed. The hash vouches for an earlier read unless [the comparison of versions](../versions-of-inputs.md) finds a new time of change in between that nothing accounts for.
+A removed link and a new mode do account for it, so B1952 stays fixed. The test is `a_hash_vouches_for_an_earlier_read_unless_the_file_may_have_been_edited_in_between`.

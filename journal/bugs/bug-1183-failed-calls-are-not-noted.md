@@ -20,8 +20,12 @@ then passed for one that had come, and a job that was alone stopped. The program
 **Refusals.** A look or an open that has failed with `EACCES` or `ELOOP` is noted with the directory or the file that was in the way. It fails as often again, unless the job has a record of that one or of a name on the way.
 Asking for records of every directory on the way excused everything, since the working directory always has one. The case is `fixed/b1183_refused_look_succeeds_early.py`.
 
-**Left open.** A refused creation, rename or removal. A log that is deleted after its rollback, and a damaged entry, which looks like one that a power cut has torn.
+**What that left.** A refused creation, rename or removal. A log that is deleted after its rollback, and a damaged entry, which looks like one that a power cut has torn.
 
 **Tests.** `a_look_below_a_file_and_a_creation_in_a_missing_directory_fail_again` and `a_log_of_reads_that_has_been_deleted_stops_the_run_until_the_user_vouches_for_the_inputs`.
 
-The case of what is left open is `open/b1183_refused_removal_succeeds_early.py`.
+**Refused changes** are in `input_replay/refusals.rs`. A `rmdir`, or a rename over a directory, is counted as a listing, and is refused again if that had names which a script has since removed.
+Only a directory that is not empty takes a note. A creation, rename or removal that has failed with `EACCES` notes the mode that was in its way, and redone work stops if somebody else has changed that. The message has the mode to give back.
+The case is `fixed/b1183_refused_removal_succeeds_early.py`, and the tests are in `redone_answers`.
+
+**What is left.** A refusal for another reason, such as a sticky or read-only directory. After a power cut, one in a directory in which the job has changed names, since that passes for the job's own `chmod`.

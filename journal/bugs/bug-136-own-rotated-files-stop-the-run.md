@@ -17,8 +17,11 @@ only later than it was. That covers inputs, which are in no list. The test is `a
 
 **Cost.** Under a name that the job moves, a file that it has moved there is read as it is, and is not compared with what the lost work had read.
 
-**Left open.** A rank that is behind by a whole commit, and by two or more files, may still stop at one that is in no list. The case in `tests/known-issues` shows it. That cannot be
+**What that left.** A rank that is behind by a whole commit, and by two or more files, may still stop at one that is in no list. The case in `tests/known-issues` shows it. That cannot be
 told from an input that somebody has exchanged since the loss.
 One that was exchanged for another of the job's went unnoticed until the fix of [B808](bug-808-inputs-exchanged-after-a-rollback.md).
 
 **Found by:** not recorded.
+
+**That is closed too.** The log of the lost work keeps the files that committed redone work has moved, and the one that was read is among them. An exchange is still found first, as for B808.
+The case is `fixed/b136_rotated_input_stops_redone_work.py`.

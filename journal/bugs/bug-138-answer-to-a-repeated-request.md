@@ -57,3 +57,17 @@ A script that has two requests confirmed at once, and answers both under one nam
 
 **Why the staged input cannot go on as well.** In `open/b138_staged_input_stops_the_run.py` the model writes `hist.1` again, waits, and gets two deliveries. A script that answers each history file that it sees
 delivers at the same two moments, and its second file answers the repeated `hist.1`. The job's calls and all that they return are the same, but for bytes that only the model understands.
+
+**Three of the missed kinds now stop the run.** A rank *waits* if it gets one answer at three different times and puts no file in place meanwhile (`input_replay/waits.rs`). That covers a file that is always there,
+and an open one that is polled by `fstat`. And a request counts as repeated for as long as any lost file has yet to be made again, where it used to count only until the first commit. The test is
+`a_second_answer_stops_the_run_if_it_replaces_a_file_or_is_awaited_by_its_size_or_follows_commits`.
+
+The price is a stop at a steering file that is changed twice after a loss, if the model polls it and makes no new files between its polls. `--exclude` for that name, or `--if-taken redo`, lets it go on.
+
+**What is left, and why.** Each of these makes the calls of a job that has to go on.
+
+| A second answer is missed if | The job with the same calls |
+|---|---|
+| Any script has asked `confirm` or `--settled`, and the answering one does not | One script that asks, and answers each request once |
+| The model keeps making new files while it waits, and a commit comes in between or the file is always there | A model that is steered |
+| It is at a file that is always there, and the model has looked at fewer than three times | A model that reads its settings now and then |

@@ -11,10 +11,14 @@
 **A file that was replaced twice.** The copy of the version in between has an inode number and a time of change of its own. The look before its open showed those, and the next look the original's, so a model that compares them reloaded too early.
 Now the later looks show the copy's too (`a_version_that_has_come_and_gone_is_one_file_to_all_its_looks_and_opens`). Showing the original's number for the copy was not taken: the file system has often given it to another file, which `cp` then calls the same.
 
-**Left open.** Those two change once, if the model opens a version that it had already seen at the snapshot, and a script has replaced it since.
+**What that left.** Those two change once, if the model opens a version that it had already seen at the snapshot, and a script has replaced it since.
 
 **Cost, counted and not timed.** None without a loss.
 
 **Tests.** `a_look_that_tells_the_model_when_to_reload_does_so_at_the_same_step`, and `fixed/b1610_look_shows_the_next_opens_version.py`.
 
-The case of what is left open is `open/b1610_reopened_version_has_a_new_number.py`.
+**The rest.** The rollback now reserves the number of an input that has been replaced or removed (`undo/src/reads/reserved.rs`), and the copy is shown under it. A file that the file system gives the same number
+is shown another. The copy also gets the original's time of change. The tests are `fixed/b1610_reopened_version_has_a_new_number.py` and `a_replaced_input_keeps_the_number_and_the_time_of_change_that_it_had_at_the_snapshot`.
+
+**What is left.** The number still changes once if the script acts only after the rollback, or if the original has a second name or is open. The job may by then know another file under that number, so either would have to change.
+A stop there would hit every model that asks whether its steering file exists before it opens it.

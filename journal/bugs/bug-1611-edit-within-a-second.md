@@ -8,10 +8,14 @@
 
 **Fix.** The bytes are hashed again at each open, until one has come a whole tick after the first. That goes by the rank's own clock, so a file server's need not agree.
 
-**Left open.** A file that is too large to be hashed, and two versions in one tick that are read through one descriptor or come during the redone work.
+**What that left.** A file that is too large to be hashed, and two versions in one tick that are read through one descriptor or come during the redone work.
 
 **Cost, counted and not timed.** A file that is less than a day old is hashed at least twice in an epoch in which it is opened twice.
 
 **Tests.** `fixed/b1611_edit_within_a_second_is_replayed_stale.py`.
 
-The case of what is left open is `open/b1611_large_input_is_edited_within_a_second.py`.
+**The rest.** An open of another program's file now returns only when the second of its last change is over (`input_replay/ticks.rs`). Any later edit then moves its stamps, whatever its size and however it is read.
+That costs up to 1.1 s for each open of a file that has just been changed, and only where times are whole seconds. A stop at such a version was not taken, since it would hit every prompt delivery.
+The case is `fixed/b1611_large_input_is_edited_within_a_second.py`. It used to be void unless the edit fell into the second of the read, which can no longer happen.
+
+**What is left.** A file that is edited again within that wait, and twice in the next second, with a read through one descriptor in between or without a hash. The same holds if the editing machine's clock is off by over 50 ms.

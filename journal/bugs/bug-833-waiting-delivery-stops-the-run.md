@@ -23,3 +23,7 @@ By default, the next new delivery can then stop it as a [second answer](bug-138-
 **Tests.** `a_delivery_that_was_waiting_at_the_loss_comes_after_those_that_had_been_taken`, and `fixed/b833_waiting_delivery_stops_the_run.py`.
 
 **Found by** an independent tester, with the extended check of the promises (seeds 91115, 91118, 91121, 91208, 91211 and 91224).
+
+**The missed edit.** A script can take the item that the rollback has put back for its last delivery, and edit it. The check for that now follows a file that the rollback has built anew. Where the lost work had changed the item,
+its seal shows the edit. The test is `an_edit_of_an_item_that_has_taken_the_place_of_a_waiting_delivery_is_not_lost`. The stops above remain, and none ends with 0.
+A redone `rename` could go on as a link and a removal, but not over an existing target, and later items would need their own. That was not built.

@@ -1,4 +1,4 @@
-# B982: Redone work reads what was appended to an open input (open)
+# B982: Redone work reads what was appended to an open input
 
 **How it showed.** A model keeps an input open, and at each step takes all that is there, by reading to the end, `fstat` or `SEEK_END`.
 A script appends record 3 once it has seen step 2. That step is lost and redone. The output is `1 3 3` for `1 2 3`, with exit code 0.
@@ -48,4 +48,10 @@ that the rank meets (`fixed/b982_power_cut_takes_the_note_of_a_span.py`). A late
 The earlier false stops came from `Account::written`, which drops an append's share of a cell that overlaps an unknown range. It also mends the receipt of `RWF_APPEND`, which has a wrong offset, and may be the cause of B985.
 It has passed `files_at_random` and the rollback's tests, but not the other tests of files and inputs. Two jobs kept many logs of lost work under it, for a reason that was not traced. Its own version of this page names four gaps.
 
-The case of what is left open is `open/b982_mapped_input_gets_its_old_time_again.py`.
+**A mapped input that gets its old time again** now stops the run, by [the comparison of versions](../versions-of-inputs.md): its time of change has moved, and nothing accounts for that. This holds for a mapping
+at the snapshot, in the lost work and in the redone work. The case is `fixed/b982_mapped_input_gets_its_old_time_again.py`, and the tests are in `redone_answers`.
+
+**A later span that a power cut has taken** stops it too. An unsynced span marks the log, and after such a gap a large file must still be the version whose first span was synced.
+
+**What is left.** An edit that is put back with its old time is missed if the file also gets another mode or count of links, if the job has renamed or linked it, or if one of the job's pins comes or goes afterwards.
+On a file server any pin of it excuses it. All of those move the time of change too, which is the only trace.

@@ -34,3 +34,9 @@ The test is `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs`.
 **Left open.** The last row, a machine's own disks, and looks while the ranks cut. Creations that fail, and the doubt after a power cut still go by the directories above a name. A name that has a record passes for the job's, although a script may have changed it since.
 
 **Tests.** `what_lies_below_a_directory_that_the_job_has_made_is_not_therefore_its_own` and `nor_what_lies_below_one_that_it_has_moved`.
+
+**Three more kinds are closed.** A file that a script has put into a new directory of the job's, and that the job only renames or removes, stops the run if it is missing or has other bytes.
+Each rollback notes where it has left the directories that the lost work had moved, so an exchange shows before the redone work has moved them again. And an entry is followed into a directory that the rollback has made anew.
+The tests are in `redone_answers`. The second also mends `nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved`, which had ended with 0 and a wrong listing since listings are kept after a power cut.
+
+**What is left** has no record to go by: an own disk to which a restore has brought files, a look while the ranks cut, and a directory that another rank has moved in earlier than it did. A stop there would hit jobs that are alone.

@@ -13,3 +13,8 @@ So a steering file that is edited between two `cat <file` stops nothing. A later
 **Cost.** That of B982.
 
 **Tests.** `an_open_input_that_no_longer_has_the_bytes_that_were_read_stops_the_run` and `a_steering_file_that_is_edited_between_its_uses_does_not`.
+
+**A remainder.** A program that had inherited its descriptor took the present version for the one that was opened. If another child had opened the edited file, the read passed for that
+child's, and the job returned 0 with the old bytes. Now whoever opens a second version of a file looks for older descriptors in all of the rank's processes, and marks that version
+(`input_replay/inherited.rs`). An inherited read of a marked version is held against every open. That costs one `readlink` for each open, and a walk through `/proc` for each process that opens an edited file.
+The test is `so_does_one_under_an_inherited_descriptor_after_another_child_has_opened_the_edited_file`.

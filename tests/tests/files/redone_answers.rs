@@ -101,6 +101,20 @@ at('saved'); take(); at('two'); take(); at('lost')";
     assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
 }
 
+/// B833. The script takes the first item, which the rollback has put back, for the second. A mapping has the rollback build it anew.
+#[test]
+fn an_edit_of_an_item_that_has_taken_the_place_of_a_waiting_delivery_is_not_lost() {
+    for deed in ["print('taken', file=open('in/a', 'a'))", "mmap.mmap(os.open('in/a', os.O_RDWR), 0)[0] = 7"]
+    {
+        let script =
+            format!("at('saved'); {deed}; os.remove('in/a'); at('two'); at('lost'); say(read('in/a'))");
+        let mut job = lose_after_two_changes(&script, ["echo 2 >next; mv next in/a", "rm ../cues/saved"]);
+        job.next("restore_finished");
+        shell(&job.sandbox, "echo 33 >in/a");
+        finish(&mut job).exits_with(65).says("work/in/a");
+    }
+}
+
 /// B1183 and B1612.
 #[test]
 fn a_directory_that_a_script_has_emptied_or_given_another_mode_is_met_as_it_was() {
@@ -114,6 +128,21 @@ fn a_directory_that_a_script_has_emptied_or_given_another_mode_is_met_as_it_was(
     let mut job = lose_after_two_changes(&script, ["rm in/* other/*; chmod 755 box", "true"]);
     finish(&mut job).exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "True True True\nFalse False False\n");
+}
+
+/// B1610. The file system gives the original's number to the next new file, which must not pass for the same.
+#[test]
+fn a_replaced_input_keeps_the_number_and_the_time_of_change_that_it_had_at_the_snapshot() {
+    let looks = "stamp(os.stat('in/a')), stamp(os.fstat(os.open('in/a', 0))), stamp(os.stat('in/a'))";
+    let others =
+        "[open(f'in/new{n}', 'w').close() or os.path.samefile('in/a', f'in/new{n}') for n in range(3)]";
+    let script = format!(
+        "stamp = lambda it: (it.st_dev, it.st_ino, it.st_ctime_ns); seen = stamp(os.stat('in/a')); at('saved')
+say(any({others}), *[it == seen for it in ({looks})], os.system('cp in/a in/new0')); at('two'); at('lost')"
+    );
+    let mut job = lose_after_two_changes(&script, ["echo 22 >next; mv next in/a", "true"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "False True True True 0\n");
 }
 
 /// Makes modes bind the programs that this thread starts, even as root. Returns a model that begins with `make()`.

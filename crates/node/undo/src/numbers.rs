@@ -83,17 +83,28 @@ impl Table {
 
     fn give(&mut self, file: &Inode, shown: u64) -> io::Result<()> {
         let (device, number) = file.glance.inode();
-        let position = self.devices().iter().position(|it| *it == Some(device)).unwrap_or(self.mounts.len());
+        let position = self.position_of(device);
         if self.numbers.shown((position as u64, number)).1 == shown {
             return Ok(());
         }
-        if position == self.mounts.len() {
+        self.add_mount(file)?;
+        self.numbers.give((position as u64, number), (position as u64, shown));
+        self.of_files.insert(file.id, shown);
+        Ok(())
+    }
+
+    /// The next free one if it has none.
+    fn position_of(&self, device: u64) -> usize {
+        self.devices().iter().position(|it| *it == Some(device)).unwrap_or(self.mounts.len())
+    }
+
+    fn add_mount(&mut self, file: &Inode) -> io::Result<()> {
+        let device = file.glance.inode().0;
+        if self.position_of(device) == self.mounts.len() {
             let path = kernel_name(file.fd.as_fd())?;
             let is_on_it = |it: &&Path| Status::at(it).is_ok_and(|it| it.inode().0 == device);
             self.mounts.push(path.ancestors().take_while(is_on_it).last().unwrap_or(&path).into());
         }
-        self.numbers.give((position as u64, number), (position as u64, shown));
-        self.of_files.insert(file.id, shown);
         Ok(())
     }
 }
@@ -124,6 +135,15 @@ impl<'a> Renumbering<'a> {
 
     pub fn give(&mut self, now: &Inode, shown: u64) -> io::Result<()> {
         self.after.give(now, shown)
+    }
+
+    /// Keeps `number` from being shown for any file on the device of `directory`. False if it has been given out before.
+    pub(crate) fn reserve(&mut self, directory: &Inode, number: u64) -> io::Result<bool> {
+        self.after.add_mount(directory)?;
+        let number = (self.after.position_of(directory.glance.inode().0) as u64, number);
+        let is_free = !self.after.numbers.given.contains_key(&number);
+        self.after.numbers.given.entry(number).or_default();
+        Ok(is_free)
     }
 
     /// Durably, and before any rank runs.

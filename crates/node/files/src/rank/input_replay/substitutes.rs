@@ -1,37 +1,40 @@
 //! Keeps a version that has been replaced looking the same from one look to the next.
 //!
-//! The look before an open shows the file that the open is going to get, which has an inode number and a time of change of its own.
-//! The later looks at that version must not go back to the original's, or a model would take it for a new one.
+//! The look before an open shows the copy that the open is going to get. That is shown under the original's inode number if
+//! the rollback has kept this free. Otherwise it has a number of its own, and the later looks at that version must not go back
+//! to the original's, or a model would take it for a new one.
 
 use super::super::process::page;
 use super::super::virtual_stat;
 use super::what_is_at;
-use cutline_undo::reads::{Appearance, Read};
+use cutline_undo::identity::Status;
+use cutline_undo::reads::{Appearance, Lost, Read};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
-/// Of the counters that hold those two, for the rank and its children.
-fn keys(look: &Read) -> [PathBuf; 2] {
+/// Of the counter that holds the copy's number, for the rank and its children.
+fn key(look: &Read) -> PathBuf {
     let Read { file, size_bytes, modified_ns, .. } = look;
-    ["inode", "time"].map(|it| format!("\0{it} of {file} {size_bytes} {modified_ns}").into())
+    format!("\0inode of {file} {size_bytes} {modified_ns}").into()
+}
+
+/// This process is about to be given `kept` in the place of the version that the `lost` work has opened.
+pub(super) fn give_number(lost: &Lost, kept: &Path) {
+    if let Some((shown, copy)) = lost.reserved_number().and_then(|it| Some((it, Status::at(kept).ok()?))) {
+        virtual_stat::set([(copy.inode(), shown)].into_iter());
+    }
 }
 
 /// The lost work's `look` has been repeated at `kept`.
-pub(super) fn note(look: &Read, kept: &std::path::Path) -> io::Result<()> {
+pub(super) fn note(look: &Read, kept: &Path) -> io::Result<()> {
     let Some((_, status)) = what_is_at(kept)?.filter(|it| it.0.id != look.file) else { return Ok(()) };
-    for (key, value) in keys(look).iter().zip([virtual_stat::shown(status.inode()).1, status.changed_ns()]) {
-        Some(page().reads.counter(key)).filter(|it| it.is_own()).inspect(|it| it.count.store(value, SeqCst));
-    }
+    let counter = Some(page().reads.counter(&key(look))).filter(|it| it.is_own());
+    counter.inspect(|it| it.count.store(virtual_stat::shown(status.inode()).1, SeqCst));
     Ok(())
 }
 
 pub(super) fn appearance(look: &Read) -> Appearance {
-    let [inode, changed_ns] =
-        keys(look).map(|it| page().reads.has_counter(&it).then(|| page().reads.count(&it)));
-    Appearance {
-        inode: inode.unwrap_or(look.inode),
-        changed_ns: changed_ns.unwrap_or(look.changed_ns),
-        ..look.appearance()
-    }
+    let inode = page().reads.has_counter(&key(look)).then(|| page().reads.count(&key(look)));
+    Appearance { inode: inode.unwrap_or(look.inode), ..look.appearance() }
 }
