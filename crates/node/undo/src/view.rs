@@ -137,6 +137,29 @@ impl View {
         self.epochs().map(drop)
     }
 
+    /// The parts in which the file may have had other bytes than zeros. They may overlap.
+    pub fn data(&self, contents: &Contents) -> io::Result<Vec<std::ops::Range<u64>>> {
+        /// Smaller holes are read as quickly as the records are.
+        const HOLES_BYTES_MIN: u64 = 16 << 20;
+        let all = 0..contents.attributes.size_bytes;
+        let Some(file) = contents.file.as_ref().filter(|_| all.end >= HOLES_BYTES_MIN) else {
+            return Ok(vec![all]);
+        };
+        // A network client may answer from a cache that lacks another machine's writes.
+        if crate::identity::Medium::of(file)? != crate::identity::Medium::Attached {
+            return Ok(vec![all]);
+        }
+        let mut data = crate::holes::data_in(file, all.clone())?;
+        if all.end - data.iter().map(|it| it.end - it.start).sum::<u64>() < HOLES_BYTES_MIN {
+            return Ok(vec![all]);
+        }
+        // What the job has punched out or cut off since has a record.
+        let past = Past::read(&self.journal, self.epochs()?, &["bytes"])?;
+        let saved = past.extents.get(&contents.id).into_iter().flatten().map(|(_, extent)| extent);
+        data.extend(saved.filter(|it| it.data.is_some()).map(|it| it.range.clone()));
+        self.epochs().map(|_| data)
+    }
+
     /// All the names in the records. They are needed only where something has been moved or removed.
     fn read_past(&self) -> io::Result<Past> {
         Past::read(&self.journal, self.epochs()?, &["name", "location"])

@@ -139,6 +139,14 @@ impl FileManager {
         self.layout.journals().try_for_each(|(_, journal)| journal.rest())
     }
 
+    /// When it has stopped for a suspension, so that the resume does not warn as after a failure.
+    pub fn note_suspended(&self, hosted: &[Block]) -> io::Result<()> {
+        let is_ours = |domain| hosted.iter().any(|block| super::watch_poller::is_patrolled(domain, *block));
+        let mut journals =
+            outputs::journals(&self.layout).filter(|it| is_ours(it.0) && it.1.directory.exists());
+        journals.try_for_each(|it| it.1.note_suspended())
+    }
+
     /// When the program has failed by itself after a commit. The user may mend an input, so redone work has to ask.
     pub fn give_up_reads(&self) -> io::Result<()> {
         self.layout.journals().try_for_each(|(_, journal)| journal.give_up_reads())
@@ -172,6 +180,7 @@ impl FileManager {
         if !self.is_abandoned(&Disk::of(&journal))? {
             return Ok(());
         }
+        super::copied_directory::require_original(&journal).map_err(io::Error::other)?;
         let rolled_back = self.roll_back(&journal, journal.floor()?, AFTER_THE_END, Missing::IsInSnapshot);
         if rolled_back.is_err() {
             // The user hears of the first error, since nobody can say that this has found them all.
