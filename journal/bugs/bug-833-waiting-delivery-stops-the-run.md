@@ -25,5 +25,5 @@ By default, the next new delivery can then stop it as a [second answer](bug-138-
 **Found by** an independent tester, with the extended check of the promises (seeds 91115, 91118, 91121, 91208, 91211 and 91224).
 
 **The missed edit.** A script can take the item that the rollback has put back for its last delivery, and edit it. The check for that now follows a file that the rollback has built anew. Where the lost work had changed the item,
-its seal shows the edit. The test is `an_edit_of_an_item_that_has_taken_the_place_of_a_waiting_delivery_is_not_lost`. The stops above remain, and none ends with 0.
+the redone change must find the same time and leave the same size. The seals did not show that edit. One of the same size, between the redone change and the removal, is still missed. The test is `an_edit_of_an_item_that_has_taken_the_place_of_a_waiting_delivery_is_not_lost`. The stops above remain.
 A redone `rename` could go on as a link and a removal, but not over an existing target, and later items would need their own. That was not built.

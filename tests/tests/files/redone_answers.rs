@@ -110,7 +110,7 @@ fn an_edit_of_an_item_that_has_taken_the_place_of_a_waiting_delivery_is_not_lost
             format!("at('saved'); {deed}; os.remove('in/a'); at('two'); at('lost'); say(read('in/a'))");
         let mut job = lose_after_two_changes(&script, ["echo 2 >next; mv next in/a", "rm ../cues/saved"]);
         job.next("restore_finished");
-        shell(&job.sandbox, "echo 33 >in/a");
+        shell(&job.sandbox, "echo 3 >in/a");
         finish(&mut job).exits_with(65).says("work/in/a");
     }
 }

@@ -6,8 +6,8 @@ use super::{InputReplay, check_replay, with};
 use crate::agent::is_name_of_output;
 use crate::places::Domain;
 use cutline_protocol::Incarnation;
-use cutline_undo::identity::{FileId, Inode};
-use cutline_undo::reads::{Kept, Lost, Waiting};
+use cutline_undo::identity::{FileId, Inode, Status};
+use cutline_undo::reads::{Kept, Lost, Own, Waiting};
 use cutline_undo::{Journal, Name, disk};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -23,6 +23,19 @@ pub(in super::super) fn next_delivery(
         Some(journal) => with(|it| it.waiting(&journal)?.next(directory, name, now)),
         None => Ok(None),
     }
+}
+
+/// For the `file` that the rollback has put back, and that the job is about to remove again.
+fn is_edited(lost: &Lost, file: FileId, now: Status) -> io::Result<bool> {
+    let read = &lost.entry.read;
+    if !lost.own.has_written(read.file) {
+        return Ok((now.size_bytes(), now.modified_ns()) != (read.size_bytes, read.modified_ns));
+    }
+    // The job's own change has given it a new time, so it counts what that change has found.
+    let found_ns = Own::so_far(&lost.journal, settings().incarnation)?.found_ns(file);
+    let is_first_change = !lost.handled()?.has_committed_write(file);
+    let times = found_ns.zip(lost.own.found_ns(read.file)).filter(|_| is_first_change);
+    Ok(now.size_bytes() != read.size_bytes || times.is_some_and(|(now_ns, then_ns)| now_ns != then_ns))
 }
 
 impl InputReplay {
@@ -69,11 +82,9 @@ impl InputReplay {
         }
         // A script takes the file that was put back for its last delivery.
         if has_next
-            && found
-                .map_or(Ok(false), |it| Ok::<_, io::Error>(it == read.file || lost.was_rebuilt_as(it)?))?
-            && !lost.own.has_written(read.file)
-            && let Some((_, now)) = super::what_is_named(path, false)?
-            && (now.size_bytes(), now.modified_ns()) != (read.size_bytes, read.modified_ns)
+            && let Some((file, now)) = super::what_is_named(path, false)?
+            && (file.id == read.file || lost.was_rebuilt_as(file.id)?)
+            && is_edited(lost, file.id, now)?
         {
             let aside = waiting.next(&directory, name.as_ref(), settings().incarnation)?;
             (hooks().doubt)(&format!(
