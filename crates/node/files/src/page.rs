@@ -56,12 +56,6 @@ pub(crate) struct Page {
     pub has_started_unguarded: AtomicBool,
     /// The rank or a descendant has locked a file. A lock can outlast both `exec` and the child that took it.
     pub has_locked: AtomicBool,
-    /// How often the rank has asked after its children without waiting for them.
-    pub child_polls: AtomicU64,
-    /// How often a thread other than its first has done so.
-    pub child_polls_by_threads: AtomicU64,
-    /// How often it has looked for a file that was not there.
-    pub vain_looks: AtomicU64,
     pub tree: TreeState,
     /// The descendants that run without our library, each in the slot of its id, until they are waited for.
     pub unguarded: [AtomicI32; 256],
@@ -234,6 +228,8 @@ pub(crate) enum Note {
     Warning,
     /// [`Orphans`], for the agent.
     Orphans,
+    /// The inode numbers that a restored rank shows for its open files, for its descendants.
+    Numbers,
     /// An epoch, and each [`OpenFile`] of that cut, for the agent. It comes last, and may be longer than the others.
     OpenFiles,
 }
