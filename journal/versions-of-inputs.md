@@ -34,7 +34,7 @@ the run to go on. One of the two had to give, and the run now stops there with a
 - **B1610: show the original's number when the copy is opened.** By then the job's own output often has that number, and Fortran refuses to open a second file with it. The rollback reserves it instead.
 
 ## What failed on the way
-- Holding commits back for B1031 was not enough. The redone look's note replaced the lost work's, so a second command would have ended with 0 and without the delivery.
+- For B1031, vain looks were also kept out of the log, for fear that a second command would take them for the lost work's answers. The test of that passed without the change, since they get later numbers, so it was taken out.
 - The first replay of a refused `rmdir` succeeded early all the same. The rollback had made the directory again, and no check followed it to its new identity.
 - A directory's mode was replayed one look too long, since two modes shared one note.
 

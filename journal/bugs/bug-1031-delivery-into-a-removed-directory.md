@@ -18,6 +18,6 @@ Commits in between hold work that was done without it, so only a fresh start giv
 **Tests.** `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs` and `a_model_that_polls_does_not_end_well_without_a_delivery_that_has_gone_with_its_directory`.
 `fixed/b1031_missed_delivery_stops_after_the_commit.py` shows what that left.
 
-**That loss is closed.** No snapshot commits while such a delivery is owed, so the stop leaves a commit from before the work went on without it. The vain looks take no notes either, or the next command would have taken them
-for the lost work's answers. The stop names the file, and the same command ends rightly once the file is delivered again. The price is that a model which waits for it is not saved meanwhile.
+**That loss is closed.** No snapshot commits while such a delivery is owed, so the stop leaves a commit from before the work went on without it.
+The stop names the file, and the same command ends rightly once the file is delivered again. The price is that a model which waits for it is not saved meanwhile.
 The test is `a_run_that_has_missed_such_a_delivery_stops_each_time_until_it_gets_it`.

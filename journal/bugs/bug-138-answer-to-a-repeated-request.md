@@ -59,8 +59,8 @@ A script that has two requests confirmed at once, and answers both under one nam
 delivers at the same two moments, and its second file answers the repeated `hist.1`. The job's calls and all that they return are the same, but for bytes that only the model understands.
 
 **Three of the missed kinds now stop the run.** A rank *waits* if it gets one answer at three different times and puts no file in place meanwhile (`input_replay/waits.rs`). That covers a file that is always there,
-and an open one that is polled by `fstat`. And a request counts as repeated for as long as any lost file has yet to be made again, where it used to count only until the first commit. The test is
-`a_second_answer_stops_the_run_if_it_replaces_a_file_or_is_awaited_by_its_size_or_follows_commits`.
+and an open one that is polled by `fstat`. And a request counts as repeated for as long as any lost file has yet to be made again, where it used to count only until the first commit. The tests are
+`a_second_answer_stops_the_run_if_it_replaces_a_file_that_is_always_there` and the two after it, in `redone_answers`.
 
 The price is a stop at a steering file that is changed twice after a loss, if the model polls it and makes no new files between its polls. `--exclude` for that name, or `--if-taken redo`, lets it go on.
 

@@ -214,6 +214,11 @@ fn a_run_that_has_missed_such_a_delivery_stops_each_time_until_it_gets_it() {
     let obey = "say(exists('new/a') and not os.remove('new/a'))";
     let script = format!("at('saved'); os.mkdir('new'); {obey}; {obey}; at('two'); {obey}; at('lost')");
     let mut job = lose_after_two_changes(&script, ["touch new/a", "true"]);
+    job.next("restore_finished");
+    job.wait_until("the looks", |job| job.sandbox.read("work/result") == "False\n".repeat(3));
+    let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+    job.next("snapshot_aborted");
+    asking.kill().and_then(|()| asking.wait()).unwrap();
     finish(&mut job).exits_with(65).says("work/new/a");
     job.run_again();
     job.wait().exits_with(65).says("work/new/a");
@@ -225,19 +230,10 @@ fn a_run_that_has_missed_such_a_delivery_stops_each_time_until_it_gets_it() {
     assert_eq!(job.sandbox.read("work/result"), "False\nFalse\nTrue\n");
 }
 
-/// B138. The loss comes before the first answer, and the script then answers the lost request and the repeated one.
-#[test]
-fn a_second_answer_stops_the_run_if_it_replaces_a_file_or_is_awaited_by_its_size_or_follows_commits() {
-    let (put, append) = ("echo 1 >next; mv next in/answer", "echo 1 >>in/a");
-    let replace = "echo 1 >next; mv next in/a";
-    let table = [
-        ("seen = stamp(); wait(n, lambda: stamp() != seen); read('in/a')", replace, false),
-        ("wait(n, lambda: os.fstat(fd).st_size > 2 * n); os.read(fd, 2)", append, false),
-        ("wait(n, lambda: exists('in/answer')); os.remove('in/answer')", put, true),
-    ];
-    for (take, answer, commits) in table {
-        let script = format!(
-            "stamp, fd = lambda: os.stat('in/a').st_mtime_ns, os.open('in/a', 0); os.read(fd, 2)
+/// The loss comes before the first answer, and the script then answers the lost request and the repeated one.
+fn a_second_answer_stops(take: &str, answer: &str, commits: bool) {
+    let script = format!(
+        "stamp, fd = lambda: os.stat('in/a').st_mtime_ns, os.open('in/a', 0); os.read(fd, 2)
 def wait(n, has_come):
     for look in range(9999):
         if has_come(): return
@@ -245,18 +241,39 @@ def wait(n, has_come):
 at('saved')
 for n in 1, 2:
     print(n, file=open('request', 'w')); n == 1 and at('two'); n == 1 and at('lost'); {take}"
-        );
-        let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/saved"]);
-        job.next("restore_finished");
+    );
+    let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/saved"]);
+    job.next("restore_finished");
+    commits.then(|| job.snapshot_now());
+    ["saved", "lost"].iter().for_each(|it| job.cue(it));
+    for n in 1..=2 {
+        job.prints(&format!("waits {n}"));
         commits.then(|| job.snapshot_now());
-        ["saved", "lost"].iter().for_each(|it| job.cue(it));
-        for n in 1..=2 {
-            job.prints(&format!("waits {n}"));
-            commits.then(|| job.snapshot_now());
-            shell(&job.sandbox, answer);
-        }
-        job.wait().exits_with(65).says("second answer").says("work/in/a");
+        shell(&job.sandbox, answer);
     }
+    job.wait().exits_with(65).says("second answer").says("work/in/a");
+}
+
+/// B138.
+#[test]
+fn a_second_answer_stops_the_run_if_it_replaces_a_file_that_is_always_there() {
+    let take = "seen = stamp(); wait(n, lambda: stamp() != seen); read('in/a')";
+    a_second_answer_stops(take, "echo 1 >next; mv next in/a", false);
+}
+
+#[test]
+fn or_if_the_model_waits_for_the_size_of_an_open_file() {
+    a_second_answer_stops(
+        "wait(n, lambda: os.fstat(fd).st_size > 2 * n); os.read(fd, 2)",
+        "echo 1 >>in/a",
+        false,
+    );
+}
+
+#[test]
+fn or_if_the_request_is_repeated_only_after_a_commit() {
+    let take = "wait(n, lambda: exists('in/answer')); os.remove('in/answer')";
+    a_second_answer_stops(take, "echo 1 >next; mv next in/answer", true);
 }
 
 /// B1613. The cues lie on another disk, so the look is the last thing that this one is asked to sync.

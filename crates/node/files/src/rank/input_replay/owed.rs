@@ -45,10 +45,6 @@ pub(super) fn handle_found(name: &Path) {
     }
 }
 
-pub(super) fn is_owed(name: &Path) -> bool {
-    settings().stops_if_taken && is_any(OWED_BELOW.as_ref()) && is_any(&name.join(OWED))
-}
-
 /// The last commit has to stay for as long as the work may be going on without such a delivery.
 pub(super) fn check_cut(counts: &Counts, epoch: Epoch) {
     let key = Path::new(OWED_BELOW);
@@ -77,7 +73,7 @@ pub(super) fn check(directory: Option<&Path>) {
 fn describe(directory: Option<&Path>) -> String {
     let is_it = |it: &Entry| {
         let name = name_in_key(&it.read.path);
-        is_owed(name) && directory.is_none_or(|it| parent(name) == it)
+        is_any(&name.join(OWED)) && directory.is_none_or(|it| parent(name) == it)
     };
     let mut all =
         settings().layout.journals().flat_map(|it| it.1.lost_reads(settings().rank, is_it)).flatten();
