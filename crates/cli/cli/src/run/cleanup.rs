@@ -178,7 +178,7 @@ pub(super) fn remove_directory(dir: &Path) {
 /// The paths lie in one directory.
 fn remove_durably(layout: &Layout, paths: &[PathBuf]) -> io::Result<()> {
     paths.iter().try_for_each(|path| with_retries(|| layout.remove(path)))?;
-    paths.first().and_then(|it| it.parent()).map_or(Ok(()), |parent| cutline_private::sync_directory(parent))
+    paths.first().and_then(|it| it.parent()).map_or(Ok(()), cutline_private::sync_directory)
 }
 
 #[cfg(test)]

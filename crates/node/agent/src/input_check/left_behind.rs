@@ -55,5 +55,5 @@ pub(super) fn write<'a>(
     let mut file = File::create_new(&draft)?;
     file.write_all(&postcard::to_stdvec(&all).expect("it is plain data")).and_then(|()| file.sync_data())?;
     fs::rename(&draft, &path)?;
-    path.parent().map_or(Ok(()), |directory| cutline_private::sync_directory(directory))
+    path.parent().map_or(Ok(()), cutline_private::sync_directory)
 }

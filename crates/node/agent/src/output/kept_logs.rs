@@ -162,7 +162,7 @@ fn copy(
         fs::rename(own.join(&name), directory.join(&name))?;
         on_progress();
     }
-    directory.ancestors().take(3).try_for_each(|level| cutline_private::sync_directory(level))
+    directory.ancestors().take(3).try_for_each(cutline_private::sync_directory)
 }
 
 fn remove_if_there(path: &Path) -> io::Result<()> {

@@ -84,7 +84,7 @@ impl Request {
             }
             Self::NoteLostLines(directory) => {
                 cutline_private::create_file(&directory.join(LOST_LINES))?;
-                directory.ancestors().take(3).try_for_each(|it| cutline_private::sync_directory(it))?;
+                directory.ancestors().take(3).try_for_each(cutline_private::sync_directory)?;
             }
             Self::BeginJob(own) => return Ok(encode(&begin_job(&own))),
             Self::ReviewSink { directory, stream, initial_size } => {

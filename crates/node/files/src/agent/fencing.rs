@@ -227,7 +227,9 @@ mod tests {
                     lease_timer::check(|| io::Result::Ok(()))?;
                     while std::fs::metadata(".").is_ok() {}
                     lease.end_ns.store(u64::MAX, SeqCst);
-                    fails.then(|| Err(io::Error::from_raw_os_error(libc::EIO))).unwrap_or(Ok(()))?;
+                    if fails {
+                        return Err(io::Error::from_raw_os_error(libc::EIO));
+                    }
                 }
                 std::fs::create_dir(place.path().join("done"))
             });
