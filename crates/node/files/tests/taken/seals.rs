@@ -271,3 +271,15 @@ fn a_new_size_of_a_file_that_is_open_on_a_server_is_the_jobs_only_if_it_has_said
         if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
     }
 }
+
+/// B2547.
+#[test]
+fn a_rotated_log_counts_as_taken_although_the_job_has_then_removed_or_renamed_its_successor() {
+    for then in ["remove log; append log 3", "rename log old; append log 3", "rename log old"] {
+        Scene::new(Stage::sharing_node, "append log 1", &format!("append log 2; {then}")).restore();
+        let mut scene = Scene::new(Stage::sharing_node, "append log 1", "append log 2");
+        scene.script("mv log log.1; : >log");
+        scene.obey(then);
+        scene.stops_at("log");
+    }
+}

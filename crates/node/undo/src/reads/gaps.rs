@@ -100,32 +100,6 @@ pub struct Gap {
     lost: Records,
 }
 
-/// See [`Gap::is_exchanged`].
-fn is_exchanged((journal, lost): (&Journal, &Records), path: &Path, known: &Handled) -> io::Result<bool> {
-    let look = || {
-        let (directory, name) = (Inode::open(&path.parent()?.join(".")).ok()??, path.file_name()?);
-        let found = Inode::open_in(&directory.fd, name.as_ref()).ok()??;
-        Some((Name { directory: directory.id, name: name.into() }, found))
-    };
-    let Some((name, found)) = look().filter(|it| !it.1.glance.is_regular()) else { return Ok(false) };
-    let Some(mut left) = known.left_at(&name).filter(|it| *it != found.id) else { return Ok(false) };
-    let mut seen = BTreeSet::new();
-    while let Some(next) = lost.read(&super::rebuilt_key(left))?.filter(|it| seen.insert(*it)) {
-        left = next;
-    }
-    // In this order, since a commit drops records only once the list has their names.
-    Ok(journal.successor_of(left)? != found.id
-        && !has_entry(&journal.epochs_from(Epoch(0))?, &name)?
-        && Handled::read(lost)?.left_at(&name).is_some())
-}
-
-impl super::Lost {
-    /// See [`Gap::is_exchanged`].
-    pub fn is_exchanged_since_rollback(&self, path: &Path, known: &Handled) -> io::Result<bool> {
-        is_exchanged((&self.journal, &self.records()), path, known)
-    }
-}
-
 impl Gap {
     /// One for each lost epoch that has any.
     pub fn baselines(&self, directory: &Path) -> io::Result<Vec<Baseline>> {
@@ -164,7 +138,21 @@ impl Gap {
     /// Whether `path` is another directory or link than the rollback has left there, and the job has not touched that name
     /// since. `known` is from any time since the restore.
     pub fn is_exchanged(&self, path: &Path, known: &Handled) -> io::Result<bool> {
-        is_exchanged((&self.journal, &self.lost), path, known)
+        let look = || {
+            let (directory, name) = (Inode::open(&path.parent()?.join(".")).ok()??, path.file_name()?);
+            let found = Inode::open_in(&directory.fd, name.as_ref()).ok()??;
+            Some((Name { directory: directory.id, name: name.into() }, found))
+        };
+        let Some((name, found)) = look().filter(|it| !it.1.glance.is_regular()) else { return Ok(false) };
+        let Some(mut left) = known.left_at(&name).filter(|it| *it != found.id) else { return Ok(false) };
+        let mut seen = BTreeSet::new();
+        while let Some(next) = self.lost.read(&super::rebuilt_key(left))?.filter(|it| seen.insert(*it)) {
+            left = next;
+        }
+        // In this order, since a commit drops records only once the list has their names.
+        Ok(self.journal.successor_of(left)? != found.id
+            && !has_entry(&self.journal.epochs_from(Epoch(0))?, &name)?
+            && self.handled()?.left_at(&name).is_some())
     }
 
     /// Keeps it for as long as snapshot `epoch` may be restored.

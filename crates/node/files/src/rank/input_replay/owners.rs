@@ -336,11 +336,9 @@ impl<'a> Owners<'a> {
             || resolve(&read.real)?.is_some_and(|it| it.0.travels() && !is_rolled_back_in_place(it.0)))
     }
 
-    /// Whether `step` is another directory than the rollback, or after it the redone work, has last put there.
+    /// Whether `step` is another directory than the redone work has last put there.
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
-        let is_listing = self.lost.entry.read.kept == Kept::Listing;
-        Ok(self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)?
-            || (is_listing && self.lost.is_exchanged_since_rollback(step, &self.handled)?))
+        self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
     }
 }
 
