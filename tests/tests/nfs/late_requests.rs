@@ -7,7 +7,11 @@ const CHANGES: &str = "unlinkat,renameat,renameat2";
 
 /// Also returns a rank on a client that is not the coordinator.
 fn after_a_commit_and_more_steps(version: NfsVersion) -> (NfsCluster, usize) {
-    let workload = Workload::new(4, program("files/late_requests")).arg("12");
+    likewise_with_if_taken("stop", version)
+}
+
+fn likewise_with_if_taken(choice: &str, version: NfsVersion) -> (NfsCluster, usize) {
+    let workload = Workload::new(4, program("files/late_requests")).arg("12").env("CUTLINE_IF_TAKEN", choice);
     let mut cluster = NfsCluster::running(&workload, version);
     cluster.snapshot();
     cluster.steps(3);
@@ -89,9 +93,10 @@ fn a_rename_begins_after_the_cut(version: NfsVersion) {
     cluster.assert_as_plain();
 }
 
-/// The colleague's second line lies where the client's cached lines belong.
+/// The colleague's second line lies where the client's cached lines belong. By default the restore stops at that line, since
+/// it cannot tell whose it is, and advises `--if-taken redo`.
 fn appends_to_a_shared_log_are_cached(version: NfsVersion) {
-    let (mut cluster, rank) = after_a_commit_and_more_steps(version);
+    let (mut cluster, rank) = likewise_with_if_taken("redo", version);
     let (victim, spare) = (cluster.client_of(rank), cluster.spare());
     let append = format!("echo a line from a colleague >>log.{rank}");
     cluster.shell(victim, &append);
