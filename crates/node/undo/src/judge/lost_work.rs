@@ -56,6 +56,12 @@ impl<'a> LostWork<'a> {
         self.observed.get(&file).map_or(&[], |it| it)
     }
 
+    /// Where the file was at the snapshot.
+    fn home_of(&self, file: FileId) -> Option<PathBuf> {
+        let home = self.past.original(file)?.home.as_ref().filter(|it| self.tree.has(it.directory));
+        home.map(|it| self.tree.path_of(it))
+    }
+
     /// A power cut may have taken the notes that would tell.
     fn is_output(&self, file: FileId, has_lost_power: bool) -> bool {
         (has_lost_power || self.ownership.was_changed(file)) && !self.ownership.is_unwritten(file)
@@ -64,7 +70,7 @@ impl<'a> LostWork<'a> {
     fn is_log(&self, file: FileId, seal: Option<Seal>) -> bool {
         match self.ownership.was_changed(file) {
             true => self.ownership.is_log(file),
-            false => seal.is_some_and(|it| !it.is_rewritten && it.changed_before > self.target),
+            false => seal.is_some_and(|it| it.is_written && !it.is_rewritten),
         }
     }
 
@@ -85,6 +91,10 @@ impl<'a> LostWork<'a> {
                     changes |= seal.changes_of(&inode, has_lost_power)?;
                 }
             }
+            // An input to which the job has given a mode. The rollback leaves its bytes, and earlier reads are replayed.
+            let is_relabelled = seal.is_some_and(|it| !it.is_written && it.changed_before > self.target);
+            changes.bytes &=
+                !(has_lost_power && is_relabelled && self.reads(*file).iter().all(|it| !it.is_own));
             let is_log = self.is_log(*file, *seal);
             let evidence = Evidence {
                 changes,
@@ -98,12 +108,7 @@ impl<'a> LostWork<'a> {
             };
             if evidence.stops_the_run() {
                 // The user may know it by the name that it had at the snapshot.
-                let home = self
-                    .past
-                    .original(*file)
-                    .and_then(|it| it.home.as_ref())
-                    .filter(|it| self.tree.has(it.directory));
-                changed.extend(home.map(|it| self.tree.path_of(it)).into_iter().chain([path.clone()]));
+                changed.extend(self.home_of(*file).into_iter().chain([path.clone()]));
             }
         }
         Ok(changed)
@@ -124,13 +129,21 @@ impl<'a> LostWork<'a> {
             if is_handled && (may_lack_uses || all.iter().any(Option::is_some)) {
                 let is_log = self.is_log(*file, *seal);
                 let mut listed = Listed {
-                    is_output: was_mapped || self.is_output(*file, may_lack_uses),
+                    // On a file server the replay cannot tell a file that the job has renamed from one that it has written.
+                    is_output: was_mapped
+                        || self.is_output(*file, may_lack_uses)
+                        || (self.ownership.is_remote && renamed.contains(file)),
                     is_log,
                     is_used: is_observed(self.reads(*file), is_log),
                     may_lack_uses,
                     ..Listed::default()
                 };
                 all.into_iter().flatten().for_each(|it| listed.add_uses(it.clone()));
+                // On a file server nothing but a look shows a change that comes before the job has renamed it again.
+                let home = self
+                    .home_of(*file)
+                    .filter(|it| self.ownership.is_remote && it != path && !self.journal.excludes(it));
+                home.inspect(|it| Listed::add(&mut list, it.into(), listed.clone()));
                 Listed::add(&mut list, path.into(), listed);
             }
         }
