@@ -38,7 +38,7 @@ impl Layout {
             let directory = File::open(anchor.with_file_name(""))?;
             let flags = cutline_private::OFlags::WRONLY | cutline_private::OFlags::CREATE;
             cutline_private::file_in(&directory, NAME.as_ref(), flags)?;
-            directory.sync_all().map(Ok)
+            Ok(cutline_private::sync_names(directory).map(Ok)?)
         })
     }
 

@@ -149,7 +149,7 @@ fn remove_job(layout: &Layout) -> io::Result<()> {
     keep_set_aside(layout)?;
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
     layout.job_files().iter().rev().try_for_each(|path| layout.remove(path))?;
-    File::open(&layout.0)?.sync_all()?;
+    cutline_private::sync_directory(&layout.0)?;
     Layout::create_private(&layout.logs())
 }
 
@@ -165,7 +165,7 @@ pub(super) fn keep_set_aside(layout: &Layout) -> io::Result<()> {
         let new = (1..).map(|number| layout.set_aside(number)).find(|it| it.symlink_metadata().is_err());
         let new = new.expect("the numbers do not end");
         cutline_private::with_retries(|| fs::rename(&old, &new))?;
-        File::open(&layout.0)?.sync_all()?;
+        cutline_private::sync_directory(&layout.0)?;
         say!(
             "cutline: {} is kept as {}; remove it once you have looked into it",
             old.display(),

@@ -191,7 +191,7 @@ impl Step {
         // If it stays, the next call fails.
         let _ = std::fs::remove_file(link);
         std::os::unix::fs::symlink(&self.name, link)?;
-        std::fs::File::open(link.with_file_name(""))?.sync_all()
+        cutline_private::sync_directory(link.with_file_name(""))
     }
 
     /// Call it before the step's directory is removed. The link goes unless there is a job to resume.
@@ -201,7 +201,7 @@ impl Step {
             records::newest_on_disk(&Layout(dir)).is_ok_and(|it| it.is_some_and(|it| !is_resumable(&it)));
         if has_ended && self.linked_name().as_ref() == Some(&self.name) && std::fs::remove_file(link).is_ok()
         {
-            let _ = std::fs::File::open(link.with_file_name("")).and_then(|it| it.sync_all());
+            let _ = cutline_private::sync_directory(link.with_file_name(""));
         }
     }
 

@@ -79,9 +79,9 @@ impl EarlierJob {
             cutline_private::file_in(&directory, self.mark.file_name().unwrap_or_default().as_ref(), flags)?;
         // In one write, since all the machines of a cluster do this at once.
         mark.write_all(format!("{command_hash}\n").as_bytes())?;
-        mark.sync_all().and_then(|()| directory.sync_all())?;
+        mark.sync_all().and_then(|()| Ok(cutline_private::sync_names(&directory)?))?;
         self.signatures()?.iter().try_for_each(|it| unless_absent(fs::remove_file(it)).map(drop))?;
-        directory.sync_all()
+        Ok(cutline_private::sync_names(directory)?)
     }
 
     fn signatures(&self) -> io::Result<Vec<PathBuf>> {
