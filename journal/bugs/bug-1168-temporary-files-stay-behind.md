@@ -32,6 +32,8 @@ a reboot, and missed empty directories in silence. So the directory now always t
 So the look for the job's listed outputs there has been kept, and the run stops when it uses one that has gone. Deleting it would have turned that stop into a wrong result. It misses links and empty directories.
 A `$TMPDIR` that holds the working directory shares the fate of the journal.
 
+**What that broke.** A job that was suspended, interrupted or had failed left a journal in `/tmp`. The command now removes one that knows of no file, once its nodes have ended. A node could not do that, since another's ranks may still run.
+
 **Cost.** Every job on one machine now has a journal in its `$TMPDIR`, and a hard link out of that directory fails with `EXDEV`, as it did under a batch system. A script that does not check its `ln` goes on without the link.
 
 **Tests.** `all_that_a_reboot_has_wiped_comes_back_without_an_archive`, `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`, and the cases of B1168.

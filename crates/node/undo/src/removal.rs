@@ -75,7 +75,7 @@ fn is_ours(part: &str, name: &str) -> bool {
             is_number(one) && is_number(other)
         }
         ("disk", ["new-names"] | ["new-names", "id"]) => true,
-        ("times", ["numbers"] | ["numbers", "draft"]) => true,
+        ("times", ["lock" | "numbers"] | ["numbers", "draft"]) => true,
         ("disk", ["lock", number]) => is_number(number),
         ("disk", [_, one, other, node @ ..]) => {
             is_number(one) && is_number(other) && node.iter().all(|it| is_hash(it))

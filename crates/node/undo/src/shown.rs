@@ -7,9 +7,9 @@
 //!
 //! Unlike those of [`crate::times`], these notes prove nothing about a file's bytes, and are kept on file servers too.
 
-use crate::disk::{make_directory, parent, unless_absent};
+use crate::disk::{make_directory, open_mark, parent, unless_absent};
 use crate::identity::{Inode, Status, read_link};
-use crate::journal::Journal;
+use crate::journal::{DirectoryLock, Journal};
 use crate::times::look;
 use cutline_private::Anchor;
 use rustix::fd::AsFd;
@@ -59,6 +59,24 @@ fn remove(path: &Path) {
     let _ = Anchor::private(path).and_then(|it| fs::remove_file(&*it));
 }
 
+/// Keeps other pins of the file from coming or going, since each would take the time that the other has left for the
+/// job's. The holder may be frozen, so the wait has an end.
+fn take_turn(journal: &Path, inode_number: u64) -> Option<DirectoryLock> {
+    /// About a second.
+    const TRIES: u32 = 10_000;
+    let path = journal.join("times/lock");
+    let file =
+        open_mark(&path).or_else(|_| make_directory(parent(&path)).and_then(|()| open_mark(&path))).ok()?;
+    let (byte, mut tries) = ((inode_number % (1 << 30)) as i64, 0..TRIES);
+    while let Err(error) = DirectoryLock::set(&file, (libc::F_OFD_SETLK, libc::F_WRLCK), byte) {
+        if error.raw_os_error() != Some(libc::EAGAIN) || tries.next().is_none() {
+            return None;
+        }
+        let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 50_000 });
+    }
+    Some(DirectoryLock(file))
+}
+
 /// Runs `change`, which makes or removes a pin. `status` asks about the file, and may fail once the pin has gone.
 /// A note that cannot be written must not keep a full disk from being freed.
 pub(crate) fn around_pin<T, E>(
@@ -66,7 +84,9 @@ pub(crate) fn around_pin<T, E>(
     status: impl Fn() -> io::Result<Status>,
     change: impl FnOnce() -> Result<T, E>,
 ) -> Result<T, E> {
-    let Some(before) = status().ok().filter(|it| !it.is_directory()) else { return change() };
+    let Some(first) = status().ok().filter(|it| !it.is_directory()) else { return change() };
+    let turn = (!is_remote).then(|| take_turn(journal, first.inode().1)).flatten();
+    let before = turn.as_ref().and_then(|_| status().ok()).unwrap_or(first);
     let path = note_path(journal, before.inode().1);
     if read(&path, is_remote, before.changed_ns(), || Some(look(before))).is_none() {
         let _ = write(&path, before.changed_ns(), before);
@@ -135,5 +155,32 @@ impl Journal {
     /// Comes after a call of the job's that has moved a file's time of change, and perhaps nothing else.
     pub fn show_real_time(&self, file: Status) {
         remove(&note_path(&self.entrance(), file.inode().1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pins_that_come_and_go_at_once_leave_the_time_alone() {
+        let top = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (journal, path) = (top.path(), top.path().join("file"));
+        cutline_private::create_file(&path).unwrap();
+        let file = Inode::open(&path).unwrap().unwrap();
+        let first_ns = file.status().unwrap().changed_ns();
+        let churn = |name: &str| {
+            let link = journal.join(name);
+            for _ in 0..300 {
+                pin(journal, &file, || fs::hard_link(&path, &link)).unwrap();
+                unpin(journal, &link, || fs::remove_file(&link)).unwrap();
+            }
+        };
+        std::thread::scope(|scope| drop(["a", "b", "c"].map(|name| scope.spawn(move || churn(name)))));
+        let now = file.status().unwrap();
+        assert_eq!(
+            changed_ns((journal, false), (now.inode().1, now.changed_ns()), || Some(now)),
+            Some(first_ns)
+        );
     }
 }
