@@ -12,6 +12,7 @@ A call through the C library took up to 5 KB for our own frames.
 - The kernel has that for the thread's signal stack, and all of our signals ask for it. The program's `sigaltstack` only sets variables.
 - Before one of the program's handlers runs, its frame is moved to where the kernel would have put it.
 - A system call moves to our stack too, unless it comes from the thread's ordinary stack and that has 16 KiB left. `makecontext` tells us of a coroutine that lives in a local variable.
+- From such a stack, an MPI call does the channels' work on a stack from the pool. An `MPI_Allreduce` of 2 MiB took 6,064 bytes and now takes 2,912, where a plain run takes 2,584.
 - If one of the program's signals interrupts us there, its handler keeps that stack and the thread gets another. So the handler may switch to another coroutine and come back much later.
 
 That replaced two other changes of stack: the one for fences, and the one that turned the program's signal stack off during a file call.
@@ -24,13 +25,14 @@ That replaced two other changes of stack: the one for fences, and the one that t
 | Move every call, also from the ordinary stack | A collector that stops threads in a handler scans from there to the stack's end. And each jump out of a waiting call would lose a stack. |
 | Copy our live frames aside while a handler runs | A cancellation unwinds through them. |
 
-**Cost.** Four instructions for each call from an ordinary stack, and a copy of the signal frame for each trapped call. Each thread has two more mappings. None of that was timed.
+**Cost.** Four instructions for each call from an ordinary stack, as many for each stay in the channels, and a copy of the signal frame for each trapped call. Each thread has two more mappings. None of that was timed.
 
 **What is left.**
 
-- A call still takes up to about 500 bytes of its caller's stack, and a reading of the clock a few hundred. An MPI call takes what the MPI and our provider need, as it does in a plain run.
+- A call still takes up to about 500 bytes of its caller's stack, and an MPI call about that much more than in a plain run. The first timed wait and each `pthread_create` take up to 1.3 KB more.
 - A program that switches stacks by its own assembly code, to a local variable on the thread's ordinary stack, still needs 5 KB there for a call. A cut needs nothing.
 - A handler that jumps out of a coroutine's call leaves our stack behind. After some 30,000 such jumps the process has no mappings left, and dies.
 - A handler with `SA_ONSTACK` that interrupts a coroutine's call runs on our stack and not on the program's signal stack. `sigaltstack` tells it so.
 
-**Tests.** `nothing_is_written_below_a_nearly_full_stack`, `a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away`, and `fixed/b1450_cut_overruns_a_nearly_full_stack.py` among the known issues.
+**Tests.** `nothing_is_written_below_a_nearly_full_stack`, `a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away`,
+`an_mpi_call_takes_little_more_of_a_coroutines_stack_than_in_a_plain_run`, and `fixed/b1450_cut_overruns_a_nearly_full_stack.py` among the known issues.

@@ -326,6 +326,13 @@ fn a_file_call_fits_a_coroutines_small_stack() {
     file_calls_take_little_stack(Workload::new(1, program("process/signal_stack")).arg("coroutine"));
 }
 
+/// B1450. The loader would take more than that to bind a function.
+#[test]
+fn an_mpi_call_takes_little_more_of_a_coroutines_stack_than_in_a_plain_run() {
+    let calls = Workload::new(2, program("mpi/small_stack")).env("LD_BIND_NOW", "1");
+    assert_eq!(calls.protected().interval("off").run().exits_with(0).stdout, "");
+}
+
 fn file_calls_take_little_stack(calls: Workload) {
     let mut job = calls.input("input", "1\n").input("old", "2\n").protected().interval("off").start();
     job.prints("ready");

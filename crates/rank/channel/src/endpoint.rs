@@ -13,6 +13,7 @@ use crate::rounds::{Rounds, Vigil};
 use crate::transport::Transport;
 use cutline_guest::CriticalSection;
 use cutline_guest::private::Fd;
+use cutline_guest::stack::with_room_if_needed;
 use cutline_protocol::{Epoch, Rank};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -205,13 +206,15 @@ impl Endpoint {
     #[inline]
     fn with_state<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let _shield = CriticalSection::raise();
-        let (result, needs_checkpointer) = self.state.with(|state| {
-            if !state.exchange.is_open {
-                state.exchange.open();
-            }
-            let result = work(state);
-            self.settle(&mut state.exchange);
-            (result, state.rounds.should_summon(&state.exchange.peers))
+        let (result, needs_checkpointer) = with_room_if_needed(|| {
+            self.state.with(|state| {
+                if !state.exchange.is_open {
+                    state.exchange.open();
+                }
+                let result = work(state);
+                self.settle(&mut state.exchange);
+                (result, state.rounds.should_summon(&state.exchange.peers))
+            })
         });
         if needs_checkpointer {
             self.wake_checkpointer();

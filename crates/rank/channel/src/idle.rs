@@ -9,6 +9,7 @@ use crate::crowd::{Company, Crowd};
 use crate::exchange::Exchange;
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::syscall;
+use cutline_guest::stack::with_room_if_needed;
 use rustix::event::Timespec;
 use rustix::fd::{AsRawFd, BorrowedFd, RawFd};
 use rustix::thread::{futex, sched_yield};
@@ -159,9 +160,9 @@ impl Endpoint {
             Company::Nobody | Company::Hogs => SPINS_PER_YIELD,
         };
         if may_sleep && idlers.is_sleepy() {
-            self.sleep();
+            with_room_if_needed(|| self.sleep());
         } else if calls.is_multiple_of(spins) {
-            idlers.yield_core();
+            with_room_if_needed(|| idlers.yield_core());
         } else if calls > 1 {
             std::hint::spin_loop();
         }

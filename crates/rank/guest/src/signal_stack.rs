@@ -130,6 +130,7 @@ pub fn begin_thread() {
 pub fn end_thread() {
     let (start, _shield) = (this_thread().start(), CriticalSection::raise());
     if start != 0 && !is_own(&raw const start as usize) {
+        this_thread().roomy_bytes.store(usize::MAX, SeqCst);
         replace_own(0);
         give_back(start);
     }
@@ -151,8 +152,18 @@ pub fn note_coroutine(start: usize) {
     }
 }
 
+#[inline]
 fn has_room(pointer: usize) -> bool {
     pointer.wrapping_sub(this_thread().roomy_start.load(SeqCst)) < this_thread().roomy_bytes.load(SeqCst)
+}
+
+/// Whether this thread is on a stack that may be nearly full.
+#[inline]
+pub(crate) fn may_lack_room() -> bool {
+    let pointer: usize;
+    // SAFETY: it only reads a register.
+    unsafe { asm!("mov {}, rsp", out(reg) pointer, options(nomem, nostack, preserves_flags)) };
+    !has_room(pointer) && this_thread().start() != 0
 }
 
 pub(crate) fn is_own(pointer: usize) -> bool {
@@ -206,8 +217,10 @@ pub fn go_on_in_programs_place(
     context: &mut ucontext_t,
 ) {
     let (thread, pointer) = (this_thread(), interrupted_pointer(context).wrapping_sub(RED_ZONE_BYTES));
+    // A handler on a lent stack may have interrupted the call of one that is on the program's.
+    let is_in_use = thread.is_on_programs(pointer) || holds(thread.lent.load(SeqCst), pointer);
     let stack = thread.programs();
-    let room = match wants_signal_stack && stack.ss_size != 0 && !thread.is_on_programs(pointer) {
+    let room = match wants_signal_stack && stack.ss_size != 0 && !is_in_use {
         true => stack.ss_sp as usize..stack.ss_sp as usize + stack.ss_size,
         false => 0..pointer,
     };
@@ -289,12 +302,10 @@ pub fn leave_handler(context: &mut ucontext_t) {
 ///
 /// # Safety
 /// Each pointer is null or valid.
-pub unsafe fn change(number: libc::c_long, [new, old, pointer, ..]: Arguments) -> isize {
+pub unsafe fn change(_: libc::c_long, [new, old, pointer, ..]: Arguments) -> isize {
     let (thread, _shield) = (this_thread(), CriticalSection::raise());
-    if thread.start() == 0 {
-        // SAFETY: the program's own call, on a thread that is about to end.
-        return unsafe { unfenced_syscall(number, [new, old]) };
-    }
+    // We hear of no thread that a second C library makes.
+    (thread.roomy_bytes.load(SeqCst) == 0).then(begin_thread);
     let (mut before, is_on_it) = (thread.programs(), thread.is_on_programs(pointer));
     before.ss_flags |= if is_on_it { SS_ONSTACK } else { 0 };
     // A checked `longjmp` and Go's runtime both ask whether a handler is on a signal stack.

@@ -17,12 +17,22 @@ static FREE: [AtomicUsize; 64] = [const { AtomicUsize::new(0) }; _];
 // The start of the one that this thread has taken for `with_room`, or 0.
 crate::per_thread!(unsafe fn taken() -> &AtomicUsize = "cutline_stacks");
 
-/// Only behind a shield, so that no handler jumps away from our stack.
+/// Call it behind a shield if it is called often, since a handler that jumps away leaves the stack behind.
 #[inline]
 pub fn with_room<T>(work: impl FnOnce() -> T) -> T {
     let (mut work, mut result) = (Some(work), None);
     run_on_own(&mut || result = work.take().map(|work| work()));
     result.expect("it has run")
+}
+
+/// Likewise for work that is done too often to change stacks each time. It stays on a thread's ordinary stack.
+#[inline]
+pub fn with_room_if_needed<T>(work: impl FnOnce() -> T) -> T {
+    if crate::signal_stack::may_lack_room() {
+        std::hint::cold_path();
+        return with_room(work);
+    }
+    work()
 }
 
 /// Not inlined, or the frame of `work` could become part of the caller's.

@@ -49,6 +49,11 @@ impl Foreign {
 
 /// The definition that the program would have reached without us.
 pub(crate) fn find(name: &CStr) -> Option<*mut c_void> {
+    // The first use may be a coroutine's, and the loader takes several KiB.
+    cutline_guest::stack::with_room_if_needed(|| search(name))
+}
+
+fn search(name: &CStr) -> Option<*mut c_void> {
     let in_library = |library| {
         // SAFETY: the name is terminated, and the handle is one that the loader gave or reserves.
         Some(unsafe { crate::by_hand::loaders_dlsym()(library, name.as_ptr()) })
