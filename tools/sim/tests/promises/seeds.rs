@@ -115,6 +115,12 @@ fn a_slow_host_does_not_wait_for_a_spare_that_has_lately_hung() {
     outlasts(&[96_745]);
 }
 
+/// B2521.
+#[test]
+fn a_machine_that_is_given_up_for_a_hang_does_not_leave_with_the_last_copy() {
+    outlasts(&[702_733]);
+}
+
 /// B2032.
 #[test]
 fn ranks_stay_on_a_walled_in_host_that_has_the_last_copy_in_reach() {

@@ -97,7 +97,13 @@ impl Coordinator {
                 holders.of(piece).iter().copied().partition(|holder| is_leaving(holder.life));
             staying.retain(|it| self.members.is_fresh(now, it.life) && !self.members.hangs(it.life));
             let risk = match staying.is_empty() && !self.record.is_archived() {
-                true => Risk::LastCopy,
+                true => {
+                    // One that has been given up for a hang is no holder, but its copy counts again when that ends.
+                    let all = self.members.all_facts().filter(|it| is_leaving(it.member.life));
+                    let keepers = all.filter(|it| it.holdings.contains(&piece));
+                    risks.extend(keepers.map(|it| (it.member.life, Risk::LastCopy)));
+                    continue;
+                }
                 false if lasting.is_met_by(&staying) => continue,
                 false => Risk::Copy,
             };
