@@ -85,7 +85,7 @@ test-nfs: setup-tests
 	@scripts/unpack-guest.sh
 	cargo build --locked --workspace
 	cargo test --locked -p cutline-tests --test nfs --no-fail-fast -- \
-	    --ignored --skip only_the_server_could_fence --test-threads $(TESTS_AT_ONCE) $(ONLY)
+	    --ignored --test-threads $(TESTS_AT_ONCE) $(ONLY)
 
 known-issues: setup-tests
 	cargo build --locked --workspace
