@@ -58,19 +58,25 @@ impl Steps {
         if self.new_steps > NEW_STEPS_MAX {
             return Err("the last ones were killed too, before anything had committed");
         }
-        let given = [
-            ("--fresh", run.fresh),
-            ("--retry", run.retry),
-            ("--once", run.once),
-            ("--timeout", run.timeout.is_some()),
-        ];
-        let spent = given.into_iter().filter_map(|(name, is_given)| is_given.then_some(name));
-        let left = self.timeout.map(|it| it.saturating_sub(self.began.elapsed()).as_secs().max(1));
-        // The job may have ended in the step's last moment.
-        let options =
-            ["--once".into()].into_iter().chain(left.map(|seconds| format!("--timeout={seconds}s")));
-        Ok(spent.fold(Run::from_words(&run.words), Run::without_option).with_options(options))
+        Ok(going_on(run, self.timeout.map(|it| it.saturating_sub(self.began.elapsed()))))
     }
+}
+
+/// `run` without the options that were meant for its first step alone. `--resume` accepts the inputs that the user knew to
+/// be changed, and not one that is changed hours later.
+fn going_on(run: &Run, time_left: Option<Duration>) -> Run {
+    let given = [
+        ("--fresh", run.fresh),
+        ("--retry", run.retry),
+        ("--resume", run.resume),
+        ("--once", run.once),
+        ("--timeout", run.timeout.is_some()),
+    ];
+    let spent = given.into_iter().filter_map(|(name, is_given)| is_given.then_some(name));
+    let timeout = time_left.map(|left| format!("--timeout={}s", left.as_secs().max(1)));
+    // The job may have ended in the step's last moment.
+    let options = ["--once".into()].into_iter().chain(timeout);
+    spent.fold(Run::from_words(&run.words), Run::without_option).with_options(options)
 }
 
 fn read_note(run: &Run) -> Option<Record> {
@@ -91,4 +97,20 @@ fn repeatable_input() -> io::Result<Option<(File, u64)>> {
     let mut copy = File::from(memfd_create("standard input", MemfdFlags::CLOEXEC)?);
     io::copy(&mut input, &mut copy)?;
     Ok(Some((copy, 0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_step_gets_no_option_that_was_meant_for_the_first() {
+        for spent in ["--fresh", "--retry", "--resume", "--once", "--timeout=1h"] {
+            let run = Run::from_words(&[spent, "--spares=1", "-n", "2", "./model"].map(Into::into));
+            let next = going_on(&run, run.timeout.map(|it| it / 60));
+            let timeout = run.timeout.map(|_| "--timeout=60s");
+            let expected = ["--once"].into_iter().chain(timeout).chain(["--spares=1", "-n", "2", "./model"]);
+            assert_eq!(next.words, Vec::from_iter(expected), "{spent}");
+        }
+    }
 }
