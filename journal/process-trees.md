@@ -25,6 +25,8 @@ inside them back to their start. The result is translated by the table that the 
 - *Every process of a rank handles or ignores the summons.* A child of `clone3` with `CLONE_CLEAR_SIGHAND` died of it. Only a process that has enrolled is signalled now.
 - *A member that has stopped is always let go.* A leader that is killed, as at the job's end, withdraws no summons. Its members hung for ever in 5 of 32 runs under stress. They now also look whether the
   leader is still enrolled, and none of 48 runs hung.
+- *Trees have made the snapshots of a rank that forks without rest slow.* On a busy disk they took seconds. But both ranks had sealed 0.12 s after the start, and the agent then synced one log of receipts for each
+  child, some hundreds in a row. 6651ccef does the same: in ten seconds it made 406 such syncs and two commits, where the trees made 776 and two.
 
 ## The deadlock between a member and its own snapshot
 

@@ -29,7 +29,7 @@ That replaced two other changes of stack: the one for fences, and the one that t
 
 **What is left.**
 
-- A call still takes up to about 500 bytes of its caller's stack, and an MPI call about that much more than in a plain run. The first timed wait and each `pthread_create` take up to 1.3 KB more.
+- A call still takes up to about 500 bytes of its caller's stack, and an MPI call about that much more than in a plain run. Open MPI's own code takes 3.6 KB for its first message to a peer over libfabric. The first timed wait and each `pthread_create` take up to 1.3 KB more.
 - A program that switches stacks by its own assembly code, to a local variable on the thread's ordinary stack, still needs 5 KB there for a call. A cut needs nothing.
 - A handler that jumps out of a coroutine's call leaves our stack behind. After some 30,000 such jumps the process has no mappings left, and dies.
 - A handler with `SA_ONSTACK` that interrupts a coroutine's call runs on our stack and not on the program's signal stack. `sigaltstack` tells it so.

@@ -1,12 +1,12 @@
-/* B1450. Makes MPI calls in a coroutine, also ones that have to wait, and prints whether 3.5 KiB of stack have sufficed.
- * A plain run takes 2.5. */
+/* B1450. Makes MPI calls in a coroutine, also ones that have to wait, and prints whether 4.5 KiB of stack have sufficed.
+ * A plain run takes 2.5, and Open MPI's own first call to a peer over libfabric 3.5. */
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
 #include <ucontext.h>
 #include <unistd.h>
 
-enum { BYTES_MAX = 3584, PAINT = 0x5a, CELLS = 1 << 18 };
+enum { BYTES_MAX = 4608, PAINT = 0x5a, CELLS = 1 << 18 };
 
 static char stack[1 << 16];
 static double field[CELLS], sums[CELLS];
