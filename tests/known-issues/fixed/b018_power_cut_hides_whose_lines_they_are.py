@@ -10,7 +10,8 @@ to name an earlier boot.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent)); from stages import *
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from stages import *
 
 command, options = model('for (int n = 1; n <= 2; n++) append("log", n), stage(n);'), f"--interval off --exclude {CUES} --archive {fresh()}"
 job = Job(options, command)

@@ -283,3 +283,11 @@ fn a_rotated_log_counts_as_taken_although_the_job_has_then_removed_or_renamed_it
         scene.stops_at("log");
     }
 }
+
+#[test]
+fn a_stop_does_not_offer_to_redo_if_the_snapshots_bytes_are_gone() {
+    let mut scene = Scene::new(Stage::sharing_node, "edit out; put 99999 1", "truncate done");
+    scene.script("rm done; : >out");
+    scene.ranks.clear();
+    assert!(matches!(scene.node.rewind(scene.commit), Err(RollbackError::Edited(_))));
+}

@@ -118,7 +118,7 @@ impl Noted {
             .sessions
             .first()
             .filter(|it| it.is_creation)
-            .map(|it| Labels::new(it.found_mode.into(), None));
+            .map(|it| Labels::new(it.found_mode.into(), Some(&Default::default())));
         if let Some(own) = created.or(labels).filter(|_| !self.is_relabelled) {
             // cutline itself lets the owner read and write for a moment, to open a file.
             changes.attributes = (own.permissions ^ now.labels.permissions) & 0o177 != 0

@@ -92,9 +92,9 @@ impl<'a> LostWork<'a> {
                 }
             }
             // An input to which the job has given a mode. The rollback leaves its bytes, and earlier reads are replayed.
+            let is_replayed = |it: &Read| !(it.is_own && it.is_file()) && it.kept != Kept::ReadBack;
             let is_relabelled = seal.is_some_and(|it| !it.is_written && it.changed_before > self.target);
-            changes.bytes &=
-                !(has_lost_power && is_relabelled && self.reads(*file).iter().all(|it| !it.is_own));
+            changes.bytes &= !(has_lost_power && is_relabelled && self.reads(*file).iter().all(is_replayed));
             let is_log = self.is_log(*file, *seal);
             let evidence = Evidence {
                 changes,
