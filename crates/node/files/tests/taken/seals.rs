@@ -291,3 +291,13 @@ fn a_stop_does_not_offer_to_redo_if_the_snapshots_bytes_are_gone() {
     scene.ranks.clear();
     assert!(matches!(scene.node.rewind(scene.commit), Err(RollbackError::Edited(_))));
 }
+
+#[test]
+fn a_power_cut_during_a_write_does_not_hide_a_later_change_of_the_mode() {
+    let Some(stage) = ordered_stage() else { return };
+    let mut scene = Scene::on(stage, Stage::sharing_node, "append out 1", "open out");
+    scene.ranks.remove(0).kill_at_byte("write 2");
+    scene.cut_power();
+    scene.script("chmod u+x out");
+    scene.stops_at("out");
+}
