@@ -58,6 +58,7 @@ With e27eda35 an append rose from 32 to 56 µs and a creation from 645 to 906 µ
   was set aside without a stop, and a log's check ended as soon as the job had written more than the lost work.
 - A look for taken outputs that had only ever run before a rollback, or for a warning, was made to stop a running job. It read the records before the names of the
   directories, and so raced with a job that was removing them. One seed of `wander.py` found that.
+- The agent guarded a real `$TMPDIR`, whose files the ranks did not seal, and so took the job's own writes for a script's. A system test found that.
 - Replaying listings after a power cut mended one case, and let another miss that its directory had been exchanged.
 
 ## What leaves no evidence
@@ -66,7 +67,8 @@ Three acts were said to leave none. Each claim was too wide, and this is what st
 1. **An edit during one of the job's own calls on that file, followed by a power cut.** The seal takes it in, and the receipts are gone. With a write every millisecond 1 of 12
    edits was undone, and with no pause 7 of 12. That is unavoidable only for bytes that the job may have written itself. For other bytes the seal could hold the
    range of all writes, at no sync. It was not built, since a file with a header and growing records has one range over everything.
-   An edit that puts the time of modification back before a power cut is missed likewise, at any moment.
+   If the power cut itself falls into a call, the file stays in hand, and a later edit is missed too; a later change of its mode is not.
+   An edit that puts the time of modification back is missed at any moment around a power cut.
 2. **A store through another program's mapping, to a file that the job has mapped for writing too.** It raises no event, and moves the time as the job's own store does.
    The rest of the claim is refuted. A `write` to a file that the job both maps and writes is now found, unless it comes during one of the job's calls or in the last
    milliseconds of a lost node. A store to a file that the job has not mapped moves its time, and so breaks the seal, unless that page was dirty already.
@@ -75,3 +77,4 @@ Three acts were said to leave none. Each claim was too wide, and this is what st
    leaves the very same events as an archiver, and must not stop the run. A load through a mapping, and a read on another client, leave none.
 
 A file server adds a fourth. If the job has a file open there when its machine is lost, its last receipts may be lost too, and a script's bytes look like its own.
+A new size is found all the same, since the first receipt that may change it is sent at once. That costs one more request for each older file, process and snapshot.

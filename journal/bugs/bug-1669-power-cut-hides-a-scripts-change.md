@@ -26,7 +26,8 @@ After a power cut, a script's change of a file that the lost work had both chang
 **Since then,** [seals](../seals.md) have replaced the records of kinds (`ordered.rs`). They outlast the power cut, so an edit in place and any change of a size stop the rollback.
 Every file of the lost work is guarded, used or not. For sixteen snapshots it also stops the run if the job writes over a script's change. No generated case is wrong any more.
 
-**Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Files on another disk than the journal's,
+**Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Any edit of a file in whose write the power cut has fallen. A change of the owner's read and write bits, which cutline itself sets for a moment.
+Files on another disk than the journal's,
 and on other file systems than ext4 and XFS, where no order between a seal and its file is known.
 
 **Tests.** `nor_does_a_power_cut_that_takes_the_notes_of_the_writes`, `a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut`, and the generated cases with `power`.

@@ -1,4 +1,4 @@
-# B2545: An output that was open at the cut came back after a script had moved it (fixed)
+# B2545: An output that was open at the cut came back after a script had moved it (partly fixed)
 
 **Found by** independent testing of scripts beside a job.
 
@@ -8,6 +8,6 @@
 
 **Fix.** It also does so if the rollback has a record of the file, and would therefore bring it back (`undo/src/rollback/unasked.rs`).
 
-**Left open.** Once any script has asked `cutline confirm` or `cutline files --settled`, taken outputs are not looked for. A script that takes only settled files never takes an open one.
+**Left open.** If the script replaces the file instead, the rollback sets that aside and goes on without a stop. Once any script has asked `cutline confirm` or `cutline files --settled`, taken outputs are not looked for. A script that takes only settled files never takes an open one.
 
 **Test.** `an_output_that_is_open_again_at_the_cut_does_not_come_back_once_it_is_taken`.
