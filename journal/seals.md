@@ -37,8 +37,8 @@ has repeated its uses of them or a script has asked `cutline confirm`. After a p
 | Excuse all writes to a mapped file once the job has made a call on it | That was B1030's rest. Now the seal's own events, in the same `inotify` queue, bracket each of the job's calls. |
 
 ## Numbers
-Each case ran once, on a machine with a load of about 100. "Wrong" is `FILES` or `SEEN`. From e27eda35's successor on, the working directories were on tmpfs,
-except in the row for the 91 cases and for power cuts, which have an ext4 of their own. The file server is `bindfs`; no real NFS was tried.
+Each case ran once, on a machine with a load of about 100. "Wrong" is `FILES` or `SEEN`. In the rows with the judge the working directories were on tmpfs,
+but each power cut has an ext4 of its own. The file server is `bindfs`; no real NFS was tried.
 
 | Cases | RIGHT | STOP | LOST | Wrong |
 |---|---|---|---|---|
@@ -47,11 +47,19 @@ except in the row for the 91 cases and for power cuts, which have an ext4 of the
 | The same, with the judge | 643 | 893 | 61 | 0 |
 | The 91 that had been wrong, with the judge | 7 | 82 | 2 | 0 |
 | `--server --sample 150 --seed 65`, with the first guard for servers | 35 | 92 | 6 | 17 |
-@ROWS@
+| `--server --sample 200 --seed 66`, after a first round of fixes | 53 | 129 | 7 | 11 |
+| `--server --sample 200 --seed 67`, after a second | 45 | 140 | 10 | 5 |
+| `--sample 300 --seed 6501`, of the cases that are not recorded | 78 | 210 | 12 | 0 |
+| The 1,597 again, with that build | 642 | 894 | 61 | 0 |
+
+Of the last five on a file server, four are edits in place of a mapped or open file, which stay open (B1030). The fifth set an attribute of a new file; a fix for that came afterwards, and the case was not run again.
+The case that went from right to a stop is `input stat mode after power one`, since the replay now compares modes.
 
 With e27eda35 an append rose from 32 to 56 µs and a creation from 645 to 906 µs, in a debug build. The shared lock adds four calls to each write, which was not timed.
 
-@WANDER@
+`wander.py`, whose job is alone, ran 184 times on three successive builds, and not with the usual 500. On the first, 91 were right and one stopped; the second wrong guess below is its cause, by reading.
+On the later two all 92 runs were right, one of them with that seed. A viewer, deliveries under new names and a STOP flag went on through four node losses in 3 runs of 3. After power cuts the flag stopped 2 runs of 2,
+in the replay of inputs, as it does on 6651ccef.
 
 ## Wrong guesses
 - The first guard for file servers passed its own test, and the first sample had 17 wrong results. A client's modes were not believed, an edit that the watch had found
