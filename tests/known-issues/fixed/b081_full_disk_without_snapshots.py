@@ -17,4 +17,5 @@ MODEL = 'os.unlink("restart"); write("restart", "2" * (50 << 20)); say(1)'
 scene = Scene(MODEL, "head -c 50M /dev/zero >restart", cwd=Disk().run, interval="1h" if CONTROL else "off")
 if not scene.comes_to("end"):
     broken(f"the job waits: {scene.last_words()}")
+scene.job.until(lambda: scene.job.events("snapshot_committed")) or broken("the disk was freed without a commit")
 scene.goes_on("1")

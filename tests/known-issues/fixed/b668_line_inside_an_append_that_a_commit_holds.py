@@ -25,6 +25,7 @@ log, hog = disk / "log", disk / "hog"
 log.write_text("start\n")
 job = Job(f"--interval off --exclude {CUES}", command, cwd)
 reach(job, 1)
+snapshot(job)
 with suppress(OSError):
     hog.write_bytes(bytes(1 << 20))
 go(1)
@@ -32,7 +33,7 @@ job.until(lambda: "waits for room" in job.said()) or void(f"the rank does not wa
 log.stat().st_size > len("start\n") or void("the rank waits before its line, and not inside it")
 request = subprocess.Popen([CUTLINE, "snapshot", "--dir", job.dir], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 atexit.register(request.kill)
-job.until(lambda: job.events("snapshot_committed", "snapshot_aborted")) or void("the snapshot does not end")
+job.until(lambda: job.events("snapshot_committed", "snapshot_aborted")[1:]) or void("the snapshot does not end")
 os.kill(rank := job.rank(0)["pid"], signal.SIGSTOP)
 job.until(lambda: "State:\tT" in Path(f"/proc/{rank}/status").read_text())
 hog.unlink()
@@ -43,10 +44,6 @@ os.kill(rank, signal.SIGCONT)
 if not CONTROL and job.until(lambda: len(job.events("restore_started")) > 3, 30) and "could not finish an append" in job.said():
     broken("one restore after another fails for that line")
 [code] = finish(job)
-# Any line of another program in the lost work's log may stop the run once.
-if code == 65 and str(log) in job.said() and "--if-taken redo" in job.said():
-    job = Job(f"--interval off --exclude {CUES} --if-taken redo", command, cwd, job.home)
-    [code] = finish(job)
 CONTROL and other()
 
 code == 0 or void(f"exit {code}: {job.said()[-300:]}")
