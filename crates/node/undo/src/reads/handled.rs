@@ -227,8 +227,7 @@ impl Journal {
         self.all_lost()?.iter().try_for_each(|it| unless_absent(it.set_mark(INCOMPLETE, true)).map(drop))
     }
 
-    /// Whether `path` is another directory than the last call of `incarnation` has put there, or else the rollback. The `lost`
-    /// log has what commits have kept of those calls.
+    /// Whether `path` is another directory than the last call of `incarnation` has put there. The `lost` log has what commits have kept of those calls.
     pub fn is_exchanged(&self, incarnation: Incarnation, path: &Path, lost: &Lost) -> io::Result<bool> {
         let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);
         let Some((directory, last)) = directory.zip(path.file_name()) else { return Ok(false) };
@@ -239,11 +238,8 @@ impl Journal {
         let placed = match call {
             Some((_, placed)) => placed,
             None => {
-                let handled = lost.handled()?;
-                let left = handled.left_at(&name).map(|it| lost.successor_of(it));
-                let filled =
-                    handled.filled.get(&name_hash(&name)).filter(|_| handled.filled_in == incarnation);
-                filled.copied().or(left.transpose()?)
+                let handled = Some(lost.handled()?).filter(|it| it.filled_in == incarnation);
+                handled.and_then(|it| it.filled.get(&name_hash(&name)).copied())
             }
         };
         let is_another =

@@ -338,9 +338,8 @@ impl<'a> Owners<'a> {
 
     /// Whether `step` is another directory than the rollback, or after it the redone work, has last put there.
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
-        let is_listing = self.lost.entry.read.kept == Kept::Listing;
         Ok(self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)?
-            || (is_listing && self.lost.is_exchanged_since_rollback(step, &self.handled)?))
+            || self.lost.is_exchanged_since_rollback(step, &self.handled)?)
     }
 }
 

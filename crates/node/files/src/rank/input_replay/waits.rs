@@ -113,11 +113,14 @@ pub(super) fn handle_look(
     }
     let (version, made) = (hash([file.0, size_bytes, modified_ns]), value(MADE.as_ref()) as u16);
     let next = match Poll::unpack(value(&name.join(POLL))) {
-        Some(poll) => {
-            let (next, is_second) = poll.follow(version, made);
-            (is_second && !is_redone).then(|| second_answers::stop_unless_asked(name)).transpose()?;
-            next
-        }
+        Some(poll) => match poll.follow(version, made) {
+            (next, true) if !is_redone => {
+                second_answers::stop_unless_asked(name)?;
+                // Whatever has excused this version excuses the later ones, and takes long to find out.
+                Poll { gone_on: u8::MAX, ..next }
+            }
+            (next, _) => next,
+        },
         None if has_begun_to_wait(name, file, version) => {
             Poll { version, is_answered: false, made, gone_on: 0 }
         }
