@@ -39,6 +39,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [keeper-thread](keeper-thread.md) | Who takes the cut inside a rank |
 | [parking-threads](parking-threads.md) | Stopping threads that do not want to be stopped |
 | [forking](forking.md) | What a forked child inherits |
+| [process-trees](process-trees.md) | Saving a rank with its wrapper and children |
 | [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
 | [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
@@ -76,6 +77,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
+| [seals](seals.md) | One rule for a script that changes the job's files, and what leaves no evidence |
+| [versions-of-inputs](versions-of-inputs.md) | One description of an input's version |
+| [what-a-file-system-promises](what-a-file-system-promises.md) | What to sync on Lustre, GPFS and other file servers |
 | [fence-without-a-clock](fence-without-a-clock.md) | Beginning a rollback only when no old call is in flight |
 | [taken-output](taken-output.md), [kept-files](kept-files.md), [confirm](confirm.md) | Scripts that act on work which is then lost |
 | [keeping-the-whole-log](keeping-the-whole-log.md) | Standard output as a view of a log that is kept |
@@ -104,6 +108,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | | |
 |---|---|
 | [running-again](running-again.md) | Passing from a finished job to the next, on machines that are not in step |
+| [the-start-decision](the-start-decision.md) | Starting, resuming or refusing, as a pure function |
 | [changed-inputs](changed-inputs.md) | Telling a user's edit from the job's own write |
 | [binding](binding.md) | Which cores a rank gets, and why not from hwloc |
 | [starting-by-ssh](starting-by-ssh.md) | One command for many hosts |
@@ -135,6 +140,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [cluster-on-one-machine](cluster-on-one-machine.md) | Testing a cluster in network namespaces |
 | [nfs-in-guests](nfs-in-guests.md) | Testing on a real NFS server, in emulated machines |
 | [system-test-pacing](system-test-pacing.md) | Keeping a test's job alive until its faults have struck |
+| [scheduling-ci](scheduling-ci.md) | Running the stages and the tests side by side |
 | [example-weather](example-weather.md) | Making the example climate show any wrong bit |
 | [baseline](baseline.md) | The version that later ones are measured against |
 | [measuring-overhead](measuring-overhead.md) | Measuring half a percent on a machine that wanders by five |
@@ -171,7 +177,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B15](bugs/bug-015-settled-lists-half-a-file.md) | `files --settled` listed a half-written file | fixed |
 | [B16](bugs/bug-016-python-cache-keeps-a-directory.md) | Python's cache kept a directory through a rollback, and work was skipped | fixed |
 | [B17](bugs/bug-017-constructors-writes.md) | What a library's constructor wrote was doubled | fixed |
-| [B18](bugs/bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | [a limit](../docs/limits.md) is left |
+| [B18](bugs/bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | partly fixed |
 | [B19](bugs/bug-019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
 | [B20](bugs/bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | partly fixed |
 | [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | fixed |
@@ -182,7 +188,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B26](bugs/bug-026-job-joins-its-sibling.md) | A job deleted its snapshots, joined a sibling, and returned its 0 | fixed |
 | [B27](bugs/bug-027-errors-taken-for-absence.md) | One failed `stat` made a member of etcd delete its data | fixed |
 | [B28](bugs/bug-028-from-ignored-or-destructive.md) | `--from N` was ignored, or destroyed the newest commit | fixed |
-| [B29](bugs/bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | partly fixed |
+| [B29](bugs/bug-029-commit-in-memory.md) | A commit that was only in memory was called saved | fixed |
 | [B30](bugs/bug-030-rebuilt-library.md) | A resume ignored a rebuilt shared library | fixed |
 | [B31](bugs/bug-031-piped-input.md) | Piped input was doubled on a resume, and a changed one was ignored | fixed |
 | [B32](bugs/bug-032-emptied-output.md) | The same command with `> run.log` lost all earlier lines | [a limit](../docs/limits.md) is left |
@@ -234,7 +240,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B78](bugs/bug-078-suspension-never-ends.md) | SIGTERM waited for ever if nothing could commit, or just after the start | fixed |
 | [B79](bugs/bug-079-hung-archive.md) | A hung or locked archive stopped output, archiving and the end | partly fixed |
 | [B80](bugs/bug-080-full-archive.md) | A full archive left a finished job unfinished, or blocked restores | fixed |
-| [B81](bugs/bug-081-deleted-files-fill-the-disk.md) | Deleted restart files fill the disk, and no commit can free them | open |
+| [B81](bugs/bug-081-deleted-files-fill-the-disk.md) | Deleted restart files fill the disk, and no commit can free them | partly fixed |
 | [B82](bugs/bug-082-read-only-disk.md) | A read-only or full disk gave exit code 2, or stalled a rank | fixed |
 | [B83](bugs/bug-083-harmless-calls.md) | Harmless calls ended the run late, with 2 | fixed |
 | [B84](bugs/bug-084-touched-large-input.md) | A touch of a large open input made the next loss fatal | partly fixed |
@@ -245,7 +251,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B89](bugs/bug-089-old-machine-blocks-a-resume.md) | One old machine blocked a resume from the archive; a late replacement waited for ever | fixed |
 | [B90](bugs/bug-090-rebooted-host.md) | By ssh, a host that rebooted before its mounts were up was never called again | fixed |
 | [B91](bugs/bug-091-long-piped-input.md) | Piped input over 1 GiB hung in silence | fixed |
-| [B92](bugs/bug-092-never-saved.md) | A rank with a lasting child was never saved, and never refused | partly fixed |
+| [B92](bugs/bug-092-never-saved.md) | A rank with a lasting child was never saved, and never refused | [a limit](../docs/limits.md) is left |
 | [B93](bugs/bug-093-deadlock-is-not-named.md) | A deadlock is not named | fixed |
 | [B94](bugs/bug-094-growth.md) | The journal grew with every commit, and so did an agent's threads | fixed |
 | [B95](bugs/bug-095-pause-of-large-ranks.md) | The pause is over 100 ms for large ranks on busy cores, and is reported as less | open |
@@ -253,9 +259,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B97](bugs/bug-097-processor-of-another-maker.md) | A rank could move between Intel's and AMD's processors | [a limit](../docs/limits.md) is left |
 | [B98](bugs/bug-098-changes-that-a-resume-missed.md) | A resume missed another PATH, a file that had appeared, and a large input with its old size and time | [a limit](../docs/limits.md) is left |
 | [B99](bugs/bug-099-limits-of-the-ledger.md) | Three limits of the ledger | [a limit](../docs/limits.md) is left |
-| [B100](bugs/bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | fixed |
+| [B100](bugs/bug-100-returning-nfs-client.md) | A returning NFS client overwrites a shared log, or sends a rename again | partly fixed |
 | [B101](bugs/bug-101-others-bytes-in-an-open-file.md) | A rollback removes what others wrote into an open file, or near a power cut | fixed |
-| [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | open |
+| [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | Some set-ups can give wrong files, and are not refused | partly fixed |
 | [B103](bugs/bug-103-old-disk-keeps-stale-files.md) | A machine that came back with an old disk kept stale restart files | fixed |
 | [B104](bugs/bug-104-rollback-test-in-ci.md) | The test of random rollbacks failed in CI, on work that was then set aside | fixed |
 | [B105](bugs/bug-105-semaphore-of-open-mpi.md) | A plain reference run was refused `MPI_File_open` | fixed |
@@ -278,7 +284,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B124](bugs/bug-124-files-that-are-not-named.md) | Some short copies were not named, and some settled files were not listed again | fixed |
 | [B130](bugs/bug-130-creator-dies-before-its-note.md) | A file whose creator died at once was left behind as somebody else's | fixed |
 | [B135](bugs/bug-135-redone-work-drops-a-lock.md) | Redone work lost its `fcntl` lock, and two ranks were in the critical section | fixed |
-| [B136](bugs/bug-136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | partly fixed |
+| [B136](bugs/bug-136-own-rotated-files-stop-the-run.md) | Files that the ranks rotate among themselves stopped redone work | fixed |
 | [B137](bugs/bug-137-delivery-of-a-later-epoch.md) | Redone work waited for ever for a delivery that the lost work had consumed | fixed |
 | [B138](bugs/bug-138-answer-to-a-repeated-request.md) | A script's second answer to a repeated request is taken for the answer to the next | partly fixed |
 | [B139](bugs/bug-139-rmtree-across-a-cut.md) | Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" | partly fixed |
@@ -302,8 +308,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B420](bugs/bug-420-loop-one-segment-behind.md) | A loop that had fallen one segment behind waited for ever in its last command | partly fixed |
 | [B421](bugs/bug-421-file-server-returns-errors.md) | A file server that answered with errors for 45 s ended the run | fixed |
 | [B422](bugs/bug-422-launcher-is-lost.md) | With `--hostfile`, the loss of the command's own machine stops the run | open |
-| [B423](bugs/bug-423-open-input-edited.md) | An edit of an input that the job has open makes the next loss fatal | open |
-| [B424](bugs/bug-424-edit-before-the-large-copy.md) | An edit of a large output before its copy is done makes the next loss fatal | partly fixed |
+| [B423](bugs/bug-423-open-input-edited.md) | An edit of an input that the job has open makes the next loss fatal | a stop with a cure, which is [a limit](../docs/limits.md) |
+| [B424](bugs/bug-424-edit-before-the-large-copy.md) | An edit of a large output before its copy is done makes the next loss fatal | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B425](bugs/bug-425-slow-gzip-and-a-commit.md) | A slow `gzip` that outlasted a commit stopped the run | fixed |
 | [B440](bugs/bug-440-packed-scratch-files.md) | Blocks that were packed on one machine wrote to each other's scratch files | fixed |
 | [B441](bugs/bug-441-clash-by-rename.md) | A file that was renamed to one of cutline's names was missing, with exit code 0 | fixed |
@@ -356,7 +362,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B665](bugs/bug-665-rank-waits-for-others-notes.md) | On a file server, ranks waited half a minute at each snapshot for each other's notes | partly fixed |
 | [B666](bugs/bug-666-refused-jobs-last-lines.md) | A job that was refused could lose the lines that it had printed | fixed |
 | [B667](bugs/bug-667-lease-timer-overflows-a-small-stack.md) | The lease timer's signal overflowed a small signal stack | fixed |
-| [B668](bugs/bug-668-line-inside-another-on-a-full-disk.md) | On a full disk, one line of a shared log got inside another | partly fixed |
+| [B668](bugs/bug-668-line-inside-another-on-a-full-disk.md) | On a full disk, one line of a shared log got inside another | [a limit](../docs/limits.md) is left |
 | [B670](bugs/bug-670-repeated-command-is-taken-for-an-answer.md) | A command that was given twice stopped a run whose output an archiver had taken | fixed |
 | [B671](bugs/bug-671-redone-looks-crawl.md) | Redone work crawled through a directory with many files | fixed |
 | [B672](bugs/bug-672-true-copy-is-removed-later.md) | A spare's true copy stopped the run when a script removed or replaced it later | fixed |
@@ -378,7 +384,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B721](bugs/bug-721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
 | [B722](bugs/bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
 | [B740](bugs/bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | fixed |
-| [B741](bugs/bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | open |
+| [B741](bugs/bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B750](bugs/bug-750-write-acknowledged-by-a-lone-voter.md) | A lone etcd voter acknowledged writes that only its own disk held | fixed |
 | [B751](bugs/bug-751-promotion-that-no-tender-wrote-down.md) | The ledger stopped for good if one of two disks was lost just after a promotion | fixed |
 | [B752](bugs/bug-752-ledger-known-to-its-founder-alone.md) | A new ledger acknowledged writes before a second disk knew that it existed | fixed |
@@ -406,7 +412,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B832](bugs/bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
 | [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | fixed for removals |
 | [B834](bugs/bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | fixed |
-| [B835](bugs/bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | fixed outside a burst |
+| [B835](bugs/bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B840](bugs/bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bugs/bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
 | [B842](bugs/bug-842-matched-receive-of-rows.md) | On MPICH, a matched receive into whole rows crashed | fixed |
@@ -476,7 +482,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B979](bugs/bug-979-listing-of-a-deleted-directory.md) | Listing a directory that has just been deleted costs a rollback | fixed |
 | [B980](bugs/bug-980-listing-of-tmp-stops-the-run.md) | A job that lists `/tmp` stops after a power cut | fixed unless it lists very often |
 | [B981](bugs/bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
-| [B982](bugs/bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | open |
+| [B982](bugs/bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | partly fixed |
 | [B983](bugs/bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
 | [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | partly fixed |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
@@ -489,14 +495,14 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B991](bugs/bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | fixed |
 | [B992](bugs/bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | fixed |
 | [B1000](bugs/bug-1000-restore-undoes-taskset.md) | A restore undoes a wrapper's `taskset` | fixed |
-| [B1015](bugs/bug-1015-variable-of-a-machine.md) | A variable that differs between machines stops a resume | open |
+| [B1015](bugs/bug-1015-variable-of-a-machine.md) | A variable that differs between machines stops a resume | [a limit](../docs/limits.md) is left |
 | [B1016](bugs/bug-1016-slow-link-costs-a-restore.md) | A link with 3 s of delay costs a restore | fixed |
 | [B1025](bugs/bug-1025-notice-interrupts-a-call.md) | A dropped notice failed a call with `EINTR` | fixed |
 | [B1026, B1711](bugs/bug-1026-signal-misses-children.md) | A forwarded signal missed a rank's children | fixed |
 | [B1027](bugs/bug-1027-line-during-a-rollback.md) | A colleague's line during one rollback stops the next | fixed |
 | [B1029](bugs/bug-1029-program-closes-our-descriptor.md) | A program closes or replaces a descriptor of the checkpointer's | fixed |
 | [B1030](bugs/bug-1030-correction-in-place.md) | A rollback undid a script's correction of a file of lost work | partly fixed |
-| [B1031](bugs/bug-1031-delivery-into-a-removed-directory.md) | A delivery into a directory that the lost work made and removed is lost | open |
+| [B1031](bugs/bug-1031-delivery-into-a-removed-directory.md) | A delivery into a directory that the lost work made and removed is lost | fixed |
 | [B1036](bugs/bug-1036-stale-pages-stop-a-restore.md) | On NFS, a file that one machine writes and another holds open stopped a restore | fixed |
 | [B1038](bugs/bug-1038-stale-pages-saved-as-old-bytes.md) | On NFS, the journal saved stale pages as a file's old bytes | fixed |
 | [B1039](bugs/bug-1039-placeholder-of-a-pin.md) | On NFS, what was left of a pin passed for a user's hard link | fixed |
@@ -507,7 +513,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1101](bugs/bug-1101-shutdown-takes-both-copies.md) | Machines that are shut down take both copies of a piece along | fixed |
 | [B1102](bugs/bug-1102-shutdown-takes-the-ledger.md) | Machines that are shut down take the ledger's quorum along | fixed |
 | [B1103](bugs/bug-1103-going-back-to-a-damaged-snapshot.md) | Going back gives up the intact commit for a damaged one | fixed |
-| [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | Going back to an input that is gone loses the newest commit too | fixed |
+| [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | Going back to an input that is gone loses the newest commit too | partly fixed |
 | [B1105](bugs/bug-1105-fresh-deletes-the-users-directories.md) | `--fresh` deletes the user's own directories in the archive | fixed |
 | [B1106, B1109, B1110](bugs/bug-1106-purged-archive-passes-for-whole.md) | What has been purged still counts as saved | fixed |
 | [B1107, B1108](bugs/bug-1107-slurm-step-ignores-its-nodes-copies.md) | A Slurm step deletes, or ignores, the only good copies on its nodes | fixed |
@@ -541,8 +547,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1165](bugs/bug-1165-own-relinked-input-blocks-the-resume.md) | A job that has moved its own link to an input is not resumed | fixed |
 | [B1166](bugs/bug-1166-power-cut-changes-the-result.md) | A power cut changes the result of a job that is alone | fixed |
 | [B1167](bugs/bug-1167-mended-input-is-replayed-stale.md) | An input that was refused, and then mended, is replayed stale | fixed |
-| [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | fixed with an archive or in a batch job, and otherwise a stop |
-| [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | A rollback makes the oldest restart file look the newest | fixed on local disks |
+| [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | partly fixed |
+| [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | A rollback makes the oldest restart file look the newest | partly fixed |
 | [B1170](bugs/bug-1170-rollback-fills-holes.md) | A rollback turns holes into data | fixed |
 | [B1171](bugs/bug-1171-times-before-1970.md) | A rollback loses times before 1970 | fixed |
 | [B1172](bugs/bug-1172-forty-locked-files.md) | Forty locked files stop all commits | fixed |
@@ -594,7 +600,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1390 and B1391](bugs/bug-1391-own-change-is-hidden-after-a-commit.md) | After a loss and a commit, the job's own change is hidden from it | fixed |
 | [B1393](bugs/bug-1393-retry-after-mkdir-has-no-safe-way-on.md) | After making a missing output directory, the advice of `--retry` leads to doubled records | fixed |
 | [B1430](bugs/bug-1430-snapshot-misses-a-removed-directory.md) | A snapshot is given up because a rank has just removed a directory | fixed |
-| [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | A cut overruns a nearly full stack | open |
+| [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | A cut overruns a nearly full stack | partly fixed |
 | [B1470](bugs/bug-1470-two-ranks-win-one-rename.md) | Two ranks are told that they have won one rename | fixed |
 | [B1471](bugs/bug-1471-link-revives-a-deleted-file.md) | `link` succeeds on a file that another rank has deleted | fixed |
 | [B1472](bugs/bug-1472-open-meets-cutlines-lease.md) | An `open` with `O_NONBLOCK` fails on cutline's lease | fixed |
@@ -602,7 +608,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1482](bugs/bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | An array's tasks on one node share a directory | open |
 | [B1486](bugs/bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
-| [B1487](bugs/bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | fixed |
+| [B1487](bugs/bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | partly fixed |
 | [B1490](bugs/bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |
 | [B1491](bugs/bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | fixed |
 | [B1492](bugs/bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | fixed |
@@ -625,9 +631,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1545, B1546, B1547](bugs/bug-1545-sieges-that-stop-the-commits.md) | Faults that last, and still stop all commits beside healthy machines | fixed |
 | [B1550](bugs/bug-1550-another-jobs-pin-passes-for-a-name.md) | An abandoned job's journal in `$TMPDIR` stops another job for good | fixed |
 | [B1551](bugs/bug-1551-file-comes-back-across-the-edge.md) | A file that is renamed into `$TMPDIR` and back is set aside | fixed |
-| [B1552](bugs/bug-1552-sparse-temporary-file.md) | A huge sparse file in a `$TMPDIR` that travels holds snapshots up | open |
+| [B1552](bugs/bug-1552-sparse-temporary-file.md) | A huge sparse file in a `$TMPDIR` that travels holds snapshots up | fixed |
 | [B1570, B1572](bugs/bug-1570-cure-skips-a-rollback.md) | The refusal of a hard link stops `git clone`, and its cure skips a rollback | fixed |
-| [B1571](bugs/bug-1571-cleaned-tmpdir-is-not-refilled.md) | Once a script has asked, a `$TMPDIR` that is cleaned around its journal is not refilled | open |
+| [B1571](bugs/bug-1571-cleaned-tmpdir-is-not-refilled.md) | Once a script has asked, a `$TMPDIR` that is cleaned around its journal is not refilled | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B1573](bugs/bug-1573-lock-wait-goes-by-the-wrong-signal.md) | A wait for a lock goes by SIGALRM's flags, whichever signal has come | fixed |
 | [B1580](bugs/bug-1580-discarded-job-comes-back.md) | A job that `--fresh` has given up comes back when the number of nodes changes | fixed |
 | [B1581](bugs/bug-1581-suspension-waits-for-room.md) | While kept files wait for room, no suspension ends the job | fixed |
@@ -639,7 +645,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
-| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |
+| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | fixed |
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | On FUSE clients that cache absent names, a job is restored until it stops | open |
 | [B1615](bugs/bug-1615-link-to-a-directory-shows-the-future.md) | Redone work lists or enters the directory at which a link points now | fixed |
 | [B1616](bugs/bug-1616-child-runs-a-rebuilt-program.md) | Redone work runs a tool that has been rebuilt since the lost work ran it | fixed |
@@ -652,12 +658,12 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1640](bugs/bug-1640-receipt-of-a-raced-copy.md) | A copy whose source was being written had a wrong receipt | fixed |
 | [B1650](bugs/bug-1650-extended-attribute-is-seen-early.md) | Redone work sees a script's extended attribute early | fixed |
 | [B1651](bugs/bug-1651-delivery-over-a-linked-input.md) | A rollback undoes a delivery over an input that the lost work has linked | fixed |
-| [B1660](bugs/bug-1660-input-is-staged-over-the-jobs-file.md) | An input that is staged again takes the place of what the job had made of it | fixed where `$TMPDIR` travels, and otherwise a stop |
+| [B1660](bugs/bug-1660-input-is-staged-over-the-jobs-file.md) | An input that is staged again takes the place of what the job had made of it | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B1661](bugs/bug-1661-twice-rebuilt-file-passes-for-an-input.md) | After two rollbacks, an input that the job had written passes for changed by somebody else | fixed |
 | [B1662](bugs/bug-1662-removed-file-passes-for-a-spares-input.md) | On a spare, the job's own file passes for an unlisted input once it is removed | fixed |
 | [B1663](bugs/bug-1663-failed-link-enters-a-second-journal.md) | A hard link that fails between two own disks makes the job's file a stranger's | fixed |
 | [B1664](bugs/bug-1664-dangling-link-passes-for-changed.md) | After a power cut, a symbolic link that leads nowhere passes for a changed input | fixed |
-| [B1665](bugs/bug-1665-link-between-two-own-directories.md) | A file that the job links between two own directories, and then writes, makes the next loss fatal | partly fixed |
+| [B1665](bugs/bug-1665-link-between-two-own-directories.md) | A file that the job links between two own directories, and then writes, makes the next loss fatal | fixed |
 | [B1666](bugs/bug-1666-pinned-input-in-a-renamed-directory.md) | After a power cut, an open input passes for changed once the job renames its directory | fixed |
 | [B1667](bugs/bug-1667-link-to-a-written-file-passes-for-changed.md) | After a power cut, a link to a file that the job has written passes for changed | fixed |
 | [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | After a commit in the middle of redone work, a script's change is seen too early | partly fixed |
@@ -677,7 +683,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1740](bugs/bug-1740-flag-slips-past-the-replay.md) | A flag that comes during a redone look is not hidden | fixed |
 | [B1741](bugs/bug-1741-look-during-a-removal-has-no-note.md) | A look that races with a script's `rm` gets no note | fixed |
 | [B1742](bugs/bug-1742-polled-removal-is-noted-as-vain.md) | A removal or a rename that took a script's flag is noted as having found nothing | fixed |
-| [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | open |
+| [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | partly fixed |
 | [B1744](bugs/bug-1744-cut-inside-a-read-of-a-feed.md) | A cut inside a read of a feed makes the next loss stop the run | fixed |
 | [B1745](bugs/bug-1745-log-that-grew-while-it-was-read.md) | An input that grows during a repeated open makes the next loss stop the run | fixed |
 | [B1746](bugs/bug-1746-cached-look-is-redone-otherwise.md) | A `stat` that a network client has answered from its cache is redone with another answer | fixed |
@@ -698,7 +704,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1861 to B1864](bugs/bug-1861-three-small-ones-of-the-command.md) | A hung `prune`, two gaps in the CIME recipe, and a followed link | fixed |
 | [B1880](bugs/bug-1880-restore-takes-the-slower-holder.md) | Of two slow holders, a restore may take the far slower | fixed |
 | [B1881, B1882](bugs/bug-1881-commit-counts-a-machine-that-has-left.md) | Two faults in the handover of a machine that is shut down | fixed |
-| [B1883](bugs/bug-1883-slow-host-waits-for-an-avoided-spare.md) | A very slow host keeps its ranks while the only spare is being avoided | open |
+| [B1883](bugs/bug-1883-slow-host-waits-for-an-avoided-spare.md) | A very slow host keeps its ranks while the only spare is being avoided | fixed |
 | [B1910](bugs/bug-1910-write-is-refused-after-the-link-has-gone.md) | A write was refused although the file had only one name again | fixed |
 | [B1911](bugs/bug-1911-linked-finished-output-stops-the-restore.md) | A finished output that was linked into another own directory stopped the next restore | fixed |
 | [B1912](bugs/bug-1912-rollback-sets-no-times-on-fuse.md) | On FUSE, a rollback leaves files with its own time, and the job then stops | fixed |
@@ -709,27 +715,59 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1953](bugs/bug-1953-touch-of-a-mapped-file.md) | `touch -m` of a mapped file stops the next restore | open |
 | [B2000](bugs/bug-2000-second-open-rewinds-the-shared-pointer.md) | A second open of a file rewinds the first handle's shared pointer | fixed |
 | [B2001](bugs/bug-2001-swap-is-not-atomic-with-fetch-and-op.md) | On Open MPI 5 a compare-and-swap is not atomic with a fetch-and-op | fixed |
-| [B2002](bugs/bug-2002-write-of-left-out-memory-is-lost.md) | A write of memory that is left out fails, and does not crash | open |
+| [B2002](bugs/bug-2002-write-of-left-out-memory-is-lost.md) | A write of memory that is left out fails, and does not crash | fixed |
 | [B2003](bugs/bug-2003-threads-lose-a-swap-on-their-own-window.md) | On Open MPI 5, threads lose a swap on their own window | fixed |
 | [B2014](bugs/bug-2014-one-read-error-gives-wrong-answers.md) | One read error gives wrong answers about a suspended job | fixed |
 | [B2030](bugs/bug-2030-lines-that-end-in-a-carriage-return.md) | Lines that end in a carriage return alone are read as one | fixed |
 | [B1972](bugs/bug-1972-second-answer-after-a-listing.md) | One `files --settled` lets a second answer pass for the next | fixed |
 | [B1973](bugs/bug-1973-waiting-delivery-is-dropped.md) | A waiting delivery is dropped if the model had changed the item before it | fixed |
 | [B2010](bugs/bug-2010-given-up-job-resumes.md) | A job that `--fresh` has given up resumes among the new run's files | fixed |
-| [B2011](bugs/bug-2011-cluster-appends-to-an-old-job.md) | A cluster starts anew among the files of an earlier release's job of one machine | partly fixed |
-| [B2012](bugs/bug-2012-machine-with-an-old-job-never-joins.md) | After an upgrade, a machine that has missed the last job's end stays with the old build | open |
+| [B2011](bugs/bug-2011-cluster-appends-to-an-old-job.md) | A cluster starts anew among the files of an earlier release's job of one machine | fixed |
+| [B2012](bugs/bug-2012-machine-with-an-old-job-never-joins.md) | After an upgrade, a machine that has missed the last job's end stays with the old build | partly fixed |
 | [B2013](bugs/bug-2013-stand-in-is-missing-on-ssh-hosts.md) | A job of 882756b8 does not resume by ssh while only the launcher is upgraded | partly fixed |
 | [B1990](bugs/bug-1990-refused-from-gives-up-commits.md) | A `--from` that is refused has given up the newer commits | partly fixed |
 | [B1991](bugs/bug-1991-held-signal-vanishes.md) | A signal that waited for a full archive vanished at the end of the job | fixed |
 | [B1992](bugs/bug-1992-drain-of-a-lost-node.md) | `drain` returned 0 for a node that had only been lost | fixed |
-| [B1993](bugs/bug-1993-notice-on-a-lagging-machine.md) | SIGUSR1 on a machine that has missed a snapshot suspends without saving | open |
+| [B1993](bugs/bug-1993-notice-on-a-lagging-machine.md) | SIGUSR1 on a machine that has missed a snapshot suspends without saving | fixed |
 | [B1994](bugs/bug-1994-shutdown-aborts-a-signals-snapshot.md) | The move from a machine with SIGTERM aborted a signal's snapshot | fixed |
 | [B2015](bugs/bug-2015-settled-hangs-with-the-archive.md) | `files --settled` waits without a word while the archive hangs | open |
 | [B2016](bugs/bug-2016-no-list-after-a-run-by-ssh.md) | After a run by ssh, `files --settled` has no list | open |
-| [B2020](bugs/bug-2020-first-node-is-shut-down.md) | Under `job.sbatch`, shutting the first node down ends the batch job | open |
+| [B2020](bugs/bug-2020-first-node-is-shut-down.md) | Under `job.sbatch`, shutting the first node down ends the batch job | fixed |
 | [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | open |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | A sanitized program whose leak check is off is refused | open |
-| [B2050](bugs/bug-2050-snapshots-fail-on-slow-nfs.md) | On slow NFS, snapshots after a restore fail again and again | open |
-| [B2051](bugs/bug-2051-nfs-names-pass-for-taken-files.md) | On NFS, a loss stops a sound job at its `.nfs` files | open |
+| [B2050](bugs/bug-2050-snapshots-fail-on-slow-nfs.md) | On slow NFS, snapshots after a restore fail again and again | fixed |
+| [B2051](bugs/bug-2051-nfs-names-pass-for-taken-files.md) | On NFS, a loss stops a sound job at its `.nfs` files | fixed |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | A cluster's `--fresh` stops another member of an ensemble | open |
-| [B2032](bugs/bug-2032-ranks-stay-on-a-host-without-holders.md) | Ranks stay on a host that reaches too few disks for their copies | open |
+| [B2032](bugs/bug-2032-ranks-stay-on-a-host-without-holders.md) | Ranks stay on a host that reaches too few disks for their copies | the checker's mistake, fixed |
+| [B995](bugs/bug-995-killed-member.md) | A killed child's work was left undone, with exit code 0 | fixed; B996 is partly fixed, and B997 is [a limit](../docs/limits.md) |
+| [B998](bugs/bug-998-what-an-exited-model-holds.md), B1005 | What an exited model still holds | [a limit](../docs/limits.md) is left |
+| [B1052](bugs/bug-1052-child-misses-a-nameless-file.md) | A restored child looked for a nameless file that it did not need | changed, and never reproduced |
+| [B2100](bugs/bug-2100-late-snapshot-in-the-next-life.md), B2103 and two more | Work that met a commit or a restore half way | fixed |
+| [B2101](bugs/bug-2101-capital-m-means-months.md) | `--interval 10M` means ten months | fixed |
+| [B2102](bugs/bug-2102-suspend-of-a-job-that-has-ended.md) | `cutline suspend` says "suspended" of a job that has ended | fixed |
+| [B2104](bugs/bug-2104-sigterm-out-of-touch.md) | A machine that is out of touch calls its SIGTERM a suspension | fixed |
+| [B2105](bugs/bug-2105-host-files-that-are-misread.md) | Some host files are misread | fixed |
+| [B2200](bugs/bug-2200-hint-makes-swaps-lockless.md), B2201 | Open MPI lost atomic counts under a hint, and under `MPI_THREAD_MULTIPLE` | fixed |
+| [B2203](bugs/bug-2203-changed-delivery-is-skipped-after-a-power-cut.md) | A delivery that the lost work had changed is skipped after a power cut | fixed |
+| [B2206](bugs/bug-2206-lock-within-one-machine.md) | The lock on `--dir` holds within one machine only | [a limit](../docs/limits.md) is left |
+| [B2300](bugs/bug-2300-start-time-changes.md) | A restore changed a process's start time | fixed |
+| [B2301](bugs/bug-2301-limits-across-commands.md), B2305 | A lower limit stayed for good, and a raised one was ignored | fixed |
+| [B2302](bugs/bug-2302-julia-is-refused.md) | Julia was refused | fixed |
+| [B2303](bugs/bug-2303-file-size-limit.md) | Under `ulimit -f` each snapshot kills nodes | fixed |
+| [B2304](bugs/bug-2304-snapshot-shows-as-a-child.md) | A snapshot showed in `/proc` as the rank's child | [a limit](../docs/limits.md) is left |
+| [B2420](bugs/bug-2420-forgotten-log-passes-for-damaged.md) | A log of lost work that a commit is removing passes for damaged | fixed |
+| [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | Cutline's own reads left pages in a client's cache, and parallel netCDF-4 on MooseFS | the reads are fixed; the report was not reproduced |
+| [B2480](bugs/bug-2480-copy-rolls-the-original-back.md) | A command in a copy of a job's directory changes the original | fixed |
+| [B2481](bugs/bug-2481-path-that-is-not-utf-8.md) | A working directory whose name is not UTF-8 is blamed on `--dir` | [a limit](../docs/limits.md) is left |
+| [B2500](bugs/bug-2500-edit-under-a-childs-mapping.md) | An edit under a child's mapping of an output was missed | fixed |
+| [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | A node that reboots quickly under Slurm ends the whole run | partly fixed |
+| [B2521](bugs/bug-2521-hung-machine-leaves-with-the-last-copy.md) | A machine that hangs while it is shut down leaves with the last copy | fixed |
+| [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | Two machines that each reach half of the others cost many restores | open |
+| [B2540](bugs/bug-2540-children-look-at-one-name.md) | Children that look for one absent name stop a job that is alone, after a power cut | fixed |
+| [B2541](bugs/bug-2541-two-disks-have-one-root.md) | The roots of two disks that were made in the same second had one identity | fixed |
+| [B2542](bugs/bug-2542-owners-are-not-rolled-back.md) | A change of a file's owner or group was not rolled back | fixed |
+| [B2543](bugs/bug-2543-ended-block-vouches-for-removed-files.md) | A job that was alone stopped after one node's ranks had tidied up and ended | fixed |
+| [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | A deleted file that was open had a new time of change after a restore, and another inode number for a child | partly fixed |
+| [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | partly fixed |
+| [B2546](bugs/bug-2546-replaced-input-that-the-job-has-linked.md) | A rollback deleted a new input that the job had linked | fixed |
+| [B2547](bugs/bug-2547-rotated-log-that-the-job-then-packs.md) | Lines came twice after a script had rotated a log and the job had packed its successor | fixed |
