@@ -180,7 +180,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B18](bugs/bug-018-colleagues-lines.md) | On a network file system a colleague's log lines vanished | partly fixed |
 | [B19](bugs/bug-019-abort-handlers-writes.md) | What a SIGABRT handler wrote survived the rollback | fixed |
 | [B20](bugs/bug-020-settled-list-missing.md) | The list of settled files was missing, or empty, after exit code 0 | partly fixed |
-| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | fixed |
+| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | Redone work read other inputs than the lost work had | partly fixed |
 | [B22](bugs/bug-022-open-file-in-another-version.md) | A restored rank read on in another version of an open file | fixed |
 | [B23](bugs/bug-023-another-experiment-resumed.md) | Another experiment's command resumed the old job | [a limit](../docs/limits.md) is left |
 | [B24](bugs/bug-024-last-runs-code.md) | A new run returned the last run's 0, and ran nothing | fixed |
@@ -411,7 +411,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B831](bugs/bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
 | [B832](bugs/bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
 | [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | fixed for removals |
-| [B834](bugs/bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | fixed |
+| [B834](bugs/bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | partly fixed |
 | [B835](bugs/bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B840](bugs/bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
 | [B841](bugs/bug-841-accumulates-overtake-each-other.md) | One rank's accumulates overtook each other | fixed |
@@ -604,7 +604,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1470](bugs/bug-1470-two-ranks-win-one-rename.md) | Two ranks are told that they have won one rename | fixed |
 | [B1471](bugs/bug-1471-link-revives-a-deleted-file.md) | `link` succeeds on a file that another rank has deleted | fixed |
 | [B1472](bugs/bug-1472-open-meets-cutlines-lease.md) | An `open` with `O_NONBLOCK` fails on cutline's lease | fixed |
-| [B1473](bugs/bug-1473-lock-wait-never-gets-edeadlk.md) | `F_SETLKW` never returns `EDEADLK` | fixed |
+| [B1473](bugs/bug-1473-lock-wait-never-gets-edeadlk.md) | `F_SETLKW` never returns `EDEADLK` | partly fixed |
 | [B1482](bugs/bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | An array's tasks on one node share a directory | open |
 | [B1486](bugs/bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
@@ -619,7 +619,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1506](bugs/bug-1506-own-scratch-file-passes-for-an-input.md) | The job's own scratch file in `$TMPDIR` passes for a changed input | fixed |
 | [B1507](bugs/bug-1507-settle-after-moves-a-tmpdir.md) | With `--settle-after`, a saved job leaves a `$TMPDIR` that is still there | fixed |
 | [B1510](bugs/bug-1510-hand-over-with-corrected-variables.md) | A job was handed to its build without the variables that had placed it | fixed |
-| [B1511](bugs/bug-1511-one-node-and-several.md) | A job that came from one node to several, or back, began again | fixed |
+| [B1511](bugs/bug-1511-one-node-and-several.md) | A job that came from one node to several, or back, began again | partly fixed |
 | [B1512](bugs/bug-1512-output-through-a-colleagues-link.md) | Events, a report and the job script's error file followed another user's link | fixed |
 | [B1513](bugs/bug-1513-warning-while-etcd-starts.md) | A healthy start on busy machines warned that it was waiting for etcd | fixed |
 | [B1514](bugs/bug-1514-job-script-loses-variables.md) | After `sbatch --export=LIST`, the ranks of `job.sbatch` had no `$SEGMENT` | fixed |
