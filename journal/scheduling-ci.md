@@ -1,0 +1,38 @@
+# Scheduling CI
+
+## The problem
+
+`.ci/run` took 41 minutes on 32 cores at 6651ccef, and every landing waited for it. Its stages ran one after another. Most
+of the 1,300 system tests reserved four of nextest's 32 slots, so that eight ran at once. Each test process also ran
+`cargo build`, behind Cargo's lock, and each change relinked 74 test binaries.
+
+## What a test needs
+
+We ran each of 1,350 system tests under `time`, on a machine that was busy with other work.
+
+| | All tests | One test, on average |
+|---|---|---|
+| Processor time | 10,800 s | 8 s |
+| Bytes written | 478 GB | 350 MB |
+
+On 32 cores that processor time is under six minutes. The disk wrote at most 750 MB/s, at which those bytes take eleven.
+So the disk is the limit. We had guessed that it would be the processors.
+
+The bytes are snapshots, which the tests take every 300 ms. A test that runs slowly takes more of them, and so makes the
+others slower still. A cheaper snapshot will therefore shorten CI more than any further scheduling.
+
+## The options
+
+| Option | What happened |
+|---|---|
+| One slot for every test, 24 at once | Beside seven builds, the load rose to 175 and 153 threads waited for the disk. Only 226 tests ended in eight minutes, and one ran out of time. We stopped that run. |
+| Two slots for an ordinary job | Chosen. |
+| Four slots for tests that compute or wait for many syncs, and those first | Chosen. These are the ones that ran out of time under load, and they now meet only seven others, as before. |
+| Nine test binaries, grouped by subject | Chosen. We did not time it by itself. |
+| `cargo build` once in a run | Chosen, by nextest's id of the run. We did not time it by itself. |
+| Lints and the builds of earlier releases beside the main build | Chosen. Clippy needs a target directory of its own for that. |
+| The script cases, the matrix and NFS side by side | Chosen. The matrix relinks the programs, so that step comes first, by itself. |
+| Those three as tests of nextest | Not built. It would only fill the end of the main run, and the disk is the limit there. |
+| Sandboxes in memory, or a release build | Rejected without a trial. The first makes syncs free, and the second has no fault points. |
+
+No test was dropped, retried or given more time for this.
