@@ -301,3 +301,57 @@ fn a_power_cut_during_a_write_does_not_hide_a_later_change_of_the_mode() {
     scene.script("chmod u+x out");
     scene.stops_at("out");
 }
+
+/// B2549. In the last row the script takes the log before the job's next line.
+#[test]
+fn an_open_log_comes_back_although_the_job_has_made_its_name_again() {
+    for (lost, script) in [("write 2", "gzip -f log"), ("write 2", "mv log log.1"), ("", "mv log log.1")] {
+        let mut scene = Scene::new(Stage::sharing_node, "open log; write 1", "");
+        let (path, committed) = (scene.stage.path("log"), std::fs::read(scene.stage.path("log")).unwrap());
+        scene.obey(lost);
+        scene.script(script);
+        scene.obey("append log 3");
+        scene.ranks.clear();
+        let refusal = scene.node.rewind(scene.commit);
+        assert!(matches!(&refusal, Err(RollbackError::Taken(it)) if it.0.contains(&path)), "{refusal:?}");
+        scene.node.redoing().restore(scene.commit, &scene.piece).unwrap();
+        assert_eq!(std::fs::read(path).ok(), Some(committed), "{lost} | {script}");
+    }
+}
+
+/// B2548. In the third row the job has closed the log, and so copied it, only after the script's change.
+#[test]
+fn redoing_after_a_power_cut_does_not_keep_a_scripts_start_of_a_log() {
+    for (before, script, after, is_restored) in [
+        ("append log 2", "echo the version of a script >log", "", true),
+        ("append log 2", "printf X 1<>log", "", true),
+        ("open log; write 2", "echo the version of a script >log", "shut", false),
+        ("append log 2", "echo a colleague >>log", "", true),
+    ] {
+        let Some(stage) = ordered_stage() else { return };
+        let mut scene = Scene::on(stage, Stage::sharing_node, "append log 1", "");
+        let committed = std::fs::read(scene.stage.path("log")).unwrap();
+        scene.obey(before);
+        scene.script(&format!("{}; {script}", LATER.replace("out", "log")));
+        scene.obey(after);
+        scene.cut_power();
+        scene.node.rewind(scene.commit).unwrap_err();
+        match scene.node.redoing().rewind(scene.commit) {
+            Err(RollbackError::Edited(_)) if !is_restored => continue,
+            outcome => outcome.unwrap(),
+        };
+        assert_eq!(std::fs::read(scene.stage.path("log")).unwrap(), committed, "{before} | {script}");
+    }
+}
+
+/// B2545.
+#[test]
+fn an_open_output_that_a_script_has_replaced_stops_the_restore_although_no_work_is_lost() {
+    for script in ["rm log; ln -s nothing log", "mv log log.1; : >log"] {
+        for saved in ["open log; write 1", "append log 1; edit log"] {
+            let scene = Scene::new(Stage::sharing_node, saved, "");
+            scene.script(script);
+            scene.stops_at("log");
+        }
+    }
+}

@@ -9,13 +9,13 @@ use crate::reads::observed::{is_observed, listings, observed, uses};
 use crate::reads::{Kept, Read};
 use crate::record::Entry;
 use crate::rollback::ownership::Ownership;
-use crate::seals::{self, Seal};
+use crate::seals::{self, Found, Seal};
 use crate::tree::Tree;
 use crate::watch::{Listed, ReadBack};
 use cutline_protocol::Epoch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The work that a rollback is about to undo.
 pub(crate) struct LostWork<'a> {
@@ -74,6 +74,35 @@ impl<'a> LostWork<'a> {
         }
     }
 
+    /// What others have done to `file`, and whether its disk has lost power. The journal is on `device`.
+    fn changes(
+        &self,
+        (file, path): (FileId, &Path),
+        seal: Option<Seal>,
+        (found, device): (&BTreeMap<FileId, Found>, u64),
+    ) -> io::Result<(Changes, bool)> {
+        let mut changes = found.get(&file).map_or(Changes::default(), |it| it.changes);
+        let mut has_lost_power = self.ownership.has_lost_power();
+        if let (Some(seal), Ok(inode)) = (seal, Inode::expect(path, file)) {
+            has_lost_power = self.ownership.power_cut_ns_of(path, inode.status()?)?.is_some();
+            if !has_lost_power || (inode.file_system.orders_metadata() && inode.glance.inode().0 == device) {
+                changes |= seal.changes_of(&inode, has_lost_power)?;
+            }
+        }
+        Ok((changes, has_lost_power))
+    }
+
+    /// The logs to which another program has written. It may only have appended.
+    pub(crate) fn logs_written_by_others(&self) -> io::Result<BTreeSet<FileId>> {
+        let (found, mut logs) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeSet::new());
+        let device = Status::at(&self.journal.directory.join("."))?.inode().0;
+        for ((file, path), seal) in self.files.iter().filter(|(it, seal)| self.is_log(it.0, **seal)) {
+            let (changes, _) = self.changes((*file, path), *seal, (&found, device))?;
+            logs.extend(((changes.bytes || changes.end) && self.is_output(*file, true)).then_some(*file));
+        }
+        Ok(logs)
+    }
+
     /// The files for which the run must stop. No rollback may have changed them yet.
     pub(crate) fn changed_by_others(&self) -> io::Result<BTreeSet<PathBuf>> {
         let (found, mut changed) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeSet::new());
@@ -81,16 +110,7 @@ impl<'a> LostWork<'a> {
         for ((file, path), seal) in
             self.files.iter().filter(|(it, seal)| seal.is_some() || found.contains_key(&it.0))
         {
-            let mut changes = found.get(file).map_or(Changes::default(), |it| it.changes);
-            let mut has_lost_power = self.ownership.has_lost_power();
-            if let (Some(seal), Ok(inode)) = (seal, Inode::expect(path, *file)) {
-                has_lost_power = self.ownership.power_cut_ns_of(path, inode.status()?)?.is_some();
-                if !has_lost_power
-                    || (inode.file_system.orders_metadata() && inode.glance.inode().0 == device)
-                {
-                    changes |= seal.changes_of(&inode, has_lost_power)?;
-                }
-            }
+            let (mut changes, has_lost_power) = self.changes((*file, path), *seal, (&found, device))?;
             // An input to which the job has given a mode. The rollback leaves its bytes, and earlier reads are replayed.
             let is_replayed = |it: &Read| !(it.is_own && it.is_file()) && it.kept != Kept::ReadBack;
             let is_relabelled = seal.is_some_and(|it| !it.is_written && it.changed_before > self.target);

@@ -12,6 +12,7 @@ use crate::RollbackError;
 use crate::disk::{self, read_or_zeros};
 use crate::identity::{FileId, Inode};
 use crate::journal::Journal;
+use crate::judge::lost_work::LostWork;
 use crate::receipts::{Account, Bytes, Rule, log, made_again};
 use crate::unproved::Keeping;
 use crate::watch::Checked;
@@ -51,11 +52,16 @@ pub(super) fn check(
     let mut lost = BTreeMap::from_iter(plans.clone().map(|it| (it.id, Account::default())));
     log::read_into(&mut lost, &names.past.epochs, &names.past.successors).map_err(&failed)?;
 
+    // Near a power cut every file passes for the job's own, so only its seal tells when to look closer (B2548).
+    let lost_work = || LostWork::read(journal, &names.past, &names.tree, ownership)?.logs_written_by_others();
+    let doubted =
+        ownership.has_lost_power().then(lost_work).transpose().map_err(&failed)?.unwrap_or_default();
+
     for plan in plans {
         let path = plan.path(names);
         let failed = RollbackError::at::<io::Error>(&path);
-        let subject =
-            Subject { names, plan, account: &committed[&plan.id], checked: checked.get(&plan.id).copied() };
+        let (account, is_doubted) = (&committed[&plan.id], doubted.contains(&plan.id));
+        let subject = Subject { names, plan, account, checked: checked.get(&plan.id).copied(), is_doubted };
         if verdicts.get(&plan.id) != Some(&Verdict::Foreign) {
             if !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)? {
                 continue;
@@ -82,13 +88,15 @@ struct Subject<'a> {
     /// The committed receipts.
     account: &'a Account,
     checked: Option<&'a Checked>,
+    /// It is a log to which another program has written around a power cut.
+    is_doubted: bool,
 }
 
 impl Subject<'_> {
     /// Whether a repair of the inode would not give the file of the snapshot.
     fn is_spoilt(&self, lost: &Account, ownership: &Ownership) -> io::Result<bool> {
         let (id, source) = (self.plan.id, self.plan.source_path(self.names));
-        let source = source.filter(|_| !(self.account.is_empty() && lost.is_empty()));
+        let source = source.filter(|_| self.is_doubted || !(self.account.is_empty() && lost.is_empty()));
         let Some(inode) = source.as_deref().map(Inode::open).transpose()?.flatten().filter(|it| it.id == id)
         else {
             return Ok(false);
@@ -108,8 +116,28 @@ impl Subject<'_> {
         }
         match disk::open_unseen(&inode.magic_link()) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
-            file => self.disagrees(Some((&file?, u64::MAX)), true),
+            Err(error) => Err(error),
+            Ok(file) => Ok(self.disagrees(Some((&file, u64::MAX)), true)?
+                || (self.is_doubted && self.begins_unlike_its_copy(&file)?)),
         }
+    }
+
+    /// For a log, whose committed bytes the job never changes.
+    fn begins_unlike_its_copy(&self, log: &File) -> io::Result<bool> {
+        const STEP_BYTES: u64 = 1 << 20;
+        let size_bytes = self.plan.original().attributes.size_bytes;
+        let Some((copy, _)) = self.plan.open_copy(self.names)?.filter(|it| it.1 >= size_bytes) else {
+            return Ok(false);
+        };
+        for offset in (0..size_bytes).step_by(STEP_BYTES as usize) {
+            let [mut now, mut then] = [(); 2].map(|()| vec![0; STEP_BYTES.min(size_bytes - offset) as usize]);
+            read_or_zeros(log, &mut now, offset)?;
+            read_or_zeros(&copy, &mut then, offset)?;
+            if now != then {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// For what would be made of so many bytes of `base`, with or without the saved bytes.
@@ -122,6 +150,9 @@ impl Subject<'_> {
             }
             if uses_saved { saved.lay_over(offset, buffer) } else { Ok(()) }
         });
+        if self.is_doubted && self.account.is_contradicted(Rule::AllWrites, &mut bytes)? {
+            return Ok(true);
+        }
         match self.checked {
             Some(it) => it.is_edited(self.account, base.map(|(file, _)| file), &mut bytes),
             None => self.account.is_contradicted(Rule::Open, &mut bytes),
