@@ -645,7 +645,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | A model that reloads a file when `stat` shows a change gets the new version early | partly fixed |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | Where times are whole seconds, redone work gets the version before the one that was read | partly fixed |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | A look at a directory or a link, and `fstat`, show redone work the future | partly fixed |
-| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | fixed |
+| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | A damaged log of reads passes for a shorter one | partly fixed |
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | On FUSE clients that cache absent names, a job is restored until it stops | open |
 | [B1615](bugs/bug-1615-link-to-a-directory-shows-the-future.md) | Redone work lists or enters the directory at which a link points now | fixed |
 | [B1616](bugs/bug-1616-child-runs-a-rebuilt-program.md) | Redone work runs a tool that has been rebuilt since the lost work ran it | fixed |
@@ -771,3 +771,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | partly fixed |
 | [B2546](bugs/bug-2546-replaced-input-that-the-job-has-linked.md) | A rollback deleted a new input that the job had linked | fixed |
 | [B2547](bugs/bug-2547-rotated-log-that-the-job-then-packs.md) | Lines came twice after a script had rotated a log and the job had packed its successor | fixed |
+| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | open |

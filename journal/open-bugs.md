@@ -53,16 +53,16 @@ It goes strictly by what the bug's page shows:
 | [B982](bugs/bug-982-open-input-grows.md) | not reached | An edit that is put back with its time, beside a change of mode, links or name, or a later pin. Nothing was built for that. |
 | [B984](bugs/bug-984-tidying-harms-the-journal.md) | not reached | The seconds before a running job notices, and a tidying between two commands. Two more ways were thought through. |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
-| [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Argued only: the rest has no record to go by, and a stop there would hit jobs that are alone. |
+| [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Following an exchanged directory for opens too was taken out, after a job that was alone had stopped. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
 | B1010 | not reached | It has no page. |
 | [B1030](bugs/bug-1030-correction-in-place.md) | not reached | Mapped bytes on file servers and own disks, open files on a file server, and edits that put the time back. [The seals' page](seals.md#what-leaves-no-evidence) argues that two further forms leave no evidence. |
 | [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A file that is taken from an own disk. The rehearsal errs towards going back. |
 | [B1130](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
 | [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | not reached | Links and empty directories in a `$TMPDIR` that stays behind. Nothing was built for those. |
-| [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | not reached | A full disk, two pins at once on a file server, and the time of birth. The runs in which the time moved at one restore in seventy were not repeated after the last fix. |
+| [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | not reached | A full disk, two pins at once on a file server, and the time of birth. The time once moved at one restore in seventy. Thirty held after the last fix, which is too few to prove its cause. |
 | [B1180](bugs/bug-1180-old-output-passes-for-the-jobs.md) | not reached | Seals do not reach it. The agent would have to record which file it has brought to each path. |
-| [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | not reached | Refusals other than `EACCES`, and some after a power cut. Nothing was built for those. |
+| [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | not reached | Refusals other than `EACCES`, and some after a power cut. Syncing the notes of those cost too many syncs. |
 | [B1186](bugs/bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bugs/bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
 | [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Partly fixed. Its page has the rest. |
@@ -76,6 +76,7 @@ It goes strictly by what the bug's page shows:
 | [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | not reached | Argued only: the job may by then know another file under the old number. |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | Edits in every second, and clocks that differ. Nothing was built for those. |
 | [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | not reached | Argued only: the lost looks say that the time moved, but not who moved it. |
+| [B1613](bugs/bug-1613-damaged-log-of-reads.md) | **tried and failed** | Writing the last count through to the disk cost more than one sync a step, and was taken out. |
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
 | [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | Own disks, some changes on file servers, and edits of large files that keep the size and time. |
 | [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | A sync of each receipt before its write would close most of it, and was not built. |
@@ -99,5 +100,9 @@ It goes strictly by what the bug's page shows:
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
 | [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | not reached | A process that first looks at a deleted open file after the restore sees a new time of change. |
 | [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | not reached | An open output that is replaced, and not moved. Nothing was built for that. |
-| B2548 | not reached | Found by independent testing. No fix has been tried. |
-| B2549 | not reached | Found by independent testing. No fix has been tried. |
+| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | not reached | No fix has been built. |
+| B2549 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
+| B2550 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
+| B2551 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
+| B2552 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
+| B2553 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
