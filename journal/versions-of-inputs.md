@@ -7,7 +7,7 @@ case of its own. Read side by side, they have four causes.
 |---|---|---|
 | Each check compared its own choice of stamps. | B98, B982, B1611, the mode in `gaps.rs` | `undo/src/reads/version.rs` describes a version and compares two. |
 | Something that the job had done *later*, or *above*, excused another program's change. | B990, B1612, B2203 | Only what the job has done by then, to that very entry, excuses it. |
-| A call depended on something that had no note. | B21, B991, B1183, B1613 | It is noted like the use that it resembles. |
+| A call depended on something that had no note. | B21, B991, B1183 | It is noted like the use that it resembles. |
 | A wait was only recognised at an absent name. | B138 | Three equal answers with no new file in between are a wait. |
 
 ## The comparison
@@ -37,6 +37,7 @@ the run to go on. One of the two had to give, and the run now stops there with a
 - For B1031, vain looks were also kept out of the log, for fear that a second command would take them for the lost work's answers. The test of that passed without the change, since they get later numbers, so it was taken out.
 - The first replay of a refused `rmdir` succeeded early all the same. The rollback had made the directory again, and no check followed it to its new identity.
 - A directory's mode was replayed one look too long, since two modes shared one note.
+- A durable count closed B1613, and broke the promise of under one sync a step. It was taken out.
 
 ## What this does not do
 It deletes no guess about scripts, and adds about 800 lines. Those guesses can go only when scripts can join the snapshot. Nothing was timed, and no file server was tried.

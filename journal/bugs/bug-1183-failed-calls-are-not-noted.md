@@ -29,3 +29,4 @@ Only a directory that is not empty takes a note. A creation, rename or removal t
 The case is `fixed/b1183_refused_removal_succeeds_early.py`, and the tests are in `redone_answers`.
 
 **What is left.** A refusal for another reason, such as a sticky or read-only directory. After a power cut, one in a directory in which the job has changed names, since that passes for the job's own `chmod`.
+A power cut can also take the note of a directory that was not empty. Syncing those broke the promise of under one sync a step.

@@ -15,11 +15,11 @@ The first fix took any bytes that were no entry for damage, unless they ended wi
 
 **What failed on the way.** Two tests of the rollback stopped. To get a rank 1 they started rank 0 a second time, which wrote over the first one's log. They now start only rank 1.
 
-**What that left.** The count of the last sync can be lost with the cache, and damage to just those entries is then missed.
+**Left open.** The count of the last sync can be lost with the cache, and damage to just those entries is then missed.
 
 **Cost, counted and not timed.** One read and one write more for each entry, and for each sync. On a file server the latter is one more request. A rollback reads each log of the lost work twice, and makes two directories for it.
 
 **Tests.** `a_log_may_lack_only_what_a_power_cut_can_take`, `fixed/b1613_damaged_log_of_reads_passes_for_short.py` and `fixed/b1613_log_is_damaged_after_its_rollback.py`.
 
-**The rest.** That count is now written through to the disk, and the directory that says that the log has been synced is synced too. That costs one more synchronous write for each sync of a log, and one more sync
-for each log. Writing the count before the sync would be free, but a power cut during that sync would then look like damage. The test is `damage_to_the_notes_of_the_last_sync_before_a_power_cut_stops_the_run`.
+**Tried and taken out.** Commit 8e21c4a5 wrote that count through to the disk, and synced the directory that says that the log has been synced. Its test failed without that and passed with it.
+But a rank that changes names at random then waited for 1,565 syncs in 1,216 steps, where under one a step is promised. Writing the count before the sync would be free, but a power cut during that sync would then look like damage.

@@ -275,17 +275,3 @@ fn or_if_the_request_is_repeated_only_after_a_commit() {
     let take = "wait(n, lambda: exists('in/answer')); os.remove('in/answer')";
     a_second_answer_stops(take, "echo 1 >next; mv next in/answer", true);
 }
-
-/// B1613. The cues lie on another disk, so the look is the last thing that this one is asked to sync.
-#[test]
-fn damage_to_the_notes_of_the_last_sync_before_a_power_cut_stops_the_run() {
-    let script = "at('saved'); seen = exists('flag'); at('lost'); say(seen)";
-    let Some((mut job, disk)) = save_on_a_disk(script) else { return };
-    step(&mut job, ["saved", "lost"], "true");
-    disk.stop();
-    job.kill_everything();
-    disk.lose_power();
-    shell(&job.sandbox, "truncate -s 64 .cutline-*/epoch.1.*/reads.0; touch flag");
-    job.run_again();
-    finish(&mut job).exits_with(65).says("deleted or damaged");
-}

@@ -239,8 +239,9 @@ impl Journal {
         let placed = match call {
             Some((_, placed)) => placed,
             None => {
-                let handled = lost.handled()?;
-                let left = handled.left_at(&name).map(|it| lost.successor_of(it));
+                // An open is also judged when it is no longer due, and commits do not keep `left` up for that.
+                let (handled, is_listing) = (lost.handled()?, lost.entry.read.kept == super::Kept::Listing);
+                let left = handled.left_at(&name).filter(|_| is_listing).map(|it| lost.successor_of(it));
                 let filled =
                     handled.filled.get(&name_hash(&name)).filter(|_| handled.filled_in == incarnation);
                 filled.copied().or(left.transpose()?)

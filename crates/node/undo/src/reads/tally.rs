@@ -8,7 +8,6 @@
 
 use crate::disk::{read_or_zeros, write_all_at};
 use rustix::fd::AsFd;
-use rustix::io::ReadWriteFlags;
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -61,11 +60,8 @@ impl Tally {
         write_all_at(log, &Count::default().encode().repeat(2), 0)
     }
 
-    /// Durably, since after a power cut nothing else shows that the entries of the last sync must be there.
     pub(super) fn set_synced(log: impl AsFd, count: Count) -> io::Result<()> {
-        let bytes = count.encode();
-        rustix::io::pwritev2(log, &[io::IoSlice::new(&bytes)], SYNCED as u64, ReadWriteFlags::DSYNC)?;
-        Ok(())
+        write_all_at(log, &count.encode(), SYNCED as u64)
     }
 }
 

@@ -303,6 +303,7 @@ impl<'a> Owners<'a> {
             self.lost.incarnation.0 + 1 == settings().incarnation.0 || !self.handled.has_commits();
         Ok(then == now
             || (then.name == now.name
+                && self.lost.entry.read.kept == Kept::Listing
                 && is_comparable
                 && self.lost.successor_of(then.directory)? == now.directory))
     }

@@ -13,7 +13,7 @@ use super::{InputReplay, gaps, is_due, listed, may_have_lost, name_of, stamp, wh
 use crate::read_counts::{LISTINGS, REFUSALS};
 use cutline_undo::disk::parent;
 use cutline_undo::identity::{Inode, kernel_name};
-use cutline_undo::reads::{Kept, Own, Read};
+use cutline_undo::reads::{Kept, Limit, Own, Read};
 use rustix::fd::{AsFd, AsRawFd, RawFd};
 use rustix::fs::{Access, Mode, OFlags};
 use std::ffi::CStr;
@@ -36,9 +36,23 @@ pub(in super::super) fn handle_directory_removal(from: RawFd, path: &CStr) -> is
             return Ok(0);
         };
         let is_empty = |entries: &[u8]| listed::names_in(entries).all(|it| gaps::is_ours(&name.join(it)));
-        let (key, is_empty_now) = (kernel_name(borrow(fd))?.join(LISTINGS), is_empty(&now));
-        // A note of a listing may take a sync, and only a failure needs one.
-        if is_empty_now && !(is_due(&key) && with(|it| it.covering(&key))?.is_some()) {
+        let (real, is_empty_now) = (kernel_name(borrow(fd))?, is_empty(&now));
+        let key = real.join(LISTINGS);
+        if !(is_due(&key) && with(|it| it.covering(&key))?.is_some()) {
+            // Only a failure needs a note. The program does not wait for its sync, since such failures are common.
+            if !is_empty_now && let Some((domain, _)) = resolve(&real)? {
+                let listing = Read::without_file(&key, &real, page().reads.count(&key), Kept::Listing, &now);
+                let read = Read {
+                    file: subject.file,
+                    is_own: true,
+                    is_during_cut: page().is_snapshot_open(),
+                    ..listing
+                };
+                with(|it| {
+                    it.follow_cut();
+                    it.append(domain, &read, (1, true, Limit::default()), &now)
+                })?;
+            }
             with(|it| it.count_redone(&key));
             return Ok(0);
         }
