@@ -1,4 +1,4 @@
-# B1104: Going back to an input that is gone loses the newest commit too (fixed)
+# B1104: Going back to an input that is gone loses the newest commit too (partly fixed)
 
 **Found by** independent testing of the operator's tools.
 

@@ -1,4 +1,4 @@
-# B1169: A rollback makes the oldest restart file look the newest (fixed)
+# B1169: A rollback makes the oldest restart file look the newest (partly fixed)
 
 **Found by** independent testing with real programs and their habits.
 

@@ -1,4 +1,4 @@
-# B139: Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" (fixed)
+# B139: Python's `rmtree` failed after a loss, with "Cannot call rmtree on a symbolic link" (partly fixed)
 
 **How it showed.** Ranks that removed a directory at each step were killed at random, and one of them ended with that exception.
 

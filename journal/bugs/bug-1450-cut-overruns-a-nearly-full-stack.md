@@ -1,4 +1,4 @@
-# B1450: A cut overran a nearly full stack (fixed)
+# B1450: A cut overran a nearly full stack (partly fixed)
 
 **Found by** the work on [B1141](bug-1141-file-call-overruns-a-small-stack.md).
 

@@ -1,4 +1,4 @@
-# B1473: `F_SETLKW` never returns `EDEADLK` (fixed)
+# B1473: `F_SETLKW` never returns `EDEADLK` (partly fixed)
 
 **Found by** independent testing that held a record of file calls against a plain run's.
 

@@ -1,4 +1,4 @@
-# B1487: Under Slurm, a commit that is announced just before all nodes die is dropped (fixed)
+# B1487: Under Slurm, a commit that is announced just before all nodes die is dropped (partly fixed)
 
 **Found by** independent testing of the connectors, under real Slurm.
 

@@ -1,4 +1,4 @@
-# B1511: A job that came from one node to several, or back, began again (fixed)
+# B1511: A job that came from one node to several, or back, began again (partly fixed)
 
 **Found by** the fixer of B1510, under a real Slurm. Independent testing of launching found it at the same time, as B1480.
 

@@ -1,4 +1,4 @@
-# B1990: A `--from` that is refused has given up the newer commits (fixed)
+# B1990: A `--from` that is refused has given up the newer commits (partly fixed)
 
 **Found by** independent testing of the coordinator.
 

@@ -1,4 +1,4 @@
-# B2544: A deleted file that was open had a new time of change after a restore, and another inode number for a child (fixed)
+# B2544: A deleted file that was open had a new time of change after a restore, and another inode number for a child (partly fixed)
 
 **Found by** independent testing of the fixes of [B139](bug-139-rmtree-across-a-cut.md) and [B1169](bug-1169-oldest-restart-looks-the-newest.md).
 
