@@ -355,3 +355,17 @@ fn an_open_output_that_a_script_has_replaced_stops_the_restore_although_no_work_
         }
     }
 }
+
+/// B2548. The edit lies far from the bytes that the lost work has saved.
+#[test]
+fn redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file() {
+    let Some(stage) = ordered_stage() else { return };
+    let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 199999 1", "");
+    let committed = std::fs::read(scene.stage.path("out")).unwrap();
+    scene.obey("patch out 199999 2");
+    scene.script(&format!("{LATER}; printf X 1<>out"));
+    scene.cut_power();
+    assert!(matches!(scene.node.rewind(scene.commit), Err(RollbackError::Taken(_))));
+    scene.node.redoing().rewind(scene.commit).unwrap();
+    assert!(std::fs::read(scene.stage.path("out")).unwrap() == committed);
+}

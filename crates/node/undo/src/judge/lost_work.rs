@@ -92,15 +92,17 @@ impl<'a> LostWork<'a> {
         Ok((changes, has_lost_power))
     }
 
-    /// The logs to which another program has written. It may only have appended.
-    pub(crate) fn logs_written_by_others(&self) -> io::Result<BTreeSet<FileId>> {
-        let (found, mut logs) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeSet::new());
+    /// The files that both the job and another program have written, each with whether it is a log.
+    pub(crate) fn written_by_both(&self) -> io::Result<BTreeMap<FileId, bool>> {
+        let (found, mut files) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeMap::new());
         let device = Status::at(&self.journal.directory.join("."))?.inode().0;
-        for ((file, path), seal) in self.files.iter().filter(|(it, seal)| self.is_log(it.0, **seal)) {
+        for ((file, path), seal) in self.files.iter().filter(|it| it.1.is_some_and(|it| it.is_written)) {
             let (changes, _) = self.changes((*file, path), *seal, (&found, device))?;
-            logs.extend(((changes.bytes || changes.end) && self.is_output(*file, true)).then_some(*file));
+            if (changes.bytes || changes.end) && self.is_output(*file, true) {
+                files.insert(*file, self.is_log(*file, *seal));
+            }
         }
-        Ok(logs)
+        Ok(files)
     }
 
     /// The files for which the run must stop. No rollback may have changed them yet.

@@ -53,15 +53,21 @@ pub(super) fn check(
     log::read_into(&mut lost, &names.past.epochs, &names.past.successors).map_err(&failed)?;
 
     // Near a power cut every file passes for the job's own, so only its seal tells when to look closer (B2548).
-    let lost_work = || LostWork::read(journal, &names.past, &names.tree, ownership)?.logs_written_by_others();
+    let lost_work = || LostWork::read(journal, &names.past, &names.tree, ownership)?.written_by_both();
     let doubted =
         ownership.has_lost_power().then(lost_work).transpose().map_err(&failed)?.unwrap_or_default();
 
     for plan in plans {
         let path = plan.path(names);
         let failed = RollbackError::at::<io::Error>(&path);
-        let (account, is_doubted) = (&committed[&plan.id], doubted.contains(&plan.id));
-        let subject = Subject { names, plan, account, checked: checked.get(&plan.id).copied(), is_doubted };
+        let subject = Subject {
+            names,
+            plan,
+            account: &committed[&plan.id],
+            checked: checked.get(&plan.id).copied(),
+            is_doubted: doubted.contains_key(&plan.id),
+            is_doubted_log: doubted.get(&plan.id) == Some(&true),
+        };
         if verdicts.get(&plan.id) != Some(&Verdict::Foreign) {
             if !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)? {
                 continue;
@@ -88,8 +94,10 @@ struct Subject<'a> {
     /// The committed receipts.
     account: &'a Account,
     checked: Option<&'a Checked>,
-    /// It is a log to which another program has written around a power cut.
+    /// Another program has written to it around a power cut.
     is_doubted: bool,
+    /// Likewise, and the job only appends to it, so all its committed lines must be there.
+    is_doubted_log: bool,
 }
 
 impl Subject<'_> {
@@ -118,22 +126,25 @@ impl Subject<'_> {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
             Err(error) => Err(error),
             Ok(file) => Ok(self.disagrees(Some((&file, u64::MAX)), true)?
-                || (self.is_doubted && self.begins_unlike_its_copy(&file)?)),
+                || (self.is_doubted && self.is_unlike_its_copy(&file)?)),
         }
     }
 
-    /// For a log, whose committed bytes the job never changes.
-    fn begins_unlike_its_copy(&self, log: &File) -> io::Result<bool> {
+    /// Whether a repair of `file` would give other bytes than a rebuilding from the journal's copy.
+    fn is_unlike_its_copy(&self, file: &File) -> io::Result<bool> {
         const STEP_BYTES: u64 = 1 << 20;
         let size_bytes = self.plan.original().attributes.size_bytes;
         let Some((copy, _)) = self.plan.open_copy(self.names)?.filter(|it| it.1 >= size_bytes) else {
             return Ok(false);
         };
+        let mut saved = [(); 2].map(|()| Saved::of(&self.names.past, self.plan.id));
         for offset in (0..size_bytes).step_by(STEP_BYTES as usize) {
-            let [mut now, mut then] = [(); 2].map(|()| vec![0; STEP_BYTES.min(size_bytes - offset) as usize]);
-            read_or_zeros(log, &mut now, offset)?;
-            read_or_zeros(&copy, &mut then, offset)?;
-            if now != then {
+            let read = |base: &File, saved: &mut Saved| {
+                let mut bytes = vec![0; STEP_BYTES.min(size_bytes - offset) as usize];
+                read_or_zeros(base, &mut bytes, offset)?;
+                saved.lay_over(offset, &mut bytes).map(|()| bytes)
+            };
+            if read(file, &mut saved[0])? != read(&copy, &mut saved[1])? {
                 return Ok(true);
             }
         }
@@ -150,7 +161,7 @@ impl Subject<'_> {
             }
             if uses_saved { saved.lay_over(offset, buffer) } else { Ok(()) }
         });
-        if self.is_doubted && self.account.is_contradicted(Rule::AllWrites, &mut bytes)? {
+        if self.is_doubted_log && self.account.is_contradicted(Rule::AllWrites, &mut bytes)? {
             return Ok(true);
         }
         match self.checked {
