@@ -369,3 +369,21 @@ fn redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file() {
     scene.node.redoing().rewind(scene.commit).unwrap();
     assert!(std::fs::read(scene.stage.path("out")).unwrap() == committed);
 }
+
+/// B2545.
+#[test]
+fn so_does_one_that_the_job_has_closed_since_and_of_which_the_journal_has_only_a_copy() {
+    for script in ["rm log; ln -s nothing log", "echo new >t; mv t log"] {
+        let mut scene = Scene::new(Stage::sharing_node, "open log; write 1", "shut");
+        scene.ranks.clear();
+        let is_pin = |it: &std::path::PathBuf| it.extension().is_some_and(|it| it == "pin");
+        scene
+            .stage
+            .journal_paths()
+            .into_iter()
+            .filter(is_pin)
+            .for_each(|it| std::fs::remove_file(it).unwrap());
+        scene.script(script);
+        scene.stops_at("log");
+    }
+}
