@@ -29,5 +29,7 @@ Every file of the lost work is guarded, used or not. For sixteen snapshots it al
 **Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Any edit of a file in whose write the power cut has fallen. A change of the owner's read and write bits, which cutline itself sets for a moment.
 Files on another disk than the journal's,
 and on other file systems than ext4 and XFS, where no order between a seal and its file is known.
+A seal could count an owner's bit that has gone, since cutline only adds them. But a seal that one rank sets while another has added the bits would then stop a job that is alone, so that was not built.
+The case is `open/b1669_read_only_mode_is_undone_after_a_power_cut.py`.
 
 **Tests.** `nor_does_a_power_cut_that_takes_the_notes_of_the_writes`, `a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut`, and the generated cases with `power`.

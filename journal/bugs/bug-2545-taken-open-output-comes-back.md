@@ -7,7 +7,11 @@
 **Cause.** A taken output stopped a restore only if the lost work had shown something that could set a script off.
 
 **Fix.** It also does so if the rollback has a record of the file, and would therefore bring it back (`undo/src/rollback/unasked.rs`).
+It stops too if the script has put another file or a link in its place (`replaced_open_outputs` in `undo/src/rollback/audit.rs`).
 
-**Left open.** If the script replaces the file instead, the rollback sets that aside and goes on without a stop. Once any script has asked `cutline confirm` or `cutline files --settled`, taken outputs are not looked for. A script that takes only settled files never takes an open one.
+**A wrong guess.** The first form of that check asked for the file's pin, to tell a replacement from a copy of the whole directory. It passed its test, and missed the replacement in half of a dozen whole jobs, since the pin goes once the journal has a copy.
+Now another kind or size counts too.
 
-**Test.** `an_output_that_is_open_again_at_the_cut_does_not_come_back_once_it_is_taken`.
+**Left open.** A replacement of the same size, once the pin has gone. A replacement on a machine's own disk. Once any script has asked `cutline confirm` or `cutline files --settled`, taken outputs are not looked for. A script that takes only settled files never takes an open one.
+
+**Tests.** `an_output_that_is_open_again_at_the_cut_does_not_come_back_once_it_is_taken` and `an_open_output_that_a_script_has_replaced_stops_the_restore_although_no_work_is_lost`. What is left is `open/b2545_open_output_is_replaced_by_one_of_its_size.py`.

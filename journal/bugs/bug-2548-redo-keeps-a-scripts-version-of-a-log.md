@@ -1,4 +1,4 @@
-# B2548: After a power cut, `--if-taken redo` keeps the start of a script's version of a log (open)
+# B2548: After a power cut, `--if-taken redo` keeps the start of a script's version of a log (partly fixed)
 
 **Found by** independent testing of the cures that stops offer.
 
@@ -6,4 +6,12 @@
 
 **Cause.** Near a power cut every file counts as the job's own, and the broken [seal](../seals.md) is asked only whether to stop. Without the power cut the script's version is set aside, and the log is rebuilt.
 
-**Fix.** None has been built. A broken seal should make the verdict `Foreign`, unless the log's committed bytes are proved to be intact, as they are after a colleague's line.
+**Fix.** If a file's seal is broken after a power cut, its committed bytes are held against the journal's copy, and those of a log against the committed receipts too (`undo/src/rollback/check.rs`).
+If either disagrees, the script's version is set aside and the file is rebuilt from the copy. Without a good copy the run stops with "was edited in place". A job that is alone breaks no seal, and so never comes here.
+
+**Not taken.** Every broken seal could make the file foreign. But a colleague's line breaks the seal too, and would then lose the run whenever the power cut has taken the copy.
+
+**Left open.** An edit of a file of which the journal has no copy from before the edit, because it is large or the lost work had not closed it. In a log that concerns only bytes that are older than the kept receipts.
+If the file was open, the edit stays also without a power cut.
+
+**Tests.** `redoing_after_a_power_cut_does_not_keep_a_scripts_start_of_a_log` and `redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file`. What is left is `open/b2548_redo_keeps_an_edit_of_an_open_file.py`.
