@@ -771,4 +771,6 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | partly fixed |
 | [B2546](bugs/bug-2546-replaced-input-that-the-job-has-linked.md) | A rollback deleted a new input that the job had linked | fixed |
 | [B2547](bugs/bug-2547-rotated-log-that-the-job-then-packs.md) | Lines came twice after a script had rotated a log and the job had packed its successor | fixed |
-| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | open |
+| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | partly fixed |
+| [B2549](bugs/bug-2549-taken-open-log-is-not-put-back.md) | `--if-taken redo` did not put back an open log whose name the lost work had made again | fixed |
+| [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | A rollback brings back a removed input that the lost work had linked | open |

@@ -99,10 +99,9 @@ It goes strictly by what the bug's page shows:
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
 | [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | not reached | A process that first looks at a deleted open file after the restore sees a new time of change. |
-| [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | not reached | An open output that is replaced, and not moved. Nothing was built for that. |
-| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | not reached | No fix has been built. |
-| B2549 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
-| B2550 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
+| [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | not reached | An open output that is replaced by a file of its size, or on an own disk. Nothing was built for those. |
+| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | not reached | An edit of a file of which the journal has no copy. Argued only: a stop for every broken seal would lose runs with a colleague's line. |
+| [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | not reached | Found by independent testing. No fix has been tried. |
 | B2551 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
 | B2552 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
 | B2553 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
