@@ -106,10 +106,11 @@ mod tests {
     #[test]
     fn a_new_step_gets_no_option_that_was_meant_for_the_first() {
         for spent in ["--fresh", "--retry", "--resume", "--once", "--timeout=1h"] {
-            let run = Run::from_words(&[spent, "--spares=1", "-n", "2", "./model"].map(Into::into));
+            let kept = ["--spares=1", "--ntasks=2", "--", "./model"];
+            let run = Run::from_words(&Vec::from_iter([spent].into_iter().chain(kept).map(Into::into)));
             let next = going_on(&run, run.timeout.map(|it| it / 60));
             let timeout = run.timeout.map(|_| "--timeout=60s");
-            let expected = ["--once"].into_iter().chain(timeout).chain(["--spares=1", "-n", "2", "./model"]);
+            let expected = ["--once"].into_iter().chain(timeout).chain(kept);
             assert_eq!(next.words, Vec::from_iter(expected), "{spent}");
         }
     }
