@@ -2,6 +2,7 @@
 
 use crate::patiently;
 use rustix::process::{Pid, Signal, kill_process};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -46,9 +47,11 @@ impl Injection {
         fs::read(self.trace.path()).unwrap().contains(&b'(')
     }
 
-    /// Likewise, for one whose line in the trace `is_it`.
-    pub fn has_seen(&self, is_it: impl Fn(&str) -> bool) -> bool {
-        String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).lines().any(is_it)
+    /// Whether a thread is being delayed in a call whose line in the trace `is_it`. Its descriptors are then still open.
+    pub fn is_holding(&self, is_it: impl Fn(&str) -> bool) -> bool {
+        let trace = String::from_utf8_lossy(&fs::read(self.trace.path()).unwrap()).into_owned();
+        let last_lines = BTreeMap::from_iter(trace.lines().map(|line| (line.split(' ').next(), line)));
+        last_lines.into_values().any(|line| !line.contains(" = ") && is_it(line))
     }
 
     /// Waits for a call to fail, and lets all later ones succeed.

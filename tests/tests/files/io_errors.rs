@@ -172,7 +172,7 @@ fn a_commit_that_is_slow_drops_no_records_on_a_disk_that_has_taken_the_place_of_
         let injection = Injection::start(&agents(&job), "symlink,symlinkat:delay_enter=1s", &[]);
         std::thread::scope(|scope| {
             scope.spawn(|| job.cutline("snapshot"));
-            // The journal of shared files comes first. Either may be reached through a descriptor.
+            // The journals of shared files and of `$TMPDIR` come first. Any may be reached through a descriptor.
             let leads_to = |call: &str| {
                 let (thread, fd) = (call.split(' ').next()?, call.split_once("/fd/")?.1.split('/').next()?);
                 std::fs::read_link(format!("/proc/{thread}/fd/{fd}")).ok()
@@ -181,7 +181,7 @@ fn a_commit_that_is_slow_drops_no_records_on_a_disk_that_has_taken_the_place_of_
                 call.contains("floor.1")
                     && (call.contains("/disk/") || leads_to(call).is_some_and(|it| it.starts_with(&place)))
             };
-            patiently("the commit to reach the disk", || injection.has_seen(is_it).then_some(()));
+            patiently("the commit to reach the disk", || injection.is_holding(is_it).then_some(()));
             std::fs::rename(&place, &shelf).unwrap();
             job.sandbox.make_folder(Path::new("work/disk").join(&journal));
             patiently("a floor", || (floor_on(&place) || floor_on(&shelf)).then_some(()));

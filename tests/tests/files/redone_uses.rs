@@ -18,6 +18,8 @@ def burst(name='absent', count=100):
 ";
 const INPUTS: &str = "mkdir in other; echo 1 >in/a; echo 2 >in/b; echo 3 >other/a; touch warm; ln -s in first; ln -s other second
     touch -r in/a in/b other/a; sync -f .";
+/// A script has to ask before it takes committed files away, or the run stops for that alone (B4).
+const ASK: &str = "../bin/cutline files --settled --dir ../state";
 
 pub(super) fn model(script: &str) -> Workload {
     Workload::new(1, "python3").arg("-Ic").arg(&format!("{TOOLS}{script}"))
@@ -219,7 +221,7 @@ fn nor_what_lies_below_one_that_it_has_moved() {
     let work = ("os.rename('in', 'there')", look);
     assert_eq!(seen_again("pass", work, (false, "cd there; echo 33 | tee a b c")), "False 1 2 a b");
     let work = ("os.rename('in', 'away'); os.rename('away', 'in')", "*sorted(os.listdir('in'))");
-    assert_eq!(seen_again("pass", work, (true, "mv in aside; mv other in")), "a b");
+    assert_eq!(seen_again("pass", work, (true, &format!("{ASK}; mv in aside; mv other in"))), "a b");
 }
 
 /// B1361.
@@ -244,8 +246,8 @@ fn nor_what_lies_behind_a_link_that_it_has_moved() {
 fn nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode() {
     let before = "[print(22222, file=open(it, 'w')) for it in ('old', 'older')]";
     let look = "exists('older'), os.path.getsize('in/a'), os.stat('in/b').st_mode & 0o111";
-    let change = "gzip older; cp -p old in/a; chmod +x in/b";
-    assert_eq!(seen_again(before, ("pass", look), (false, change)), "True 2 0");
+    let change = format!("{ASK}; gzip older; cp -p old in/a; chmod +x in/b");
+    assert_eq!(seen_again(before, ("pass", look), (false, &change)), "True 2 0");
 }
 
 /// B1180.
@@ -260,19 +262,27 @@ fn nor_is_an_old_outputs_mode_or_what_fstat_shows() {
 #[test]
 fn a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs() {
     let mark = "python3 -Ic \"import os; os.setxattr('in/a', 'user.ready', b'1')\"";
-    for (first, change, second, name) in [
+    let (in_the_rollback, in_redone_work) = ("cannot put the job's files back", "is redoing lost work");
+    for (first, change, second, name, stop) in [
         (
             "os.rename('in', 'there'); os.link('there/a', 'kept')",
             "mv other/a there/a",
             "os.link('there/a', 'next')",
             "there/a",
+            in_the_rollback,
         ),
-        ("os.mkdir('new')", "touch new/a", "os.listdir('new'); os.remove('new/a'); os.rmdir('new')", "new/a"),
-        ("os.listxattr('in/a')", mark, "pass", "in/a"),
+        (
+            "os.mkdir('new')",
+            "touch new/a",
+            "os.listdir('new'); os.remove('new/a'); os.rmdir('new')",
+            "new/a",
+            in_redone_work,
+        ),
+        ("os.listxattr('in/a')", mark, "pass", "in/a", in_redone_work),
     ] {
         let script = format!("at('saved'); {first}; at('two'); {second}; at('lost')");
         let mut job = lose_after_two_changes(&script, [change, "true"]);
-        finish(&mut job).exits_with(65).says("is redoing lost work").says(&format!("work/{name}"));
+        finish(&mut job).exits_with(65).says(stop).says(&format!("work/{name}"));
     }
 }
 
