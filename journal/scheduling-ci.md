@@ -16,6 +16,7 @@ We ran each of 1,350 system tests under `time`, on a machine that was busy with 
 | Bytes written | 478 GB | 350 MB |
 
 On 32 cores that processor time is under six minutes. The disk wrote at most 750 MB/s, at which those bytes take eleven.
+With sixteen jobs at once it read 850 MB/s and wrote 350, and the processors spent 60% of their time waiting for it.
 So the disk is the limit. We had guessed that it would be the processors.
 
 The bytes are snapshots, which the tests take every 300 ms. A test that runs slowly takes more of them, and so makes the
@@ -27,7 +28,8 @@ others slower still. A cheaper snapshot will therefore shorten CI more than any 
 |---|---|
 | One slot for every test, 24 at once | Beside seven builds, the load rose to 175 and 153 threads waited for the disk. Only 226 tests ended in eight minutes, and one ran out of time. We stopped that run. |
 | Two slots for an ordinary job | Chosen. |
-| Four slots for tests that compute or wait for many syncs, and those first | Chosen. These are the ones that ran out of time under load, and they now meet only seven others, as before. |
+| Four slots for all long tests, and those first | They then met only each other, which was the worst company. Two of them run eight jobs each and filled the disk's queue. A test that waits for thousands of syncs on a loop device ran out of time at step 125 of 140, and another took 677 s. |
+| The tests that wait for many syncs first, beside only the tests that start no job | Chosen. Those that run eight jobs take twelve slots, and come later. |
 | Nine test binaries, grouped by subject | Chosen. We did not time it by itself. |
 | `cargo build` once in a run | Chosen, by nextest's id of the run. We did not time it by itself. |
 | Lints and the builds of earlier releases beside the main build | Chosen. Clippy needs a target directory of its own for that. |
