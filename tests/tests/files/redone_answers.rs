@@ -29,6 +29,25 @@ fn so_it_does_if_that_happens_while_the_work_is_redone() {
     finish(&mut job).exits_with(65).says("work/in/a");
 }
 
+/// As when a package manager makes an environment with the same library, and removes it again.
+#[test]
+fn a_mapped_library_may_be_linked_and_unlinked_before_a_loss_and_while_the_work_is_redone() {
+    let map = "view = mmap.mmap(os.open('library', 0), 0, prot=mmap.PROT_READ)";
+    let model = model(&format!("{map}; at('saved'); at('two'); say(view[1:4].decode()); at('lost')"));
+    let (sandbox, relink) = (model.sandbox(), "ln library ../linked; rm ../linked");
+    shell(&sandbox, "cp /bin/true library");
+    let mut job = save(&model, sandbox);
+    ["saved", "two"].iter().for_each(|it| job.cue(it));
+    job.prints("at lost");
+    shell(&job.sandbox, &format!("{relink}; rm ../cues/two"));
+    job.kill_rank(0);
+    job.next("restore_finished");
+    shell(&job.sandbox, relink);
+    job.cue("two");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "ELF\n");
+}
+
 #[test]
 fn the_jobs_own_links_and_modes_and_another_jobs_pin_are_no_edits_of_a_mapped_input() {
     let others = "more = [mmap.mmap(os.open(it, 0), 0, prot=mmap.PROT_READ) for it in ('in/b', 'other/a')]";

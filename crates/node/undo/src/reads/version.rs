@@ -83,6 +83,13 @@ impl Version {
     }
 }
 
+/// Whether `reader` is of a program or a library. Package managers link and unlink those whenever they make or remove an
+/// environment, which looks like [`Change::Hidden`]. So only other bytes or another time of modification count for them.
+pub fn is_code(reader: impl AsFd) -> bool {
+    let mut start = [0; 4];
+    rustix::io::pread(reader, &mut start, 0).is_ok() && start == *b"\x7fELF"
+}
+
 impl Read {
     pub fn version(&self) -> Version {
         let Self { file, size_bytes, modified_ns, changed_ns, mode, links, .. } = *self;
