@@ -55,3 +55,7 @@ at the snapshot, in the lost work and in the redone work. The case is `fixed/b98
 
 **What is left.** An edit that is put back with its old time is missed if the file also gets another mode or count of links, if the job has renamed or linked it, or if one of the job's pins comes or goes afterwards.
 On a file server any pin of it excuses it. All of those move the time of change too, which is the only trace.
+
+**Programs and libraries are exempt from the rule on hidden edits.** Two tests of mpi4py stopped in CI, at `libmpi.so.12` and `libhwloc.so.15`, while other tests made and removed hard links to the
+same files. A package manager does the same whenever it makes or removes an environment, so users would have met that stop too. `Journal::change_between` therefore takes no ELF file for edited
+only because its time of change has moved. A library that is edited and put back with its old time is missed, as in 6651ccef.

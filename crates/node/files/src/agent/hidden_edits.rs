@@ -4,9 +4,8 @@ use super::file_manager::FileManager;
 use super::outputs::has_handled;
 use crate::places::Domain;
 use cutline_protocol::Epoch;
-use cutline_undo::disk::open_unseen;
 use cutline_undo::identity::Inode;
-use cutline_undo::reads::{Change, Version, is_code};
+use cutline_undo::reads::{Change, Version};
 use std::io;
 use std::path::Path;
 
@@ -26,7 +25,6 @@ impl FileManager {
         let links = now.links + 1 - journal.count_names(&file)?.1.max(1);
         let is_handled = || Ok(self.is_changed_by_job(path, epoch) || has_handled(&journal, file.id)?);
         let versions = [Version { changed_ns, links, ..now }, now];
-        Ok(journal.change_between(versions, &file, &is_handled)? == Change::Hidden
-            && !open_unseen(&real).is_ok_and(is_code))
+        Ok(journal.change_between(versions, &file, &is_handled)? == Change::Hidden)
     }
 }

@@ -4,12 +4,14 @@
 //! renames and new modes move that time too, so a new one counts as an edit unless something else accounts for it.
 
 use super::Read;
+use crate::disk::open_unseen;
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::times;
 use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
 use std::io;
+use std::os::unix::fs::FileExt;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Version {
@@ -83,11 +85,12 @@ impl Version {
     }
 }
 
-/// Whether `reader` is of a program or a library. Package managers link and unlink those whenever they make or remove an
-/// environment, which looks like [`Change::Hidden`]. So only other bytes or another time of modification count for them.
-pub fn is_code(reader: impl AsFd) -> bool {
+/// Whether `file` is a program or a library. Package managers link and unlink those whenever they make or remove an
+/// environment, which leaves the trace of a hidden edit.
+fn is_code(file: &Inode<impl AsFd>) -> bool {
     let mut start = [0; 4];
-    rustix::io::pread(reader, &mut start, 0).is_ok() && start == *b"\x7fELF"
+    let read = open_unseen(&file.magic_link()).and_then(|it| it.read_exact_at(&mut start, 0));
+    read.is_ok() && start == *b"\x7fELF"
 }
 
 impl Read {
@@ -129,7 +132,10 @@ impl Journal {
                 !self.recorded_from(Epoch(0), &[file.id].into())?.is_empty() || is_handled()?;
             history.has_other_name = self.count_names(file)?.1 > 1;
         }
-        Ok(then.compare(now, history))
+        Ok(match then.compare(now, history) {
+            Change::Hidden if is_code(file) => Change::Attributes,
+            change => change,
+        })
     }
 }
 

@@ -20,7 +20,7 @@ use cutline_guest::stack::with_room;
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
-use cutline_undo::reads::{Change, Own, Read, Version, is_code};
+use cutline_undo::reads::{Change, Own, Read, Version};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -293,10 +293,7 @@ fn find_edit<'a>(
         let last =
             Version { file, size_bytes: then.1, modified_ns: then.2, changed_ns: then.3, ..read.version() };
         let change = journal.change_between([last, Version::of(file, now)], &Inode::new(fd)?, &is_handled)?;
-        let is_data = || !readers::with(file, fd, |reader| Ok(is_code(reader))).unwrap_or(false);
-        io::Result::Ok(
-            (change == Change::Hidden && is_data()) || (change == Change::Written && !is_handled()?),
-        )
+        io::Result::Ok(change == Change::Hidden || (change == Change::Written && !is_handled()?))
     };
     let has_old_bytes = has_old_bytes && !(is_mapped && !is_too_long && was_written()?);
     // A rank that had not cut yet may have gone on writing to it.
