@@ -105,3 +105,4 @@ It goes strictly by what the bug's page shows:
 | B2551 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
 | B2552 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
 | B2553 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
+| [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | not reached | Seen once, and not traced. |

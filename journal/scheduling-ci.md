@@ -38,3 +38,21 @@ others slower still. A cheaper snapshot will therefore shorten CI more than any 
 | Sandboxes in memory, or a release build | Rejected without a trial. The first makes syncs free, and the second has no fault points. |
 
 No test was dropped, retried or given more time for this.
+
+## What it gave
+
+Very little so far. In a fresh clone the builds and lints took 6 minutes and the 2,382 tests took 25.4, the first five of
+them beside other work. Run separately, the matrix's install took 1.6 minutes and the three stages of scripts 5.7. That adds
+up to 39 minutes, against 41 for 146 fewer tests and two fewer builds of earlier releases. The tests alone took 20.5 minutes
+at 6651ccef, eight at a time, so sixteen at a time may have gained nothing. The aim of 20 minutes needs snapshots that read
+and write less.
+
+Isolating `at_random::through_power_cuts` could hide that the product has become slower, and it has. We timed that test
+alone on a quiet virtual machine with 32 EPYC cores and ext4, in debug builds, old and new in turn.
+
+| Build | Warm-up | Three runs |
+|---|---|---|
+| 6651ccef | 104.5 s | 81.7, 79.3 and 80.5 s |
+| With the seals and the other checks of files | 100.0 s | 97.7 s, [a failure](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md), and 98.5 s |
+
+So it takes 22% longer. We have not found out how much of that each check costs.
