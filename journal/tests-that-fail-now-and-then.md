@@ -20,5 +20,9 @@
 | `restored_ranks_share_their_program_under_a_limit_on_the_size_of_files_too` | B1700. It has since passed 160 times of 160 |
 | `threads_write_and_start_children_all_through_the_cuts`, `the_directories_of_a_step_that_was_killed_go_once_the_job_has_gone_on` | Each ran out of time once while still committing, at a load of over 200 on 32 cores |
 | `through_power_cuts`, `an_error_that_stays_on_every_node_stops_the_run_which_resumes_once_it_is_gone` | Each ran out of time once while still making progress, with other work saturating the disk. Beside such work the first took 213 s, and 196 s on 882756b8 |
+| `nor_what_lies_below_one_that_it_has_moved` | It failed once in 64 runs. The cause is probably what is left of B990, but that is not confirmed |
+| `through_power_cuts`, once more | B2560, which is not traced |
+| `mpi4py_with_numpy_survives_ten_node_losses` | Other tests linked its libraries, which B982's new rule took for an edit. Libraries are now exempt |
+| `a_commit_that_is_slow_drops_no_records_on_a_disk_that_has_taken_the_place_of_its_own` | By reading, the test took an earlier call's descriptor for the disk's. It now looks only at a call that is being held |
 
 The [list of bugs](README.md#bugs) has their pages.

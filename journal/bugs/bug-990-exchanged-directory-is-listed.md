@@ -43,3 +43,7 @@ The tests are in `redone_answers`. The second also mends `nor_is_another_link_or
 
 **The second and third hold for listings only.** With them in force for opens too, `at_random::in_a_shared_folder` once stopped a job that was alone, in the check for task farms. By reading, that check judges opens which are no longer due,
 and no commit keeps the note of the directories up for those. That cause was not confirmed.
+
+**A wrong listing, seen once.** `redone_uses::nor_what_lies_below_one_that_it_has_moved` once ended with 0 and the exchanged directory's listing, on a busy machine. It passed 63 other runs
+of about that build, 60 of them twenty at a time. By reading, the lost listing came before the rank had heard of the commit. It then counts as made during a cut, and `may_lack_records` lets the
+change pass for the job's own. That rule is also in 6651ccef, and is the form "at a cut" that is left. We have not confirmed this cause, nor ruled out the new rules for listings.
