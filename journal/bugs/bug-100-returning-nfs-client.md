@@ -59,7 +59,11 @@ gets a new one ([`late_appends.rs`](../../crates/node/undo/src/rollback/late_app
 
 The tests are `lines_that_a_lost_client_sends_late_do_not_reach_a_log_that_others_append_to`, and on NFS `appends_to_a_shared_log_are_cached`, which used to expect the damage.
 
-**What is left.** A shared log with hard links that the journal does not know keeps its inode. A creation that was under way can make its name again, if that is free when the client returns; the restore warns of it. Its request names only the job's directory, which no
+A shared log with hard links that cannot be found used to keep its inode in silence. The restore now stops as for any other such file, until those names are copies
+(`such_a_log_with_a_name_that_cannot_be_found_stops_the_restore_until_that_is_a_copy`).
+
+**What is left.** A creation that was under way can make its name again, if that is free when the client returns; the restore warns of it. Its request names only the job's directory, which no
 rollback may replace. Making the file in the journal and linking it would be fenced, but the file would not inherit its directory's group, ACL or layout, and a directory cannot be linked. Waiting for it would make many more losses need a person.
+A hidden directory of each incarnation inside the job's own would pass those on, and a file could be made there and then linked. That has not been tried.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.

@@ -1,4 +1,4 @@
-# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (partly fixed)
+# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (fixed)
 
 Found by independent testing of real programs.
 
@@ -23,17 +23,24 @@ And a cut often falls inside a call, after its path has been looked at, so the r
 leads elsewhere by then. That also concerns a cluster's ranks that have resolved their link.
 
 **Cost.** The files that a job changes in `$TMPDIR` are copied into its snapshots, and each snapshot syncs one more journal. Neither was measured.
-Renaming a directory or a symbolic link across the edge of `$TMPDIR` gives `EXDEV`, as on a cluster. `--shared "$TMPDIR"` turns all of this off.
+`--shared "$TMPDIR"` turns all of this off.
 
 **At first the directory travelled only with an archive or in a batch job.** Elsewhere a new command compared the job's files with stamps, and stopped the run when it used one that had gone. That lost the run after
 a reboot, and missed empty directories in silence. So the directory now always travels on one machine, also if `--env` names it, and the stamps are gone.
 
 **What still stays behind** is a `$TMPDIR` on a file server, one that the user has called shared, and that of a second program with an `--env` of its own. No reboot empties the first two, but a batch system may.
-So the look for the job's listed outputs there has been kept, and the run stops when it uses one that has gone. Deleting it would have turned that stop into a wrong result. It misses links and empty directories.
+So the look for the job's listed outputs there has been kept, and the run stops when it uses one that has gone. Deleting it would have turned that stop into a wrong result. Each snapshot also notes the directories, links and pipes that the job has made there (`note_made`), and those are looked for too.
 A `$TMPDIR` that holds the working directory shares the fate of the journal.
 
 **What that broke.** A job that was suspended, interrupted or had failed left a journal in `/tmp`. The command now removes one that knows of no file, once its nodes have ended. A node could not do that, since another's ranks may still run.
 
-**Cost.** Every job on one machine now has a journal in its `$TMPDIR`, and a hard link out of that directory fails with `EXDEV`, as it did under a batch system. A script that does not check its `ln` goes on without the link.
+**Cost.** Every job on one machine now has a journal in its `$TMPDIR`.
 
-**Tests.** `all_that_a_reboot_has_wiped_comes_back_without_an_archive`, `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`, and the cases of B1168.
+**The edge.** At first a hard link across it, or the rename of a directory or a link, failed with `EXDEV`. A script that did not check went on without the file. Now no call gets that error from cutline.
+- A hard link is made, as between any two journals. A write while the file has names on both sides ends the job with 2, since one journal would not hear of it.
+- A file that comes from the snapshot after a wipe is a copy, without its link. The run stops with 65 when it uses that name. Making the link again was not built, since the new `$TMPDIR` may be on another disk.
+- A rename is made of calls that the journals can undo (`rank/crossing.rs`). The old name goes at once, and the new one comes at once, but for a moment there is only a name that begins with `.moving`.
+  Directories and links get new inodes. So the job ends with 2 if one of its processes is in such a directory or has it open.
+- Refusing every such rename was not chosen, since it would stop `mv` and `shutil.move`, which had worked by copying.
+
+**Tests.** `all_that_a_reboot_has_wiped_comes_back_without_an_archive`, `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`, the tests about the edge in `real_temporary.rs`, and the cases of B1168. None makes a cut fall inside a rename.

@@ -19,15 +19,16 @@ The pins of the epochs that it has undone are now removed one by one, as a commi
 - A network client cannot look at a file after removing its pin without keeping it open, which makes NFS rename it. So a note holds up to its own time of modification, which the server's clock sets.
 - The note is written before the pin comes or goes, so no other process sees the kernel's time in between.
 - For a file that was open at the cut, the rollback had taken the time from after the pin (B1394).
-- Two pins of one file that came or went at once each took the other's time for the job's, so on a local disk they take turns. Independent testing had seen the time move in about one restore of seventy.
+- Two pins of one file that came or went at once each took the other's time for the job's, so they take turns, by a lock, also on a file server. Independent testing had seen the time move in about one restore of seventy.
   This race is the likely cause, but only the race itself was reproduced (`pins_that_come_and_go_at_once_leave_the_time_alone`).
 - `chown` had no record, so lost work's moved the time for good. It is now journalled like `chmod` (B2542).
 - A piece has the time of each of its files.
+- A record and a piece have the time of birth too. The table of inode numbers maps that of the new inode to it.
 
 **Cost, not timed.** About eight more calls for each pin that comes or goes, which on a file server are requests. There a commit also lists the epoch that it removes, and a `stat` of a file that has changed
 since the job began, and was not last written, makes up to four more requests.
 
-**Left as it is.** A note that a full disk has no room for, or that a program has deleted, leaves the kernel's time. On a file server, two pins of one file that come or go in the same instant may leave the time of one of them.
-An input that each machine has of its own has that machine's time, as under `mpirun`. The time of birth of a file that is made again is new.
+**Left as it is.** A note that a full disk has no room for, or that a program has deleted, leaves the kernel's time. On a file server that has no locks, two pins of one file that come or go in the same instant may leave the time of one of them.
+An input that each machine has of its own has that machine's time, as under `mpirun`.
 
 **Tests.** `nor_does_a_rollback_move_it`, and `restored_status.rs`, whose file server is FUSE. None runs on NFS.

@@ -19,7 +19,11 @@ which is then shown another one for good. The tests are in `restored_status.rs`,
 
 **Not chosen.** A list without a limit would cost a `stat` for each directory at each cut, and would not reach children.
 
-**Left as it is.** The list of 32 stays for the directories that a spare has of its own, of which no journal knows. The device number is the present machine's, except for the very last directory. A block that is packed beside
+**The third fix.** No journal knew of the directories that a spare has of its own. The inventory of a block's inputs now has the number and the time of birth of each directory that travels or lies in one,
+and a block that arrives gives those to the copies (`agent/own_numbers.rs`). Outside such directories a process remembers every directory of a machine's own that it has looked at, and no longer only 32. Each costs a few calls before a cut.
+The test is `a_spares_own_directories_have_the_numbers_and_the_times_of_birth_of_the_first_machines`. The longer list has none of its own.
+
+**Left as it is.** A new process sees the spare's number for a directory that does not travel, or that the inventory had no room for, and for an input file. The device number is the present machine's, except for the very last directory. A block that is packed beside
 a stranger on one disk gets no numbers from its snapshot, since the two may have had the same.
 
 **Found by:** not recorded.

@@ -37,3 +37,11 @@ The machine was heavily loaded, and MooseFS held each run up for one to three ti
 
 So it is not proved that these reads caused the report, nor that the fix cures it. That a plain run was wrong too shows a race in MooseFS: a client's fill values can arrive after the other's rows. A read makes that client send its writes and wait, and so changes that race.
 A trace shows that cutline now makes none there. It still makes each write slower, which no fix can avoid.
+
+## The verdict
+Nothing that is left of this is known to be cutline's.
+- The damage needs no cutline: one plain run of four had it.
+- Its cause is the order in which two clients' writes reach MooseFS, and the trace shows no call of cutline's between them that reads, writes or syncs the file. The one that did has been removed.
+- Since then 12 protected runs of 12 were right, but so were the 11 before the fix. So the runs prove no cure, and the argument rests on the trace.
+
+A refusal would have to stop every job on FUSE in which two machines write the same bytes. Those are right wherever the clients keep writes in order, and cutline cannot see whether they do.

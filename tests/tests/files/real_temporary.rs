@@ -19,15 +19,121 @@ fn allocation(workload: &Workload, sandbox: &Sandbox, temporary: &str) -> Plan {
     plan.env("TMPDIR", sandbox.make_folder(temporary).to_str().unwrap())
 }
 
+/// Saves `script` at `saved`, and loses what it does until `lost`.
+fn loses_work(script: &str) -> Job {
+    let workload = model(script);
+    let sandbox = workload.sandbox();
+    let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    job.cue("saved");
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
+    job.wait().exits_with(0);
+    job
+}
+
+/// B1168
 #[test]
-fn a_hard_link_across_the_edge_fails_as_between_two_file_systems_unless_the_directory_is_shared() {
-    for names in ["scratch + '/a', 'b'", "'a', scratch + '/b'"] {
-        let link = "try: os.link(old, new)\nexcept OSError as error: print(error.strerror)";
-        let workload = model(&format!("old, new = {names}; open(old, 'w').close()\n{link}"));
-        for (options, printed) in [("", "Invalid cross-device link\n"), ("--shared ../first", "")] {
-            let sandbox = workload.sandbox();
-            let mut job = allocation(&workload, &sandbox, "first").options(options).start_in(sandbox);
-            assert_eq!(job.wait().exits_with(0).stdout, printed);
+fn a_hard_link_across_the_edge_is_made_and_undone() {
+    let job = loses_work(
+        "pairs = [(scratch + '/a', 'b'), ('c', scratch + '/d')]
+for old, new in pairs: open(old, 'w').write('1'); os.link(old, new + '0')
+at('saved')
+for old, new in pairs:
+    assert os.path.samefile(old, new + '0') and open(old).read() == '1'
+    os.link(old, new); assert os.path.samefile(old, new)
+    open(old + '1', 'w').write('2'); os.link(old + '1', new + '1'); os.remove(old + '1'); open(new + '1', 'a').write('3')
+at('lost')",
+    );
+    let read = ["work/b", "work/b1", "first/d", "first/d1"].map(|it| job.sandbox.read(it));
+    assert_eq!(read, ["1", "23", "1", "23"]);
+    let count = |name| fs::read_dir(job.sandbox.path(name)).unwrap().count();
+    assert_eq!((count("work"), count("first")), (4, 4));
+}
+
+#[test]
+fn what_cannot_be_undone_across_the_edge_is_refused_unless_the_directory_is_shared() {
+    for script in [
+        "open('a', 'w').close(); os.link('a', scratch + '/b'); open(scratch + '/b', 'a', 1).write('1\\n')",
+        "os.mkdir('a'); new = os.path.abspath('b'); os.rename('a', scratch + '/a'); os.chdir(scratch + '/a'); os.rename(os.getcwd(), new)",
+    ] {
+        let workload = model(script);
+        let sandbox = workload.sandbox();
+        let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+        job.wait().exits_with(2).says("--shared \"$TMPDIR\"");
+        let sandbox = workload.sandbox();
+        allocation(&workload, &sandbox, "first")
+            .options("--shared ../first")
+            .start_in(sandbox)
+            .wait()
+            .exits_with(0);
+    }
+}
+
+#[test]
+fn a_hard_link_that_a_wipe_has_parted_stops_the_run_once_it_is_used() {
+    let workload = model(
+        "open('a', 'w').close(); os.link('a', scratch + '/b'); at('saved'); open(scratch + '/b', 'a').write('1')",
+    );
+    let sandbox = workload.sandbox();
+    let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+    suspend_at(&mut job, "saved");
+    fs::remove_dir_all(job.sandbox.path("first")).unwrap();
+    job.sandbox.make_folder("first");
+    job.run_again();
+    job.wait().exits_with(65).says("first/b, a temporary file of theirs");
+}
+
+/// B1168
+#[test]
+fn a_directory_or_a_link_is_renamed_across_the_edge_and_that_is_undone() {
+    let job = loses_work(
+        "import errno
+def describe(top):
+    paths = [os.path.join(at, it) for at, inner, files in os.walk(top) for it in inner + files + ['.']]
+    def one(it):
+        status = os.lstat(it)
+        return status.st_mode, status.st_mtime_ns, os.readlink(it) if os.path.islink(it) else os.path.isfile(it) and open(it).read()
+    return {os.path.relpath(it, top): one(it) for it in paths}
+trips = [(scratch + '/a', 'b'), ('c', scratch + '/d')]
+for old, new in trips:
+    os.makedirs(old + '/inner/empty'); open(old + '/inner/file', 'w').write('1'); os.symlink('inner', old + '/link')
+    os.chmod(old + '/inner/empty', 0o500); os.symlink('nothing', old + '.link'); os.makedirs(new + '.full/x')
+then = [describe(old) for old, _ in trips]
+at('saved')
+for (old, new), tree in zip(trips, then):
+    assert describe(old) == tree and not os.path.exists(new)
+    try: os.rename(old, new + '.full'); assert False
+    except OSError as error: assert error.errno == errno.ENOTEMPTY
+    os.rename(old + '/', new); os.rename(old + '.link', new + '.link')
+    assert describe(new) == tree and os.readlink(new + '.link') == 'nothing'
+    open(new + '/inner/file', 'a').write('2')
+at('lost')",
+    );
+    assert_eq!(["work/b/inner/file", "first/d/inner/file"].map(|it| job.sandbox.read(it)), ["12", "12"]);
+    let count = |name| fs::read_dir(job.sandbox.path(name)).unwrap().count();
+    assert_eq!((count("work"), count("first")), (3, 3));
+}
+
+/// B1168
+#[test]
+fn a_link_or_an_empty_directory_is_missed_in_a_directory_that_is_not_saved() {
+    for (make, is_wiped) in [("os.mkdir(a)", true), ("os.symlink('.', a)", true), ("os.mkdir(a)", false)] {
+        let workload =
+            model(&format!("a = scratch + '/a'; {make}; at('one'); at('saved'); print(os.path.isdir(a))"));
+        let mut job = workload.protected().interval("off").options("--shared ../tmp").start();
+        job.prints("at one");
+        job.snapshot_now();
+        job.cue("one");
+        suspend_at(&mut job, "saved");
+        is_wiped.then(|| fs::remove_dir_all(job.sandbox.path("tmp/a")).unwrap());
+        job.run_again();
+        match is_wiped {
+            true => _ = job.wait().exits_with(65).says("tmp/a, a temporary file of theirs"),
+            false => assert!(job.wait().exits_with(0).stdout.ends_with("True\n")),
         }
     }
 }

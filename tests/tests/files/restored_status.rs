@@ -177,3 +177,23 @@ os.chown('a', -1, os.getgid()); os.fchown(os.open('b', os.O_RDONLY), -1, os.getg
 ";
     survives(&format!("{script}{LOST}"), Place::Disk);
 }
+
+/// B1169
+#[test]
+fn what_is_made_again_keeps_its_time_of_birth() {
+    let script = "names = ['file', 'directory', 'link']; write('file'); os.mkdir('directory'); os.symlink('file', 'link')
+at('one'); then = status('%.9W', names); at('saved'); same(status('%.9W', names), then)
+os.remove('file'); os.rmdir('directory'); os.remove('link')
+";
+    [Place::Disk, Place::WipedDirectory].into_iter().for_each(|it| survives(&format!("{script}{LOST}"), it));
+}
+
+/// B2544
+#[test]
+fn a_deleted_file_keeps_its_times_for_a_process_that_first_looks_after_the_restore() {
+    let script = "file = open('scratch', 'wb+', 0); file.write(b'x'); os.remove('scratch')
+def times(): return subprocess.check_output(['stat', '-c', '%.9Z %.9W %h', '-'], stdin=file)
+then = times(); at('one'); at('saved'); assert times() == then, (times(), then)
+";
+    survives(&format!("{script}{LOST}"), Place::Disk);
+}

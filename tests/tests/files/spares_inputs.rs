@@ -541,3 +541,13 @@ fn a_spares_input_is_not_taken_for_what_was_still_to_come() {
         stops_and_names(begin_again_on_a_spare(prelude, "touch spare", "true", READS), "which had not ended");
     }
 }
+
+/// B139. Each look is a new process's, which remembers nothing.
+#[test]
+fn a_spares_own_directories_have_the_numbers_and_the_times_of_birth_of_the_first_machines() {
+    if in_namespaces() {
+        let look = "$(stat -c '%i %.9W' . d* d*/inner)";
+        let (first, last) = (format!("before={look}; echo seen; "), format!("[ \"$before\" = \"{look}\" ]"));
+        move_after(&first, "mkdir -p $(seq -f d%g/inner 40)", "true", &last, true).all_exit_with(0);
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! `rmtree` and `find` fail if a directory has another number when they open it, and `tar -g` takes it for a new one. So
 //! the new inode is shown under the old one's number. A file that the kernel later gives that number is shown another.
+//! The time of birth, which nobody can set either, is kept in the same table.
 
 use crate::disk::{make_directory, open_or_create, parent, sync, unless_absent};
 use crate::identity::{FileId, Inode, RawPath, Status, kernel_name};
@@ -22,15 +23,17 @@ pub struct Numbers {
     /// Each that has ever been given out, with the file that has it now. A file that has had to give way to one of
     /// them must not get its own number back.
     given: BTreeMap<InodeNumber, Option<InodeNumber>>,
+    /// The times of birth to show, by a file's real inode number and its real time of birth.
+    births: BTreeMap<(u64, u64), u64>,
 }
 
 impl Numbers {
     pub const fn new() -> Self {
-        Self { by_real: BTreeMap::new(), given: BTreeMap::new() }
+        Self { by_real: BTreeMap::new(), given: BTreeMap::new(), births: BTreeMap::new() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.given.is_empty()
+        self.given.is_empty() && self.births.is_empty()
     }
 
     pub fn shown(&self, real: InodeNumber) -> InodeNumber {
@@ -39,6 +42,16 @@ impl Numbers {
             shown.1 = shown.1.wrapping_add(1 << 48);
         }
         self.by_real.get(&real).copied().unwrap_or(shown)
+    }
+
+    pub fn birth(&self, real @ (_, born_ns): (u64, u64)) -> u64 {
+        self.births.get(&real).copied().unwrap_or(born_ns)
+    }
+
+    pub fn give_birth(&mut self, real: (u64, u64), shown_ns: u64) {
+        if self.birth(real) != shown_ns {
+            self.births.insert(real, shown_ns);
+        }
     }
 
     /// Whether this file has been given a number, or this number has been given to a file.
@@ -79,6 +92,10 @@ impl Table {
         let position = || self.devices().iter().position(|it| *it == Some(real.0));
         let by_number = || position().map(|it| self.numbers.shown((it as u64, real.1)).1);
         self.of_files.get(&id).copied().or_else(by_number).unwrap_or(real.1)
+    }
+
+    pub(crate) fn birth(&self, (number, born_ns): (u64, Option<u64>)) -> Option<u64> {
+        born_ns.map(|it| self.numbers.birth((number, it)))
     }
 
     fn give(&mut self, file: &Inode, shown: u64) -> io::Result<()> {
@@ -131,6 +148,17 @@ impl<'a> Renumbering<'a> {
         self.after.give(now, shown)?;
         self.after.of_files.extend(self.after.of_files.contains_key(&now.id).then_some((id, shown)));
         Ok(())
+    }
+
+    /// `now` stands for the file that had this real number and time of birth.
+    pub(crate) fn succeed_birth(&mut self, then: (u64, Option<u64>), now: Status) {
+        self.give_birth(now, self.before.birth(then));
+    }
+
+    pub fn give_birth(&mut self, now: Status, shown_ns: Option<u64>) {
+        if let Some((born_ns, shown_ns)) = now.born_ns().zip(shown_ns) {
+            self.after.numbers.give_birth((now.inode().1, born_ns), shown_ns);
+        }
     }
 
     pub fn give(&mut self, now: &Inode, shown: u64) -> io::Result<()> {
@@ -186,6 +214,7 @@ impl Journal {
                 None => drop(lapsed.insert(shown)),
             }
         }
+        numbers.births.extend(&table.numbers.births);
         lapsed.into_iter().for_each(|shown| _ = numbers.given.entry(shown).or_default());
         Ok(())
     }

@@ -80,6 +80,8 @@ pub(crate) struct Original {
     pub changed_ns: u64,
     /// Its real inode number.
     pub number: u64,
+    /// Its real time of birth, if its file system keeps one.
+    pub born_ns: Option<u64>,
     /// How many names it had, not counting the journal's pins.
     pub name_count: u32,
     /// One of them, if any was found. A directory has a [`Location`] instead.

@@ -62,14 +62,13 @@ fn remove(path: &Path) {
 /// Keeps other pins of the file from coming or going, since each would take the time that the other has left for the
 /// job's. The holder may be frozen, so the wait has an end.
 fn take_turn(journal: &Path, inode_number: u64) -> Option<DirectoryLock> {
-    /// About a second.
-    const TRIES: u32 = 10_000;
+    const PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
     let path = journal.join("times/lock");
     let file =
         open_mark(&path).or_else(|_| make_directory(parent(&path)).and_then(|()| open_mark(&path))).ok()?;
-    let (byte, mut tries) = ((inode_number % (1 << 30)) as i64, 0..TRIES);
+    let (byte, began) = ((inode_number % (1 << 30)) as i64, std::time::Instant::now());
     while let Err(error) = DirectoryLock::set(&file, (libc::F_OFD_SETLK, libc::F_WRLCK), byte) {
-        if error.raw_os_error() != Some(libc::EAGAIN) || tries.next().is_none() {
+        if error.raw_os_error() != Some(libc::EAGAIN) || began.elapsed() > PATIENCE {
             return None;
         }
         let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 50_000 });
@@ -85,7 +84,7 @@ pub(crate) fn around_pin<T, E>(
     change: impl FnOnce() -> Result<T, E>,
 ) -> Result<T, E> {
     let Some(first) = status().ok().filter(|it| !it.is_directory()) else { return change() };
-    let turn = (!is_remote).then(|| take_turn(journal, first.inode().1)).flatten();
+    let turn = take_turn(journal, first.inode().1);
     let before = turn.as_ref().and_then(|_| status().ok()).unwrap_or(first);
     let path = note_path(journal, before.inode().1);
     if read(&path, is_remote, before.changed_ns(), || Some(look(before))).is_none() {
@@ -164,6 +163,16 @@ mod tests {
 
     #[test]
     fn pins_that_come_and_go_at_once_leave_the_time_alone() {
+        churn_pins(false);
+    }
+
+    /// A local disk stands in for the server.
+    #[test]
+    fn so_do_those_on_a_file_server() {
+        churn_pins(true);
+    }
+
+    fn churn_pins(is_remote: bool) {
         let top = tempfile::tempdir_in("/dev/shm").unwrap();
         let (journal, path) = (top.path(), top.path().join("file"));
         cutline_private::create_file(&path).unwrap();
@@ -172,8 +181,14 @@ mod tests {
         let churn = |name: &str| {
             let link = journal.join(name);
             for _ in 0..300 {
-                pin(journal, &file, || fs::hard_link(&path, &link)).unwrap();
-                unpin(journal, &link, || fs::remove_file(&link)).unwrap();
+                let (add, remove) = (|| fs::hard_link(&path, &link), || fs::remove_file(&link));
+                if is_remote {
+                    around_pin((journal, true), || file.status(), add).unwrap();
+                    around_pin((journal, true), || Status::fresh(&link), remove).unwrap();
+                } else {
+                    pin(journal, &file, add).unwrap();
+                    unpin(journal, &link, remove).unwrap();
+                }
             }
         };
         std::thread::scope(|scope| drop(["a", "b", "c"].map(|name| scope.spawn(move || churn(name)))));

@@ -46,8 +46,8 @@ pub struct View {
 pub struct Contents {
     pub id: FileId,
     pub attributes: Attributes,
-    /// The time of change and the inode number that the program was shown.
-    pub shown: (u64, u64),
+    /// The time of change, the inode number and the time of birth that the program was shown.
+    pub shown: (u64, u64, Option<u64>),
     /// None if it is no regular file, or all its bytes are in the journal.
     file: Option<File>,
 }
@@ -246,17 +246,26 @@ impl View {
         let read = |file: &Inode| {
             let status = file.status()?;
             let changed_ns = self.journal.shown_changed_ns(file, status);
-            io::Result::Ok((Attributes::read(file.fd.as_fd(), status)?, changed_ns, status.inode().1))
+            io::Result::Ok((
+                Attributes::read(file.fd.as_fd(), status)?,
+                changed_ns,
+                status.inode().1,
+                status.born_ns(),
+            ))
         };
         let present = now.as_ref().map(read).transpose()?;
         let recorded = self.earliest(|records| records.original(id))?.flatten();
-        let then =
-            recorded.map(|Original { attributes, changed_ns, number, .. }| (attributes, changed_ns, number));
-        let (attributes, changed_ns, number) =
+        let then = recorded.map(|Original { attributes, changed_ns, number, born_ns, .. }| {
+            (attributes, changed_ns, number, born_ns)
+        });
+        let (attributes, changed_ns, number, born_ns) =
             then.or(present).ok_or_else(|| crate::codec::damaged(format_args!("the record of file {id}")))?;
         let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
-        let shown =
-            (changed_ns, numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)));
+        let shown = (
+            changed_ns,
+            numbers.shown(id, (now.as_ref().map_or(0, |it| it.glance.inode().0), number)),
+            numbers.birth((number, born_ns)),
+        );
         let file = match now {
             _ if attributes.kind() != FileType::RegularFile => None,
             Some(now) => Some(crate::disk::open_unseen(&magic_link(now.fd.as_fd())).map_err(|error| {

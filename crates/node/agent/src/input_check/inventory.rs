@@ -2,7 +2,7 @@
 
 use super::fingerprint::Fingerprint;
 use super::hashes::{self, Urgency};
-use cutline_files::{ChangedPaths, FileManager, RawPath};
+use cutline_files::{ChangedPaths, FileManager, RawPath, ShownDirectories};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
@@ -39,6 +39,8 @@ pub(super) struct Inventory {
     pub listed: BTreeSet<RawPath>,
     /// Those that should have been listed with all that is below them, and for which there was no room.
     pub left_out: BTreeSet<RawPath>,
+    /// Of the directories that travel, and those in them.
+    pub shown: ShownDirectories,
 }
 
 impl Inventory {
@@ -57,6 +59,7 @@ impl Inventory {
             _ => (locate(path), entry.clone()),
         };
         self.entries = self.entries.iter().map(relocated).collect();
+        self.shown = self.shown.iter().map(|(path, it)| (locate(path), *it)).collect();
         self.listed = self.listed.iter().map(&locate).collect();
         self.left_out = self.left_out.iter().map(&locate).collect();
     }
@@ -127,6 +130,8 @@ impl Scope<'_> {
             }
             inventory.listed.insert((&directory).into());
         }
+        let directories = inventory.listed.union(&inventory.left_out).map(|it| &**it);
+        inventory.shown = self.file_manager.shown_directories(directories.filter(|it| self.travels(it)));
         inventory
     }
 

@@ -629,6 +629,8 @@ impl InputRecord {
         }
         copies.arrive(machine, (has_arrived, last_doubted), || self.scope(file_manager), locate)?;
         if has_arrived {
+            let restore = (self.launch.incarnation, block, cut);
+            file_manager.show_directories(restore, &copies.shown_directories(&scope))?;
             // Without the note, the next restore only doubts more.
             let _ = file_manager.note_doubted((block, cut), node, &copies.doubted());
         }

@@ -12,34 +12,75 @@ use super::manifest::{Item, Listing};
 use super::originals::Originals;
 use super::outputs;
 use super::placing::present_at;
+use super::saving::LAST_CUT;
 use super::undo_log::{Journal, Shape, numbered, sync_path, unless_absent};
 use crate::places::{Directory, Domain, Places};
 use crate::real_temporary::write_note;
-use cutline_protocol::{Block, Epoch};
+use cutline_protocol::{Block, Epoch, Incarnation};
 use cutline_undo::disk::open_unseen;
 use cutline_undo::identity::{RawPath, Time, hash_path};
 use std::collections::BTreeSet;
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Of the notes in the journal of shared files. Each holds a list of paths.
 const STAYING: &str = "staying-temporary";
 const DISTURBED: &str = "disturbed";
+/// What a block has made in a `$TMPDIR` that stays, and that no list of outputs has: directories, links and pipes.
+const MADE: &str = "made-temporary";
+
+fn read_note(note: &Path) -> io::Result<Vec<RawPath>> {
+    let bytes = unless_absent(cutline_private::read_file(note))?;
+    bytes.map_or(Ok(Vec::new()), |it| postcard::from_bytes(&it).map_err(io::Error::other))
+}
 
 fn read_notes(shared: &Journal, kind: &str, number: u64) -> io::Result<Vec<RawPath>> {
-    let mut all = Vec::new();
-    for (_, note) in numbered(&Disk::of(shared).path, kind)?.into_iter().filter(|it| it.0 == number) {
-        if let Some(bytes) = unless_absent(cutline_private::read_file(&note))? {
-            all.extend(postcard::from_bytes::<Vec<RawPath>>(&bytes).map_err(io::Error::other)?);
-        }
-    }
-    Ok(all)
+    let notes = numbered(&Disk::of(shared).path, kind)?.into_iter().filter(|it| it.0 == number);
+    Ok(notes.map(|(_, note)| read_note(&note)).collect::<io::Result<Vec<_>>>()?.concat())
 }
 
 /// Each `$TMPDIR` that ranks have been told, and whose files are in no snapshot: it lies on a file server, the user has
 /// called it shared, or it is a second program's.
 pub(super) fn staying_temporaries(shared: &Journal) -> io::Result<Vec<RawPath>> {
     read_notes(shared, STAYING, 0)
+}
+
+/// Notes which of those were there at the `cut`. `names` are the ones that the block has changed since its last.
+pub(super) fn note_made(
+    shared: &Journal,
+    (incarnation, block, cut): (Incarnation, Block, Epoch),
+    names: &BTreeSet<PathBuf>,
+) -> io::Result<()> {
+    let (staying, disk) = (staying_temporaries(shared)?, Disk::of(shared).path);
+    if staying.is_empty() {
+        return Ok(());
+    }
+    let is_inside = |path: &&PathBuf| staying.iter().any(|top| path.starts_with(&**top));
+    let (mut pending, mut made) = (Vec::from_iter(names.iter().filter(is_inside).cloned()), BTreeSet::new());
+    while let Some(path) = pending.pop() {
+        // One that has gone may have been there at the cut, and is left in for the view to judge.
+        let kind = path.symlink_metadata().ok().map(|it| it.file_type());
+        if !kind.is_some_and(|it| it.is_file())
+            && made.insert(RawPath::from(&path))
+            && kind.is_some_and(|it| it.is_dir())
+        {
+            pending.extend(std::fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
+        }
+    }
+    let mut own = numbered(&disk, MADE)?;
+    own.retain(|(_, note)| note.extension().is_some_and(|it| *it == *block.to_string()));
+    // A block that has ended takes no more snapshots, so the others answer for what it has left.
+    made.extend(read_notes(shared, MADE, LAST_CUT.0)?);
+    own.iter().try_for_each(|(_, note)| read_note(note).map(|it| made.extend(it)))?;
+    let mut view = cutline_undo::View::at(shared.clone(), incarnation, cut);
+    made.retain(|it| matches!(view.identify(it), Ok(Some(_))));
+    if !made.is_empty() {
+        write_note(&disk.join(format!("{MADE}.{cut}.{block}")), &made)?;
+    }
+    let floor = shared.floor()?;
+    own.iter()
+        .filter(|it| it.0 < floor.0)
+        .try_for_each(|it| unless_absent(std::fs::remove_file(&it.1)).map(drop))
 }
 
 fn has_shape(path: &Path, shape: Shape) -> bool {
@@ -113,6 +154,7 @@ impl FileManager {
         let (disk, staying) = (Disk::of(&shared), staying_temporaries(&shared)?);
         if !staying.is_empty() {
             let mut outputs = outputs::present_at(&shared, epoch)?;
+            outputs.extend(read_notes(&shared, MADE, epoch.0)?.iter().map(|it| it.to_path_buf()));
             outputs.retain(|it| {
                 staying.iter().any(|top| it.starts_with(&**top)) && it.symlink_metadata().is_err()
             });

@@ -50,6 +50,8 @@ pub(super) struct Listing {
     pub shown: BTreeMap<RawPath, Shown>,
     /// Of the sparse files among the items.
     pub holes: BTreeMap<RawPath, Holes>,
+    /// The files in the real `$TMPDIR` that have a name outside it too, which a copy from the piece would lack.
+    pub linked_out: BTreeSet<RawPath>,
 }
 
 impl Listing {
@@ -63,6 +65,7 @@ impl Listing {
 pub(super) struct Shown {
     pub changed_ns: u64,
     pub number: u64,
+    pub born_ns: Option<u64>,
 }
 
 pub(super) type Parents = BTreeMap<RawPath, (Shape, Labels)>;
@@ -134,8 +137,9 @@ mod fuzz {
             items,
             inputs: BTreeSet::new(),
             parents: Parents::new(),
+            linked_out: BTreeSet::new(),
             holes: [("a/b".into(), Holes::around(Vec::new(), 3))].into(),
-            shown: [("a/b".into(), Shown { changed_ns: 9, number: 2 })].into(),
+            shown: [("a/b".into(), Shown { changed_ns: 9, number: 2, born_ns: Some(1) })].into(),
             root_rights: Rights { mode: 0o40700, owner: 1, group: 1 },
         };
         let nameless = vec![(Domain::Local, FileId(1), shape, Labels::new(), Holes::default())];

@@ -48,6 +48,7 @@ mod moved_links;
 mod originals;
 mod output_syncer;
 mod outputs;
+mod own_numbers;
 mod placing;
 mod queries;
 mod read_logs;
@@ -80,6 +81,7 @@ pub use outputs::{DELIVERED, settled_files};
 pub(crate) use outputs::{
     all_in as outputs_in, handling_of, has_handled, is_any_output, is_as_written, is_name_of_output,
 };
+pub use own_numbers::ShownDirectories;
 pub use queries::ChangedPaths;
 pub use stale_journal::find_stale_shared_journal;
 pub use threads::{leave_for_want_of_threads, start_thread};

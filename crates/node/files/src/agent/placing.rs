@@ -152,21 +152,31 @@ pub(super) fn show_as_saved(
     }
     let journal = directory.journal();
     let (disk, mut numbers) = (Disk::of(&journal), Renumbering::begin(&journal)?);
-    // The files of a block from another disk may have had the same numbers.
-    let others = &disk.running(incarnation)? | &disk.held(epoch)?;
-    let are_numbers_free = others.iter().all(|it| *it == block || listing.peers.contains(it));
+    let are_numbers_free = are_numbers_free(&disk, &listing.peers, (incarnation, block, epoch))?;
     for name in BTreeSet::from_iter(placed.keys().flat_map(|it| it.ancestors())) {
         // The job may have closed the directory.
         let (Some(then), Ok(Some(now))) = (listing.shown.get(name), Inode::open(&directory.path.join(name)))
         else {
             continue;
         };
-        journal.show_changed_ns(now.status()?, then.changed_ns)?;
+        let status = now.status()?;
+        journal.show_changed_ns(status, then.changed_ns)?;
+        numbers.give_birth(status, then.born_ns);
         if are_numbers_free {
             numbers.give(&now, then.number)?;
         }
     }
     numbers.finish()
+}
+
+/// The files of a block from another disk may have had the same numbers.
+pub(super) fn are_numbers_free(
+    disk: &Disk,
+    peers: &BTreeSet<Block>,
+    (incarnation, block, epoch): (Incarnation, Block, Epoch),
+) -> io::Result<bool> {
+    let others = &disk.running(incarnation)? | &disk.held(epoch)?;
+    Ok(others.iter().all(|it| *it == block || peers.contains(it)))
 }
 
 /// What is at `path`, unless a symbolic link lies on the way to it.

@@ -147,7 +147,11 @@ impl View {
 
     pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<Shown>)> {
         let found = self.0.look_up(path)?;
-        let shown = found.as_ref().map(|it| Shown { changed_ns: it.shown.0, number: it.shown.1 });
+        let shown = found.as_ref().map(|it| Shown {
+            changed_ns: it.shown.0,
+            number: it.shown.1,
+            born_ns: it.shown.2,
+        });
         Ok((found.map_or(Entry::Absent, Entry::from), shown))
     }
 

@@ -138,7 +138,7 @@ pub(super) fn is_aside(name: &OsStr) -> io::Result<bool> {
     journals.try_fold(false, |is, (_, journal)| Ok(is || journal.is_aside(name.as_ref())?))
 }
 
-fn entry_len(entry: &[u8]) -> usize {
+pub(super) fn entry_len(entry: &[u8]) -> usize {
     let len = entry[offset_of!(libc::dirent64, d_reclen)..].first_chunk();
     u16::from_ne_bytes(*len.expect("the kernel gives whole entries")).into()
 }

@@ -168,3 +168,29 @@ fn lines_that_a_lost_client_sends_late_do_not_reach_a_log_that_others_append_to(
         assert!(aside.contains("colleague") && aside.ends_with("more"), "{aside}");
     }
 }
+
+/// B100
+#[test]
+fn such_a_log_with_a_name_that_cannot_be_found_stops_the_restore_until_that_is_a_copy() {
+    let Some(mounted) = Mounted::by("bindfs -o attr_timeout=0 $0 $0") else { return };
+    let stage = Stage::within(mounted.0.path(), 0).redoing();
+    let (node, log) = (stage.sharing_node(), stage.path("log"));
+    let mut ranks = node.start(1, Epoch(0));
+    obey(&mut ranks[0], "append log saved");
+    let (theirs, at_cut) = (mounted.0.path().join("theirs"), fs::read_to_string(&log).unwrap());
+    fs::create_dir(&theirs).and_then(|()| fs::hard_link(&log, theirs.join("log"))).unwrap();
+    std::os::unix::fs::chown(&theirs, Some(1), None).unwrap();
+    let piece = commit(&stage, &node, &mut ranks, Epoch(1));
+    obey(&mut ranks[0], "open log; write first");
+    File::options().append(true).open(&log).unwrap().write_all(b"colleague").unwrap();
+    (0..30).for_each(|_| obey(&mut ranks[0], "write lost"));
+    let cache = File::options().write(true).open(&log).unwrap();
+    drop(ranks);
+    let mut node = node.restart();
+    assert!(format!("{:?}", node.restore(Epoch(1), &piece).unwrap_err()).contains("NotFenced"));
+    fs::remove_file(theirs.join("log")).unwrap();
+    node = node.restart();
+    node.restore(Epoch(1), &piece).unwrap();
+    cache.write_all_at(b"late", 50).unwrap();
+    assert_eq!(fs::read_to_string(&log).unwrap(), at_cut);
+}

@@ -264,11 +264,9 @@ impl Plan {
         Ok(())
     }
 
-    /// Has the file made anew. False if it has names that would not follow.
-    pub(super) fn try_to_rebuild(&mut self) -> bool {
-        let has_all_names = self.wanted.len() >= self.original.name_count.max(1) as usize;
-        self.is_rebuilt |= has_all_names;
-        has_all_names
+    /// Has the file made anew.
+    pub(super) fn rebuild(&mut self) {
+        self.is_rebuilt = true;
     }
 
     /// A script may remove the name before it is this file's turn, and a power cut may have cost it its copy.

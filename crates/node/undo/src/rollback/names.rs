@@ -178,6 +178,7 @@ impl<'a> Names<'a> {
                 attributes: Attributes::read(inode.fd.as_fd(), status).map_err(RollbackError::at(&path))?,
                 changed_ns: self.watch.journal.shown_changed_ns(&inode, status),
                 number: status.inode().1,
+                born_ns: status.born_ns(),
                 name_count: 1,
                 home: None,
             });

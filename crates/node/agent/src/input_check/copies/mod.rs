@@ -205,7 +205,7 @@ impl Copies {
                 return RunFailure::InDoubt(format!(
                     "the ranks use {}, a temporary file of theirs that was removed or changed between two commands; add \
                      --resume if that was meant; an empty $TMPDIR gets such files back from the snapshot, unless that \
-                     directory is shared; otherwise start anew with --fresh",
+                     directory is shared, but not their hard links out of it; otherwise start anew with --fresh",
                     path.display()
                 ));
             }
@@ -239,6 +239,11 @@ impl Copies {
 
     pub(super) fn doubted(&self) -> BTreeSet<RawPath> {
         self.doubts.keys().cloned().collect()
+    }
+
+    /// Those that the job has changed come with their own numbers.
+    pub(super) fn shown_directories(&self, scope: &Scope) -> cutline_files::ShownDirectories {
+        self.expected.shown.clone().into_iter().filter(|it| !scope.is_changed(&it.0)).collect()
     }
 
     pub(super) fn expected_paths(&self) -> impl Iterator<Item = &RawPath> {
@@ -292,6 +297,11 @@ impl Copies {
             self.home_directories = scope.file_manager.own_directories().iter().map(RawPath::from).collect();
             self.home_links = links_beside(&self.home_directories);
         }
+        // One that the job has removed since the cut is still in the snapshot.
+        self.expected.shown.retain(|path, _| scope.is_changed(path));
+        self.expected
+            .shown
+            .extend(std::mem::take(&mut found.shown).into_iter().filter(|it| !scope.is_changed(&it.0)));
         self.expected.listed.append(&mut found.listed);
         self.expected.left_out = std::mem::take(&mut found.left_out);
         let version = |entry: &Option<Entry>| Some(entry.as_ref()?.file()?.version);
