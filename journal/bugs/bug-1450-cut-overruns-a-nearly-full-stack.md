@@ -22,7 +22,7 @@ That replaced two other changes of stack: the one for fences, and the one that t
 | Refuse `makecontext` on a stack under 32 KiB | It misses a large stack that is nearly full, and libraries that switch stacks themselves. |
 | Give `makecontext` a larger stack of ours | A program that scans or copies its coroutines' stacks would go wrong in silence. |
 | Use the program's signal stack if it has one | It may have 2 KiB, or may have been freed by a program that never gets a signal. |
-| Move every call, also from the ordinary stack | A collector that stops threads in a handler scans from there to the stack's end. And each jump out of a waiting call would lose a stack. |
+| Move every call, also from the ordinary stack | A collector that stops threads in a handler scans from there to the stack's end. And each jump out of a waiting call loses a stack. This was tried: after 2,000 jumps out of `sigsuspend` a program had 4,042 mappings in place of 46, so it would die after some 32,000. |
 | Copy our live frames aside while a handler runs | A cancellation unwinds through them. |
 
 **Cost.** Four instructions for each call from an ordinary stack, as many for each stay in the channels, and a copy of the signal frame for each trapped call. Each thread has two more mappings. None of that was timed.
