@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 const LUSTRE: &str = "0bd00bd0";
+/// The same type, with each directory spread over two metadata servers.
+const STRIPED_LUSTRE: &str = "0x0bd00bd0";
 const GPFS: &str = "47504653";
 const NFS: &str = "6969";
 const UNHEARD_OF: &str = "12345678";
@@ -20,7 +22,9 @@ fn start_on(kind: &str, files: usize) -> Option<Job> {
     sandbox.write("work/in", "old ");
     let watcher = sandbox.install(&program("files/other_kind"));
     let plan = workload.protected().interval("off").options("--shared . --archive archive");
-    let mut job = plan.launched_by(&format!("{} {kind} . ../tmp/calls", watcher.display())).start_in(sandbox);
+    let striping = if kind == STRIPED_LUSTRE { "env STRIPED=1 " } else { "" };
+    let mut job =
+        plan.launched_by(&format!("{striping}{} {kind} . ../tmp/calls", watcher.display())).start_in(sandbox);
     job.prints("step 0");
     Some(job)
 }
@@ -42,8 +46,12 @@ fn replay(job: &Job, kind: &str, mut after_call: impl FnMut(&str, &Path, &Unsync
                 // Lustre ignores the sync of a directory, and commits it with a new file.
                 let is_nameless = line.contains(":VOLATILE:");
                 let directory =
-                    if kind == LUSTRE { path.parent().filter(|_| is_nameless) } else { Some(path) };
-                unsynced.names.retain(|it| it.parent() != directory);
+                    if kind.ends_with(LUSTRE) { path.parent().filter(|_| is_nameless) } else { Some(path) };
+                // A file that names no server goes to the one that its name's hash picks.
+                let server = usize::from(line.contains(":VOLATILE:0x1a:"));
+                let is_elsewhere =
+                    |name: &Path| kind == STRIPED_LUSTRE && name.as_os_str().len() % 2 != server;
+                unsynced.names.retain(|it| it.parent() != directory || is_elsewhere(it));
             }
         }
         after_call(call, path, &unsynced);
@@ -97,7 +105,7 @@ fn a_record_is_synced_before_its_change_on_every_server_but_nfs() {
 /// B2205. A commit syncs a whole disk if it has over 512 files to sync, but nothing here takes that for a sync.
 #[test]
 fn outputs_and_the_archive_are_synced_one_by_one_before_they_count_as_saved() {
-    for (kind, files) in [(LUSTRE, 520), (UNHEARD_OF, 2)] {
+    for (kind, files) in [(LUSTRE, 520), (STRIPED_LUSTRE, 12), (UNHEARD_OF, 2)] {
         let Some(mut job) = start_on(kind, files) else { return };
         job.cue("1");
         job.prints("step 1");
