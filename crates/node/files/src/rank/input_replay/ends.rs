@@ -303,10 +303,7 @@ impl InputReplay {
         let Some((domain, real)) = self.place_of_input(fd, file)? else {
             if settings().incarnation.0 > 1 && !growth::may_see_end(Status::cached(borrow(fd))?) {
                 let original = growth::original_of(Status::cached(borrow(fd))?)?;
-                stop(
-                    &original.map_or_else(|| kernel_name(borrow(fd)), Ok)?,
-                    "may have found more in it before it was replaced",
-                );
+                stop(&original.map_or_else(|| kernel_name(borrow(fd)), Ok)?, &growth::describe(borrow(fd)));
             }
             return Ok(());
         };

@@ -1,11 +1,16 @@
 //! Stops redone work at the end of a copy that stands in for a replaced file, if the original may have grown.
 
 use super::super::process::{page, settings};
+use crate::places::Domain;
+use cutline_undo::disk;
 use cutline_undo::identity::Status;
 use cutline_undo::reads::{Entry, Read};
-use std::io;
+use rustix::fd::BorrowedFd;
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, UNIX_EPOCH};
 
 /// Of a counter: one more than the number of times for which the end of such a copy may still be seen.
 fn copy_key(size_bytes: u64, modified_ns: u64) -> PathBuf {
@@ -36,4 +41,20 @@ pub(super) fn original_of(copy: Status) -> io::Result<Option<PathBuf>> {
         }
     }
     Ok(None)
+}
+
+/// Why the work stops at the end of this `copy`. The user may have no other, so it is laid where they can take it.
+pub(super) fn describe(copy: BorrowedFd) -> String {
+    let lay_out = || {
+        let (status, journal) = (Status::cached(copy)?, settings().layout.nearest(Domain::Shared).1);
+        let place =
+            journal.incarnation_directory(settings().incarnation).join(format!("read.{}", settings().rank));
+        let mut bytes = vec![0; status.size_bytes() as usize];
+        disk::read_or_zeros(copy, &mut bytes, 0)?;
+        let mut file = File::from(disk::open_or_create(&place)?);
+        file.set_len(0).and_then(|()| file.write_all(&bytes))?;
+        file.set_modified(UNIX_EPOCH + Duration::from_nanos(status.modified_ns()))?;
+        io::Result::Ok(format!(" (the version that it had opened is in {})", place.display()))
+    };
+    format!("may have found more in it before it was replaced or removed{}", lay_out().unwrap_or_default())
 }
