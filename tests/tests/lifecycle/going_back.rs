@@ -150,3 +150,61 @@ fn a_crash_that_repeats_keeps_the_newest_commit_if_the_archive_has_lost_the_olde
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "3000000\n");
 }
+
+/// Has `body` suspended at its second snapshot, and goes back to the first after each of the `changes` has been made and
+/// undone. Each comes with the options beside `--from`, and with what its refusal says.
+fn refuses_each(options: &str, (inputs, body): (&str, &str), changes: &[[&str; 4]]) -> String {
+    let model = Workload::new(1, "python3")
+        .arg("-Ic")
+        .arg(&(MODEL.split("at('older')").next().unwrap().to_owned() + body));
+    let sandbox = model.sandbox();
+    shell(&sandbox, inputs);
+    let plan = model.protected().interval("off").options(&format!("--keep 2 {options}"));
+    let mut job = plan.clone().start_in(sandbox);
+    job.prints("at older");
+    job.snapshot_now();
+    job.cue("older");
+    job.prints("at newest");
+    job.cutline("suspend").exits_with(0);
+    job.wait().exits_with(75);
+    for [change, undoing, options, words] in changes {
+        shell(&job.sandbox, change);
+        job.run_instead(&plan.clone().options(&format!("--from 1 {options}")));
+        job.wait().exits_with(65).says("cannot go back").says(words);
+        assert_eq!(job.cutline("status --json").json()["snapshot"], 2, "{change}");
+        shell(&job.sandbox, undoing);
+    }
+    job.run_instead(&plan.options("--from 1"));
+    assert_eq!(job.next("restore_finished").snapshot(), Some(1));
+    job.cue("newest");
+    job.wait().exits_with(0);
+    job.sandbox.read("work/result")
+}
+
+/// B1104, B1990.
+#[test]
+fn so_it_is_at_what_has_been_changed_or_taken_on_a_machines_own_disk() {
+    let body = "text = open('own/read').read(); file = open('own/open'); at('older')
+with open('own/history', 'w') as history: history.write('1')
+at('newest'); open('result', 'w').write(text + file.read())";
+    let changes = [
+        ["printf 33 >own/read", "printf 1 >own/read", "", "read has been changed"],
+        ["mv own/history ..", "mv ../history own", "", "history"],
+    ];
+    let inputs = "mkdir own; printf 1 >own/read; printf 2 >own/open";
+    assert_eq!(refuses_each("--local own --archive ../archive", (inputs, body), &changes), "12");
+}
+
+/// B1990. The option `--resume` accepts an edit of an open input, and not its loss.
+#[test]
+fn so_it_is_at_an_input_that_the_job_has_moved_and_the_user_has_edited() {
+    let body = "text = open('renamed').read() + open('now/below').read(); file = open('open'); at('older')
+os.rename('renamed', 'away'); os.rename('now', 'last'); at('newest'); open('result', 'w').write(text + file.read())";
+    let changes = [
+        ["cp -p away ..; printf 33 >away", "cp -p ../away .", "", "renamed was edited"],
+        ["printf 33 >last/below", "printf 2 >last/below", "", "below has been changed"],
+        ["cp -p open ..; printf 44 >open; rm open", "cp -p ../open .", "--resume", "/open open then"],
+    ];
+    let inputs = "mkdir now; printf 1 >renamed; printf 2 >now/below; printf 3 >open";
+    assert_eq!(refuses_each("", (inputs, body), &changes), "123");
+}

@@ -1,10 +1,11 @@
 //! The ways to hurt a group, and to mend it.
 
 use crate::disk::Disk;
+use crate::group::Pid;
 use crate::links::Link;
 use crate::{Group, Machine, Mood, Site};
 use cutline_protocol::{
-    Block, Epoch, LedgerRequest, PieceName, Record, Report, RunFailure, Then, UserRequest,
+    Block, CopyFault, Epoch, LedgerRequest, PieceName, Record, Report, RunFailure, Then, UserRequest,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -109,6 +110,16 @@ impl Group {
             self.network.drop_in_flight(far.stream);
             self.later(pid, Duration::ZERO, move |group| group.lose_link(pid, link));
         }
+    }
+
+    /// One copy that is under way fails, as when its source has just dropped the draft.
+    pub fn fail_a_copy(&mut self) {
+        let Some(&order) = self.orders().and_then(|it| it.copies.last()) else { return };
+        note!(self, "FAULT   a copy of {} fails", order.piece);
+        self.report(
+            Pid(order.to.pid as usize),
+            Report::Fetched(order.id, Err(CopyFault::Source("it broke off".into()))),
+        );
     }
 
     pub fn set_disk_full(&mut self, machine: Machine, is_full: bool) {

@@ -46,7 +46,9 @@ fn check_read_inputs(
         return Ok(());
     }
     let part = store.read(piece.0, piece.1, input_check::PART).map_err(std::io::Error::other);
-    match part.and_then(|part| input_check::find_changed(config, &job_context.file_manager, part)) {
+    match part
+        .and_then(|part| input_check::find_changed(config, &job_context.file_manager, piece.0.block, part))
+    {
         Ok(None) => Ok(()),
         Ok(Some(changes)) => Err(format!(
             "it was computed from other inputs: {changes}; add --resume to go back with what the job had read"
@@ -61,11 +63,11 @@ fn check_open_inputs(
     piece: (PieceName, Digest),
 ) -> Result<(), String> {
     let config = &job_context.site.config;
-    if config.accepts_changed_inputs && config.settings.from == Some(piece.0.snapshot) {
-        return Ok(());
-    }
+    let accepts_edits = config.accepts_changed_inputs && config.settings.from == Some(piece.0.snapshot);
     let part = store.read(piece.0, piece.1, input_check::PART).map_err(std::io::Error::other);
-    match part.and_then(|part| input_check::find_edited(&job_context.file_manager, part)) {
+    match part.and_then(|part| {
+        input_check::find_edited(&job_context.file_manager, piece.0.block, accepts_edits, part)
+    }) {
         Ok(None) => Ok(()),
         Ok(Some(path)) => Err(format!(
             "the job had {0} open then, and that file has been changed or removed since; put that version back, or add \

@@ -1,6 +1,6 @@
 //! Where copies go, and how they are kept: P15, P16 and P17.
 
-use cutline_protocol::{Block, Epoch, Event, Interval, PieceName, Then};
+use cutline_protocol::{Block, Epoch, Event, Interval, PieceName, Step, Then};
 use cutline_sim::{Group, Machine, Setup, millis, secs};
 
 /// With one commit and no more to come, so that only repair can make copies.
@@ -223,5 +223,36 @@ fn a_rack_whose_only_disk_is_full_stops_no_commit_and_gets_its_copies_once_it_ha
     for _ in 0..3 {
         assert!((0..4).all(|block| group.holders(Block(block)).contains(&Machine(4))));
         group.next_commit();
+    }
+}
+
+/// B2560. With two nodes there is only one way for a copy, and it rests for a second after it has failed.
+#[test]
+fn snapshots_that_abort_for_want_of_a_holder_cost_no_commit_even_if_the_power_is_cut_among_them() {
+    for (seed, is_cut) in (1..=10).flat_map(|it| [(it, false), (it, true)]) {
+        let interval = Interval::Every(millis(100));
+        let mut group =
+            Setup { seed, interval, skew: millis(5), is_traced: false, ..Setup::of(2, 0) }.running();
+        group.until(|group| group.orders().is_some_and(|it| it.copies.is_empty()));
+        group.until(|group| {
+            group
+                .orders()
+                .is_some_and(|it| !it.copies.is_empty() && it.snapshot.is_some_and(|it| it.1 == Step::Seal))
+        });
+        let saved = group.committed();
+        group.fail_a_copy();
+        for _ in 0..2 {
+            group.next(|it| {
+                matches!(it, Event::SnapshotAborted { reason, .. } if reason.starts_with("no other node"))
+                    .then_some(())
+            });
+        }
+        if is_cut {
+            group.cut_all_power();
+            group.start_all();
+            assert_eq!(group.next_restore(), Some(saved));
+        }
+        assert!(group.next_commit() > saved);
+        group.finish();
     }
 }

@@ -95,3 +95,20 @@ fn a_step_back_that_would_undo_a_signal_stops_before_it_gives_up_the_newest_comm
     assert_eq!(group.next_restore(), Some(older));
     group.finish();
 }
+
+/// B1990. Only a block's host can compare the inputs on its own disks.
+#[test]
+fn each_host_reads_its_own_piece_before_the_newest_commit_is_given_up() {
+    let mut group = with_history(2);
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    let older = offered(&group)[1];
+    group.destroy(group.hosts()[1]);
+    group.ask_to_go_back(older);
+    group.start_all();
+    group.until(|group| group.orders().is_some_and(|it| it.rehearsal.is_some()));
+    let order = group.orders().unwrap().rehearsal.clone().unwrap();
+    assert_eq!(Vec::from_iter(order.readers.iter().map(|it| it.0)), order.hosts);
+    assert_eq!(group.next_restore(), Some(older));
+    group.finish();
+}

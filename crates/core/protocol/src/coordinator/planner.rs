@@ -60,7 +60,11 @@ impl<'a> Planner<'a> {
     }
 
     /// Orders for the open snapshot stand until it closes, so that the desired state does not change with each.
-    pub(super) fn drop_finished(&mut self, drafts: &[Draft]) {
+    pub(super) fn drop_finished(
+        &mut self,
+        drafts: &[Draft],
+        awaited: &[((PieceName, Digest), AgentInstance)],
+    ) {
         let open = drafts.first().map(|draft| draft.name.snapshot);
         let needlessly_slow = self.copies.orders().filter(|it| self.has_better_source(it));
         let needlessly_slow = BTreeSet::from_iter(needlessly_slow.map(|it| it.id));
@@ -71,7 +75,8 @@ impl<'a> Planner<'a> {
                     && !needlessly_slow.contains(&order.id)
             }
             _ if self.record.older.iter().any(|it| it.snapshot == order.piece.snapshot) => {
-                self.members.is_leaving(order.from)
+                let is_awaited = awaited.iter().any(|(piece, to)| (piece.0, *to) == (order.piece, order.to));
+                (is_awaited || self.members.is_leaving(order.from))
                     && order.digest.is_some_and(|it| !self.holders.include((order.piece, it), order.to))
             }
             _ => Some(order.piece.snapshot) == open,
@@ -112,7 +117,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn bring(&mut self, piece: (PieceName, Digest), to: AgentInstance, purpose: Purpose) {
+    pub(super) fn bring(&mut self, piece: (PieceName, Digest), to: AgentInstance, purpose: Purpose) {
         let is_coming = self.copies.of(piece.0).iter().any(|transfer| transfer.order.to == to);
         if !is_coming
             && !self.holders.include(piece, to)

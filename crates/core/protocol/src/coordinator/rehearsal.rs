@@ -6,7 +6,10 @@
 use super::Coordinator;
 use super::phase::Phase;
 use super::placement::{self, Shortage};
-use crate::{AgentInstance, Block, CopyPlace, Host, Record, RehearsalFault, RehearsalOrder, Stamp, Time};
+use crate::{
+    AgentInstance, Block, CopyPlace, Digest, Host, PieceName, Record, RehearsalFault, RehearsalOrder, Stamp,
+    Time,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Reader = (AgentInstance, CopyPlace);
@@ -14,6 +17,8 @@ type Reader = (AgentInstance, CopyPlace);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rehearsals {
     pub(super) order: Option<RehearsalOrder>,
+    /// The pieces that are being brought to their hosts before that order is given.
+    pub(super) awaited: Vec<((PieceName, Digest), AgentInstance)>,
     orders_given: u64,
     /// The copies of that order's snapshot that have failed, and why.
     bad_copies: BTreeMap<(Block, Reader), String>,
@@ -21,7 +26,7 @@ pub(super) struct Rehearsals {
 
 impl Rehearsals {
     pub(super) fn end(&mut self) {
-        (self.order, self.bad_copies) = Default::default();
+        (self.order, self.awaited, self.bad_copies) = Default::default();
     }
 }
 
@@ -66,6 +71,10 @@ impl Coordinator {
         if self.rehearsals.order.as_ref().is_some_and(|order| order.snapshot != snapshot) {
             self.rehearsals.end();
         }
+        self.rehearsals.awaited = self.find_awaited(trial, hosts);
+        if !self.rehearsals.awaited.is_empty() {
+            return Verdict::Pending;
+        }
         let mut has_passed = false;
         if let Some(order) = &self.rehearsals.order {
             has_passed = true;
@@ -100,6 +109,24 @@ impl Coordinator {
         let id = Stamp { term: self.record.term, number: rehearsals.orders_given };
         rehearsals.order = Some(RehearsalOrder { id, snapshot, hosts, readers });
         Verdict::Pending
+    }
+
+    /// Only a block's host can compare the inputs on its own disks, and it needs the piece for that. If it cannot get one,
+    /// the restore will not succeed there either, and another node reads the piece.
+    fn find_awaited(&self, trial: &Record, hosts: &[Host]) -> Vec<((PieceName, Digest), AgentInstance)> {
+        let is_in_stores = self.record.older.iter().any(|it| it.snapshot == trial.restore_point());
+        if trial.shape.shares_all_files || !is_in_stores {
+            return Vec::new();
+        }
+        let holders = self.members.holders();
+        let awaited = trial.shape.all_blocks().zip(hosts).filter_map(|(block, host)| {
+            let piece = trial.committed_piece(block)?;
+            let can_come = !self.copies.has_disk_failed(host.life)
+                && holders.of(piece).iter().any(|from| !self.copies.has_route_failed(from.life, host.life));
+            let was_bad = self.rehearsals.bad_copies.contains_key(&(block, (host.life, CopyPlace::OwnStore)));
+            (can_come && !was_bad && !holders.include(piece, host.life)).then_some((piece, host.life))
+        });
+        awaited.collect()
     }
 
     /// In the order in which a restore would turn to the copies: the host's own, another node's, the archive's.

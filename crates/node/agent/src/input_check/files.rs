@@ -271,6 +271,10 @@ impl Files {
         self.inputs.retain(|_, input| input.read_after < cut);
     }
 
+    pub(super) fn is_volatile(&self, path: &Path) -> bool {
+        self.inputs.get(key(path)).is_some_and(|it| it.is_volatile)
+    }
+
     /// The job has written this file, so it is no input.
     pub(super) fn forget(&mut self, path: &Path) {
         self.inputs.remove(key(path));

@@ -73,11 +73,16 @@ const SHARED_BYTES_MAX: u64 = 16 << 30;
 const BLOCK_BYTES_MIN: u64 = 256 << 20;
 
 /// An input that was open in the snapshot with this `part`, and that somebody has edited since.
-pub(crate) fn find_edited(file_manager: &FileManager, mut part: impl Read) -> io::Result<Option<PathBuf>> {
+pub(crate) fn find_edited(
+    file_manager: &FileManager,
+    block: Block,
+    accepts_edits: bool,
+    mut part: impl Read,
+) -> io::Result<Option<PathBuf>> {
     let mut bytes = Vec::new();
     part.read_to_end(&mut bytes)?;
     let Saved { cut, open, .. } = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-    open.find_edited(file_manager, cut)
+    open.find_edited(file_manager, (block, cut), accepts_edits)
 }
 
 /// Has the files in this machine's own directories hashed, so that a spare is ready when it is needed.

@@ -6,6 +6,7 @@
 
 use super::fingerprint::{Fingerprint, Hashing, SMALL_BYTES, open};
 use super::hashes::{self, Urgency};
+use super::rehearsal::Whereabouts;
 use cutline_files::{FileId, FileManager, InputPin, OpenFile, OpenFor, RawPath};
 use cutline_protocol::{Block, Epoch, FileVersion, RunFailure};
 use serde::{Deserialize, Serialize};
@@ -156,39 +157,46 @@ impl OpenInputs {
         self.0.iter().filter(|(_, input)| !input.is_only_mapped).map(|(path, _)| &**path)
     }
 
-    /// Before a rollback to `epoch`: a file at which [`Self::check`] would stop. Somebody else has edited it in place, or
-    /// has replaced or removed one that has no pin.
+    /// Before a rollback to `epoch`: a file at which [`Self::check`] would stop. With `accepts_edits`, it goes on after an edit
+    /// in place.
     pub(super) fn find_edited(
         &self,
         file_manager: &FileManager,
-        epoch: Epoch,
+        (block, epoch): (Block, Epoch),
+        accepts_edits: bool,
     ) -> io::Result<Option<PathBuf>> {
         let put_back = file_manager.changed_since(epoch, &self.0.values().map(|it| it.id).collect())?;
+        let has_run_here = file_manager.has_run_here(block, epoch)?;
+        let mut whereabouts = Whereabouts::since(file_manager, epoch);
         for (path, input) in &self.0 {
-            if input.is_only_mapped
-                || input.had_lost_its_name
-                || put_back.contains(&input.id)
-                || file_manager.is_no_input(path)
-            {
+            if input.is_only_mapped || input.had_lost_its_name || file_manager.is_no_input(path) {
                 continue;
             }
-            let (then, now) = (input.fingerprint, Fingerprint::at(path));
-            // This machine need not be the block's.
-            let is_needed_there = now.is_some_and(|it| it.version.id == then.version.id)
-                || (input.pin.is_none()
-                    && !file_manager.is_on_own_disk(path)
-                    && !file_manager.has_rerouted(path, epoch..Epoch(u64::MAX))
-                    && !file_manager.may_be_rolled_back_to(path, input.id, epoch));
-            let differs = || match open(path) {
-                Ok(_) => Ok::<_, io::Error>(
-                    (then.hash.is_some() || now.is_some_and(|it| it.version.bytes < then.version.bytes))
-                        && !input.is_at(path)?,
-                ),
-                Err(error) => {
-                    Ok(matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory))
+            let is_there =
+                Fingerprint::at(path).is_some_and(|it| it.version.id == input.fingerprint.version.id);
+            let comes_back = put_back.contains(&input.id)
+                || (!is_there
+                    && (file_manager.has_rerouted(path, epoch..Epoch(u64::MAX))
+                        || file_manager.may_roll_back(path, None, epoch)?));
+            let stops = if comes_back {
+                !accepts_edits
+                    && whereabouts
+                        .find_edited(path, input.fingerprint)?
+                        .is_some_and(|it| !input.is_at(&it).unwrap_or(true))
+            } else if !is_there
+                && file_manager.is_on_own_disk(path)
+                && (!has_run_here || file_manager.is_carried(path, input.id)?)
+            {
+                // The piece brings it, or it is this machine's copy, for whose sake the restore tries other machines.
+                false
+            } else {
+                match input.judge(file_manager, path, epoch)? {
+                    Finding::Same | Finding::Grown | Finding::Pinned(_) => false,
+                    Finding::Changed(changed) => changed.is_another_file || !accepts_edits,
+                    Finding::Removed(_) => true,
                 }
             };
-            if is_needed_there && differs()? {
+            if stops {
                 return Ok(Some(path.to_path_buf()));
             }
         }
@@ -205,97 +213,110 @@ impl OpenInputs {
     ) -> io::Result<Option<Changed>> {
         let mut changed = None;
         for (path, input) in self.0.iter().filter_map(|(path, it)| Some((locate(path)?, it))) {
-            let now = match open(&path) {
-                Ok(file) => Fingerprint::of(&file),
-                Err(error)
-                    if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) =>
-                {
-                    None
-                }
-                // The rank opens it in spite of its mode, or says why it cannot.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
-                Err(error) => return Err(error),
-            };
-            let then = input.fingerprint.version;
-            let is_very_file = now.is_some_and(|now| now.version.id == then.id);
-            // A rollback may put a file back as another one with the same bytes.
-            let is_rebuilt = !is_very_file && file_manager.is_rebuilt(&path, input.id)?;
-            let is_as_rolled_back = (input.had_lost_its_name
-                && (is_rebuilt || (is_very_file && file_manager.is_changed_by_job(&path, epoch))))
-                || now.is_some_and(|it| input.fingerprint.is_rolled_back(&it, file_manager, &path, epoch));
-            if is_as_rolled_back || (input.is_only_mapped && !is_very_file) {
-                continue;
-            }
-            let input =
-                OpenInput { fingerprint: input.fingerprint.after_pin(file_manager, &path), ..input.clone() };
-            // A pin spares reading a large file, but leaves the ranks with one that has no name.
-            let pinned = input
-                .pin
-                .and_then(|pin| Some((pin, file_manager.pinned_path(pin)?)))
-                .filter(|_| !is_very_file);
-            if (pinned.is_none() || is_rebuilt || then.bytes <= SMALL_BYTES) && input.is_at(&path)? {
-                if is_very_file && now.is_some_and(|it| it.version.bytes > then.bytes) {
-                    file_manager.note_grown(block, input.id);
-                } else if is_very_file
-                    && input.is_mapped
-                    && now.map_or(Ok(false), |it| {
-                        input.fingerprint.may_be_written(&it, file_manager, &path, epoch)
-                    })?
-                {
-                    // Loads are not noted, so nothing tells which bytes the lost work has seen.
-                    let reason = format!(
-                        "the job had {} mapped at the snapshot, and that file has been written or touched since, so the \
-                         lost work may have seen other bytes; if it has not, add --resume, or else start anew with --fresh",
-                        path.display()
-                    );
-                    changed.get_or_insert(Changed { reason, is_another_file: false });
-                }
-                continue;
-            }
-            // A file that has been edited in place has been so under its pin too.
-            if let Some((pin, pinned)) = pinned {
-                if input.is_at(&pinned)? {
-                    file_manager.substitute_input(block, &path, pin)?;
-                    continue;
-                } else if input.is_at(&path)? {
-                    continue;
-                }
-            }
-            let is_in_doubt =
-                input.fingerprint.hash.is_none() && now.is_some_and(|it| it.version.bytes >= then.bytes);
-            let what = match now {
-                None => "has been removed since",
-                Some(_) if is_very_file && is_in_doubt => {
-                    "has been edited or touched since, and has no hash to compare (if its old bytes are unchanged, add --resume)"
-                }
-                Some(_) if is_very_file => {
-                    "has been edited since (if the job may read the new bytes from the snapshot on, add --resume)"
-                }
-                Some(_) if is_in_doubt => {
-                    "has been replaced since, and has no hash to compare (if it is a true copy, name it with --exclude)"
-                }
-                Some(_) => "has been replaced since",
-            };
-            let reason = format!(
-                "the job had {} open at the snapshot, and that file {what}; put the version that the job was reading \
-                 there ({} bytes) and run the same command again, or start anew with --fresh",
-                path.display(),
-                then.bytes
-            );
-            if now.is_none() {
-                return Err(WrongInput(RunFailure::InDoubt(reason)).into());
-            }
-            if !is_very_file {
-                changed = Some(Changed { reason, is_another_file: true });
-            } else {
-                changed.get_or_insert(Changed { reason, is_another_file: false });
+            match input.judge(file_manager, &path, epoch)? {
+                Finding::Same => {}
+                Finding::Grown => file_manager.note_grown(block, input.id),
+                Finding::Pinned(pin) => file_manager.substitute_input(block, &path, pin)?,
+                Finding::Changed(found) if found.is_another_file => changed = Some(found),
+                Finding::Changed(found) => drop(changed.get_or_insert(found)),
+                Finding::Removed(reason) => return Err(WrongInput(RunFailure::InDoubt(reason)).into()),
             }
         }
         Ok(changed)
     }
 }
 
+/// What has become of an open input since the cut.
+enum Finding {
+    Same,
+    Grown,
+    /// It is no longer at its path, and its pin has it as it was.
+    Pinned(InputPin),
+    Changed(Changed),
+    /// With a whole sentence.
+    Removed(String),
+}
+
 impl OpenInput {
+    /// It changes nothing, so a rehearsal judges by the same rule as the restore.
+    fn judge(&self, file_manager: &FileManager, path: &Path, epoch: Epoch) -> io::Result<Finding> {
+        let now = match open(path) {
+            Ok(file) => Fingerprint::of(&file),
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                None
+            }
+            // The rank opens it in spite of its mode, or says why it cannot.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(Finding::Same),
+            Err(error) => return Err(error),
+        };
+        let then = self.fingerprint.version;
+        let is_very_file = now.is_some_and(|now| now.version.id == then.id);
+        // A rollback may put a file back as another one with the same bytes.
+        let is_rebuilt = !is_very_file && file_manager.is_rebuilt(path, self.id)?;
+        let is_as_rolled_back = (self.had_lost_its_name
+            && (is_rebuilt || (is_very_file && file_manager.is_changed_by_job(path, epoch))))
+            || now.is_some_and(|it| self.fingerprint.is_rolled_back(&it, file_manager, path, epoch));
+        if is_as_rolled_back || (self.is_only_mapped && !is_very_file) {
+            return Ok(Finding::Same);
+        }
+        let input = OpenInput { fingerprint: self.fingerprint.after_pin(file_manager, path), ..self.clone() };
+        // A pin spares reading a large file, but leaves the ranks with one that has no name.
+        let pinned =
+            input.pin.and_then(|pin| Some((pin, file_manager.pinned_path(pin)?))).filter(|_| !is_very_file);
+        if (pinned.is_none() || is_rebuilt || then.bytes <= SMALL_BYTES) && input.is_at(path)? {
+            if is_very_file && now.is_some_and(|it| it.version.bytes > then.bytes) {
+                return Ok(Finding::Grown);
+            } else if is_very_file
+                && input.is_mapped
+                && now.map_or(Ok(false), |it| {
+                    input.fingerprint.may_be_written(&it, file_manager, path, epoch)
+                })?
+            {
+                // Loads are not noted, so nothing tells which bytes the lost work has seen.
+                let reason = format!(
+                    "the job had {} mapped at the snapshot, and that file has been written or touched since, so the \
+                         lost work may have seen other bytes; if it has not, add --resume, or else start anew with --fresh",
+                    path.display()
+                );
+                return Ok(Finding::Changed(Changed { reason, is_another_file: false }));
+            }
+            return Ok(Finding::Same);
+        }
+        // A file that has been edited in place has been so under its pin too.
+        if let Some((pin, pinned)) = pinned {
+            if input.is_at(&pinned)? {
+                return Ok(Finding::Pinned(pin));
+            } else if input.is_at(path)? {
+                return Ok(Finding::Same);
+            }
+        }
+        let is_in_doubt =
+            input.fingerprint.hash.is_none() && now.is_some_and(|it| it.version.bytes >= then.bytes);
+        let what = match now {
+            None => "has been removed since",
+            Some(_) if is_very_file && is_in_doubt => {
+                "has been edited or touched since, and has no hash to compare (if its old bytes are unchanged, add --resume)"
+            }
+            Some(_) if is_very_file => {
+                "has been edited since (if the job may read the new bytes from the snapshot on, add --resume)"
+            }
+            Some(_) if is_in_doubt => {
+                "has been replaced since, and has no hash to compare (if it is a true copy, name it with --exclude)"
+            }
+            Some(_) => "has been replaced since",
+        };
+        let reason = format!(
+            "the job had {} open at the snapshot, and that file {what}; put the version that the job was reading \
+                 there ({} bytes) and run the same command again, or start anew with --fresh",
+            path.display(),
+            then.bytes
+        );
+        Ok(match now {
+            None => Finding::Removed(reason),
+            Some(_) => Finding::Changed(Changed { reason, is_another_file: !is_very_file }),
+        })
+    }
+
     /// Only once it has a hash. Until then its time of change is all that proves it the same, for other jobs too.
     fn pin_large(&mut self, file_manager: &FileManager, path: &Path, epoch: Epoch) {
         if self.pin.is_none() && !self.is_only_mapped {

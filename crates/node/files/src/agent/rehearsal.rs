@@ -3,13 +3,13 @@
 use super::disk::Disk;
 use super::file_manager::FileManager;
 use super::outputs;
-use crate::places::{Domain, Layout};
+use crate::places::{Domain, Layout, Role};
 use crate::{Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, Rehearsal};
 use cutline_undo::identity::FileId;
 use cutline_undo::reads::Read;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 impl Places {
     /// [`Self::check_undo_records`], and that the journal holds these `blocks` as they were at `snapshot`.
@@ -44,8 +44,51 @@ impl FileManager {
         Ok(!self.changed_since(cut, &file.into_iter().collect())?.is_empty())
     }
 
+    /// Where the files may be now that a rollback to `cut` would give their old names and leave their bytes: pins, and
+    /// the directories that the job has moved.
+    pub fn whereabouts_since(&self, cut: Epoch) -> io::Result<(Vec<PathBuf>, Vec<PathBuf>)> {
+        let (mut pins, mut directories) = (Vec::new(), Vec::new());
+        for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
+            pins.extend(journal.unwritten_pins(cut)?);
+            directories.extend(journal.moved_directories(cut)?);
+        }
+        Ok((pins, directories))
+    }
+
+    /// Whether this machine's own directories are those in which `block` was at `cut`.
+    pub fn has_run_here(&self, block: Block, cut: Epoch) -> io::Result<bool> {
+        let mut own = self.layout.directories.iter().filter(|it| !it.role.is_temporary());
+        own.try_fold(true, |has, it| Ok(has && Disk::of(&it.journal()).held(cut)?.contains(&block)))
+    }
+
+    /// Whether the job has written or named this `file`, so that its piece has it.
+    pub fn is_carried(&self, path: &Path, file: FileId) -> io::Result<bool> {
+        Ok(self.handled_files()?.contains_key(&file) || self.outputs_so_far()?.contains_key(path))
+    }
+
+    /// Fails if the rollback of one of this machine's own directories would stop at a file that has been taken.
+    fn check_taken_on_own_disks(&self, snapshot: Epoch) -> Result<(), RollbackError> {
+        for directory in self.layout.directories.iter().filter(|it| it.role != Role::Temporary) {
+            let journal = directory.journal();
+            let holds = || {
+                io::Result::Ok(journal.floor()? <= snapshot && !Disk::of(&journal).held(snapshot)?.is_empty())
+            };
+            // After any other error the directory is made again from the snapshot, here or elsewhere.
+            if holds().is_ok_and(|it| it)
+                && let Err(taken @ RollbackError::Taken(_)) =
+                    cutline_undo::check_taken_since(&journal, snapshot)
+            {
+                return Err(taken);
+            }
+        }
+        Ok(())
+    }
+
     /// For every host to do, while no rank runs anywhere. The error is a reason for the user.
     pub fn rehearse(&self, rehearsal: &Rehearsal) -> Result<(), String> {
+        if self.places.stops_if_taken {
+            self.check_taken_on_own_disks(rehearsal.snapshot).map_err(|error| error.to_string())?;
+        }
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
             // A directory of the machine's own that cannot be rolled back is made again from the snapshot.
             if domain == Domain::Shared {

@@ -50,6 +50,17 @@ impl Journal {
         Ok(None)
     }
 
+    /// The pins of the files that the job has renamed, linked or removed since the cut of `target`, and has not written.
+    pub fn unwritten_pins(&self, target: Epoch) -> io::Result<Vec<PathBuf>> {
+        let past = Past::read(self, self.epochs_from(target)?, &Own::KINDS)?;
+        let own = Own::of(self, &past, false)?;
+        let unwritten = past.originals.keys().filter(|file| !own.has_written(**file));
+        Ok(unwritten
+            .flat_map(|file| past.epochs.iter().map(|it| it.pin_path(*file)))
+            .filter(|it| it.exists())
+            .collect())
+    }
+
     fn can_repeat(
         &self,
         read: &Read,

@@ -2,11 +2,12 @@
 
 use crate::RollbackError;
 use crate::journal::Journal;
+use crate::past::Past;
 use crate::reads::{name_at, steps_to};
-use crate::record::Key;
+use crate::record::{Entry, Key};
 use cutline_protocol::Epoch;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Fails if another program has taken files that the job has made since `target`. No rank may be running.
 ///
@@ -18,6 +19,17 @@ pub fn check_taken_since(journal: &Journal, target: Epoch) -> Result<(), Rollbac
 }
 
 impl Journal {
+    /// Where the directories are now that the job may have renamed since the cut of `target`.
+    pub fn moved_directories(&self, target: Epoch) -> io::Result<Vec<PathBuf>> {
+        let past = Past::read(self, self.epochs_from(target)?, &["name", "location", "inode"])?;
+        let tree = super::deletion::find(&past)?;
+        let moved = past.all_names().filter_map(|(_, entry)| match entry {
+            Entry::Directory(id) if tree.has(id) => Some(tree.path(id)),
+            _ => None,
+        });
+        Ok(moved.collect())
+    }
+
     /// Whether the job may have made, removed or renamed something on the way to `path` since the cut of `target`.
     pub fn has_changed_way_since(&self, target: Epoch, path: &Path) -> io::Result<bool> {
         let names = Vec::from_iter(steps_to(path).iter().filter_map(|step| name_at(step)));
