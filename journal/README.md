@@ -774,4 +774,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | partly fixed |
 | [B2549](bugs/bug-2549-taken-open-log-is-not-put-back.md) | `--if-taken redo` did not put back an open log whose name the lost work had made again | fixed |
 | [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | A rollback brings back a removed input that the lost work had linked | open |
+| [B2552](bugs/bug-2552-removed-input-and-a-power-cut.md) | An open input is removed and the power is cut, and no cure works | fixed |
 | [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | A job among power cuts once ended early, with no node to take a copy | open |

@@ -20,6 +20,8 @@ On every server but NFS, and on FUSE and unknown types:
 - Unless the times are known to be prompt, a small input is hashed at each open, and not only until the clock has ticked.
 
 On Lustre a directory is synced by syncing a new file in it. The archive, the stores and the ledger use the same function.
+A directory that is striped over several metadata servers gets one such file on each. An `ioctl` lists them ([`stripes.rs`](../crates/node/private/src/stripes.rs)), and the file's name says which server is to have it.
+The test's mock answers that request as Lustre's source does.
 
 | Option for that file | Result |
 |---|---|
@@ -37,6 +39,5 @@ On Lustre a directory is synced by syncing a new file in it. The archive, the st
 
 ## What is left
 - Nothing here has run on Lustre or GPFS, and the cost was not timed. It is some syncs for each first change of a name or a file in an epoch, and one for each close of an output.
-- A directory that is striped over several of Lustre's metadata servers is committed only on the one that gets the new file.
 - A file system that ignores `fsync` cannot be helped.
 - Where times lag, an edit that keeps the size is still missed in an input that is too large to hash, or that is read through a descriptor which was open already. That is what is left of B1611, with a longer tick.

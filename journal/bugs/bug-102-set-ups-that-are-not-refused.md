@@ -26,7 +26,13 @@ is removed, since a lost record is then missed. The test is `a_power_cut_under_a
 
 **Surviving that power cut was tried** outside cutline, on such a file system in a loop device. Forty links were made and their directories synced, as is done for records on other unordered disks. After the cut and `e2fsck`,
 two were left, since a link's inode cannot be synced. A record in a synced file took 0.8 ms against 0.03, and a change of a name makes about ten. A pin's count of links would need a sync too. So the stop stays,
-and `b102_power_cut_under_an_ext4_without_a_journal.py` shows it. Still untried is to withdraw the mark whenever the whole disk has been synced and no record has been made since.
+and `b102_power_cut_under_an_ext4_without_a_journal.py` shows it.
+
+**A sync of the whole disk between each record and its change** was then tried in cutline itself, without the mark. A job that wrote and renamed 100 files resumed rightly after a power cut and `e2fsck`, in the one trial that we made.
+On a loop device, making and renaming a small file took 21 ms instead of 5, and 26 instead of 8 beside another writer (single runs of debug builds, on a busy machine). It is not merged: each such sync waits for
+all that any program has written to the system's disk, and the test suite, which runs on such a disk and is bound by it, has not been run that way. A whole fix also has to sync so after the journal's other links.
+
+Withdrawing the mark after a whole sync cannot close the case. The mark has to be back before the next record, and a power cut between that and the next sync ends in the same stop.
 
 **A data disk of that kind is now refused.** A new job of one machine stops with 2 if its undo journal would lie on an ext4 that is known to have no journal, unless it is given `--allow-memory-store`.
 The test is `a_data_disk_whose_ext4_has_no_journal_is_refused_before_anything_is_written`, in `tests/tests/launch/starting.rs`.

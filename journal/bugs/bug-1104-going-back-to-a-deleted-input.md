@@ -15,8 +15,11 @@ process has died, which a rollback to any snapshot does too. So that pass is now
 
 The same check covers a link that the job has read, the source of a link or a rename, and an open input with no pin that is gone or replaced.
 
-**Left.** A file that is taken from a machine's own disk still stops the run only after it has gone back, and `--if-taken redo` gets past that. The check errs towards going back, since its only cure for a wrong refusal would be `--exclude`:
-it passes over open inputs on machines' own disks, and replacements that have no hash to compare.
+**Own disks.** Each host now looks for taken files in its own directories too. An open input is judged by the very function that the restore uses (`OpenInput::judge`), so a replacement
+without a hash counts, and `--resume` excuses only an edit in place, as it does there. See also [B1990](bug-1990-refused-from-gives-up-commits.md).
+
+**Left.** If a block is to run on another machine than at the older snapshot, that machine's copy of an open input is compared only by the restore, which then tries the other machines.
+If none has a true copy, the job stops with the older commit intact.
 
 **Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, `so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.
-`fixed/b1104_going_back_stops_at_a_taken_file.py` has the taken file.
+`fixed/b1104_going_back_stops_at_a_taken_file.py` has the taken file, and `so_it_is_at_what_has_been_changed_or_taken_on_a_machines_own_disk` one on an own disk.

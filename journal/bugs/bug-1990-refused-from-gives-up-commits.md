@@ -15,8 +15,14 @@ The rollback has not been made yet, so a file is passed over if the journal has 
 **Tried.** Asking the journal by the identity that the input record has, and asking a view of the cut. That refused a job for inputs that it had itself removed or renamed:
 the two kinds of identity are different hashes, and a view sees only one incarnation.
 
-**Left.** The rehearsal errs towards going back. It passes over inputs on machines' own disks, since the reader need not be the block's host, and over a file that both the job and the user have changed since the cut.
-For those the restore still objects afterwards. The older commit is then intact, and `--resume` goes on from it.
+**Own disks** were passed over, since a piece's reader need not be its block's host. The coordinator now has each piece brought to its host first, which the restore would do anyway, and the host compares.
+
+**A file that the job has moved** and the user has edited is found by its pin, or below the directory that was renamed (`Whereabouts`), and compared there. The rollback's own rehearsal already refused a renamed file in a shared directory, which we had not expected.
+
+**Keeping the newer commits until the restore has finished** was considered and not built. The rollback cuts the shared files back, and no record says how to undo that, so those commits would be kept but not restorable.
+
+**Left.** Three cases are still found only by the restore, with the older commit intact: an edit of the former target of a link that the job has redirected, a host that cannot get its piece, and an input that the job has
+written on an own disk and the user has then edited.
 
 **Tests.** `tests/known-issues/fixed/b1990_refused_from_gives_up_the_commits.py`, `so_it_is_at_an_input_that_the_user_has_changed_since_and_not_at_those_that_the_job_has`,
-and the simulator's `a_step_back_that_would_undo_a_signal_stops_before_it_gives_up_the_newest_commit`.
+`so_it_is_at_an_input_that_the_job_has_moved_and_the_user_has_edited`, and the simulator's `each_host_reads_its_own_piece_before_the_newest_commit_is_given_up` and `a_step_back_that_would_undo_a_signal_stops_before_it_gives_up_the_newest_commit`.

@@ -30,4 +30,7 @@ and loses the mark of a rollback is worse than one that is seen to be gone. So n
 
 Two more ways were thought through. A file under the name that each link leads to would double the calls for every record. A journal that cannot be listed would keep `find` out, but also `cp -a`, `tar` and `du`, and not root.
 
+**A second name for each link** was tried outside cutline: a hard link to one file, named like the link's target. `find -xtype l` then found none of 2,000 links, and the cost was lost in the noise of a busy ext4. On NFS it is
+one more round trip for each record. So this can be closed, but it is not built. Some forty places make such links, the second names have to be removed with them, and one place that is missed turns today's stop into a wrong rollback.
+
 **Found by** independent testing of the files.

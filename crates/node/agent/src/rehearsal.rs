@@ -28,7 +28,7 @@ fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), Rehearsa
             }
         };
         let store = store.map_err(|reason| RehearsalFault { block: Some(piece.0.block), reason })?;
-        check_open_inputs(job_context, &store, piece)
+        check_open_inputs(job_context, &store, piece, rehearsal.is_new_command)
             .and_then(|()| {
                 if rehearsal.is_new_command { check_read_inputs(job_context, &store, piece) } else { Ok(()) }
             })
@@ -61,17 +61,18 @@ fn check_open_inputs(
     job_context: &JobContext,
     store: &Store,
     piece: (PieceName, Digest),
+    is_new_command: bool,
 ) -> Result<(), String> {
     let config = &job_context.site.config;
-    let accepts_edits = config.accepts_changed_inputs && config.settings.from == Some(piece.0.snapshot);
+    let accepts_edits = config.accepts_changed_inputs && is_new_command;
     let part = store.read(piece.0, piece.1, input_check::PART).map_err(std::io::Error::other);
     match part.and_then(|part| {
         input_check::find_edited(&job_context.file_manager, piece.0.block, accepts_edits, part)
     }) {
         Ok(None) => Ok(()),
         Ok(Some(path)) => Err(format!(
-            "the job had {0} open then, and that file has been changed or removed since; put that version back, or add \
-             --exclude {0} to have it read what is there",
+            "the job had {0} open then, and that file has been changed or removed since; put that version back, or see \
+             that another is there and add --exclude {0}",
             path.display()
         )),
         Err(error) => Err(format!("its inputs cannot be checked: {error}")),

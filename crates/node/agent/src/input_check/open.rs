@@ -178,15 +178,19 @@ impl OpenInputs {
                 || (!is_there
                     && (file_manager.has_rerouted(path, epoch..Epoch(u64::MAX))
                         || file_manager.may_roll_back(path, None, epoch)?));
+            let is_from_elsewhere = || {
+                io::Result::Ok(
+                    input.pin.is_some_and(|it| file_manager.has_stayed_behind(it))
+                        || (file_manager.is_on_own_disk(path)
+                            && (!has_run_here || file_manager.is_carried(path, input.id)?)),
+                )
+            };
             let stops = if comes_back {
                 !accepts_edits
                     && whereabouts
                         .find_edited(path, input.fingerprint)?
                         .is_some_and(|it| !input.is_at(&it).unwrap_or(true))
-            } else if !is_there
-                && file_manager.is_on_own_disk(path)
-                && (!has_run_here || file_manager.is_carried(path, input.id)?)
-            {
+            } else if !is_there && is_from_elsewhere()? {
                 // The piece brings it, or it is this machine's copy, for whose sake the restore tries other machines.
                 false
             } else {

@@ -121,6 +121,11 @@ impl FileManager {
         Some(self.layout.journal(pin.domain)?.input_pin_path(pin.file))
     }
 
+    /// Whether the pin was on a disk that this machine does not have, such as the `$TMPDIR` of an earlier allocation.
+    pub fn has_stayed_behind(&self, pin: InputPin) -> bool {
+        pin.domain != Domain::Shared && !self.pinned_path(pin).is_some_and(|it| it.exists())
+    }
+
     /// Has the ranks of `block` open the pinned file in place of `path`, as a file that has no name any more. This
     /// comes after [`load`](Self::load), and before they are attached.
     pub fn substitute_input(&self, block: Block, path: &Path, pin: InputPin) -> io::Result<()> {

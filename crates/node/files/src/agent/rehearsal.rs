@@ -114,7 +114,7 @@ impl FileManager {
             if let Some(path) = spent.map_err(|error| format!("its inputs cannot be checked: {error}"))? {
                 return Err(format!(
                     "the work since then has read {0}, and that file has been changed or removed; put that version \
-                     back (with cp -p), or add --exclude {0} to have it read what is there",
+                     back (with cp -p), or see that another is there and add --exclude {0}",
                     path.display()
                 ));
             }
