@@ -17,12 +17,12 @@ the two kinds of identity are different hashes, and a view sees only one incarna
 
 **Own disks** were passed over, since a piece's reader need not be its block's host. The coordinator now has each piece brought to its host first, which the restore would do anyway, and the host compares.
 
-**A file that the job has moved** and the user has edited is found by its pin, or below the directory that was renamed (`Whereabouts`), and compared there. The rollback's own rehearsal already refused a renamed file in a shared directory, which we had not expected.
+**A file that the job has moved** and the user has edited is found by its pin, or where the job's former directory or link leads (`Whereabouts`), and compared there. The rollback's own rehearsal already refused a renamed file in a shared directory, which we had not expected.
 
 **Keeping the newer commits until the restore has finished** was considered and not built. The rollback cuts the shared files back, and no record says how to undo that, so those commits would be kept but not restorable.
 
-**Left.** Three cases are still found only by the restore, with the older commit intact: an edit of the former target of a link that the job has redirected, a host that cannot get its piece, and an input that the job has
-written on an own disk and the user has then edited.
+**Left.** Two cases may still be found only by the restore, with the older commit intact: a host that cannot get its piece, and a refusal of an own disk's rollback other than for a taken file. We made
+a case of neither. With `--if-taken redo`, an output that the user had emptied or edited there stopped nothing.
 
-**Tests.** `tests/known-issues/fixed/b1990_refused_from_gives_up_the_commits.py`, `so_it_is_at_an_input_that_the_user_has_changed_since_and_not_at_those_that_the_job_has`,
+**Tests.** `fixed/b1990_going_back_stops_at_an_edited_output.py`, `tests/known-issues/fixed/b1990_refused_from_gives_up_the_commits.py`, `so_it_is_at_an_input_that_the_user_has_changed_since_and_not_at_those_that_the_job_has`,
 `so_it_is_at_an_input_that_the_job_has_moved_and_the_user_has_edited`, and the simulator's `each_host_reads_its_own_piece_before_the_newest_commit_is_given_up` and `a_step_back_that_would_undo_a_signal_stops_before_it_gives_up_the_newest_commit`.

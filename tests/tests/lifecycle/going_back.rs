@@ -198,13 +198,15 @@ at('newest'); open('result', 'w').write(text + file.read())";
 /// B1990. The option `--resume` accepts an edit of an open input, and not its loss.
 #[test]
 fn so_it_is_at_an_input_that_the_job_has_moved_and_the_user_has_edited() {
-    let body = "text = open('renamed').read() + open('now/below').read(); file = open('open'); at('older')
-os.rename('renamed', 'away'); os.rename('now', 'last'); at('newest'); open('result', 'w').write(text + file.read())";
+    let body = "text = open('renamed').read() + open('now/below').read(); open('link').read(); file = open('open'); at('older')
+os.rename('renamed', 'away'); os.rename('now', 'last'); os.remove('link'); os.symlink('away', 'link')
+at('newest'); open('result', 'w').write(text + file.read())";
     let changes = [
         ["cp -p away ..; printf 33 >away", "cp -p ../away .", "", "renamed was edited"],
         ["printf 33 >last/below", "printf 2 >last/below", "", "below has been changed"],
+        ["printf 33 >target", "printf 4 >target", "", "link has been changed"],
         ["cp -p open ..; printf 44 >open; rm open", "cp -p ../open .", "--resume", "/open open then"],
     ];
-    let inputs = "mkdir now; printf 1 >renamed; printf 2 >now/below; printf 3 >open";
+    let inputs = "mkdir now; printf 1 >renamed; printf 2 >now/below; printf 3 >open; printf 4 >target; ln -s target link";
     assert_eq!(refuses_each("", (inputs, body), &changes), "123");
 }

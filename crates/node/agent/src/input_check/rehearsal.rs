@@ -60,7 +60,7 @@ pub(super) struct Whereabouts<'a> {
 struct Known {
     /// By the id in a file's version.
     pins: BTreeMap<u64, PathBuf>,
-    moved_directories: Vec<PathBuf>,
+    former_ways: Vec<PathBuf>,
     handled: BTreeMap<FileId, Handling>,
 }
 
@@ -75,14 +75,17 @@ impl<'a> Whereabouts<'a> {
         let known = match &mut self.known {
             Some(known) => known,
             unknown => {
-                let (pins, moved_directories) = file_manager.whereabouts_since(cut)?;
+                let (pins, former_ways) = file_manager.whereabouts_since(cut)?;
                 let pins =
                     pins.into_iter().filter_map(|it| Some((Fingerprint::at(&it)?.version.id, it))).collect();
-                unknown.insert(Known { pins, moved_directories, handled: file_manager.handled_files()? })
+                unknown.insert(Known { pins, former_ways, handled: file_manager.handled_files()? })
             }
         };
-        let tails = || path.ancestors().skip(1).filter_map(|it| path.strip_prefix(it).ok());
-        let below = known.moved_directories.iter().flat_map(|top| tails().map(|tail| top.join(tail)));
+        let tails = || path.ancestors().filter_map(|it| path.strip_prefix(it).ok());
+        let below = known
+            .former_ways
+            .iter()
+            .flat_map(|top| tails().map(|tail| top.components().chain(tail.components()).collect()));
         // One that has a record and is not among the pins is one that the job has written.
         let has_no_record = |it: &PathBuf| {
             id_at(it)

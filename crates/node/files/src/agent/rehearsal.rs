@@ -45,12 +45,12 @@ impl FileManager {
     }
 
     /// Where the files may be now that a rollback to `cut` would give their old names and leave their bytes: pins, and
-    /// the directories that the job has moved.
+    /// the places to which its former directories and links lead.
     pub fn whereabouts_since(&self, cut: Epoch) -> io::Result<(Vec<PathBuf>, Vec<PathBuf>)> {
         let (mut pins, mut directories) = (Vec::new(), Vec::new());
         for (_, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
             pins.extend(journal.unwritten_pins(cut)?);
-            directories.extend(journal.moved_directories(cut)?);
+            directories.extend(journal.former_ways(cut)?);
         }
         Ok((pins, directories))
     }

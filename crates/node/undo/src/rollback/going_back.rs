@@ -19,12 +19,15 @@ pub fn check_taken_since(journal: &Journal, target: Epoch) -> Result<(), Rollbac
 }
 
 impl Journal {
-    /// Where the directories are now that the job may have renamed since the cut of `target`.
-    pub fn moved_directories(&self, target: Epoch) -> io::Result<Vec<PathBuf>> {
+    /// Where the names led that the job has changed since the cut of `target`, if they were directories or symbolic links.
+    pub fn former_ways(&self, target: Epoch) -> io::Result<Vec<PathBuf>> {
         let past = Past::read(self, self.epochs_from(target)?, &["name", "location", "inode"])?;
         let tree = super::deletion::find(&past)?;
-        let moved = past.all_names().filter_map(|(_, entry)| match entry {
+        let moved = past.all_names().filter_map(|(name, entry)| match entry {
             Entry::Directory(id) if tree.has(id) => Some(tree.path(id)),
+            Entry::File(id) if tree.has(name.directory) => {
+                Some(tree.path(name.directory).join(&**past.original(id)?.attributes.target.as_ref()?))
+            }
             _ => None,
         });
         Ok(moved.collect())
