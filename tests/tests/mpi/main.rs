@@ -5,6 +5,7 @@ mod examples;
 mod groups;
 mod models;
 mod mpis;
+mod proxy;
 mod skew;
 mod stalls;
 mod survival;
