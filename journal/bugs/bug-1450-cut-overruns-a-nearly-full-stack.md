@@ -15,6 +15,9 @@ A call through the C library took up to 5 KB for our own frames.
 - From such a stack, an MPI call does the channels' work on a stack from the pool. An `MPI_Allreduce` of 2 MiB took 6,064 bytes and now takes 2,912, where a plain run takes 2,584.
 - If one of the program's signals interrupts us there, its handler keeps that stack and the thread gets another. So the handler may switch to another coroutine and come back much later.
 
+- A handler that jumps away used to leave that stack behind: 2,000 jumps made 4,042 mappings of 46. It is now taken back when another call is interrupted that has come from the same address of the program's stack,
+  since that call has overwritten the first one's return address (`guest/src/loans.rs`). The first 1,024 are spared, for coroutines that share a stack by copying it. A call from an ordinary stack runs no more instructions than before, and one that moves runs three more.
+
 That replaced two other changes of stack: the one for fences, and the one that turned the program's signal stack off during a file call.
 
 | Considered | Why not |
@@ -22,7 +25,8 @@ That replaced two other changes of stack: the one for fences, and the one that t
 | Refuse `makecontext` on a stack under 32 KiB | It misses a large stack that is nearly full, and libraries that switch stacks themselves. |
 | Give `makecontext` a larger stack of ours | A program that scans or copies its coroutines' stacks would go wrong in silence. |
 | Use the program's signal stack if it has one | It may have 2 KiB, or may have been freed by a program that never gets a signal. |
-| Move every call, also from the ordinary stack | A collector that stops threads in a handler scans from there to the stack's end. And each jump out of a waiting call loses a stack. This was tried: after 2,000 jumps out of `sigsuspend` a program had 4,042 mappings in place of 46, so it would die after some 32,000. |
+| Move every call, also from the ordinary stack | A collector that stops threads in a handler scans from there to the stack's end. This was tried: such a handler that interrupts `sigsuspend` ends well today, and dies of signal 11 once the call has moved. |
+| Take a lent stack back once the thread is seen outside it | A handler that has switched to another coroutine comes back to it, as in `preempted.c`. |
 | Copy our live frames aside while a handler runs | A cancellation unwinds through them. |
 
 **Cost.** Four instructions for each call from an ordinary stack, as many for each stay in the channels, and a copy of the signal frame for each trapped call. Each thread has two more mappings. None of that was timed.
@@ -31,8 +35,10 @@ That replaced two other changes of stack: the one for fences, and the one that t
 
 - A call still takes up to about 500 bytes of its caller's stack, and an MPI call about that much more than in a plain run. Open MPI's own code takes 3.6 KB for its first message to a peer over libfabric. The first timed wait and each `pthread_create` take up to 1.3 KB more.
 - A program that switches stacks by its own assembly code, to a local variable on the thread's ordinary stack, still needs 5 KB there for a call. A cut needs nothing.
-- A handler that jumps out of a coroutine's call leaves our stack behind. After some 30,000 such jumps the process has no mappings left, and dies.
+  Its stack pointer looks like that of any other function, so only moving every call would help, and that kills collectors.
+- Jumps out of calls from more than 256 different addresses still leave stacks behind. After some 30,000 of those the process has no mappings left, and dies.
+- Once `makecontext` has been given a local variable, calls from the frames above it move too. A handler that interrupts one and scans to the stack's end dies.
 - A handler with `SA_ONSTACK` that interrupts a coroutine's call runs on our stack and not on the program's signal stack. `sigaltstack` tells it so.
 
-**Tests.** `nothing_is_written_below_a_nearly_full_stack`, `a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away`,
+**Tests.** `jumps_out_of_a_coroutines_calls_do_not_use_up_the_mappings`, `nothing_is_written_below_a_nearly_full_stack`, `a_handler_runs_on_the_stack_that_it_has_asked_for_and_may_switch_away`,
 `an_mpi_call_takes_little_more_of_a_coroutines_stack_than_in_a_plain_run`, and `fixed/b1450_cut_overruns_a_nearly_full_stack.py` among the known issues.

@@ -333,6 +333,13 @@ fn an_mpi_call_takes_little_more_of_a_coroutines_stack_than_in_a_plain_run() {
     assert_eq!(calls.protected().interval("off").run().exits_with(0).stdout, "");
 }
 
+/// B1450
+#[test]
+fn jumps_out_of_a_coroutines_calls_do_not_use_up_the_mappings() {
+    let jumps = Workload::new(1, program("process/many_jumps"));
+    assert_eq!(jumps.protected().interval("off").run().exits_with(0).stdout, "steady\n");
+}
+
 fn file_calls_take_little_stack(calls: Workload) {
     let mut job = calls.input("input", "1\n").input("old", "2\n").protected().interval("off").start();
     job.prints("ready");

@@ -11,6 +11,7 @@
 
 use crate::CriticalSection;
 use crate::detour::{Arguments, unfenced_syscall};
+use crate::loans;
 use crate::stack::{STACK_BYTES, give_back, holds, take};
 use libc::{REG_RSP, SS_DISABLE, SS_ONSTACK, siginfo_t, stack_t, ucontext_t};
 use std::arch::{asm, naked_asm};
@@ -38,6 +39,8 @@ struct Stacks {
     roomy_bytes: AtomicUsize,
     /// The start of the stack that was last left to one of the program's handlers, or 0.
     lent: AtomicUsize,
+    /// Where the call that has moved to our stack has left the program's, or 0.
+    origin: AtomicUsize,
     /// The signal stack that the program has set, which has no bytes if there is none.
     programs_start: AtomicUsize,
     programs_bytes: AtomicUsize,
@@ -191,14 +194,17 @@ pub unsafe extern "C" fn call_with_room() {
         ".cfi_offset rbp, -16",
         "mov rbp, rsp",
         ".cfi_def_cfa_register rbp",
+        "mov fs:[rax + {origin}], rbp",
         // In one instruction, since a handler may leave the thread with another stack.
         "mov rsp, fs:[rax + {top}]",
         "call r11",
+        "mov r10, [rip + cutline_signal_stacks@GOTTPOFF]; mov qword ptr fs:[r10 + {origin}], 0",
         "leave",
         ".cfi_def_cfa rsp, 8",
         "ret",
         ".cfi_endproc",
         top = const offset_of!(Stacks, top),
+        origin = const offset_of!(Stacks, origin),
         roomy_start = const offset_of!(Stacks, roomy_start),
         roomy_bytes = const offset_of!(Stacks, roomy_bytes),
         stack_bytes = const STACK_BYTES,
@@ -231,7 +237,18 @@ pub fn go_on_in_programs_place(
 /// [`call_with_room`] would have chosen.
 pub fn go_on_with_room(next: Handler, info: &mut siginfo_t, context: &mut ucontext_t) {
     let pointer = interrupted_pointer(context);
-    go_on_within(if has_room(pointer) { 0..pointer - RED_ZONE_BYTES } else { 0..0 }, next, info, context);
+    if has_room(pointer) || is_own(pointer) {
+        return go_on_within(0..pointer - RED_ZONE_BYTES, next, info, context);
+    }
+    this_thread().origin.store(pointer, SeqCst);
+    next(info.si_signo, info, context);
+    forget_origin();
+}
+
+/// Not inlined, since the call may have come back on another thread.
+#[inline(never)]
+fn forget_origin() {
+    this_thread().origin.store(0, SeqCst);
 }
 
 /// Moves the signal frame to the end of `room`, if it fits there and is all that our stack holds.
@@ -260,13 +277,15 @@ fn go_on_within(room: Range<usize>, next: Handler, info: &mut siginfo_t, context
 }
 
 /// Runs one of the program's handlers, which sees its own signal stack in the context. If it jumps away from our stack,
-/// that is never used again. [`leave_handler`] must follow.
+/// [`loans`] takes that back later. [`leave_handler`] must follow.
 pub fn run_handler(context: &mut ucontext_t, handler: impl FnOnce(&mut ucontext_t)) {
     let (start, outer) = (this_thread().start(), this_thread().lent.load(SeqCst));
     if start == 0 {
         return handler(context);
     }
     let is_lending = holds(start, &raw const start as usize);
+    let origin = this_thread().origin.swap(0, SeqCst);
+    let is_noted = is_lending && loans::begin(origin, start);
     if is_lending {
         this_thread().lent.store(start, SeqCst);
         replace_own(take());
@@ -274,12 +293,13 @@ pub fn run_handler(context: &mut ucontext_t, handler: impl FnOnce(&mut ucontext_
     context.uc_stack = this_thread().programs();
     (context.uc_stack.ss_flags == SS_AUTODISARM).then(|| this_thread().set_programs(NONE));
     handler(context);
-    end_handler(context, is_lending.then_some((start, outer)));
+    is_noted.then(|| loans::end(origin, start));
+    end_handler(context, origin, is_lending.then_some((start, outer)));
 }
 
 /// Not inlined, since the handler may have come back on another thread.
 #[inline(never)]
-fn end_handler(context: &ucontext_t, loan: Option<(usize, usize)>) {
+fn end_handler(context: &ucontext_t, origin: usize, loan: Option<(usize, usize)>) {
     let thread = this_thread();
     thread.set_programs(context.uc_stack);
     if let Some((start, outer)) = loan {
@@ -287,6 +307,7 @@ fn end_handler(context: &ucontext_t, loan: Option<(usize, usize)>) {
         thread.lent.store(outer, SeqCst);
         (stand_in.ss_size != 0).then(|| give_back(stand_in.ss_sp as usize));
     }
+    thread.origin.store(origin, SeqCst);
 }
 
 /// Comes last in a handler during which the thread may have been restored or given another stack, with every signal
