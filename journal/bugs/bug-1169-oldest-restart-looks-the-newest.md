@@ -28,7 +28,11 @@ The pins of the epochs that it has undone are now removed one by one, as a commi
 **Cost, not timed.** About eight more calls for each pin that comes or goes, which on a file server are requests. There a commit also lists the epoch that it removes, and a `stat` of a file that has changed
 since the job began, and was not last written, makes up to four more requests.
 
-**Left as it is.** A note that a full disk has no room for, or that a program has deleted, leaves the kernel's time. On a file server that has no locks, two pins of one file that come or go in the same instant may leave the time of one of them.
+**A full disk, and a server without locks.** The file `times/lock` has 16 KiB set aside, and a note for which no link can be made goes into one of its 512 slots (`undo/src/spare_notes.rs`). Each look that finds no link costs one more `stat`.
+Where a lock is refused, a turn is a name that only one process can make. Each has a unit test, but neither has run on a disk that was really full or on such a server.
+Stopping the job at a lost note was not chosen: `stat` does not tell whether a program reads that field, so every job would stop after a full disk.
+
+**Left as it is.** The kernel's time shows if more than 512 notes find no room at once, if the file system cannot set blocks aside, or if a program deletes a note. No reserve has room for any number of files. A holder that is frozen for a second loses its turn.
 An input that each machine has of its own has that machine's time, as under `mpirun`.
 
 **Tests.** `nor_does_a_rollback_move_it`, and `restored_status.rs`, whose file server is FUSE. None runs on NFS.

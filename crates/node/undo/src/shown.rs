@@ -10,6 +10,7 @@
 use crate::disk::{make_directory, open_mark, parent, unless_absent};
 use crate::identity::{Inode, Status, read_link};
 use crate::journal::{DirectoryLock, Journal};
+use crate::spare_notes::{self, Spare};
 use crate::times::look;
 use cutline_private::Anchor;
 use rustix::fd::AsFd;
@@ -30,8 +31,12 @@ fn read(path: &Path, is_remote: bool, real_ns: u64, look: impl FnOnce() -> Optio
         // Another machine may have made the note since this one last missed it.
         Status::of(&Inode::open(parent(path)).ok()??.fd).ok()?;
     }
-    let until_ns = if is_remote { Status::fresh(path) } else { Status::at(path) }.ok()?.modified_ns();
-    (until_ns == OPEN_NS || real_ns <= until_ns).then_some(())?;
+    let holds = |until_ns: u64| until_ns == OPEN_NS || real_ns <= until_ns;
+    let Ok(note) = (if is_remote { Status::fresh(path) } else { Status::at(path) }) else {
+        let spare = spare_notes::read(path).filter(|it| holds(it.until_ns))?;
+        return (Some(spare.look) == look()).then_some(spare.shown_ns);
+    };
+    holds(note.modified_ns()).then_some(())?;
     let target = read_link(CWD, path).ok()?;
     let (shown_ns, noted_look) = target.to_str()?.split_once('.')?;
     u64::from_str_radix(shown_ns, 16).ok().filter(|_| u32::from_str_radix(noted_look, 16).ok() == look())
@@ -43,7 +48,10 @@ fn write(path: &Path, shown_ns: u64, file: Status) -> io::Result<()> {
         unless_absent(fs::remove_file(&*path))?;
         std::os::unix::fs::symlink(format!("{shown_ns:x}.{:x}", look(file)), &*path)
     };
-    unless_absent(make())?.map_or_else(|| make_directory(parent(path)).and_then(|()| make()), Ok)
+    let made = unless_absent(make())
+        .and_then(|it| it.map_or_else(|| make_directory(parent(path)).and_then(|()| make()), Ok));
+    let spare = Spare { shown_ns, until_ns: file.changed_ns(), look: look(file) };
+    made.inspect(|()| spare_notes::remove(path)).or_else(|error| spare_notes::write(path, spare).ok_or(error))
 }
 
 /// With no time, the note holds until now, by the clock of its file system.
@@ -52,28 +60,66 @@ fn hold_until(path: &Path, time_ns: Option<u64>) -> io::Result<()> {
         |ns: u64| Timespec { tv_sec: (ns / 1_000_000_000) as i64, tv_nsec: (ns % 1_000_000_000) as i64 };
     let time = time_ns.map_or(Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, exactly);
     let times = Timestamps { last_access: time, last_modification: time };
-    Ok(rustix::fs::utimensat(CWD, &*Anchor::private(path)?, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+    rustix::fs::utimensat(CWD, &*Anchor::private(path)?, &times, AtFlags::SYMLINK_NOFOLLOW)
+        .or_else(|errno| spare_notes::hold_until(path, time_ns).ok_or(errno.into()))
 }
 
 fn remove(path: &Path) {
+    unlink(path);
+    spare_notes::remove(path);
+}
+
+fn unlink(path: &Path) {
     let _ = Anchor::private(path).and_then(|it| fs::remove_file(&*it));
 }
 
 /// Keeps other pins of the file from coming or going, since each would take the time that the other has left for the
 /// job's. The holder may be frozen, so the wait has an end.
-fn take_turn(journal: &Path, inode_number: u64) -> Option<DirectoryLock> {
-    const PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
-    let path = journal.join("times/lock");
+fn take_turn(journal: &Path, inode_number: u64) -> Option<Turn> {
+    let path = journal.join(spare_notes::FILE);
     let file =
         open_mark(&path).or_else(|_| make_directory(parent(&path)).and_then(|()| open_mark(&path))).ok()?;
-    let (byte, began) = ((inode_number % (1 << 30)) as i64, std::time::Instant::now());
-    while let Err(error) = DirectoryLock::set(&file, (libc::F_OFD_SETLK, libc::F_WRLCK), byte) {
-        if error.raw_os_error() != Some(libc::EAGAIN) || began.elapsed() > PATIENCE {
-            return None;
+    spare_notes::reserve(&file);
+    let byte = (inode_number % (1 << 30)) as i64;
+    match wait_while(libc::EAGAIN, || DirectoryLock::set(&file, (libc::F_OFD_SETLK, libc::F_WRLCK), byte)) {
+        Ok(()) => Some(Turn::Lock { _held: DirectoryLock(file) }),
+        Err(error) if error.raw_os_error() == Some(libc::EAGAIN) => None,
+        Err(_) => take_turn_without_locks(journal, inode_number),
+    }
+}
+
+/// Only one can make a name. One that stays for too long is a dead holder's, and is taken over.
+fn take_turn_without_locks(journal: &Path, inode_number: u64) -> Option<Turn> {
+    let path = note_path(journal, inode_number).with_extension("turn");
+    match wait_while(libc::EEXIST, || std::os::unix::fs::symlink("taken", &*Anchor::private(&path)?)) {
+        Err(error) if error.raw_os_error() != Some(libc::EEXIST) => None,
+        _ => Some(Turn::Name(path)),
+    }
+}
+
+fn wait_while(errno: i32, attempt: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    const PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
+    let began = std::time::Instant::now();
+    loop {
+        match attempt() {
+            Err(error) if error.raw_os_error() == Some(errno) && began.elapsed() < PATIENCE => {}
+            result => return result,
         }
         let _ = rustix::thread::nanosleep(&Timespec { tv_sec: 0, tv_nsec: 50_000 });
     }
-    Some(DirectoryLock(file))
+}
+
+enum Turn {
+    Lock { _held: DirectoryLock },
+    Name(PathBuf),
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if let Self::Name(path) = self {
+            unlink(path);
+        }
+    }
 }
 
 /// Runs `change`, which makes or removes a pin. `status` asks about the file, and may fail once the pin has gone.
@@ -170,6 +216,35 @@ mod tests {
     #[test]
     fn so_do_those_on_a_file_server() {
         churn_pins(true);
+    }
+
+    #[test]
+    fn a_server_without_locks_gives_one_turn_at_a_time_and_outlasts_a_dead_holder() {
+        let top = tempfile::tempdir_in("/dev/shm").unwrap();
+        make_directory(&top.path().join("times")).unwrap();
+        let name = note_path(top.path(), 7).with_extension("turn");
+        std::mem::forget(take_turn_without_locks(top.path(), 7).unwrap());
+        let began = std::time::Instant::now();
+        let turn = take_turn_without_locks(top.path(), 7).unwrap();
+        assert!(began.elapsed().as_secs() >= 1 && name.is_symlink());
+        drop(turn);
+        assert!(!name.is_symlink());
+    }
+
+    /// A directory in the link's place stands for a full disk.
+    #[test]
+    fn a_spare_note_holds_as_a_link_would() {
+        let top = tempfile::tempdir_in("/dev/shm").unwrap();
+        drop(take_turn(top.path(), 1));
+        let (path, file) = (note_path(top.path(), 1), Status::at(top.path()).unwrap());
+        fs::create_dir(&path).unwrap();
+        write(&path, 5, file).unwrap();
+        fs::remove_dir(&path).unwrap();
+        hold_until(&path, Some(10)).unwrap();
+        let ask = |real_ns| changed_ns((top.path(), false), (1, real_ns), || Some(file));
+        assert_eq!([ask(10), ask(11)], [Some(5), None]);
+        remove(&path);
+        assert_eq!(ask(10), None);
     }
 
     fn churn_pins(is_remote: bool) {
