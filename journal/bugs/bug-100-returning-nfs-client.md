@@ -64,6 +64,18 @@ A shared log with hard links that cannot be found used to keep its inode in sile
 
 **What is left.** A creation that was under way can make its name again, if that is free when the client returns; the restore warns of it. Its request names only the job's directory, which no
 rollback may replace. Making the file in the journal and linking it would be fenced, but the file would not inherit its directory's group, ACL or layout, and a directory cannot be linked. Waiting for it would make many more losses need a person.
-A hidden directory of each incarnation inside the job's own would pass those on, and a file could be made there and then linked. That has not been tried.
+
+**A hidden directory was tried, and fails.** Each incarnation would have one inside each of the job's directories, make a file there, and link it. The sequence of calls was tried by a script on a local disk, and not in cutline or on NFS.
+
+| Tried | Seen |
+|---|---|
+| The late link of a file that a rollback has removed | `ENOENT`, so this much is fenced. |
+| Two processes take a lock by `mkdir`, each by renaming its own directory into place | Both succeed. NFS has no rename that refuses to replace, and a directory cannot be linked. |
+| `chmod g+s` on the job's directory, and then a creation | The file has group 0, where a plain one has 5. |
+| An outsider removes the job's emptied directory | `ENOTEMPTY`. |
+
+The last three are wrong results that need no failure. And the `mkdir` of the hidden directory is itself a creation that names only the job's directory, so it can come late in the same way.
+That holds for any design: the first request that adds to a directory either names that directory alone, and cannot be fenced, or brings something that was made elsewhere, and has not inherited from it.
+So the choice is between waiting for a person after an ordinary loss, and a warning that names the file. The warning stays.
 
 **Found by:** not recorded. The documents admitted it at 493d1ef, and a review of them listed it as a bug.
