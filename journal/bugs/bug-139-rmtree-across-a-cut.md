@@ -23,7 +23,11 @@ which is then shown another one for good. The tests are in `restored_status.rs`,
 and a block that arrives gives those to the copies (`agent/own_numbers.rs`). Outside such directories a process remembers every directory of a machine's own that it has looked at, and no longer only 32. Each costs a few calls before a cut.
 The test is `a_spares_own_directories_have_the_numbers_and_the_times_of_birth_of_the_first_machines`. The longer list has none of its own.
 
-**Left as it is.** A new process sees the spare's number for a directory that does not travel, or that the inventory had no room for, and for an input file. The device number is the present machine's, except for the very last directory. A block that is packed beside
+**The fourth fix.** The inventory has the same for 4,096 input files, and for the other directories from which the job has read. Each cut notes the device that is shown for each mount point, and a restore gives it to whatever is mounted there (`rank/devices.rs`).
+That reads the kernel's list of mounts once for each process and cut, outside the pause. It was not timed. The tests are `and_so_have_its_inputs_and_the_directories_from_which_the_job_has_read` and `a_disk_that_is_mounted_anew_keeps_its_device_number`.
+
+**Left as it is.** A new process sees the spare's number for what the inventory lacks: further input files, a directory outside those that travel from which nothing was read, and all of a spare's disk if no directory travels.
+To know every such number, a snapshot would have to list the whole disk. A device keeps its number only if the spare has a mount at the same point, and `stat` agrees with the list of mounts, which it does not for a subvolume of btrfs. A block that is packed beside
 a stranger on one disk gets no numbers from its snapshot, since the two may have had the same.
 
 **Found by:** not recorded.

@@ -58,7 +58,7 @@ at('lost')",
 fn what_cannot_be_undone_across_the_edge_is_refused_unless_the_directory_is_shared() {
     for script in [
         "open('a', 'w').close(); os.link('a', scratch + '/b'); open(scratch + '/b', 'a', 1).write('1\\n')",
-        "os.mkdir('a'); new = os.path.abspath('b'); os.rename('a', scratch + '/a'); os.chdir(scratch + '/a'); os.rename(os.getcwd(), new)",
+        "os.mkdir(scratch + '/a'); held = os.open(scratch + '/a', 0); os.rename(scratch + '/a', 'b'); os.mkdir('c', dir_fd=held)",
     ] {
         let workload = model(script);
         let sandbox = workload.sandbox();
@@ -71,6 +71,24 @@ fn what_cannot_be_undone_across_the_edge_is_refused_unless_the_directory_is_shar
             .wait()
             .exits_with(0);
     }
+}
+
+/// B1168
+#[test]
+fn a_process_goes_along_with_its_directory_across_the_edge() {
+    let job = loses_work(
+        "import subprocess
+work = os.getcwd()
+def move(name):
+    os.makedirs(f'{scratch}/{name}/inner'); os.chdir(f'{scratch}/{name}/inner'); open('early', 'w').write('1')
+    subprocess.check_call(['mv', f'{scratch}/{name}', work])
+move('a'); assert os.getcwd() == work + '/a/inner'
+move('b'); assert sorted(os.listdir('../..')) == ['a', 'b']
+move('c'); assert os.listdir() == ['early']
+move('d'); at('saved'); open('early', 'a').write('2')
+move('e'); open('late', 'w').write('3'); at('lost')",
+    );
+    assert_eq!(["work/d/inner/early", "work/e/inner/late"].map(|it| job.sandbox.read(it)), ["12", "3"]);
 }
 
 #[test]
@@ -435,5 +453,31 @@ fn an_input_that_is_staged_again_does_not_take_the_place_of_what_the_job_has_mad
         } else {
             job.wait().exits_with(65).says("first/sums, a temporary file of theirs");
         }
+    }
+}
+
+/// B139
+#[test]
+fn a_disk_that_is_mounted_anew_keeps_its_device_number() {
+    if in_namespaces() {
+        let workload = model(
+            "import subprocess
+look = lambda: (os.stat('../disk').st_dev, subprocess.check_output(['stat', '-c%d', '../disk', '.']))
+before = look(); at('saved'); assert look() == before",
+        );
+        let sandbox = workload.sandbox();
+        let disk = sandbox.make_folder("disk");
+        let run = |words: &[&str]| {
+            assert!(
+                std::process::Command::new(words[0]).args(&words[1..]).arg(&disk).status().unwrap().success()
+            );
+        };
+        run(&["mount", "-t", "tmpfs", "first"]);
+        let mut job = allocation(&workload, &sandbox, "first").start_in(sandbox);
+        suspend_at(&mut job, "saved");
+        run(&["mount", "-t", "tmpfs", "second"]);
+        job.run_again();
+        job.wait().exits_with(0);
+        (0..2).for_each(|_| run(&["umount", "--lazy"]));
     }
 }

@@ -551,3 +551,14 @@ fn a_spares_own_directories_have_the_numbers_and_the_times_of_birth_of_the_first
         move_after(&first, "mkdir -p $(seq -f d%g/inner 40)", "true", &last, true).all_exit_with(0);
     }
 }
+
+/// B139. The ranks work in `run`, so `data` does not travel.
+#[test]
+fn and_so_have_its_inputs_and_the_directories_from_which_the_job_has_read() {
+    if in_namespaces() {
+        let look = "$(stat -c '%i %.9W' input ../data ../data/sst)";
+        let first = format!("read <../data/sst; before={look}; echo seen; ");
+        let setup = "mkdir run data; echo 1 | tee run/input >data/sst";
+        move_after(&first, setup, "true", &format!("[ \"$before\" = \"{look}\" ]"), true).all_exit_with(0);
+    }
+}

@@ -25,19 +25,40 @@ pub struct Numbers {
     given: BTreeMap<InodeNumber, Option<InodeNumber>>,
     /// The times of birth to show, by a file's real inode number and its real time of birth.
     births: BTreeMap<(u64, u64), u64>,
+    /// The devices to show for this machine's. They only trade places, so no two look the same.
+    #[serde(skip)]
+    devices: BTreeMap<u64, u64>,
 }
 
 impl Numbers {
     pub const fn new() -> Self {
-        Self { by_real: BTreeMap::new(), given: BTreeMap::new(), births: BTreeMap::new() }
+        Self {
+            by_real: BTreeMap::new(),
+            given: BTreeMap::new(),
+            births: BTreeMap::new(),
+            devices: BTreeMap::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.given.is_empty() && self.births.is_empty()
+        self.given.is_empty() && self.births.is_empty() && self.devices.is_empty()
+    }
+
+    pub fn device(&self, real: u64) -> u64 {
+        self.devices.get(&real).copied().unwrap_or(real)
+    }
+
+    /// Comes before any number is given. The device that has been shown as `shown` takes the place of `real`.
+    pub fn give_device(&mut self, real: u64, shown: u64) {
+        let (freed, other) =
+            (self.device(real), self.devices.iter().find(|it| *it.1 == shown).map_or(shown, |it| *it.0));
+        if freed != shown {
+            self.devices.extend([(real, shown), (other, freed)]);
+        }
     }
 
     pub fn shown(&self, real: InodeNumber) -> InodeNumber {
-        let mut shown = real;
+        let mut shown = (self.device(real.0), real.1);
         while self.given.contains_key(&shown) {
             shown.1 = shown.1.wrapping_add(1 << 48);
         }
@@ -209,6 +230,7 @@ impl Journal {
         let (devices, mut lapsed) = (table.devices(), BTreeSet::new());
         let here = |it: InodeNumber| Some((devices.get(it.0 as usize).copied()??, it.1));
         for (shown, real) in table.numbers.given.iter().filter_map(|(it, real)| Some((here(*it)?, real))) {
+            let shown = (numbers.device(shown.0), shown.1);
             match real.and_then(here) {
                 Some(real) => numbers.give(real, shown),
                 None => drop(lapsed.insert(shown)),

@@ -10,6 +10,8 @@ use std::{fs, io};
 
 /// No further directory is listed after so many entries. Each costs a `stat` and some 100 bytes in every snapshot.
 const ENTRIES_MAX: usize = 100_000;
+/// So many files keep their inode numbers on a spare, the nearest to the top first. Each new process there reads the table.
+const NUMBERED_FILES_MAX: usize = 4096;
 /// Installed software is taken to be the same on every machine.
 const SOFTWARE: [&str; 4] = ["/usr", "/bin", "/sbin", "/dev"];
 /// So is what lies here, as far as the inventory does not have it.
@@ -39,7 +41,7 @@ pub(super) struct Inventory {
     pub listed: BTreeSet<RawPath>,
     /// Those that should have been listed with all that is below them, and for which there was no room.
     pub left_out: BTreeSet<RawPath>,
-    /// Of the directories that travel, and those in them.
+    /// Of the directories that have been listed, and of their files.
     pub shown: ShownDirectories,
 }
 
@@ -131,7 +133,11 @@ impl Scope<'_> {
             inventory.listed.insert((&directory).into());
         }
         let directories = inventory.listed.union(&inventory.left_out).map(|it| &**it);
-        inventory.shown = self.file_manager.shown_directories(directories.filter(|it| self.travels(it)));
+        let mut files =
+            Vec::from_iter(inventory.entries.iter().filter(|it| it.1.file().is_some()).map(|it| &**it.0));
+        files.sort_by_cached_key(|it| it.iter().count());
+        files.truncate(NUMBERED_FILES_MAX);
+        inventory.shown = self.file_manager.shown_directories(directories.chain(files));
         inventory
     }
 

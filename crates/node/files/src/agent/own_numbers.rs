@@ -1,4 +1,4 @@
-//! The directories of which each machine has its own copy, and that the job has not changed.
+//! The directories and input files of which each machine has its own copy, and that the job has not changed.
 //!
 //! No journal and no piece of files knows of them, and a spare's have other inode numbers. So the inventory of a block's
 //! inputs has what the program was shown, and a block that arrives gives that to the copies.
@@ -13,11 +13,15 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
-/// An inode number and a time of birth for each directory.
+/// An inode number and a time of birth for each directory or file.
 pub type ShownDirectories = BTreeMap<RawPath, (u64, Option<u64>)>;
 
+fn is_numbered(it: &Status) -> bool {
+    it.is_directory() || it.is_regular()
+}
+
 impl FileManager {
-    /// What the program is shown for those of `paths` that are directories now.
+    /// What the program is shown for those of `paths` that are directories or regular files now.
     pub fn shown_directories<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> ShownDirectories {
         let mut numbers = Numbers::new();
         for directory in self.layout.directories.iter().filter(|it| !it.role.is_temporary()) {
@@ -25,7 +29,7 @@ impl FileManager {
             let _ = directory.journal().add_numbers_to(&mut numbers);
         }
         let describe = |path: &Path| {
-            let now = Status::at(path).ok().filter(Status::is_directory)?;
+            let now = Status::at(path).ok().filter(is_numbered)?;
             let born_ns = now.born_ns().map(|it| numbers.birth((now.inode().1, it)));
             Some((path.into(), (numbers.shown(now.inode()).1, born_ns)))
         };
@@ -38,7 +42,10 @@ impl FileManager {
         restore @ (incarnation, block, _): (Incarnation, Block, Epoch),
         shown: &ShownDirectories,
     ) -> io::Result<()> {
-        for directory in self.layout.directories.iter().filter(|it| !it.role.is_temporary()) {
+        let lasting = || self.layout.directories.iter().filter(|it| !it.role.is_temporary());
+        // The first journal answers for what lies in none of them.
+        let keeper = |path: &Path| lasting().position(|it| path.starts_with(&*it.path)).unwrap_or(0);
+        for (position, directory) in lasting().enumerate() {
             let journal = directory.journal();
             let peers = self
                 .roster()
@@ -51,8 +58,8 @@ impl FileManager {
                 continue;
             }
             let mut numbers = Renumbering::begin(&journal)?;
-            for (path, (number, born_ns)) in shown.iter().filter(|it| it.0.starts_with(&*directory.path)) {
-                if let Some(now) = Inode::open(path).ok().flatten().filter(|it| it.glance.is_directory()) {
+            for (path, (number, born_ns)) in shown.iter().filter(|it| keeper(it.0) == position) {
+                if let Some(now) = Inode::open(path).ok().flatten().filter(|it| is_numbered(&it.glance)) {
                     numbers.give(&now, *number)?;
                     numbers.give_birth(now.status()?, *born_ns);
                 }

@@ -4,14 +4,13 @@
 //! undo, as if the program had made them, and a cut may fall between any two. Regular files are renamed, and keep their
 //! inodes. The old name goes at once and the new one comes at once, since the work is done under hidden names.
 
-use super::kernel::{Arguments, as_path, borrow};
-use super::process::{hooks, journal_fd, settings};
-use cutline_guest::{CriticalSection, JOURNAL_FD, stack};
-use cutline_undo::identity::{kernel_name, magic_link};
+use super::kernel::{Arguments, as_path};
+use super::left_behind;
+use super::process::hooks;
+use cutline_guest::{CriticalSection, stack};
 use libc::*;
 use rustix::fd::RawFd;
 use std::ffi::{CStr, CString, OsStr};
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -159,20 +158,7 @@ fn carry(tops: [&Directory; 2], name: &CStr) -> Outcome {
     Ok(())
 }
 
-/// Whether a process of a job is in a directory at or below `top`, or has one open. It would be left in an empty one.
-fn is_held(top: &Path) -> bool {
-    let journal = fs::read_link(magic_link(journal_fd())).ok();
-    let paths = |it: &Path| fs::read_dir(it).into_iter().flatten().flatten().map(|it| it.path());
-    let is_programs = |link: &Path| {
-        link.file_name().and_then(|it| it.to_str()?.parse::<RawFd>().ok()).is_some_and(|it| it < JOURNAL_FD)
-    };
-    paths("/proc".as_ref())
-        .filter(|process| fs::read_link(process.join(format!("fd/{JOURNAL_FD}"))).ok() == journal)
-        .flat_map(|it| paths(&it.join("fd")).filter(|it| is_programs(it)).chain([it.join("cwd")]))
-        .any(|link| fs::read_link(&link).is_ok_and(|it| it.starts_with(top)) && link.is_dir())
-}
-
-fn refuse(old: &CStr, hindrance: impl std::fmt::Display) {
+pub(super) fn refuse(old: &CStr, hindrance: impl std::fmt::Display) {
     let _shield = CriticalSection::raise();
     (hooks().refuse)(&format!(
         "renames {} between two directories that are saved apart, and {hindrance}; start anew with --fresh, and with \
@@ -188,16 +174,18 @@ pub(super) fn rename(call: Call, old: (RawFd, &CStr), new: (RawFd, &CStr), flags
         let (from, to) = (Directory::around(call, old)?, Directory::around(call, new)?);
         let name = as_path(old.1).file_name().ok_or(-EBUSY as isize)?;
         let shield = CriticalSection::raise();
-        if stack::with_room(|| kernel_name(borrow(from.fd as RawFd)).is_ok_and(|it| is_held(&it.join(name))))
-        {
-            refuse(old.1, "a process is in that directory or has it open");
-            return Err(-EXDEV as isize);
-        }
-        let thread = (hooks().known_id)(rustix::thread::gettid().as_raw_pid());
-        let hidden = terminated(format!(".moving.{}.{thread}", settings().rank).as_ref());
+        let hidden = stack::with_room(|| left_behind::hidden_name(old));
         drop(shield);
         // This fails as the whole rename would, and costs no move there and back.
         to.ask(SYS_faccessat, [address(c"."), (W_OK | X_OK) as usize])?;
+        // SAFETY: it is plain numbers.
+        let mut status = unsafe { std::mem::zeroed::<stat>() };
+        let look =
+            [new.0 as usize, address(new.1), &raw mut status as usize, AT_SYMLINK_NOFOLLOW as usize, 0, 0];
+        // So does this, with which `mv` finds out that its target is a directory.
+        if flags & RENAME_NOREPLACE as usize != 0 && call(SYS_newfstatat, look) == 0 {
+            return Err(-EEXIST as isize);
+        }
         let (name, at) = (terminated(name), address(&hidden));
         if let error @ ..0 = call(SYS_renameat2, [old.0 as usize, address(old.1), from.fd, at, 0, 0]) {
             return Err(error);
@@ -209,10 +197,12 @@ pub(super) fn rename(call: Call, old: (RawFd, &CStr), new: (RawFd, &CStr), flags
             );
         };
         carry([&from, &to], &hidden).inspect_err(stop)?;
-        to.ask(SYS_renameat2, [at, new.0 as usize, address(new.1), flags]).or_else(|error| {
+        let moved = to.ask(SYS_renameat2, [at, new.0 as usize, address(new.1), flags]).or_else(|error| {
             let put_back = |()| from.ask(SYS_renameat2, [at, from.fd, address(&name)]);
             carry([&to, &from], &hidden).and_then(put_back).inspect_err(stop).and(Err(error))
-        })
+        });
+        left_behind::note(&hidden, if moved.is_ok() { new } else { old });
+        moved
     };
     attempt().err().unwrap_or(0)
 }

@@ -36,7 +36,7 @@ pub const CALLS: &[Group] = groups! {
         SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getresuid, SYS_getresgid, SYS_getgroups, SYS_capget,
         SYS_sysinfo, SYS_sysfs, SYS_getcpu, SYS_getrlimit, SYS_getitimer, SYS_timer_gettime,
         SYS_timer_getoverrun, SYS_timerfd_gettime => Run(timerfd::get_time), SYS_rt_sigpending, SYS_sched_get_priority_max,
-        SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd, SYS_statfs(Path(0)) => Files,
+        SYS_sched_get_priority_min, SYS_mincore, SYS_get_mempolicy, SYS_getcwd => Files, SYS_statfs(Path(0)) => Files,
         SYS_fstatfs, SYS_ustat, SYS_getxattr(Path(0), Path(1)) => Files, SYS_lgetxattr(Path(0), Path(1)) => Files,
         SYS_fgetxattr(Path(1)) => Files,
         SYS_listxattr(Path(0)) => Files, SYS_llistxattr(Path(0)) => Files, SYS_flistxattr => Files,

@@ -22,7 +22,8 @@ fn key(look: &Read) -> PathBuf {
 /// This process is about to be given `kept` in the place of the version that the `lost` work has opened.
 pub(super) fn give_number(lost: &Lost, kept: &Path) {
     if let Some((shown, copy)) = lost.reserved_number().and_then(|it| Some((it, Status::at(kept).ok()?))) {
-        virtual_stat::set([(copy.inode(), shown)].into_iter());
+        let device = virtual_stat::shown((shown.0, 0)).0;
+        virtual_stat::set([(copy.inode(), (device, shown.1))].into_iter());
     }
 }
 
