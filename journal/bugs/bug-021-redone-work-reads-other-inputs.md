@@ -94,3 +94,7 @@ The case that shows a changed file of the operating system's is `fixed/b021_syst
 
 **All of `/run` counted as the operating system's,** though users mount disks and stage inputs there. Only the places of the system and its services do now, so that case is fixed.
 `/etc` and `/usr/lib` stay exempt: they differ between sound machines and are updated under running jobs, so a stop there would hit jobs that nobody has meant to touch. Nothing was built for task farms, or for packages on a spare.
+
+**`/etc` and `/usr/lib`.** The first open of each version there now has a note with its size, its time, and the time of the open (`input_replay/system_files.rs`). Redone work stops at another version only if that has come to the machine after the lost open,
+so a spare that has always differed passes. The files that describe a machine, such as `/etc/hosts`, are exempt. Each such open costs one `statx`, and the first in an epoch three calls more. The note is not synced, so a power cut can take it.
+Libraries that the loader opens before a program starts, and Python modules that have a cache, get none. The test is `a_changed_file_of_the_operating_systems_stops_redone_work_until_it_is_excluded`.

@@ -30,3 +30,8 @@ The case is `fixed/b1183_refused_removal_succeeds_early.py`, and the tests are i
 
 **What is left.** A refusal for another reason, such as a sticky or read-only directory. After a power cut, one in a directory in which the job has changed names, since that passes for the job's own `chmod`.
 A power cut can also take the note of a directory that was not empty. Syncing those broke the promise of under one sync a step.
+
+**`EPERM` and `EROFS`** are now treated like `EACCES`. The note has what else can protect a writable directory or file: its owner, its sticky bit, and whether it is immutable or append-only. Redone work stops if it may write there and any of those differs.
+Only a read-only mount has a test. One with a sticky directory ended in the rollback, which could not put back another user's file that the job had failed to remove.
+
+**After a power cut** the job's own `chmod` is told by its durable record of a write, which a change of names does not make (`nor_does_a_refused_creation_after_a_power_cut`). Notes that the power cut has taken are still missed.

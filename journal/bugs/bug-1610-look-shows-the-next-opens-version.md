@@ -22,3 +22,5 @@ is shown another. The copy also gets the original's time of change. The tests ar
 
 **What is left.** The number still changes once if the script acts only after the rollback, or if the original has a second name or is open. The job may by then know another file under that number, so either would have to change.
 A stop there would hit every model that asks whether its steering file exists before it opens it.
+
+**An original that has a second name or a pin** keeps its number from all other files, so the copy is now shown under that number too (`a_replaced_input_that_has_a_second_name_keeps_its_number_under_both`). Only a replacement after the rollback is left.

@@ -23,3 +23,7 @@ The first fix took any bytes that were no entry for damage, unless they ended wi
 
 **Tried and taken out.** Commit 8e21c4a5 wrote that count through to the disk, and synced the directory that says that the log has been synced. Its test failed without that and passed with it.
 But a rank that changes names at random then waited for 1,565 syncs in 1,216 steps, where under one a step is promised. Writing the count before the sync would be free, but a power cut during that sync would then look like damage.
+
+**The count of written entries** goes to the disk with each sync. If the log has fewer after a power cut, it was damaged or the cut came during that sync, and nothing tells which. The rollback now records a gap for so many uses. Within it, redone work stops
+at a file that another program has made or written since the snapshot (`a_power_cut_does_not_hide_that_the_last_note_of_a_changed_input_is_damaged`). It takes no sync. A removal, or a rename of an older file, is still missed there:
+the damaged entry was the only trace of the path, and a time of change does not do, since a power cut can take the notes of our own pins.

@@ -1,4 +1,4 @@
-# B2550: A rollback brings back a removed input that the lost work had linked (open)
+# B2550: A rollback brings back a removed input that the lost work had linked (fixed)
 
 **Found by** independent testing of scripts beside a job.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A link records its source as a file of the snapshot, together with its name. `replaced_sources` in `undo/src/rollback/audit.rs` stops the run if another file has that name, but not if it is empty.
 
-**Fix.** None has been built. That check could count an empty name too. But after a power cut nothing tells a linked input from a settled output that the job has linked, and which an archiver may take.
+**Fix.** After a power cut, `removed_sources` stops the run if that name is empty, the job has no record of changing it, and the snapshot's list of outputs does not have it. That list tells an input from a settled output, which an archiver may take.
 
-**Test.** `open/b2550_removed_input_that_the_job_has_linked_comes_back.py` is expected to fail.
+**B2551.** With `--if-taken redo` the rollback puts such an input back, and the replay then hid it for as long as the lost work had missed it. The findings of the loss now name it, and it is shown as it is.
+
+**Tests.** `fixed/b2550_removed_input_that_the_job_has_linked_comes_back.py`, and `a_removed_input_that_the_rollback_has_put_back_is_there_for_all_of_the_redone_work`.

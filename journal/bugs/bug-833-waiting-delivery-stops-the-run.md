@@ -27,3 +27,6 @@ By default, the next new delivery can then stop it as a [second answer](bug-138-
 **The missed edit.** A script can take the item that the rollback has put back for its last delivery, and edit it. The check for that now follows a file that the rollback has built anew. Where the lost work had changed the item,
 the redone change must find the same time and leave the same size. The seals did not show that edit. One of the same size, between the redone change and the removal, is still missed. The test is `an_edit_of_an_item_that_has_taken_the_place_of_a_waiting_delivery_is_not_lost`. The stops above remain.
 A redone `rename` could go on as a link and a removal, but not over an existing target, and later items would need their own. That was not built.
+
+**An edit of the same size** between the redone change and the removal now stops the run too. The item must have the bytes that the lost work removed, or else the time that the job has itself left it with. An item of over 256 KiB has no such hash.
+The test is `nor_is_an_edit_lost_that_keeps_the_size_of_an_item_between_its_change_and_its_removal`.

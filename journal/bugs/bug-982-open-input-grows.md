@@ -59,3 +59,5 @@ On a file server any pin of it excuses it. All of those move the time of change 
 **Programs and libraries are exempt from the rule on hidden edits.** Two tests of mpi4py stopped in CI, at `libmpi.so.12` and `libhwloc.so.15`, while other tests made and removed hard links to the
 same files. A package manager does the same whenever it makes or removes an environment, so users would have met that stop too. `Journal::change_between` therefore takes no ELF file for edited
 only because its time of change has moved. A library that is edited and put back with its old time is missed, as in 6651ccef.
+
+**Another program's `chmod`** no longer accounts for a new time of change, so it stops the run as a `touch` does. A new count of links still does. Another job's pin and a delivery by `ln` leave the very same inode, and neither may stop a run.

@@ -44,6 +44,12 @@ The tests are in `redone_answers`. The second also mends `nor_is_another_link_or
 **The second and third hold for listings only.** With them in force for opens too, `at_random::in_a_shared_folder` once stopped a job that was alone, in the check for task farms. By reading, that check judges opens which are no longer due,
 and no commit keeps the note of the directories up for those. That cause was not confirmed.
 
-**A wrong listing, seen once.** `redone_uses::nor_what_lies_below_one_that_it_has_moved` once ended with 0 and the exchanged directory's listing, on a busy machine. It passed 63 other runs
-of about that build, 60 of them twenty at a time. By reading, the lost listing came before the rank had heard of the commit. It then counts as made during a cut, and `may_lack_records` lets the
-change pass for the job's own. That rule is also in 6651ccef, and is the form "at a cut" that is left. We have not confirmed this cause, nor ruled out the new rules for listings.
+**A wrong listing, seen once.** `redone_uses::nor_what_lies_below_one_that_it_has_moved` once ended with 0 and the exchanged directory's listing. The first guess was that the lost listing counted as made during a cut.
+That was wrong: a rank ends that state before its last word on the snapshot, and the test lists only after the commit. The test also asks for snapshots until a commit has removed its records, and so one can come during that removal.
+It then finds the record of a name and not that of the last call there, and forgets which directory the job had put under it. `Handled::hold` and `Journal::is_exchanged` now read only from the floor on, and again if that has moved.
+`a_snapshot_that_meets_half_removed_records_does_not_forget_where_the_job_has_put_a_directory` puts such records in place. The run that failed was not kept, so this cause is shown to be sufficient, and no more.
+
+**Looks at a cut** were all in doubt, because a rank that has not cut yet may change a path, and the commit drops that record. Once all have cut, those records are still there. Each rank now compares the notes that it has made meanwhile
+with the disk (`input_replay/at_cut.rs`). A note stays in doubt only if its answer has changed and the work before the snapshot has a record of that very entry or file, or of a name that has led the path elsewhere. On a file server the record alone counts.
+That costs one read of the rank's new log in each snapshot, some calls for each such note, and none in the program's calls. Keeping all records of the last interval instead would have had every snapshot read them.
+The test is `a_scripts_removal_does_not_pass_for_the_jobs_in_the_looks_of_a_cut`. Still missed is a script's change, within the moments of the cut, of a path that the job has itself changed in the interval before.

@@ -294,3 +294,151 @@ fn or_if_the_request_is_repeated_only_after_a_commit() {
     let take = "wait(n, lambda: exists('in/answer')); os.remove('in/answer')";
     a_second_answer_stops(take, "echo 1 >next; mv next in/answer", true);
 }
+
+/// B990. The next snapshot comes while the last commit is removing its records, and has left only those of the names.
+#[test]
+fn a_snapshot_that_meets_half_removed_records_does_not_forget_where_the_job_has_put_a_directory() {
+    let own =
+        "os.rename('in', 'away'); os.rename('away', 'in'); open(os.environ['TEST_CUES'] + '/done', 'w')";
+    let script = format!("at('saved'); {own}; at('two'); say(*sorted(os.listdir('in'))); at('lost')");
+    let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/two ../cues/done"]);
+    job.wait_until("the redone work", |job| job.sandbox.path("cues/done").exists());
+    shell(&job.sandbox, "mkdir ../half; cd .cutline-*/epoch.1.2; cp -a --parents */*.name ../../../half");
+    super::redone_uses::drop_records(&mut job);
+    // An earlier commit may remove them again before the snapshot comes.
+    for _ in 0..3 {
+        shell(&job.sandbox, "cp -a ../half ../next; cd .cutline-*/lost/..; mv -T ../../next epoch.1.2");
+        super::redone_uses::drop_records(&mut job);
+    }
+    shell(
+        &job.sandbox,
+        "../bin/cutline files --settled --dir ../state; mv in aside; mv other in; touch ../cues/two",
+    );
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "a b\n");
+}
+
+/// B990. Some of these looks come between the rank's cut and the end of the snapshot.
+#[test]
+fn a_scripts_removal_does_not_pass_for_the_jobs_in_the_looks_of_a_cut() {
+    let model = model(
+        "print(1, file=open('old', 'w')); print('at saved', flush=True); misses = 0
+while not exists('go'): misses += not exists('old')
+say(misses); at('lost')",
+    );
+    let mut job = save(&model, model.sandbox());
+    shell(&job.sandbox, "touch go");
+    job.prints("at lost");
+    shell(&job.sandbox, "../bin/cutline files --settled --dir ../state; rm old");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "0\n");
+}
+
+/// B1183.
+#[test]
+fn a_creation_that_a_read_only_disk_has_refused_does_not_succeed_early() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let model = model("at('saved'); say(os.system('mkdir in/new')); at('lost')");
+    let mut job = save(&model, model.sandbox());
+    let place = job.sandbox.path("work/in");
+    let mount = std::process::Command::new("mount").arg("-obind,ro").args([&place, &place]).status();
+    assert!(mount.unwrap().success());
+    step(&mut job, ["saved", "lost"], "true");
+    rustix::mount::unmount(&place, rustix::mount::UnmountFlags::DETACH).unwrap();
+    job.kill_rank(0);
+    job.next("restore_started");
+    finish(&mut job).exits_with(65).says("work/in, and somebody has allowed");
+}
+
+/// B1183.
+#[test]
+fn nor_does_a_refused_creation_after_a_power_cut() {
+    let make = "def make():\n    try: os.mkdir('in/new'); say(True)\n    except OSError: say(False)";
+    let script = format!("{make}\nos.chmod('in', 0o555); at('saved'); make(); at('two'); make(); at('lost')");
+    let Some((mut job, disk)) = save_on_a_disk(&script) else { return };
+    step(&mut job, ["saved", "two"], "chmod 755 in");
+    step(&mut job, ["two", "lost"], "sync -f .");
+    job.kill_everything();
+    disk.lose_power();
+    job.run_again();
+    finish(&mut job).exits_with(65).says("work/in");
+}
+
+/// B1610.
+#[test]
+fn a_replaced_input_that_has_a_second_name_keeps_its_number_under_both() {
+    let script = "os.link('in/a', 'twin'); seen = os.stat('in/a').st_ino; at('saved')
+say(os.stat('in/a').st_ino == os.fstat(os.open('in/a', 0)).st_ino == os.stat('twin').st_ino == seen); at('two'); at('lost')";
+    let ask = "../bin/cutline files --settled --dir ../state";
+    let mut job = lose_after_two_changes(script, [&format!("{ask}; echo 22 >next; mv next in/a"), "true"]);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True\n");
+}
+
+/// B1613. The log has lost its last entry, and the power cut has taken the count that says that this had been synced.
+#[test]
+fn a_power_cut_does_not_hide_that_the_last_note_of_a_changed_input_is_damaged() {
+    let script = "at('saved'); say(read('in/a')); at('lost')";
+    let Some((mut job, disk)) = save_on_a_disk(script) else { return };
+    step(&mut job, ["saved", "lost"], "sync -f .");
+    job.kill_everything();
+    disk.lose_power();
+    let forget =
+        "log=$(echo .cutline-*/epoch.1.*/reads.0); truncate -s 24 $log; rmdir .cutline-*/epoch.1.*/lasting.0";
+    shell(&job.sandbox, &format!("{forget}; echo 9 >next; mv next in/a"));
+    job.run_again();
+    finish(&mut job).exits_with(65).says("work/in/a");
+}
+
+/// B21.
+#[test]
+fn a_changed_file_of_the_operating_systems_stops_redone_work_until_it_is_excluded() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let script = "at('saved'); at('two'); say(read('/etc/opt/co2')); at('lost')";
+    let mount = std::process::Command::new("mount").args(["-t", "tmpfs", "none", "/etc/opt"]).status();
+    assert!(mount.unwrap().success());
+    let mut job = lose_after_two_changes(script, ["echo 280 >/etc/opt/co2", "echo 1120 >/etc/opt/co2"]);
+    finish(&mut job).exits_with(65).says("--exclude /etc/opt/co2");
+    job.run_instead(&plan(&model(script)).options("--exclude /etc/opt/co2"));
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1120\n");
+}
+
+/// B833.
+#[test]
+fn nor_is_an_edit_lost_that_keeps_the_size_of_an_item_between_its_change_and_its_removal() {
+    let take = "print(1, file=open('in/a', 'a')); open(os.environ['TEST_CUES'] + '/done', 'w'); at('changed'); os.remove('in/a')";
+    let model = model(&format!("at('saved'); {take}; at('lost')"));
+    let mut job = save(&model, model.sandbox());
+    job.cue("saved");
+    step(&mut job, ["changed", "lost"], "echo 2 >next; mv next in/a; rm ../cues/changed ../cues/done");
+    job.kill_rank(0);
+    job.wait_until("the redone change", |job| job.sandbox.path("cues/done").exists());
+    shell(&job.sandbox, "printf 3 1<>in/a; touch -d tomorrow in/a; touch ../cues/changed");
+    finish(&mut job).exits_with(65).says("work/in/a");
+}
+
+/// B2551.
+#[test]
+fn a_removed_input_that_the_rollback_has_put_back_is_there_for_all_of_the_redone_work() {
+    let model = model(
+        "at('saved'); os.chmod('in/a', 0o600); at('two'); say(exists('in/a')); at('lost'); say(exists('in/a'))",
+    );
+    let sandbox = model.sandbox();
+    shell(&sandbox, "mkdir in; echo 1 >in/a");
+    let mut job = plan(&model).options("--if-taken redo").start_in(sandbox);
+    job.prints("at saved");
+    job.snapshot_now();
+    step(&mut job, ["saved", "two"], "rm in/a");
+    step(&mut job, ["two", "lost"], "true");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True\nTrue\n");
+}

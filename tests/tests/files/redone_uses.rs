@@ -178,7 +178,7 @@ fn nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved() {
 }
 
 /// Commits until the records since the first snapshot have gone.
-fn drop_records(job: &mut Job) {
+pub(super) fn drop_records(job: &mut Job) {
     job.wait_until("commits to drop the records", |job| {
         job.snapshot_now();
         job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/epoch.1.*"])).code != 0

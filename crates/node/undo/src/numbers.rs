@@ -30,7 +30,12 @@ impl Numbers {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.given.is_empty()
+        self.given.is_empty() && self.by_real.is_empty()
+    }
+
+    /// For a `copy` that stands in for a file which is still there, under another name or descriptor. The two are one to the program.
+    pub fn share(&mut self, copy: InodeNumber, original: InodeNumber) {
+        self.by_real.insert(copy, self.shown(original));
     }
 
     pub fn shown(&self, real: InodeNumber) -> InodeNumber {

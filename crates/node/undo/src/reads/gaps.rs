@@ -79,6 +79,8 @@ impl RankLogs {
 struct Marks {
     /// For each rank, the paths of its bursts.
     paths: BTreeMap<u32, u64>,
+    /// For each rank, how many entries its logs have counted and do not have.
+    missing: BTreeMap<u32, u64>,
     epochs: Vec<Epoch>,
     /// When the snapshot was announced, by the journal's clock.
     cut_ns: u64,
@@ -94,6 +96,8 @@ pub struct Gap {
     pub incarnation: Incarnation,
     /// Not 0 if it was in a [`Burst`].
     pub paths: u64,
+    /// How many entries its log lacks that may have been synced. A power cut during their sync leaves the same as damage.
+    pub missing: u64,
     /// When the snapshot that it went back to was announced, by the journal's clock.
     cut_ns: u64,
     epochs: Vec<Epoch>,
@@ -129,6 +133,11 @@ impl Gap {
     /// A time ahead of the time of change has been set, and not left by a write.
     pub fn is_written_since_cut(&self, status: Status) -> bool {
         (self.cut_ns..=status.changed_ns()).contains(&status.modified_ns())
+    }
+
+    /// Unlike the time of change, no pin moves what this goes by.
+    pub fn is_made_or_written_since_cut(&self, status: Status) -> bool {
+        self.is_written_since_cut(status) || status.born_ns().is_some_and(|it| it >= self.cut_ns)
     }
 
     pub fn handled(&self) -> io::Result<Handled> {
@@ -171,6 +180,21 @@ impl Gap {
     }
 }
 
+/// See [`Marks::missing`].
+fn missing_entries(epochs: &[&Records]) -> io::Result<BTreeMap<u32, u64>> {
+    let mut missing = BTreeMap::new();
+    for records in epochs {
+        for log in records.logs()? {
+            let Some(rank) = log.extension().and_then(|it| it.to_str()?.parse().ok()) else { continue };
+            let counted = super::Tally::read(std::fs::File::open(&log)?)?.written.map_or(0, |it| it.entries);
+            if let count @ 1.. = counted.saturating_sub(records.parse_reads(&log)?.len() as u64) {
+                *missing.entry(rank).or_default() += count;
+            }
+        }
+    }
+    Ok(missing)
+}
+
 impl Journal {
     fn marks_directory(&self, incarnation: Incarnation) -> PathBuf {
         self.incarnation_directory(incarnation).join("unsynced")
@@ -182,12 +206,13 @@ impl Journal {
         self.refresh_lost()?;
         for lost in self.all_lost()?.into_iter().filter(|it| it.incarnation >= first) {
             lost.refresh(&marks_key())?;
-            let Some(Marks { paths, epochs, cut_ns }) = lost.read(&marks_key())? else { continue };
+            let Some(Marks { paths, missing, epochs, cut_ns }) = lost.read(&marks_key())? else { continue };
             let (journal, incarnation) = (self.clone(), lost.incarnation);
             gaps.extend(paths.get(&rank.0).map(|&paths| Gap {
                 journal,
                 incarnation,
                 paths,
+                missing: missing.get(&rank.0).copied().unwrap_or(0),
                 cut_ns,
                 epochs,
                 lost,
@@ -201,11 +226,16 @@ impl Journal {
         for ([number, _], _) in self.numbered("incarnation")? {
             let (incarnation, mut paths) = (Incarnation(number), BTreeMap::new());
             let directory = self.marks_directory(incarnation);
-            if unless_absent(Status::fresh(disk::parent(&directory)).and_then(|_| Status::fresh(&directory)))?
-                .is_none()
-            {
+            let epochs = Vec::from_iter(epochs.iter().filter(|it| it.incarnation == incarnation));
+            let has_power = self.power_cut_ns(incarnation)?.is_none();
+            let missing = if has_power { BTreeMap::new() } else { missing_entries(&epochs)? };
+            let marks = unless_absent(
+                Status::fresh(disk::parent(&directory)).and_then(|_| Status::fresh(&directory)),
+            )?;
+            if marks.is_none() && missing.is_empty() {
                 continue;
             }
+            missing.keys().for_each(|rank| _ = paths.entry(*rank).or_insert(0));
             for mark in entries(&directory)? {
                 if let [rank, _, count] =
                     Vec::from_iter(mark.name().split('.').flat_map(str::parse::<u32>))[..]
@@ -213,18 +243,22 @@ impl Journal {
                     *paths.entry(rank).or_default() += u64::from(count);
                 }
             }
-            let may_have_lost_cache = self.is_remote()? || self.power_cut_ns(incarnation)?.is_some();
+            let may_have_lost_cache = self.is_remote()? || !has_power;
             // A disk that has been put back from a backup has other files throughout, and is compared as a spare's is.
             if !paths.is_empty() && may_have_lost_cache && NewNames::of(self).copied_ns()?.is_none() {
-                let epochs = epochs.iter().filter(|it| it.incarnation == incarnation);
-                self.record_gap(&self.records(incarnation, target), paths, &Vec::from_iter(epochs))?;
+                self.record_gap(&self.records(incarnation, target), [paths, missing], &epochs)?;
             }
             remove_tree(&directory)?;
         }
         Ok(())
     }
 
-    fn record_gap(&self, first: &Records, paths: BTreeMap<u32, u64>, epochs: &[&Records]) -> io::Result<()> {
+    fn record_gap(
+        &self,
+        first: &Records,
+        [paths, missing]: [BTreeMap<u32, u64>; 2],
+        epochs: &[&Records],
+    ) -> io::Result<()> {
         let lost = self.lost_records(first);
         let directories = [self.lost_directory(), lost.directory.clone(), lost.baselines_directory()];
         directories.iter().try_for_each(|it| make_directory(it))?;
@@ -240,7 +274,7 @@ impl Journal {
         let cut_ns = made.map_or(0, |it| it.born_ns().unwrap_or(it.modified_ns()));
         lost.create(
             &marks_key(),
-            &Marks { paths, epochs: epochs.iter().map(|it| it.epoch).collect(), cut_ns },
+            &Marks { paths, missing, epochs: epochs.iter().map(|it| it.epoch).collect(), cut_ns },
         )?;
         let changed = directories.into_iter().chain([self.directory.clone(), lost.shard(&marks_key())]);
         disk::sync_all(&BTreeSet::from_iter(changed), &mut Default::default())

@@ -174,25 +174,37 @@ impl Handled {
         if !is_first(rustix::fs::symlink("held", lost.directory.join(format!("held.{epoch}.handled"))))? {
             return Ok(());
         }
+        // The last commit may just be removing the epochs below its floor, which an earlier call has taken in.
+        let found = loop {
+            let floor = journal.floor()?;
+            let found = Self::since(journal, (lost, floor), epoch);
+            if journal.floor()? == floor {
+                break found?;
+            }
+        };
+        found.add_to(lost)?;
+        disk::sync(&lost.directory)
+    }
+
+    /// What the work after the `lost` one has done from `floor` on, for the commit of `epoch`.
+    fn since(journal: &Journal, (lost, floor): (&Records, Epoch), epoch: Epoch) -> io::Result<Self> {
         // The redone work begins at the snapshot, which may be older than the epoch of this log.
-        let mut epochs = journal.epochs_from(Epoch(0))?;
+        let mut epochs = journal.epochs_from(floor)?;
         epochs.retain(|it| it.incarnation > lost.incarnation);
         let past = Past::read(journal, epochs, &Own::KINDS)?;
         let filled_in = past.epochs.last().map_or(Incarnation(0), |it| it.incarnation);
-        let filled = journal.work(filled_in, Epoch(0)..Epoch(u64::MAX))?.fillings()?;
+        let filled = journal.work(filled_in, floor..Epoch(u64::MAX))?.fillings()?;
         let filled = filled.into_iter().map(|(name, file)| (name_hash(&name), file)).collect();
         let Own { names, files, .. } = Own::before(journal, filled_in, epoch)?;
         let committed = (names, files.into_keys().collect());
-        Self {
+        Ok(Self {
             committed,
             left: BTreeMap::new(),
             made: made_in(&past)?,
             filled,
             filled_in,
             ..Self::of_past(&past)
-        }
-        .add_to(lost)?;
-        disk::sync(&lost.directory)
+        })
     }
 }
 
@@ -230,10 +242,26 @@ impl Journal {
     /// Whether `path` is another directory than the last call of `incarnation` has put there, or else the rollback. The `lost`
     /// log has what commits have kept of those calls.
     pub fn is_exchanged(&self, incarnation: Incarnation, path: &Path, lost: &Lost) -> io::Result<bool> {
+        loop {
+            let floor = self.floor()?;
+            let answer = self.is_exchanged_since((incarnation, floor), path, lost);
+            // Otherwise a commit has been removing those records meanwhile.
+            if self.floor()? == floor {
+                return answer;
+            }
+        }
+    }
+
+    fn is_exchanged_since(
+        &self,
+        (incarnation, floor): (Incarnation, Epoch),
+        path: &Path,
+        lost: &Lost,
+    ) -> io::Result<bool> {
         let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);
         let Some((directory, last)) = directory.zip(path.file_name()) else { return Ok(false) };
         let name = Name { directory: directory.id, name: last.into() };
-        let last_call = || self.work(incarnation, Epoch(0)..Epoch(u64::MAX))?.last_call(&name);
+        let last_call = || self.work(incarnation, floor..Epoch(u64::MAX))?.last_call(&name);
         let (call, found) = (last_call()?, Inode::open_in(&directory.fd, &name.name)?);
         // In this order, since a commit drops records only once they are among the handled.
         let placed = match call {

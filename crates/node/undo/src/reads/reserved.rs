@@ -57,6 +57,14 @@ impl Journal {
 }
 
 impl Lost {
+    /// The number of the file that was read, if a second name or a pin has kept that from being given to another.
+    pub fn number_in_use(&self) -> Option<InodeNumber> {
+        let read = &self.entry.read;
+        let is_in_use = read.links > 1 || self.journal.input_pin_path(read.file).exists();
+        let directory = is_in_use.then(|| Inode::open(&parent(&read.real).join(".")));
+        Some((directory?.ok()??.glance.inode().0, read.inode))
+    }
+
     /// The number under which the copy of this version is to be shown, if that has been kept free.
     pub fn reserved_number(&self) -> Option<InodeNumber> {
         let read = &self.entry.read;

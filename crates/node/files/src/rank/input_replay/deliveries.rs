@@ -26,13 +26,21 @@ pub(in super::super) fn next_delivery(
 }
 
 /// For the `file` that the rollback has put back, and that the job is about to remove again.
-fn is_edited(lost: &Lost, file: FileId, now: Status) -> io::Result<bool> {
-    let read = &lost.entry.read;
+fn is_edited(lost: &Lost, inode: &Inode, now: Status) -> io::Result<bool> {
+    let (read, file) = (&lost.entry.read, inode.id);
     if !lost.own.has_written(read.file) {
         return Ok((now.size_bytes(), now.modified_ns()) != (read.size_bytes, read.modified_ns));
     }
     // The job's own change has given it a new time, so it counts what that change has found.
-    let found_ns = Own::so_far(&lost.journal, settings().incarnation)?.found_ns(file);
+    let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
+    // The job may write other bytes this time, such as a date. Then the file still has the time that it has left.
+    if read.hash.is_some()
+        && !so_far.has_left(file, now.modified_ns())
+        && !super::has_same_bytes(lost, inode).unwrap_or(true)
+    {
+        return Ok(true);
+    }
+    let found_ns = so_far.found_ns(file);
     let is_first_change = !lost.handled()?.has_committed_write(file);
     let times = found_ns.zip(lost.own.found_ns(read.file)).filter(|_| is_first_change);
     Ok(now.size_bytes() != read.size_bytes || times.is_some_and(|(now_ns, then_ns)| now_ns != then_ns))
@@ -84,7 +92,7 @@ impl InputReplay {
         if has_next
             && let Some((file, now)) = super::what_is_named(path, false)?
             && (file.id == read.file || lost.was_rebuilt_as(file.id)?)
-            && is_edited(lost, file.id, now)?
+            && is_edited(lost, &file, now)?
         {
             let aside = waiting.next(&directory, name.as_ref(), settings().incarnation)?;
             (hooks().doubt)(&format!(

@@ -117,7 +117,7 @@ pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
             reads.at(place).unsure_slack.fetch_max(limit.slack, SeqCst);
         }
         let _ = doubt.first_incarnation.compare_exchange(0, saved_in.0.max(1), SeqCst, SeqCst);
-        doubt.new_paths.fetch_add(gap.paths, SeqCst);
+        doubt.new_paths.fetch_add(gap.paths + gap.missing, SeqCst);
         doubt.found_in.store(settings().incarnation.0, SeqCst);
         if gap.paths > 0 {
             doubt.burst_found_in.store(settings().incarnation.0, SeqCst);
@@ -180,6 +180,19 @@ impl InputReplay {
         if read.first == 0 && !gaps.is_empty() && !gaps.iter().any(was_own) && !progress().take_new_path() {
             progress().passed.set(doubt.found_in.load(SeqCst));
             return Ok(());
+        }
+        // No limit and no baseline bounds what a missing entry had found.
+        let end = counter.unsure_end.load(SeqCst);
+        for torn in gaps.iter().filter(|it| read.first < end + it.gap.missing && it.gap.missing > 0) {
+            let found =
+                super::what_is_at(&read.real)?.filter(|it| it.1.is_regular() && read.kept != Kept::Absence);
+            if found.is_some_and(|it| torn.gap.is_made_or_written_since_cut(it.1))
+                && counter.outcome() != outcome(read)
+                && !settings().is_begun_anew
+                && gaps[0].is_changed_by_another(&read.real)?
+            {
+                stop(name_in_key(&read.path));
+            }
         }
         let (found_in, end) = (doubt.burst_found_in.load(SeqCst) as u32, counter.unsure_end.load(SeqCst));
         if gaps.iter().any(|it| it.gap.paths > 0)

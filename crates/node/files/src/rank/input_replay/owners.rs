@@ -207,8 +207,10 @@ impl<'a> Owners<'a> {
     /// For a file or a directory that the lost work was not allowed to write to, and that the job may write to now.
     pub(super) fn of_mode(&self) -> io::Result<Owner> {
         let read = &self.lost.entry.read;
-        let is_unknown =
-            is_excluded(&read.real) || self.has_written(read.file)? || self.may_lack_records()?;
+        let is_changed = self.all_lost.iter().chain([self.so_far]).any(|it| it.has_surely_written(read.file))
+            || edits::is_being_written(&self.lost.journal, read.file)?
+            || self.handled.has_committed_write(read.file);
+        let is_unknown = is_excluded(&read.real) || is_changed || self.may_lack_records()?;
         Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
     }
 
@@ -276,7 +278,9 @@ impl<'a> Owners<'a> {
         if ends.iter().any(is_delivery) {
             return Ok(Owner::Other);
         }
-        if ends.iter().any(|it| self.has_changed(&it.entry)) {
+        // The user has chosen to go on as if that file had never been removed.
+        let is_refilled = |it: &End| it.is_filled && self.lost.own.is_refilled(&it.entry);
+        if ends.iter().any(|it| self.has_changed(&it.entry)) || ends.last().is_some_and(is_refilled) {
             return Ok(Owner::Job);
         }
         if (is_output || !changed.is_empty()) && ends.iter().any(|it| self.may_have_changed(&it.entry)) {

@@ -15,7 +15,8 @@ use cutline_undo::disk::parent;
 use cutline_undo::identity::{Inode, kernel_name};
 use cutline_undo::reads::{Kept, Limit, Own, Read};
 use rustix::fd::{AsFd, AsRawFd, RawFd};
-use rustix::fs::{Access, Mode, OFlags};
+use rustix::fs::{Access, AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags};
+use rustix::io::Errno;
 use std::ffi::CStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -66,10 +67,22 @@ fn obstacles(name: &Path) -> [&Path; 2] {
     [parent(name), name]
 }
 
-/// Comes after such a call has failed with `EACCES`.
-pub(in super::super) fn handle_refusal(from: RawFd, path: &CStr) {
+/// Stands for all that can keep a user who may write to `path` from changing it or a name in it. None if the user may not.
+fn guards_of(path: &Path) -> Option<u128> {
+    rustix::fs::access(path, Access::WRITE_OK).ok()?;
+    let status = rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MODE | StatxFlags::UID).ok()?;
+    let attributes = status.stx_attributes & (StatxAttributes::APPEND | StatxAttributes::IMMUTABLE);
+    let is_sticky = u32::from(status.stx_mode) & libc::S_ISVTX != 0;
+    Some(u128::from(attributes.bits()) << 64 | u128::from(status.stx_uid) << 1 | u128::from(is_sticky))
+}
+
+/// Comes after such a call has failed with the `error` `EACCES`, `EPERM` or `EROFS`.
+pub(in super::super) fn handle_refusal(from: RawFd, path: &CStr, error: isize) {
     let Some(name) = name_of(from, path).filter(|it| !is_software(it)) else { return };
-    let is_closed = |it: &&Path| rustix::fs::access(*it, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS);
+    let is_closed = |it: &&Path| {
+        let access = rustix::fs::access(*it, Access::WRITE_OK);
+        error == -libc::EPERM as isize || matches!(access, Err(Errno::ACCESS | Errno::ROFS))
+    };
     let note = |it: &mut InputReplay| {
         obstacles(&name).into_iter().filter(is_closed).try_for_each(|path| it.note_refusal(path))
     };
@@ -90,15 +103,24 @@ pub(in super::super) fn check_permission(from: RawFd, path: &CStr) -> isize {
 impl InputReplay {
     fn note_refusal(&mut self, path: &Path) -> io::Result<()> {
         let (key, Some((file, status))) = (path.join(REFUSALS), what_is_at(path)?) else { return Ok(()) };
-        let mut noted_in = None;
+        let (mut noted_in, hash) = (None, guards_of(path));
         let describe = |(domain, real): (_, PathBuf)| {
             noted_in = Some(domain);
             (
                 domain,
-                Read { kept: Kept::Refusal(-libc::EACCES), ..Read::of_file(&key, &real, file.id, status) },
+                Read {
+                    kept: Kept::Refusal(-libc::EACCES),
+                    hash,
+                    ..Read::of_file(&key, &real, file.id, status)
+                },
             )
         };
-        let version = (stamp(status).0, status.mode().into(), 0, 0);
+        let version = (
+            stamp(status).0,
+            status.mode().into(),
+            hash.map_or(0, |it| (it >> 64) as u64),
+            hash.map_or(u64::MAX, |it| it as u64),
+        );
         self.note_name(&key, version, &[], || Ok(resolve(path)?.map(describe)))?;
         // No gap covers this kind of note.
         noted_in.filter(|it| page().reads.syncs(*it).may_sync_singly()).map_or(Ok(()), |it| self.sync(it))
@@ -108,7 +130,8 @@ impl InputReplay {
         // After a failure, another mode is the user's cure.
         let lost =
             self.covering(&path.join(REFUSALS))?.filter(|it| !settings().is_begun_anew && !it.is_given_up());
-        let Some(lost) = lost.filter(|_| rustix::fs::access(path, Access::WRITE_OK).is_ok()) else {
+        let Some(lost) = lost.filter(|it| guards_of(path).is_some_and(|now| Some(now) != it.entry.read.hash))
+        else {
             return Ok(());
         };
         let (read, now) = (&lost.entry.read, what_is_at(path)?);
@@ -118,7 +141,7 @@ impl InputReplay {
         {
             (hooks().doubt)(&format!(
                 "is redoing lost work that was not allowed to write to {0}, and somebody has allowed that since; give it the \
-                 mode {1:o} and run the same command again, or start anew with --fresh",
+                 mode {1:o}, or whatever else had protected it, and run the same command again, or start anew with --fresh",
                 path.display(),
                 read.mode & 0o7777
             ));

@@ -8,7 +8,7 @@ use super::super::process::page;
 use super::super::virtual_stat;
 use super::what_is_at;
 use cutline_undo::identity::Status;
-use cutline_undo::reads::{Appearance, Lost, Read};
+use cutline_undo::reads::{Appearance, Kept, Lost, Read};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
@@ -23,6 +23,10 @@ fn key(look: &Read) -> PathBuf {
 pub(super) fn give_number(lost: &Lost, kept: &Path) {
     if let Some((shown, copy)) = lost.reserved_number().and_then(|it| Some((it, Status::at(kept).ok()?))) {
         virtual_stat::set([(copy.inode(), shown)].into_iter());
+    } else if let Some((original, copy)) = lost.number_in_use().zip(Status::at(kept).ok())
+        && lost.entry.read.kept == Kept::Copy
+    {
+        virtual_stat::share(copy.inode(), original);
     }
 }
 

@@ -1,0 +1,93 @@
+//! Stops redone work at a file in `/etc` or `/usr/lib` that has been changed since the lost work opened it.
+//!
+//! Those files differ between sound machines, so they are not compared with another machine's, and get no copy. One counts as
+//! changed only if it is another version, and has come to this machine after the lost open.
+
+use super::super::kernel::borrow;
+use super::super::operation;
+use super::super::process::{page, settings};
+use super::{InputReplay, is_due, stamp, stop, with};
+use crate::page::now_ns;
+use crate::places::Domain;
+use crate::read_counts::SYSTEM;
+use cutline_undo::identity::{FileId, Status};
+use cutline_undo::reads::{Kept, Limit, Read};
+use rustix::fd::RawFd;
+use rustix::time::ClockId;
+use std::ffi::{CStr, OsStr};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+const PLACES: [&str; 4] = ["/etc/", "/usr/lib", "/lib/", "/lib64/"];
+/// What describes the machine, its users or its language. A machine that starts writes many of these anew.
+const OF_THE_MACHINE: [&str; 17] = [
+    "/etc/gai.conf",
+    "/etc/group",
+    "/etc/host",
+    "/etc/ld.so.",
+    "/etc/localtime",
+    "/etc/machine-id",
+    "/etc/mtab",
+    "/etc/netgroup",
+    "/etc/nsswitch.conf",
+    "/etc/passwd",
+    "/etc/pki/",
+    "/etc/resolv.conf",
+    "/etc/slurm",
+    "/etc/ssh/",
+    "/etc/ssl/",
+    "/usr/lib/locale/",
+    "/usr/lib/sysimage/",
+];
+
+/// Takes the result of an open of `path` for reading, and returns it.
+#[inline(never)] // Its frame would lie on the program's stack during every other open too.
+pub(super) fn handle_open(fd: isize, path: &CStr) -> isize {
+    let is_among = |all: &[&str]| all.iter().any(|it| path.to_bytes().starts_with(it.as_bytes()));
+    let name = Path::new(OsStr::from_bytes(path.to_bytes()));
+    if fd >= 0 && is_among(&PLACES) && !is_among(&OF_THE_MACHINE) && !path.to_bytes().ends_with(b".pyc") {
+        operation::change(&[], || Ok(with(|it| it.meet_system_file(name, fd as RawFd)).map(|()| 0)?));
+    }
+    fd
+}
+
+impl InputReplay {
+    fn meet_system_file(&mut self, name: &Path, fd: RawFd) -> io::Result<()> {
+        let status = Status::cached(borrow(fd)).ok().filter(Status::is_regular);
+        let Some(now) = status.filter(|_| !settings().layout.excludes(name)) else { return Ok(()) };
+        let key = name.join(SYSTEM);
+        if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
+            let then = &lost.entry.read;
+            if (now.size_bytes(), now.modified_ns()) != (then.size_bytes, then.modified_ns)
+                && now.changed_ns() >= then.changed_ns
+                && !settings().is_begun_anew
+                && !super::owners::may_ever_have_written(
+                    &lost.journal,
+                    cutline_undo::identity::identify(borrow(fd))?,
+                )?
+            {
+                stop(name, "that file has been changed since");
+            }
+            self.count_redone(&key);
+            return Ok(());
+        }
+        self.follow_cut();
+        let (number, domain) = (page().reads.count(&key), settings().layout.nearest(Domain::Shared).0);
+        // Only the first open of each version is numbered, so a repeated one costs no write.
+        if self.noted.get(&key).is_none_or(|it| it.0 != stamp(now)) {
+            let read = Read {
+                kept: Kept::System,
+                first: number,
+                is_own: true,
+                mode: 0,
+                changed_ns: now_ns(ClockId::RealtimeCoarse),
+                ..Read::of_file(&key, name, FileId(0), now)
+            };
+            self.append(domain, &read, (1, true, Limit::default()), &[])?;
+            self.noted.insert(key.clone(), (stamp(now), None));
+            self.count_redone(&key);
+        }
+        Ok(())
+    }
+}
