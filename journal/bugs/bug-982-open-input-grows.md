@@ -60,4 +60,5 @@ On a file server any pin of it excuses it. All of those move the time of change 
 same files. A package manager does the same whenever it makes or removes an environment, so users would have met that stop too. `Journal::change_between` therefore takes no ELF file for edited
 only because its time of change has moved. A library that is edited and put back with its old time is missed, as in 6651ccef.
 
-**Another program's `chmod`** no longer accounts for a new time of change, so it stops the run as a `touch` does. A new count of links still does. Another job's pin and a delivery by `ln` leave the very same inode, and neither may stop a run.
+**Tried and taken out: a stop at another program's `chmod`.** That would close the case of an edit that is put back beside a new mode. But `fixed/b1952_untouched_large_input_passes_for_edited.py chmod` then stopped with 65, and that is a delivery
+under its own name, which has to go on. Both leave the same bytes, size and time of modification, with a new mode and time of change. The same holds for a new count of links, which another job's pin and a delivery by `ln` leave too.

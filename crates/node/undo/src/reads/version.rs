@@ -30,9 +30,9 @@ pub enum Change {
     Nothing,
     /// The job, a rollback or a pin has moved its time of change, which leaves no trace of anything else.
     Ours,
-    /// Another program has added or removed a name, as a delivery by `ln` or the pin of another job does.
+    /// Another program has given it another mode, or added or removed a name.
     Attributes,
-    /// Nothing accounts for its new time of change, or only somebody's `chmod`. It may have been edited, and given its old time of modification.
+    /// Nothing accounts for its new time of change. It may have been edited, and given its old time of modification.
     Hidden,
     /// It has another size or time of modification, or is another file.
     Written,
@@ -79,7 +79,7 @@ impl Version {
             () if history.pinned_ns.map_or(history.may_be_as_pinned, |it| it == now.changed_ns) => {
                 Change::Ours
             }
-            () if is_relinked && now.mode == self.mode => Change::Attributes,
+            () if is_relinked || now.mode != self.mode => Change::Attributes,
             () => Change::Hidden,
         }
     }
@@ -163,7 +163,7 @@ mod tests {
             ("pinned on a file server", linked, History { may_be_as_pinned: true, ..bare }, Ours),
             ("pinned last", linked, History { pinned_ns: Some(40), ..bare }, Ours),
             ("renamed by the job", moved, History { is_handled: true, ..bare }, Ours),
-            ("protected", Version { mode: 0o444, ..moved }, bare, Hidden),
+            ("protected", Version { mode: 0o444, ..moved }, bare, Attributes),
             ("delivered by ln and rm", Version { links: 1, ..moved }, bare, Attributes),
             (
                 "pinned by a process that has died",
