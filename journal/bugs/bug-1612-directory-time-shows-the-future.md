@@ -20,3 +20,6 @@ The case is `fixed/b1612_time_of_a_directory_that_both_change.py`.
 
 **What is left.** Once the job has itself changed a name there since the snapshot, the time is shown as it is. So it is on a file server, if the lost work has changed one at all. The lost looks say that the time moved, but not who moved it.
 Showing that move again would tell a rank of another rank's file before it is there, in a job that is alone. A stop would hit the same job. Only a count of all ranks' calls in each directory could tell, and each call would pay for it.
+
+**A design that has not been built.** A rank can count its own calls in each directory in memory, at `names::noted`. If two lost looks have the same count and another time, and no other rank has changed a name there,
+then another program has. The redone look can then touch the directory first. The notes would have to say which rank has written them, and today they only name its block.
