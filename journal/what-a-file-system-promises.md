@@ -8,7 +8,7 @@ server was ever synced. Reading the sources and manuals of Lustre and GPFS showe
 |---|---|---|
 | B2204 | A link is durable when the call returns. | Lustre's servers answer first and commit later (its manual, "Lustre Recovery"). A power cut could keep an append and lose its record, and lines would be doubled. |
 | B2205 | `syncfs`, and `fsync` of a directory, make things durable. | Lustre has no `sync_fs`. Since 2.16 (LU-11404) it ignores the sync of a directory, and asks the metadata server only at a file's first sync. FUSE does not pass `syncfs` on. |
-| B2207 | A write shows in a file's times at once. | With `mmchfs -E no`, GPFS shows it minutes later (IBM, "Exceptions to Open Group technical standards"). Nothing shows that setting. |
+| B2207 | A write shows in a file's times at once. | With `mmchfs -E no`, GPFS shows it minutes later (IBM, "Exceptions to Open Group technical standards"). Only `mmlsfs` shows that setting. |
 
 ## The design
 [`kinds.rs`](../crates/node/private/src/kinds.rs) has one row for each type that `statfs` gives. A row says only what is known, and every other field has the safe value. It has replaced nine lists of types.
@@ -39,4 +39,5 @@ On Lustre a directory is synced by syncing a new file in it. The archive, the st
 - Nothing here has run on Lustre or GPFS, and the cost was not timed. It is some syncs for each first change of a name or a file in an epoch, and one for each close of an output.
 - A directory that is striped over several of Lustre's metadata servers is committed only on the one that gets the new file.
 - A file system that ignores `fsync` cannot be helped.
-- Where times lag, an edit that keeps the size is still missed in an input that is too large to hash, or that is read through a descriptor which was open already. That is what is left of B1611, with a longer tick.
+- A new job is refused if `mmlsfs` says `-E no` of the GPFS that has its journal (`run/lagging_times.rs`). The form of that answer is from memory of IBM's manual, and has met no real GPFS. Inputs on another GPFS are not asked about.
+- Where times lag and the job is not refused, an edit that keeps the size is still missed in an input that is too large to hash, or that is read through a descriptor which was open already. That is what is left of B1611, with a longer tick.

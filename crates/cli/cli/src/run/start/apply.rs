@@ -5,7 +5,7 @@ use super::{Start, rerun};
 use crate::arguments::Run;
 use crate::refusal::Refusal;
 use crate::run::folder::Claim;
-use crate::run::{cleanup, volatile};
+use crate::run::{cleanup, lagging_times, volatile};
 use crate::verify;
 use anyhow::{Context, bail};
 use cutline_agent::{Config, say};
@@ -69,6 +69,7 @@ fn check_new_job(config: &Config, run: &Run) -> anyhow::Result<()> {
             "name the directory of the job's output with --shared",
         ));
     };
+    lagging_times::check(journal.parent().unwrap_or(&journal))?;
     volatile::check_journal(journal.parent().unwrap_or(&journal), run.allow_memory_store)?;
     // The nodes would find this too, but only after they have made a journal of their own.
     config.objection_to_new_job().map_or(Ok(()), |objection| Err(Refusal::from(objection).into()))
