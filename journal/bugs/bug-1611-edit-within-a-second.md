@@ -18,4 +18,7 @@
 That costs up to 1.1 s for each open of a file that has just been changed, and only where times are whole seconds. A stop at such a version was not taken, since it would hit every prompt delivery.
 The case is `fixed/b1611_large_input_is_edited_within_a_second.py`. It used to be void unless the edit fell into the second of the read, which can no longer happen.
 
-**What is left.** A file that is edited again within that wait, and twice in the next second, with a read through one descriptor in between or without a hash. The same holds if the editing machine's clock is off by over 50 ms.
+**What is left.** A file that is edited again within that wait, and twice in the next second, with a read through one descriptor in between or without a hash.
+
+**Clocks that differ.** A process now waits for a whole second by its own clock when it first meets a time that is less than five minutes old and later than all that it has waited for.
+That costs 1.1 s for each newer time, where it used to cost only the rest of that second. It does not cover a clock that lags by more, or two editors whose clocks differ. Only the rule has a test; no job has run beside such a clock.

@@ -13,12 +13,15 @@ use cutline_undo::identity::Status;
 use rustix::fd::RawFd;
 use rustix::time::ClockId;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 const SECOND_NS: u64 = 1_000_000_000;
-/// By so much the clock of the machine that edits the file may lag.
+/// By so much the clock of the machine that edits the file may lag, also beside that of another which edits too.
 const LAG_NS: u64 = SECOND_NS / 20;
 /// A feed that grows all the time is never left alone for a second.
 const WAIT_NS_MAX: u64 = SECOND_NS + 2 * LAG_NS;
+/// Kerberos, for one, accepts no more.
+const SKEW_NS_MAX: u64 = 300 * SECOND_NS;
 const NAP_NS: u64 = SECOND_NS / 100;
 
 /// How long a file whose time of change is `changed_ns` can still be edited without getting another.
@@ -29,20 +32,34 @@ fn remaining_ns(changed_ns: u64, now_ns: u64) -> u64 {
     if is_current { end_ns.saturating_sub(now_ns) } else { 0 }
 }
 
+/// The clock that stamps files may differ from this machine's. So a recent time counts as current until the process has itself
+/// waited for a second after meeting it or a later one, which is `outlasted_ns`.
+fn may_be_current(changed_ns: u64, now_ns: u64, outlasted_ns: u64) -> bool {
+    changed_ns.is_multiple_of(SECOND_NS) && changed_ns > outlasted_ns && now_ns < changed_ns + SKEW_NS_MAX
+}
+
 /// Comes after an open for reading, and before its note. It sleeps without a shield, so that snapshots go on.
 pub(super) fn wait_for_next(fd: RawFd) {
+    static OUTLASTED_NS: AtomicU64 = AtomicU64::new(0);
+    let first_ns = std::cell::OnceCell::new();
     let is_unsettled = || {
-        let status = Status::cached(borrow(fd))?;
-        if !status.is_regular() || remaining_ns(status.changed_ns(), now_ns(ClockId::RealtimeCoarse)) == 0 {
+        let (status, now_ns) = (Status::cached(borrow(fd))?, now_ns(ClockId::RealtimeCoarse));
+        let changed_ns = status.changed_ns();
+        first_ns.get_or_init(|| changed_ns);
+        let is_current = remaining_ns(changed_ns, now_ns) > 0
+            || may_be_current(changed_ns, now_ns, OUTLASTED_NS.load(SeqCst));
+        if !status.is_regular() || !is_current {
             return io::Result::Ok(false);
         }
         known::subject(fd)?.map_or(Ok(false), |it| Ok(!is_known_as_written(fd, it)?))
     };
     let mut end_ns = None;
     // The note meets the same error, and deals with it.
-    while shielded(is_unsettled).unwrap_or(false)
-        && monotonic_ns() < *end_ns.get_or_insert_with(|| monotonic_ns() + WAIT_NS_MAX)
-    {
+    while shielded(is_unsettled).unwrap_or(false) {
+        if monotonic_ns() >= *end_ns.get_or_insert_with(|| monotonic_ns() + WAIT_NS_MAX) {
+            first_ns.get().inspect(|it| _ = OUTLASTED_NS.fetch_max(**it, SeqCst));
+            return;
+        }
         nap_ns(NAP_NS);
     }
 }
@@ -50,6 +67,19 @@ pub(super) fn wait_for_next(fd: RawFd) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_recent_time_by_another_clock_is_waited_for_once() {
+        for (changed_s, now_s, outlasted_s, is_current) in
+            [(500, 560, 0, true), (560, 500, 499, true), (500, 560, 500, false), (500, 800, 0, false)]
+        {
+            assert_eq!(
+                may_be_current(changed_s * SECOND_NS, now_s * SECOND_NS, outlasted_s * SECOND_NS),
+                is_current
+            );
+        }
+        assert!(!may_be_current(SECOND_NS + 1, SECOND_NS, 0));
+    }
 
     #[test]
     fn only_a_time_in_whole_seconds_is_waited_for_and_only_until_its_second_is_over() {
