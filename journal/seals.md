@@ -31,7 +31,7 @@ has repeated its uses of them or a script has asked `cutline confirm`. After a p
 | One exclusive lock for each file (e27eda35) | A rank that was held up in a write held up all other writers of that file, and two tests hung. Now the lock is shared: the first to come compares, and the last to go seals. |
 | Drop the check of receipts (e27eda35) | It missed edits that keep the time, and left file servers with no guard. The check is back. |
 | Let a moved `ctime` break the seal | Every link moves it: the journal's pins, `cp -al`, another job that reads the file. Only a lock around each of our own would keep a job that is alone from stopping. It was not built. |
-| Let a moved `ctime` ask for a hash | This was kept, for guarded files of up to 32 MiB that the job reads and is not changing. |
+| Let a moved `ctime` ask for a hash | This was kept, for guarded files that the job reads and is not changing. It had a limit of 32 MiB, which was B1668's rest. Now a larger one is read too, without its holes; that was not timed. |
 | Seals on a file server | A client's cached status cannot be held against another client's call. The note that each process already sends at its first change and at its close serves as the seal, and costs no request. |
 | Guard the bytes of an input that the job has only renamed | That caused the seven lost runs. The replay of inputs gets those right, so only their names are guarded, except on a file server and after a power cut. |
 | Excuse all writes to a mapped file once the job has made a call on it | That was B1030's rest. Now the seal's own events, in the same `inotify` queue, bracket each of the job's calls. |
@@ -52,7 +52,7 @@ but each power cut has an ext4 of its own. The file server is `bindfs`; no real 
 | `--sample 300 --seed 6501`, of the cases that are not recorded | 78 | 210 | 12 | 0 |
 | The 1,597 again, with that build | 642 | 894 | 61 | 0 |
 
-Of the last five on a file server, four are edits in place of a mapped or open file, which stay open (B1030). The fifth set an attribute of a new file; a fix for that came afterwards, and the case was not run again.
+Of the last five on a file server, four are edits in place of a mapped or open file, for which see [below](#open-and-mapped-files-on-a-server). The fifth set an attribute of a new file; a fix for that came afterwards, and the case was not run again.
 The case that went from right to a stop is `input stat mode after power one`, since the replay now compares modes.
 
 With e27eda35 an append rose from 32 to 56 µs and a creation from 645 to 906 µs, in a debug build. The shared lock adds four calls to each write, which was not timed.
@@ -80,9 +80,20 @@ Three acts were said to leave none. Each claim was too wide, and this is what st
 2. **A store through another program's mapping, to a file that the job has mapped for writing too.** It raises no event, and moves the time as the job's own store does.
    The rest of the claim is refuted. A `write` to a file that the job both maps and writes is now found, unless it comes during one of the job's calls or in the last
    milliseconds of a lost node. A store to a file that the job has not mapped moves its time, and so breaks the seal, unless that page was dirty already.
-   On a file server and on a machine's own disk no edit of mapped bytes is seen.
+   On a file server only a write from the machine of a rank that has mapped the file is seen.
 3. **A plain read of a half-remade file.** It is not true that this leaves no evidence: on the same machine `inotify` reports a `read`, also under `noatime`. But a viewer
    leaves the very same events as an archiver, and must not stop the run. A load through a mapping, and a read on another client, leave none.
 
-A file server adds a fourth. If the job has a file open there when its machine is lost, its last receipts may be lost too, and a script's bytes look like its own.
-A new size is found all the same, since the first receipt that may change it is sent at once. That costs one more request for each older file, process and snapshot.
+A file server adds a fourth. A client can send its bytes and die before it has sent their receipts. So whatever lies where it has promised nothing may be its own.
+
+## Open and mapped files on a server
+| Option | Outcome |
+|---|---|
+| Send every receipt before its write | It would be exact, at one request for each write. It was not built. |
+| Note a close after each write, as time allows | It was not built, since a close also tells the watch that a file is finished, and the rollback that no client has cached writes. |
+| Promise to send receipts first below some offset (`Change::SentBelow`) | This was kept. A process that writes seldom promises all. A burst gives up the bytes beyond its last write, and then all, in two requests. An older file costs one request for each process and snapshot. Nothing was timed. |
+| Watch mapped files with `inotify`, as on a local disk | This was kept (`seals/mapped/on_server.rs`). There is no witness, so any call of the job's on that file excuses all writes until the next cut. |
+
+A wrong guess: the first watch was set through the journal's pin, and saw nothing. `bindfs` shows each name of a file as an inode of its own.
+The agent also first asked whose a write was, and only then recorded it. Under a load of 100, the node was lost before that in 2 of 15 cases. Now it records the write at once, and the rollback asks again.
+A new size is found apart from all this, since the first receipt that may change it is sent at once.

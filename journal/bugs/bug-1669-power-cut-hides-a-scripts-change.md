@@ -26,10 +26,11 @@ After a power cut, a script's change of a file that the lost work had both chang
 **Since then,** [seals](../seals.md) have replaced the records of kinds (`ordered.rs`). They outlast the power cut, so an edit in place and any change of a size stop the rollback.
 Every file of the lost work is guarded, used or not. For sixteen snapshots it also stops the run if the job writes over a script's change. No generated case is wrong any more.
 
-**Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Any edit of a file in whose write the power cut has fallen. A change of the owner's read and write bits, which cutline itself sets for a moment.
+**Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Any edit of a file in whose write the power cut has fallen. A change of nothing but the owner's bits, unless it takes away the leave to write.
 Files on another disk than the journal's,
 and on other file systems than ext4 and XFS, where no order between a seal and its file is known.
-A seal could count an owner's bit that has gone, since cutline only adds them. But a seal that one rank sets while another has added the bits would then stop a job that is alone, so that was not built.
-The case is `open/b1669_read_only_mode_is_undone_after_a_power_cut.py`.
+
+**`chmod a-w`.** A restore adds the owner's bits for a moment, and a seal that was set just then would stop a job that is alone. So the write bit enters a seal only during a call of the job's, when no restore is under way.
+Its loss then breaks the seal. The case is `fixed/b1669_read_only_mode_is_undone_after_a_power_cut.py`.
 
 **Tests.** `nor_does_a_power_cut_that_takes_the_notes_of_the_writes`, `a_kind_of_change_that_the_job_has_not_made_is_not_undone_after_a_power_cut`, and the generated cases with `power`.

@@ -29,11 +29,22 @@ pub(crate) fn has_room_for(journal: &Journal, len_bytes: u64) -> io::Result<bool
 
 /// Opens a recorded file by one of its pins, or else by a name that the job knows it by.
 pub fn find(journal: &Journal, file: FileId) -> io::Result<Option<Inode>> {
+    find_preferring(journal, file, false)
+}
+
+/// FUSE may show each name of a file as an inode of its own, and other programs use the name that it has had.
+pub(crate) fn find_preferring(
+    journal: &Journal,
+    file: FileId,
+    prefers_home: bool,
+) -> io::Result<Option<Inode>> {
     let open = |path: &Path| io::Result::Ok(Inode::open(path)?.filter(|it| it.id == file));
     for records in journal.epochs_from(Epoch(0))?.iter().rev() {
         let Some(original) = records.original(file)?.flatten() else { continue };
         let home = original.home.map(|name| path_of(records, &name)).transpose()?.flatten();
-        for path in [records.pin_path(file)].into_iter().chain(home) {
+        let mut paths = [Some(records.pin_path(file)), home];
+        prefers_home.then(|| paths.reverse());
+        for path in paths.into_iter().flatten() {
             if let Some(found) = open(&path)? {
                 return Ok(Some(found));
             }

@@ -272,6 +272,85 @@ fn a_new_size_of_a_file_that_is_open_on_a_server_is_the_jobs_only_if_it_has_said
     }
 }
 
+/// B1030. In the last row a burst has used up what the rank may spend on sending receipts.
+#[test]
+fn an_edit_of_a_file_that_is_open_on_a_server_is_told_from_the_jobs_writes() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    let burst = Vec::from_iter((1..40).map(|at| format!("put {at} 3"))).join("; ");
+    for (saved, lost) in [
+        ("patch out 0 12", "put 1 3"),
+        ("patch out 0 12", "put 0 34"),
+        ("", "put 0 12"),
+        ("patch out 0 12", &burst),
+    ] {
+        for script in ["", "printf X 1<>out"] {
+            println!("{saved} | {lost} | {script}");
+            let stage = Stage::within(server.0.path(), 0);
+            let mut scene = Scene::on(stage, Stage::sharing_node, saved, &format!("edit out; {lost}"));
+            scene.script(script);
+            if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
+        }
+    }
+}
+
+/// B1030.
+#[test]
+fn a_write_to_mapped_bytes_on_a_server_is_the_jobs_only_if_it_has_made_a_call_on_that_file() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    let stage = Stage::within(server.0.path(), 0);
+    let lost = "store b; patch b 1 3; store out";
+    let scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12; patch b 0 12", lost);
+    scene.script("printf X 1<>out");
+    let broken = || scene.stage.journal_files().iter().filter(|it| it.contains(".broken.")).count();
+    let began = Instant::now();
+    while broken() == 0 {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert_eq!(broken(), 1);
+    scene.stops_at("out");
+}
+
+/// A lost client may have sent a receipt without its bytes.
+#[test]
+fn a_write_that_has_not_reached_the_server_is_no_edit() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    for left in ["12", "34", "35"] {
+        let stage = Stage::within(server.0.path(), 0);
+        let mut scene =
+            Scene::on(stage, Stage::sharing_node, "patch out 0 12", "edit out; put 0 34; put 1 5");
+        scene.script(&format!("printf {left} 1<>out"));
+        scene.restore();
+    }
+}
+
+/// B1669.
+#[test]
+fn a_power_cut_does_not_hide_that_a_file_has_been_made_read_only() {
+    for (lost, script) in [("patch out 0 3", "chmod u-w out"), ("patch out 0 3; chmod out 444", "")] {
+        let Some(stage) = ordered_stage() else { return };
+        let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", lost);
+        scene.script(script);
+        scene.cut_power();
+        if script.is_empty() { scene.restore() } else { scene.stops_at("out") }
+    }
+}
+
+/// B1668. The file is nearly all a hole.
+#[test]
+fn an_edit_that_keeps_the_time_is_found_in_a_large_file_too() {
+    for (script, goes_on) in [(HIDDEN_EDIT, false), ("ln out backup", true)] {
+        let (first, second) = ("patch out 0 2; stat out", "consult out; read; shut");
+        let mut scene = Scene::new(Stage::sharing_node, "resize out 40", &format!("{first}; {second}"));
+        scene.restore();
+        scene.obey(first);
+        (0..3).for_each(|_| scene.commit());
+        scene.script(&format!("{LATER}; {script}"));
+        scene.obey(second);
+        assert_eq!(scene.ends(), goes_on, "{script}");
+    }
+}
+
 /// B2547.
 #[test]
 fn a_rotated_log_counts_as_taken_although_the_job_has_then_removed_or_renamed_its_successor() {

@@ -15,10 +15,7 @@ use crate::records::Records;
 use rustix::fd::AsFd;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read};
-
-/// A larger file is not read at each of many snapshots.
-const HASHED_BYTES_MAX: u64 = 32 << 20;
+use std::io;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Look {
@@ -36,7 +33,7 @@ impl Look {
         let is_fresh = file.file_system.has_fresh_status();
         let is_same =
             |it: &Self| is_fresh && it.stamp.matches(stamp) && it.stamp.changed_ns == stamp.changed_ns;
-        let read = || (wants_hash && stamp.size_bytes <= HASHED_BYTES_MAX).then(|| hash(file).ok()).flatten();
+        let read = || wants_hash.then(|| hash(file, stamp.size_bytes).ok()).flatten();
         let hash = earlier.filter(is_same).and_then(|it| it.hash).or_else(read);
         Some(Self { stamp, labels: Labels::of(file.fd.as_fd()).ok()?, hash, is_fresh })
     }
@@ -58,14 +55,18 @@ impl Look {
     }
 }
 
-fn hash(file: &Inode) -> io::Result<u64> {
-    let (reader, mut bytes) = (disk::open_uncached(&file.magic_link())?, vec![0; 1 << 20]);
-    let mut hash = Box::new(xxhash_rust::xxh3::Xxh3::new());
-    let mut reader = reader.take(2 * HASHED_BYTES_MAX);
-    while let count @ 1.. = reader.read(&mut bytes)? {
-        hash.update(&bytes[..count]);
-    }
-    Ok(hash.digest())
+/// Holes are not read, and count like zeros.
+fn hash(file: &Inode, size_bytes: u64) -> io::Result<u64> {
+    const STEP_BYTES: u64 = 1 << 20;
+    let (reader, mut bytes) = (disk::open_uncached(&file.magic_link())?, vec![0; STEP_BYTES as usize]);
+    let data = disk::data_ranges(&reader, size_bytes)?;
+    let steps = data.iter().flat_map(|it| it.start / STEP_BYTES..it.end.div_ceil(STEP_BYTES));
+    BTreeSet::from_iter(steps).into_iter().try_fold(0, |hash, step| {
+        let bytes = &mut bytes[..(size_bytes - step * STEP_BYTES).min(STEP_BYTES) as usize];
+        disk::read_or_zeros(&reader, bytes, step * STEP_BYTES)?;
+        let has_data = bytes.iter().any(|it| *it != 0);
+        Ok(if has_data { hash ^ xxhash_rust::xxh3::xxh3_64_with_seed(bytes, step) } else { hash })
+    })
 }
 
 /// What the job's processes have noted of one file, in some epochs.

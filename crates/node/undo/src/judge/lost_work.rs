@@ -107,7 +107,13 @@ impl<'a> LostWork<'a> {
 
     /// The files for which the run must stop. No rollback may have changed them yet.
     pub(crate) fn changed_by_others(&self) -> io::Result<BTreeSet<PathBuf>> {
-        let (found, mut changed) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeSet::new());
+        let (mut found, mut changed) =
+            (seals::found_broken(&self.past.epochs, self.target)?, BTreeSet::new());
+        if self.ownership.is_remote {
+            for file in seals::mapped::on_server::written_by_others(self.journal, &self.past.epochs)? {
+                found.entry(file).or_default().changes.bytes = true;
+            }
+        }
         let device = Status::at(&self.journal.directory.join("."))?.inode().0;
         for ((file, path), seal) in
             self.files.iter().filter(|(it, seal)| seal.is_some() || found.contains_key(&it.0))
@@ -124,7 +130,7 @@ impl<'a> LostWork<'a> {
                 is_log,
                 is_used: is_observed(self.reads(*file), is_log),
                 is_listed: false,
-                is_written_over: seal.is_some_and(|it| it.changed_before > self.target),
+                is_written_over: seal.map_or(self.ownership.is_remote, |it| it.changed_before > self.target),
                 is_undone: true,
                 lacks_notes: has_lost_power,
             };

@@ -55,6 +55,9 @@ pub(crate) enum Change {
     Mapped(Range<u64>),
     /// The file no longer reaches as far as the process has written in this epoch.
     FoundShorter,
+    /// A promise: until the next such receipt, the file server gets the receipt of each change that begins below `offset`
+    /// before that change is made. So it knows all that the process has done to those bytes, even if the machine is lost.
+    SentBelow { offset: u64, is_first_in_log: bool },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Writes one process's notes of one epoch (see [`crate::notes`]).
 
+use super::allowance::{Allowance, time_of_day};
 use super::output::Output;
 use crate::disk::write_all_at;
 use crate::identity::{FileId, Status};
@@ -9,13 +10,6 @@ use rustix::fd::{AsFd, BorrowedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
-
-/// A process waits for the file server for one part in so many of its time, to have its logs' runs final.
-const FINAL_SHARE: u32 = 100;
-/// That is charged at least so much each time, which spares the server, and so much can be saved up.
-const FINAL_COST_MIN: Duration = Duration::from_secs(1);
-const FINAL_CREDIT: Duration = Duration::from_secs(10);
 
 /// A note that can be taken back, within its epoch.
 pub struct NoteId {
@@ -36,20 +30,15 @@ pub(super) struct Sessions {
     unnoted_creations: BTreeSet<FileId>,
     /// The files whose runs the file server may have as final.
     finals: BTreeSet<FileId>,
-    /// The time of day from which another run may be made final.
-    final_due: Duration,
-    /// Whether that had come when the latest append began, so that its own wait does not count against it.
+    /// For making runs final.
+    allowance: Allowance,
+    /// Whether some of that was left when the latest append began, so that its own wait does not count against it.
     is_final_due: bool,
-}
-
-fn time_of_day() -> Duration {
-    let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
-    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
 impl Sessions {
     pub(super) fn new(block: Block) -> Self {
-        let (sessions, runs, unwritten, unnoted_creations, finals, final_due) = Default::default();
+        let (sessions, runs, unwritten, unnoted_creations, finals, allowance) = Default::default();
         Self {
             block,
             file: None,
@@ -59,7 +48,7 @@ impl Sessions {
             unwritten,
             unnoted_creations,
             finals,
-            final_due,
+            allowance,
             is_final_due: false,
         }
     }
@@ -187,6 +176,10 @@ impl Sessions {
         }
     }
 
+    pub(super) fn is_log(&self, file: FileId) -> bool {
+        self.sessions.get(&file).is_some_and(|(it, _)| it.only_appends)
+    }
+
     /// The file's next change or close gets a note of its own.
     pub(super) fn detach(&mut self, file: FileId) {
         self.sessions.remove(&file);
@@ -217,7 +210,7 @@ impl Sessions {
         };
         (run.pending_bytes, run.is_final) = (len_bytes, false);
         self.put_run(output, run, at)?;
-        self.is_final_due = time_of_day() >= self.final_due;
+        self.is_final_due = self.allowance.is_left();
         if self.finals.contains(&file) {
             self.charged(|this| this.send(output))?;
             self.finals.remove(&file);
@@ -235,7 +228,7 @@ impl Sessions {
     ) -> io::Result<()> {
         // While a snapshot is being taken, the wait would be part of its pause.
         let is_due = self.is_final_due && !output.writer.state().may_defer_sync;
-        let is_log = self.sessions.get(&file).is_some_and(|(it, _)| it.only_appends);
+        let is_log = self.is_log(file);
         let run = self.runs.get(&file).filter(|(it, _)| it.pending_bytes == 0 && self.unwritten.is_empty());
         let Some((run, at)) = run.filter(|_| is_due && is_log && output.file_system.is_remote()).cloned()
         else {
@@ -261,8 +254,7 @@ impl Sessions {
 
     fn charged(&mut self, wait: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
         let (began, result) = (time_of_day(), wait(self));
-        let cost = (time_of_day().saturating_sub(began) * FINAL_SHARE).max(FINAL_COST_MIN);
-        self.final_due = self.final_due.max(began.saturating_sub(FINAL_CREDIT)) + cost;
+        self.allowance.charge(began);
         result
     }
 

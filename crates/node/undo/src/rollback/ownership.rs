@@ -316,6 +316,16 @@ impl Ownership {
         self.accounts(file).count() == 1
     }
 
+    /// Whether the promises in the file's receipts speak for all that the job has done to it. Appends to a log make none, several
+    /// clients may send one another's old bytes, and on FUSE two files may have had one identity.
+    pub(super) fn has_promised(&self, file: FileId) -> bool {
+        self.is_remote
+            && !self.has_lost_notes
+            && self.has_one_writer(file)
+            && !self.sessions(file).any(|it| it.only_appends)
+            && self.first_modes(file).count() <= 1
+    }
+
     /// Whether `read` has found a version that was written after one of the job's closes, and in none of its sessions.
     pub(super) fn was_written_while_closed(&self, file: FileId, read: &Read) -> bool {
         let at_ns = read.modified_ns;

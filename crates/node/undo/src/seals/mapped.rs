@@ -4,6 +4,8 @@
 //! `inotify`, and no store. To tell the job's own calls apart, the witness is watched in the same queue. Each call begins with a
 //! change of the witness's attribute, and ends with a truncation of the witness. A write outside such a pair is another program's.
 
+pub(crate) mod on_server;
+
 use super::{Act, Broken, Found, InHand, Witness, path, read, take};
 use crate::identity::{FileId, Inode, kernel_name};
 use crate::journal::Journal;
@@ -19,10 +21,15 @@ use std::ffi::OsStr;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::time::Duration;
 
 /// Each takes two watches, and the user's other programs need some too.
 const FILES_MAX: usize = 1024;
+/// How long the first store waits for the watch.
+const NAPS: (u32, Duration) = (200, Duration::from_millis(1));
+/// How often a file on a server is looked for. After a restore, its record may come a little later.
+const SEARCHES: u32 = 50;
 /// On the witness of a new file, which has no record that would lead to it.
 const PATH_ATTRIBUTE: &str = "user.path";
 
@@ -54,7 +61,6 @@ pub(crate) fn await_watch(
     at @ (journal, records): (&Journal, &Records),
     file: (FileId, BorrowedFd),
 ) -> io::Result<()> {
-    const NAPS: (u32, Duration) = (200, Duration::from_millis(1));
     for _ in 0..NAPS.0 {
         if read(journal, records.incarnation, file.0)?.is_none_or(|it| it.is_watched) {
             return Ok(());
@@ -77,12 +83,28 @@ pub struct Watcher {
     sealed: BTreeSet<FileId>,
     /// The files that are still to be watched.
     wanted: BTreeSet<FileId>,
+    /// None until a file is wanted.
+    is_on_server: Option<bool>,
+    searches: BTreeMap<FileId, u32>,
+    /// On a server: the last epoch for which a write to each file has been dealt with.
+    judged: BTreeMap<FileId, Epoch>,
 }
 
 impl Watcher {
     pub fn new(journal: Journal, incarnation: Incarnation) -> Self {
-        let (files, witnesses, sealed, wanted) = Default::default();
-        Self { journal, incarnation, events: None, files, witnesses, sealed, wanted }
+        let (files, witnesses, sealed, wanted, searches, judged) = Default::default();
+        Self {
+            journal,
+            incarnation,
+            events: None,
+            files,
+            witnesses,
+            sealed,
+            wanted,
+            is_on_server: None,
+            searches,
+            judged,
+        }
     }
 
     /// What to wait on.
@@ -103,7 +125,9 @@ impl Watcher {
     }
 
     fn watch(&mut self, file: FileId, epoch: Epoch) -> io::Result<()> {
-        if self.witnesses.values().any(|it| *it == file) {
+        if *self.is_on_server.insert(self.is_on_server.map_or_else(|| self.journal.is_remote(), Ok)?) {
+            return self.watch_on_server(file);
+        } else if self.witnesses.values().any(|it| *it == file) {
             return Ok(());
         }
         let (witness, mut name) = (path(&self.journal, self.incarnation, file), [0; libc::PATH_MAX as usize]);
@@ -118,14 +142,38 @@ impl Watcher {
         if self.witnesses.len() == FILES_MAX {
             return Ok(());
         }
+        let watch = self.add_watch(&witness, WatchFlags::ATTRIB | WatchFlags::MODIFY)?;
+        self.witnesses.insert(watch, file);
+        self.watch_writes(&inode)
+    }
+
+    /// There a file counts as sealed at all times, and [`Self::note_written`] asks whose each write was.
+    fn watch_on_server(&mut self, file: FileId) -> io::Result<()> {
+        if self.files.values().any(|it| *it == file) || self.files.len() == FILES_MAX {
+            return Ok(());
+        }
+        let Some(inode) = copies::find_preferring(&self.journal, file, true)? else {
+            let searches = self.searches.entry(file).or_default();
+            *searches += 1;
+            return if *searches < SEARCHES { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) };
+        };
+        self.sealed.insert(file);
+        self.watch_writes(&inode)
+            .and_then(|()| on_server::note_watched(&self.journal, self.incarnation, file))
+    }
+
+    fn watch_writes(&mut self, inode: &Inode) -> io::Result<()> {
+        let watch = self.add_watch(&inode.magic_link(), WatchFlags::MODIFY)?;
+        self.files.insert(watch, inode.id);
+        Ok(())
+    }
+
+    fn add_watch(&mut self, path: &Path, flags: WatchFlags) -> io::Result<i32> {
         let events = match &mut self.events {
             Some(events) => events,
             none => none.insert(inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?),
         };
-        self.witnesses
-            .insert(inotify::add_watch(&*events, witness, WatchFlags::ATTRIB | WatchFlags::MODIFY)?, file);
-        self.files.insert(inotify::add_watch(&*events, inode.magic_link(), WatchFlags::MODIFY)?, file);
-        Ok(())
+        Ok(inotify::add_watch(&*events, path, flags)?)
     }
 
     /// Reads all events, and returns the files that were written while they were sealed.
@@ -164,11 +212,19 @@ impl Watcher {
     }
 
     /// Durably. The write has come after all ranks had cut for `epoch`.
-    pub fn note_written(&self, file: FileId, epoch: Epoch) -> io::Result<()> {
-        if read(&self.journal, self.incarnation, file)?.is_none_or(|it| it.is_punched) {
+    pub fn note_written(&mut self, file: FileId, epoch: Epoch) -> io::Result<()> {
+        let records = self.journal.records(self.incarnation, epoch);
+        let is_excused = match self.is_on_server == Some(true) {
+            true if self.judged.insert(file, epoch) == Some(epoch) => true,
+            true => {
+                on_server::note_announced(&records, file)?;
+                on_server::may_have_called(&self.journal, file, epoch)?
+            }
+            false => read(&self.journal, self.incarnation, file)?.is_none_or(|it| it.is_punched),
+        };
+        if is_excused {
             return Ok(());
         }
-        let records = self.journal.records(self.incarnation, epoch);
         let found = Found { changes: Changes { bytes: true, ..Changes::default() }, is_written_over: true };
         disk::sync(&records.shard(&Broken { file, sealed_in: epoch, found }.note(&records)?))
     }
