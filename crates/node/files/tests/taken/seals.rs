@@ -336,10 +336,11 @@ fn a_power_cut_does_not_hide_that_a_file_has_been_made_read_only() {
     }
 }
 
-/// B1668. The file is nearly all a hole.
+/// B1668. The file is nearly all a hole, and no receipt covers the edit.
 #[test]
 fn an_edit_that_keeps_the_time_is_found_in_a_large_file_too() {
-    for (script, goes_on) in [(HIDDEN_EDIT, false), ("ln out backup", true)] {
+    let edit = "touch -r out stamp; printf X | dd of=out bs=1 seek=9999999 conv=notrunc; touch -r stamp out";
+    for (script, goes_on) in [(edit, false), ("ln out backup", true)] {
         let (first, second) = ("patch out 0 2; stat out", "consult out; read; shut");
         let mut scene = Scene::new(Stage::sharing_node, "resize out 40", &format!("{first}; {second}"));
         scene.restore();
