@@ -49,6 +49,7 @@ but each power cut has an ext4 of its own. The file server is `bindfs`; no real 
 | `--server --sample 150 --seed 65`, with the first guard for servers | 35 | 92 | 6 | 17 |
 | `--server --sample 200 --seed 66`, after a first round of fixes | 53 | 129 | 7 | 11 |
 | `--server --sample 200 --seed 67`, after a second | 45 | 140 | 10 | 5 |
+| The first 197 of those, with [promises and the watch](#open-and-mapped-files-on-a-server) | 44 | 144 | 9 | 0 |
 | `--sample 300 --seed 6501`, of the cases that are not recorded | 78 | 210 | 12 | 0 |
 | The 1,597 again, with that build | 642 | 894 | 61 | 0 |
 
