@@ -84,7 +84,11 @@ fn ranks_get_what_srun_gives() {
         "#!/bin/sh\nprintf '%s\\n' \"$SLURM_PROCID/$SLURM_NTASKS $(pwd -P) $A $B $(printf '[%s]' \"$@\")\"",
     );
     sandbox.run(sandbox.command("chmod").args(["+x", "show"])).exits_with(0);
-    let lines = ["-n 5 --multi-prog programs all%t 'c d'", "-n 2 --export=ALL,A=1,B=2 --chdir sea $PWD/show"];
+    let lines = [
+        "-n 5 --multi-prog programs all%t 'c d'",
+        "-n 2 --export=ALL,A=1,B=2 --chdir sea $PWD/show",
+        "-N 2 -n 6 --cpu-freq=high sh -c 'echo $SLURM_PROCID $SLURM_LOCALID $SLURM_CPU_FREQ_REQ'",
+    ];
     let compare =
         |(at, line)| format!("srun --overcommit {line} >../theirs{at}; cutline run {line} >../ours{at}\n");
     let script = String::from_iter(lines.iter().enumerate().map(compare));

@@ -2,7 +2,7 @@
 //!
 //! One that changes nothing under cutline is dropped. One that cannot be honoured is refused.
 
-use super::{Part, Values, split_at_equals};
+use super::{Part, Values, cpu_lists, split_at_equals};
 use std::ffi::{OsStr, OsString};
 
 const WHOLE_ENVIRONMENT: &str =
@@ -72,10 +72,8 @@ pub(super) fn translate(
         // ---- Which ranks there are, and where ----
         "app" | "configfile" => read_app_file(values, part)?,
         "c" => part.c = Some(values.next()?),
-        "N" | "ppn" | "perhost" => {
-            part.has_capital_n |= name == "N";
-            part.add("ntasks-per-node", values.next()?);
-        }
+        "N" => part.capital_n = Some(values.next()?),
+        "ppn" | "perhost" => part.add("ntasks-per-node", values.next()?),
         "pernode" => part.add("ntasks-per-node", "1"),
         "npersocket" | "ntasks-per-socket" => part.add("map-by", format!("ppr:{}:socket", values.text()?)),
         "bynode" | "rr" => part.add("rank-by", "node"),
@@ -83,8 +81,16 @@ pub(super) fn translate(
             "block" | "block:block" | "*" => {}
             "block:cyclic" => part.add("map-by", "socket"),
             "cyclic" | "cyclic:block" => part.add("rank-by", "node"),
-            _ => return refuse(EVEN_BLOCKS),
+            other => match other.strip_prefix("plane=") {
+                Some(ranks) => part.add("plane", ranks),
+                None => return refuse(EVEN_BLOCKS),
+            },
         },
+        "het-group" => {
+            return refuse(
+                "all programs share the nodes in even blocks; leave it out, together with each program's --nodes",
+            );
+        }
         "exclude" if values.attached.iter().chain(values.rest.front()).take(1).any(|it| names_a_node(it)) => {
             part.objection = Some(explain(ALL_NODES));
             return Ok(false);
@@ -96,10 +102,18 @@ pub(super) fn translate(
 
         // ---- Binding ----
         "cpus-per-proc" | "cpus-per-rank" | "depth" => part.add("cpus-per-task", values.next()?),
+        // Cray's depth. Open MPI's `-d` has no value, and srun's names a dependency.
+        "d" if !has_two_dashes => match values.text() {
+            Ok(cores) if cores.parse::<u32>().is_ok() => part.add("cpus-per-task", cores),
+            _ => return refuse("it takes only a number of cores for each rank, as Cray's mpiexec does"),
+        },
         "bind-to-core" => part.add("bind-to", "core"),
         "bind-to-socket" => part.add("bind-to", "socket"),
         "cpu-bind" | "cpu_bind" | "hint" => {
-            for word in values.text()?.split(',') {
+            let text = values.text()?;
+            let (words, listed) = cpu_lists::split_off(&text).map_err(|why| explain(&why))?;
+            listed.into_iter().for_each(|it| part.add("bind-to-cpus", it));
+            for word in words.split_terminator(',') {
                 match word {
                     "q" | "quiet" => {}
                     "v" | "verbose" => part.flag("report-bindings"),
@@ -120,7 +134,7 @@ pub(super) fn translate(
 
         // ---- What cutline does anyway ----
         "allow-run-as-root" | "genvall" | "envall" | "q" | "quiet" | "u" | "unbuffered" | "byslot" | "K"
-        | "K1" | "k" | "no-kill" | "whole" => {}
+        | "K1" | "k" | "no-kill" | "whole" | "line-buffer" | "no-transfer" => {}
         "kill-on-bad-exit" if values.attached.take().is_none_or(|it| it == "1") => {}
         "kill-on-bad-exit" => return refuse("a rank that fails ends the job"),
         // cutline is the process manager, and reaches the nodes in its own way.

@@ -2,6 +2,7 @@
 //!
 //! Each option of ours comes out as one word, `--name` or `--name=VALUE`. Rewriting the result again changes nothing.
 
+mod cpu_lists;
 mod foreign;
 mod placing;
 
@@ -22,9 +23,9 @@ const LEADING_X: &str = "leading-x";
 struct Part {
     options: Vec<OsString>,
     program: Vec<OsString>,
-    /// The value of `-c`, and whether there is an `-N`. What they mean depends on the rest.
+    /// The values of `-c` and `-N`. What they mean depends on the rest.
     c: Option<OsString>,
-    has_capital_n: bool,
+    capital_n: Option<OsString>,
     is_first: bool,
     /// Those of the options that `--mca` has given.
     own_parameters: Vec<OsString>,
@@ -50,13 +51,16 @@ impl Part {
         self.options.push(format!("--{name}").into());
     }
 
-    fn has_count(&self) -> bool {
-        self.options.iter().any(|option| option.as_encoded_bytes().starts_with(b"--ntasks="))
+    fn value(&self, name: &str) -> Option<&str> {
+        self.options
+            .iter()
+            .find_map(|it| it.to_str()?.strip_prefix("--")?.strip_prefix(name)?.strip_prefix('='))
     }
 }
 
-/// `words` are those after `run`. `is_in_slurm` means that the line may have been `srun`'s.
-pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Line, String> {
+/// `words` are those after `run`. Under Slurm the line may have been `srun`'s, and `slurm_nodes` is the size of the
+/// allocation.
+pub(crate) fn rewrite(words: &[OsString], slurm_nodes: Option<u32>) -> Result<Line, String> {
     let mut objection = foreign::check_variable_list(|name| std::env::var(name).ok()).err();
     let as_mpirun = words.first().is_some_and(|word| word == AS_MPIRUN);
     let ours = Run::augment_args(clap::Command::new("run"));
@@ -64,7 +68,8 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Line, Str
     let mut parts = Vec::<Part>::new();
     loop {
         let mut part = read_part(&ours, &mut rest, parts.first())?;
-        settle_letters(&mut part, is_in_slurm && !as_mpirun)?;
+        let is_alone = parts.is_empty() && rest.is_empty();
+        settle_letters(&mut part, slurm_nodes.filter(|_| !as_mpirun), is_alone)?;
         objection = objection.or(part.objection.take());
         // Drivers repeat the job's options before each program.
         if let Some(first) = parts.first_mut() {
@@ -148,7 +153,7 @@ fn read_option(
     let text = word.to_string_lossy();
     let (letter, tail) = (text.get(..2).unwrap_or_default(), text.get(2..).unwrap_or_default());
     let tail = match letter {
-        "-n" | "-N" | "-c" if tail.parse::<u32>().is_ok() => tail.to_owned(),
+        "-n" | "-N" | "-c" | "-d" if tail.parse::<u32>().is_ok() => tail.to_owned(),
         "-H" => tail.to_owned(),
         "-l" if tail.starts_with('n') => format!("-{tail}"),
         _ if has_two_dashes || ["h", "help"].contains(&name) => {
@@ -189,9 +194,9 @@ impl Values<'_> {
 
 /// To `mpirun`, `-c` is the number of ranks and `-N` the ranks on each node. To `srun` they are the cores of each rank and
 /// the number of nodes. Beside `-n` that changes at most where the ranks lie.
-fn settle_letters(part: &mut Part, may_be_srun: bool) -> Result<(), String> {
-    let has_count = part.has_count();
-    if may_be_srun && !has_count && (part.c.is_some() || part.has_capital_n) {
+fn settle_letters(part: &mut Part, slurm_nodes: Option<u32>, is_alone: bool) -> Result<(), String> {
+    let has_count = part.value("ntasks").is_some();
+    if slurm_nodes.is_some() && !has_count && (part.c.is_some() || part.capital_n.is_some()) {
         return Err(
             "without -n, mpirun and srun start different numbers of ranks for -c and -N; add -n, or write \
                     --cpus-per-task, --ntasks-per-node or --nodes"
@@ -201,7 +206,24 @@ fn settle_letters(part: &mut Part, may_be_srun: bool) -> Result<(), String> {
     if let Some(value) = part.c.take() {
         part.add(if has_count { "cpus-per-task" } else { "ntasks" }, value);
     }
+    if let Some(value) = part.capital_n.take() {
+        let number = value.to_str().and_then(|it| it.parse().ok());
+        let is_sruns =
+            number.zip(slurm_nodes).is_some_and(|(it, nodes)| counts_nodes(it, nodes, part, is_alone));
+        part.add(if is_sruns { "nodes" } else { "ntasks-per-node" }, value);
+    }
     Ok(())
+}
+
+/// Whether `-N` is srun's: it names all working nodes of the allocation, or cannot be the ranks on each.
+fn counts_nodes(number: u32, allocated: u32, part: &Part, is_alone: bool) -> bool {
+    let count = |name| part.value(name).and_then(|it| it.parse::<u32>().ok());
+    let working = allocated.saturating_sub(count("spares").unwrap_or(0));
+    let leaves_ranks_over = is_alone && count("ntasks") > Some(number.saturating_mul(working));
+    let has_other_meaning = part.value("ntasks-per-node").is_some_and(|it| it != number.to_string());
+    let names_nodes =
+        ["nodes", "local-nodes", "host", "hostfile"].into_iter().any(|it| part.value(it).is_some());
+    !names_nodes && (number == working || (number < working && (leaves_ranks_over || has_other_meaning)))
 }
 
 #[cfg(test)]
@@ -209,10 +231,11 @@ mod tests {
     use super::*;
 
     fn rewritten(line: &str, is_in_slurm: bool) -> Result<String, String> {
+        let slurm_nodes = is_in_slurm.then_some(4);
         let Line { words, objection } =
-            rewrite(&Vec::from_iter(line.split(' ').map(OsString::from)), is_in_slurm)?;
+            rewrite(&Vec::from_iter(line.split(' ').map(OsString::from)), slurm_nodes)?;
         objection.map_or(Ok(()), Err)?;
-        assert_eq!(rewrite(&words, is_in_slurm).map(|it| it.words).as_ref(), Ok(&words));
+        assert_eq!(rewrite(&words, slurm_nodes).map(|it| it.words).as_ref(), Ok(&words));
         Ok(words.join(" ".as_ref()).into_string().unwrap())
     }
 
@@ -232,10 +255,13 @@ mod tests {
             ("-x A=1 a : -x B=2 b", "--leading-x=A --env=A=1 -- a : --env=B=2 -- b"),
             ("--export=ALL,PATH=/kept m", "-- m"),
             ("-f h -ppn 2 -prepend-rank m", "--hostfile=h --ntasks-per-node=2 --label -- m"),
-            ("-c 4 -N 2 m", "--ntasks-per-node=2 --ntasks=4 -- m"),
+            ("-c 4 -N 2 m", "--ntasks=4 --ntasks-per-node=2 -- m"),
             ("-n 8 -c4 --mpi=pmix -K1 -u m", "--ntasks=8 --cpus-per-task=4 -- m"),
             ("--export=ALL,A=1 --chdir d m", "--genv=A=1 --wdir=d -- m"),
             ("--cpu-bind=verbose,cores --hint=nomultithread m", "--report-bindings --bind-to=core -- m"),
+            ("-n 8 -m plane=4 --cpu-freq=2250000 m", "--ntasks=8 --plane=4 --cpu-freq=2250000 -- m"),
+            ("-d 4 --cpu-bind depth --line-buffer m", "--cpus-per-task=4 --bind-to=core -- m"),
+            ("--cpu-bind=v,mask_cpu:0xfe,0x100 m", "--bind-to-cpus=1-7:8 --report-bindings -- m"),
             ("-m cyclic:block -npersocket 2 m", "--rank-by=node --map-by=ppr:2:socket -- m"),
             (
                 "--map-by numa -n 1 a : --map-by numa -n 1 b",
@@ -243,6 +269,23 @@ mod tests {
             ),
         ] {
             assert_eq!(rewritten(line, false).as_deref(), Ok(ours));
+        }
+    }
+
+    #[test]
+    fn in_an_allocation_of_four_nodes_capital_n_counts_nodes_or_ranks_by_what_fits() {
+        for (line, meaning) in [
+            ("-N 4 -n 512 m", "--nodes=4"),
+            ("-N 4 -n 8 m", "--nodes=4"),
+            ("-N 3 -n 9 --spares 1 m", "--nodes=3"),
+            ("-N 3 -n 384 m", "--nodes=3"),
+            ("-N 2 -n 8 --ntasks-per-node 4 m", "--nodes=2"),
+            ("-N 128 -n 512 m", "--ntasks-per-node=128"),
+            ("-N 2 -n 8 m", "--ntasks-per-node=2"),
+            ("-N 4 -n 8 --local-nodes 2 m", "--ntasks-per-node=4"),
+            ("--as-mpirun -N 4 -n 8 m", "--ntasks-per-node=4"),
+        ] {
+            assert!(rewritten(line, true).unwrap().ends_with(&format!("{meaning} -- m")), "{line}");
         }
     }
 
@@ -279,7 +322,9 @@ mod tests {
             ("-x PATH -x PATH=/other m", "two values"),
             ("-genvlist A m", "whole environment"),
             ("--mca mca_base_env_list A=1 m", "mca_base_env_list"),
-            ("--cpu-bind=map_cpu:0,2 m", "map_cpu"),
+            ("--cpu-bind=map_ldom:0,2 m", "map_ldom"),
+            ("-d afterok:7 m", "number of cores"),
+            ("--het-group=0 -n 1 a : --het-group=1 -n 1 b", "--het-group"),
             ("--stdin all m", "rank 0"),
             ("-n 2 -x", "needs a value"),
             ("-c 4 m", "add -n"),

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use clap::Args;
-use cutline_agent::binding::{Binding, Level, Order, Topology, Width};
+use cutline_agent::binding::{Binding, Level, Order, Processors, Topology, Width};
 
 /// With one of these, an OpenMP runtime pins its threads to the first cores that it may use, in every rank alike.
 const PINNING_VARIABLES: [&str; 4] = ["OMP_PROC_BIND", "OMP_PLACES", "KMP_AFFINITY", "GOMP_CPU_AFFINITY"];
@@ -21,6 +21,15 @@ pub(crate) struct Placing {
     /// [default: none, unless the ranks have threads]
     #[arg(long, value_name = "WHAT", value_parser = parse_bind_to)]
     bind_to: Option<BindTo>,
+    /// Bind a node's first rank to the first list of processors, its second to the next, and so on
+    #[arg(long, value_name = "0-3,8:4-7", value_delimiter = ':', conflicts_with = "map_by")]
+    bind_to_cpus: Vec<Processors>,
+    /// As for srun, which sets it on every node of a Slurm allocation
+    #[arg(long, value_name = "FREQUENCY")]
+    pub(crate) cpu_freq: Option<String>,
+    /// From srun's `--distribution=plane=K`
+    #[arg(long, hide = true, value_parser = clap::value_parser!(u32).range(1..))]
+    plane: Option<u32>,
     /// Spread a node's ranks over its sockets, or the like; ppr:K:WHAT puts K on each, and :PE=K is --cpus-per-task
     #[arg(long, value_name = "WHAT", value_parser = parse_map_by)]
     map_by: Option<MapBy>,
@@ -84,10 +93,11 @@ impl Placing {
         )
     }
 
-    /// Whether the ranks are to be dealt to the nodes one by one, and not in blocks.
-    pub(crate) fn deals_in_turn(&self) -> bool {
+    /// Whether the ranks are to be dealt round these nodes more than once, and not in one block for each.
+    pub(crate) fn deals_in_turn(&self, ranks: u32, nodes: u32) -> bool {
         let mapped = self.map_by.filter(|it| it.ranks_on_each.is_none()).map(|it| it.object);
-        self.rank_by.or(mapped) == Some(Object::Node)
+        let at_a_time = self.plane.or((self.rank_by.or(mapped) == Some(Object::Node)).then_some(1));
+        nodes > 1 && at_a_time.is_some_and(|it| ranks > it.saturating_mul(nodes))
     }
 
     /// For a machine that starts with `ranks`. `variable` looks into their environment.
@@ -131,6 +141,13 @@ impl Placing {
                  fewer, or add --oversubscribe"
             );
         }
+        for wanted in self.bind_to_cpus.iter().take(ranks as usize) {
+            ensure!(
+                topology.within(wanted).as_ref() == Some(wanted),
+                "a rank is to be bound to the processors {wanted}, but this job may not use all of those on this \
+                 machine; ask for whole nodes, or name other processors"
+            );
+        }
         let order = match (map_by.and_then(|it| it.ranks_on_each), self.rank_by) {
             (_, Some(Object::Part(by))) if Some(by) == spread => Order::InTurn,
             (_, Some(Object::Part(by))) if by > Level::Core => {
@@ -144,6 +161,7 @@ impl Placing {
             || map_by.is_some_and(|it| it.counts_threads)
             || [level, spread].contains(&Some(Level::Thread));
         Ok(Binding {
+            listed: self.bind_to_cpus.clone(),
             width,
             unit: if counts_threads { Level::Thread } else { Level::Core },
             // Ranks that are bound to sockets and not told otherwise use all of them.
@@ -257,6 +275,7 @@ mod tests {
             ("--cpus-per-task 4", 4, "0-1,8-9 2-3,10-11 4-5,12-13 6-7,14-15"),
             ("--cpus-per-task 2 --use-hwthread-cpus", 2, "0,8 1,9"),
             ("--cpus-per-task 6 --oversubscribe", 3, "0-5,8-13 0-3,6-11,14-15 0-1,4-9,12-15"),
+            ("--bind-to-cpus 1-3,9:15 --cpus-per-task 2", 3, "1-3,9 15 1-3,9"),
             ("$OMP_PROC_BIND=close", 2, "0-3,8-11 4-7,12-15"),
             ("$SLURM_CPUS_PER_TASK=2", 4, "0-1,8-9 2-3,10-11 4-5,12-13 6-7,14-15"),
             ("$SLURM_CPUS_PER_TASK=2 --bind-to core", 2, "0-1,8-9 2-3,10-11"),
@@ -268,11 +287,21 @@ mod tests {
     }
 
     #[test]
+    fn a_plane_is_a_block_unless_it_comes_round_to_the_first_node_again() {
+        let command = Placing::augment_args(clap::Command::new("run").no_binary_name(true));
+        let placing = Placing::from_arg_matches(&command.get_matches_from(["--plane=4"])).unwrap();
+        for (ranks, nodes, is_in_turn) in [(12, 3, false), (10, 3, false), (13, 3, true), (9, 1, false)] {
+            assert_eq!(placing.deals_in_turn(ranks, nodes), is_in_turn, "{ranks} on {nodes}");
+        }
+    }
+
+    #[test]
     fn a_binding_that_cannot_be_had_is_refused() {
         for options in [
             "--cpus-per-task 9",
             "--cpus-per-task 2 --map-by slot:PE=3",
             "--map-by seq",
+            "--bind-to-cpus 0:15-16",
             "--bind-to core:2",
             "--rank-by numa",
         ] {

@@ -199,8 +199,10 @@ async fn start(run: &Run, nodes: &Usable, steps: &Steps, requests: &mut Requests
     // `srun` would split its line at a colon.
     let hide_colon = |word: &OsString| if word == ":" { token.clone().into() } else { word.clone() };
     let (mut srun, (messages, their_stderr)) = (srun(nodes), std::io::pipe()?);
+    srun.envs(run.placing.cpu_freq.as_ref().map(|it| ("SLURM_CPU_FREQ_REQ", it)));
+    let words = Run::from_words(&run.words).without_option("--cpu-freq").words;
     srun.arg(handover::installed_command());
-    srun.args(["run", crate::arguments::TASK_OF, &token]).args(run.words.iter().map(hide_colon));
+    srun.args(["run", crate::arguments::TASK_OF, &token]).args(words.iter().map(hide_colon));
     srun.stderr(their_stderr);
     if let Some(input) = steps.input()? {
         srun.stdin(input);

@@ -13,6 +13,8 @@ use std::sync::{Arc, Mutex, Weak};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Binding {
+    /// The user's own choice for each slot of a machine, which is repeated if need be. It overrides the rest.
+    pub listed: Vec<Processors>,
     pub width: Width,
     /// What counts as a core: [`Level::Core`] or [`Level::Thread`].
     pub unit: Level,
@@ -43,6 +45,9 @@ pub enum Order {
 impl Binding {
     /// For the rank in `slot` of a machine that is meant for `ranks`. Ranks share cores only once all are taken.
     pub fn processors(&self, topology: &Topology, slot: u32, ranks: u32) -> Option<Processors> {
+        if let Some(at) = (slot as usize).checked_rem(self.listed.len()) {
+            return topology.within(&self.listed[at]);
+        }
         let (slot, ranks, cores) = (slot as usize, ranks.max(1) as usize, topology.count(self.unit) as usize);
         let threads = topology.count(Level::Thread) as usize;
         let (unit, width) = match self.width {

@@ -23,7 +23,7 @@ const LEVELS: [Level; 6] =
 /// For each processor, the number of what it belongs to at each level. Neighbours on the machine are neighbours here.
 pub struct Topology(Vec<[usize; LEVELS.len()]>);
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Processors(pub(super) BTreeSet<usize>);
 
 impl Topology {
@@ -42,6 +42,11 @@ impl Topology {
 
     pub fn count(&self, level: Level) -> u32 {
         self.groups(level).len() as u32
+    }
+
+    /// Those of `wanted` that this machine has, or `None` if it has none of them.
+    pub fn within(&self, wanted: &Processors) -> Option<Processors> {
+        Processors::of(self.0.iter().map(|it| it[Level::Thread as usize]).filter(|it| wanted.0.contains(it)))
     }
 
     pub(super) fn groups(&self, level: Level) -> Vec<Processors> {
@@ -86,6 +91,12 @@ fn read_group(cpus: &Path, cpu: usize, level: Level) -> usize {
 }
 
 impl Processors {
+    /// `None` if there are none, or if a number is beyond those that a process can be bound to.
+    pub fn of(cpus: impl IntoIterator<Item = usize>) -> Option<Self> {
+        let cpus = cpus.into_iter().map(|cpu| (cpu < CpuSet::MAX_CPU).then_some(cpu));
+        cpus.collect::<Option<BTreeSet<_>>>().filter(|it| !it.is_empty()).map(Self)
+    }
+
     /// Those that this process may use, which a batch system may have limited.
     pub(crate) fn allowed() -> Self {
         let allowed = sched_getaffinity(None).unwrap_or_default();
@@ -100,6 +111,21 @@ impl Processors {
         let mut set = CpuSet::new();
         self.0.iter().for_each(|&cpu| set.set(cpu));
         set
+    }
+}
+
+impl std::str::FromStr for Processors {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let range = |item: &str| {
+            let (first, last) = item.split_once('-').unwrap_or((item, item));
+            Some(first.parse().ok()?..=last.parse().ok()?).filter(|it| !it.is_empty())
+        };
+        let ranges = text.split(',').map(range).collect::<Option<Vec<_>>>();
+        ranges
+            .and_then(|it| Self::of(it.into_iter().flatten()))
+            .ok_or_else(|| format!("`{text}` is not a list of processors, such as 0-3,8"))
     }
 }
 
