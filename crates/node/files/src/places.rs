@@ -397,6 +397,10 @@ impl Layout {
         (0..).map(Domain::Directory).zip(&self.directories)
     }
 
+    pub(crate) fn is_temporary(&self, domain: Domain) -> bool {
+        self.travelling().any(|(it, top)| it == domain && top.role.is_temporary())
+    }
+
     /// Where the temporary files of `block` lie on this machine, if it has a `$TMPDIR` of its own.
     pub(crate) fn temporary_directory(&self, block: Block) -> Option<PathBuf> {
         self.directory(&Role::Temporary).map(|directory| directory.path.join(block.to_string()))

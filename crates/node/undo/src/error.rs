@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 #[error("{}", self.cause_and_hint())]
 pub enum RollbackError {
     Edited(PathBuf),
+    /// `--if-taken redo` cannot undo the edits of these.
+    StillEdited(crate::TakenFiles),
     Missing(PathBuf),
     Vanished(PathBuf),
     Emptied(PathBuf),
@@ -74,6 +76,16 @@ impl RollbackError {
                      rotated, add --exclude {} to go on with what is left of it, and otherwise start again with --fresh",
                     path.display()
                 ),
+            ),
+            Self::StillEdited(files) => (
+                format!(
+                    "another program has written to files of which the undo journal has no copy, so --if-taken redo cannot \
+                     undo that: {}",
+                    files.names()
+                ),
+                "the last commit is intact; undo the edit in each file, or run `touch` on it to keep the edit, and run the \
+                 same command again"
+                    .into(),
             ),
             Self::Missing(path) => about(
                 path,

@@ -112,7 +112,7 @@ impl FileManager {
         let Some(shared) = self.layout.journal(Domain::Shared) else { return Ok(()) };
         let (disk, staying) = (Disk::of(&shared), staying_temporaries(&shared)?);
         if !staying.is_empty() {
-            let mut outputs = outputs::present_at(&shared, epoch)?;
+            let mut outputs = outputs::present_at((Domain::Shared, &shared), epoch)?;
             outputs.retain(|it| {
                 staying.iter().any(|top| it.starts_with(&**top)) && it.symlink_metadata().is_err()
             });

@@ -64,6 +64,7 @@ mod temporary;
 mod threads;
 mod tidying;
 mod tree;
+mod unasked;
 mod undo_log;
 mod unfinished;
 mod watch_poller;

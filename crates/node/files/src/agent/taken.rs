@@ -3,7 +3,6 @@
 use super::file_manager::FileManager;
 use super::outputs;
 use super::undo_log::Journal;
-use super::watch_poller::SURVEYED_SNAPSHOTS;
 use crate::places::{Domain, Layout, Places};
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::identity::RawPath;
@@ -72,10 +71,10 @@ impl FileManager {
         }
     }
 
-    /// Comes before the shared files are rolled back to `epoch`, which then stops for what is noted here. See [`Journal::taken_outputs`].
+    /// Comes before the files are rolled back to `epoch`, which then stops for what is noted here. See [`Journal::taken_outputs`].
     pub(super) fn note_taken_outputs(
         &self,
-        journal: &Journal,
+        (domain, journal): (Domain, &Journal),
         epoch: Epoch,
         incarnation: Incarnation,
     ) -> Result<(), RollbackError> {
@@ -83,7 +82,7 @@ impl FileManager {
             if !self.places.stops_if_taken || journal.was_asked()? {
                 return Ok(BTreeSet::new());
             }
-            let mut outputs = outputs::present_at(journal, epoch)?;
+            let mut outputs = outputs::present_at((domain, journal), epoch)?;
             outputs.retain(|it| !self.layout.excludes(it));
             journal.taken_outputs((incarnation, epoch), outputs)
         };
@@ -98,34 +97,33 @@ impl FileManager {
 }
 
 /// Likewise for a script that takes them only after the rollback, before a commit has all that the lost work had shown it.
-/// The next [`check`] then fails.
+/// The next [`check`] then fails. False if there is no more need to look.
 pub(super) fn note_unasked(
     places: &Places,
     (journal, incarnation): (&Journal, Incarnation),
     list: &RedoneList,
     lease: Lease,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     if !places.stops_if_taken || list.is_empty() || journal.was_asked()? {
-        return Ok(());
+        return Ok(false);
     }
     let (restored, floor) = (journal.last_target()?, journal.floor()?);
     let first = floor.max(restored);
-    // Some files never come again, as when their names have the time of day.
-    let is_redoing = first.0 < restored.0 + SURVEYED_SNAPSHOTS
-        && list.values().any(|it| it.done_at.is_none_or(|done| first < done));
-    if !is_redoing {
-        return Ok(());
-    }
-    // A commit may be removing the lists and the records. The next look then does this.
-    let find = || journal.gone_outputs((incarnation.next(), first), outputs::present_at(journal, first)?);
-    let gone = find().unwrap_or_default();
-    if gone.is_empty() || journal.floor()? != floor || journal.was_asked()? {
-        return Ok(());
+    if list.values().all(|it| it.done_at.is_some_and(|done| done <= first)) {
+        return Ok(false);
     }
     let layout = Layout::find(places);
-    let is_shared = layout.journal(Domain::Shared).is_some_and(|it| it.directory == journal.directory);
-    let mut gone = gone.iter().filter(|it| is_shared && !layout.excludes(it)).take(NOTED_MAX);
-    gone.try_for_each(|path| lease().and_then(|()| journal.note_taken(path)))
+    let known = super::unasked::journals(&layout).find(|it| it.1.directory == journal.directory);
+    let Some((domain, _)) = known else { return Ok(false) };
+    // A commit may be removing the lists and the records. The next look then does this.
+    let find =
+        || journal.gone_outputs((incarnation.next(), first), outputs::present_at((domain, journal), first)?);
+    let gone = find().unwrap_or_default();
+    if gone.is_empty() || journal.floor()? != floor || journal.was_asked()? {
+        return Ok(true);
+    }
+    let mut gone = gone.iter().filter(|it| !layout.excludes(it)).take(NOTED_MAX);
+    gone.try_for_each(|path| lease().and_then(|()| journal.note_taken(path))).map(|()| true)
 }
 
 /// Fails if the job `stops` for a file that was taken while it was being made again.

@@ -486,6 +486,10 @@ impl Node {
         (0..count).map(|rank| Rank::start(attach(rank).unwrap(), &self.work)).collect()
     }
 
+    pub(crate) fn look_before_cut(&self, epoch: Epoch) {
+        self.file_manager.look_before_cut(self.incarnation, self.block, epoch);
+    }
+
     pub(crate) fn save(&self, epoch: Epoch) -> Vec<u8> {
         self.save_to(&mut Shelf::default(), epoch)
     }

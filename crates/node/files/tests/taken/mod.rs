@@ -2,8 +2,10 @@
 
 mod changes;
 mod logs;
+mod own_disks;
 mod proofs;
 mod seals;
+mod unasked;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::RollbackError;
@@ -60,6 +62,25 @@ impl Scene {
     /// Every restore names the file and changes nothing, until one has `--if-taken redo`.
     #[track_caller]
     fn stops_at(mut self, name: &str) {
+        self.refuses_for(name);
+        self.node.redoing().restore(self.commit, &self.piece).unwrap();
+    }
+
+    /// Likewise if the journal cannot undo the edit. Then `--if-taken redo` stops too, until the user has seen to the files.
+    #[track_caller]
+    fn stops_twice_at(mut self, name: &str) {
+        self.refuses_for(name);
+        self.node = self.node.redoing();
+        let Err(RollbackError::StillEdited(edited)) = self.node.rewind(self.commit) else {
+            panic!("no second stop at {name}")
+        };
+        assert!(edited.0.contains(&self.stage.path(name)), "{edited}");
+        edited.0.iter().for_each(|it| self.script(&format!("{}; touch {}", changes::LATER, it.display())));
+        self.node.restore(self.commit, &self.piece).unwrap();
+    }
+
+    #[track_caller]
+    fn refuses_for(&mut self, name: &str) {
         self.ranks.clear();
         let before = self.stage.tree();
         for _ in 0..2 {
@@ -69,7 +90,6 @@ impl Scene {
             assert!(taken.0.contains(&self.stage.path(name)), "{taken}");
             self.stage.assert_tree(&before, name);
         }
-        self.node.redoing().restore(self.commit, &self.piece).unwrap();
     }
 }
 

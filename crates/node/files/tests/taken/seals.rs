@@ -19,7 +19,7 @@ fn ordered_stage() -> Option<Stage> {
 }
 
 impl Scene {
-    fn ends(&self) -> bool {
+    pub(super) fn ends(&self) -> bool {
         self.node.file_manager.finish(Block(0)).is_ok()
     }
 
@@ -156,7 +156,8 @@ fn a_write_to_mapped_bytes_is_told_from_the_jobs_stores_and_calls() {
                 std::thread::yield_now();
             }
             assert_eq!(count(&scene), wanted, "{lost}");
-            scene.stops_at(if is_alone { "b" } else { "out" });
+            (!is_alone).then(|| scene.refuses_for("out"));
+            scene.stops_twice_at("b");
         }
     }
 }
@@ -373,7 +374,7 @@ fn redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file() {
 /// B2545.
 #[test]
 fn so_does_one_that_the_job_has_closed_since_and_of_which_the_journal_has_only_a_copy() {
-    for script in ["rm log; ln -s nothing log", "echo new >t; mv t log"] {
+    for script in ["rm log; ln -s nothing log", "echo new >t; mv t log", "printf 2 >t; mv t log"] {
         let mut scene = Scene::new(Stage::sharing_node, "open log; write 1", "shut");
         scene.ranks.clear();
         let is_pin = |it: &std::path::PathBuf| it.extension().is_some_and(|it| it == "pin");
@@ -385,5 +386,48 @@ fn so_does_one_that_the_job_has_closed_since_and_of_which_the_journal_has_only_a
             .for_each(|it| std::fs::remove_file(it).unwrap());
         scene.script(script);
         scene.stops_at("log");
+    }
+}
+
+/// B2548. The lost work has the file open, so the journal has no copy of it.
+#[test]
+fn redoing_waits_until_an_edit_that_it_cannot_undo_has_been_undone_or_accepted() {
+    for (has_lost_power, is_seen_to_early) in [(false, false), (true, false), (false, true)] {
+        let Some(stage) = ordered_stage() else { return };
+        let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 199999 1", "edit out; put 199999 2");
+        scene.script(&format!("{LATER}; printf X 1<>out"));
+        if has_lost_power {
+            scene.cut_power()
+        } else {
+            scene.ranks.clear()
+        }
+        assert!(matches!(scene.node.rewind(scene.commit), Err(RollbackError::Taken(_))));
+        scene.node = scene.node.redoing();
+        for _ in (0..2).filter(|_| !is_seen_to_early) {
+            assert!(matches!(scene.node.rewind(scene.commit), Err(RollbackError::StillEdited(_))));
+        }
+        scene.script(&format!("{LATER}; head -c1 /dev/zero 1<>out"));
+        scene.restore();
+        assert_eq!(std::fs::read(scene.stage.path("out")).unwrap()[0], 0);
+    }
+}
+
+/// B2553. The job has read and removed the script's file, as it would a delivery.
+#[test]
+fn redoing_does_not_take_a_file_in_the_place_of_a_moved_output_for_a_delivery() {
+    for (make, rest) in [
+        ("patch out 0 1", "consult out; read; shut; remove out"),
+        ("patch t 0 1; rename t out", "consult out; read; shut; patch t 0 2; rename t out"),
+        ("patch out 0 1", "stat out; consult out; read; shut; rename out old"),
+    ] {
+        let mut scene = Scene::new(Stage::sharing_node, "", &format!("{make}; {rest}"));
+        scene.restore();
+        scene.obey(make);
+        scene.script("mv out moved; : >out");
+        scene.obey(rest);
+        scene.refuses_for("out");
+        scene.node = scene.node.redoing();
+        scene.restore();
+        assert!(scene.goes_on_with(&format!("{make}; {rest}")), "{make} | {rest}");
     }
 }

@@ -17,6 +17,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// What a broken seal says of another program's write.
+#[derive(Clone, Copy)]
+pub(crate) struct Edit {
+    pub is_log: bool,
+    pub has_only_grown: bool,
+    /// The job has had the file in hand since.
+    pub is_written_over: bool,
+}
+
 /// The work that a rollback is about to undo.
 pub(crate) struct LostWork<'a> {
     journal: &'a Journal,
@@ -92,14 +101,15 @@ impl<'a> LostWork<'a> {
         Ok((changes, has_lost_power))
     }
 
-    /// The files that both the job and another program have written, each with whether it is a log.
-    pub(crate) fn written_by_both(&self) -> io::Result<BTreeMap<FileId, bool>> {
+    /// The files that both the job and another program have written.
+    pub(crate) fn written_by_both(&self) -> io::Result<BTreeMap<FileId, Edit>> {
         let (found, mut files) = (seals::found_broken(&self.past.epochs, self.target)?, BTreeMap::new());
         let device = Status::at(&self.journal.directory.join("."))?.inode().0;
         for ((file, path), seal) in self.files.iter().filter(|it| it.1.is_some_and(|it| it.is_written)) {
             let (changes, _) = self.changes((*file, path), *seal, (&found, device))?;
             if (changes.bytes || changes.end) && self.is_output(*file, true) {
-                files.insert(*file, self.is_log(*file, *seal));
+                let (is_log, is_written_over) = (self.is_log(*file, *seal), found.contains_key(file));
+                files.insert(*file, Edit { is_log, has_only_grown: !changes.bytes, is_written_over });
             }
         }
         Ok(files)

@@ -217,7 +217,7 @@ impl<'a> Guard<'a> {
                     is_output: listed.is_output,
                     is_log: listed.is_log,
                     // Until the first cut, no rank has said what it has open.
-                    is_used: (first == restored && listed.is_output && listed.is_used)
+                    is_used: (first == restored && listed.is_output && (listed.is_used || listed.was_open))
                         || listed.is_open
                         || used.has(path, listed.is_log),
                     is_listed: used.has(parent(path), false),
@@ -274,6 +274,8 @@ pub(crate) fn begin(watch: &Watch, target: Epoch, restored: &BTreeSet<PathBuf>) 
         }
         all.extend(left.map(|it| (path, it)));
     }
+    // An agent may have brought files since the rollback.
+    at_cut(&journal.rollback_records(watch.incarnation), target).remove(&key())?;
     guard.hand_on(target, &all)
 }
 
@@ -286,7 +288,7 @@ pub(crate) fn check(watch: &Watch, cut: Option<Epoch>, lease: Lease) -> io::Resu
         if paths.is_empty() {
             return Ok(());
         }
-        let restored = journal.last_target()?;
+        let restored = watch.guarded_since()?;
         let guard = Guard::of(watch)?;
         let verdict = guard.judge((&paths, restored), (floor.max(restored), cut), lease)?;
         looks += 1;

@@ -52,10 +52,11 @@ pub(super) fn check(
     let mut lost = BTreeMap::from_iter(plans.clone().map(|it| (it.id, Account::default())));
     log::read_into(&mut lost, &names.past.epochs, &names.past.successors).map_err(&failed)?;
 
-    // Near a power cut every file passes for the job's own, so only its seal tells when to look closer (B2548).
+    // Near a power cut every file passes for the job's own, and so does any open one. Only its seal tells when to look closer (B2548).
     let lost_work = || LostWork::read(journal, &names.past, &names.tree, ownership)?.written_by_both();
-    let doubted =
-        ownership.has_lost_power().then(lost_work).transpose().map_err(&failed)?.unwrap_or_default();
+    let is_needed = ownership.has_lost_power() || !(journal.stops_if_taken || names.is_rehearsal);
+    let mut doubted = is_needed.then(lost_work).transpose().map_err(&failed)?.unwrap_or_default();
+    doubted.retain(|_, it| ownership.has_lost_power() || !it.is_log);
 
     for plan in plans {
         let path = plan.path(names);
@@ -66,7 +67,7 @@ pub(super) fn check(
             account: &committed[&plan.id],
             checked: checked.get(&plan.id).copied(),
             is_doubted: doubted.contains_key(&plan.id),
-            is_doubted_log: doubted.get(&plan.id) == Some(&true),
+            is_doubted_log: doubted.get(&plan.id).is_some_and(|it| it.is_log),
         };
         if verdicts.get(&plan.id) != Some(&Verdict::Foreign) {
             if !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)? {
@@ -94,7 +95,7 @@ struct Subject<'a> {
     /// The committed receipts.
     account: &'a Account,
     checked: Option<&'a Checked>,
-    /// Another program has written to it around a power cut.
+    /// Another program has written to it, and the notes cannot tell.
     is_doubted: bool,
     /// Likewise, and the job only appends to it, so all its committed lines must be there.
     is_doubted_log: bool,

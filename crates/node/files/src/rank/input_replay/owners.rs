@@ -345,11 +345,7 @@ impl<'a> Owners<'a> {
 
 /// For a machine's own directory. Its agent tells the logs of lost work if it does anything more.
 fn is_rolled_back_in_place(domain: crate::places::Domain) -> bool {
-    page().reads.restored_epoch.load(std::sync::atomic::Ordering::SeqCst) > 0
-        && settings()
-            .layout
-            .travelling()
-            .any(|(it, directory)| it == domain && !directory.role.is_temporary())
+    settings().layout.travelling().any(|(it, directory)| it == domain && !directory.role.is_temporary())
 }
 
 /// For a directory that has other names than the `lost` work has seen, or a file that has. The job records either first.

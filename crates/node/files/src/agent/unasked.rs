@@ -1,0 +1,89 @@
+//! Keeps the lists of outputs true enough for a restore to tell that a script has taken one without asking (B4).
+//!
+//! A list says which files were there at each cut. It is made a little after the cut, and only by a block that runs. So it also
+//! counts on a file that was taken in between, and on the files of the blocks that have ended.
+
+use super::disk::Disk;
+use super::file_manager::FileManager;
+use super::outputs;
+use super::undo_log::{self, Journal};
+use crate::places::{Domain, Layout};
+use cutline_protocol::{Block, Epoch, Incarnation};
+use cutline_undo::identity::{RawPath, Status};
+use cutline_undo::{Survey, View};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+/// The journals of the places from which scripts take output.
+pub(super) fn journals(layout: &Layout) -> impl Iterator<Item = (Domain, Journal)> {
+    outputs::journals(layout).filter(|it| !layout.is_temporary(it.0))
+}
+
+/// A script that has asked on another machine has left its note only in the shared journal. If this fails, as on a full disk, a
+/// loss may stop the run needlessly.
+pub(super) fn pass_on_asking(layout: &Layout) {
+    let mut own = journals(layout).filter(|it| it.0.travels() && it.1.directory.exists()).peekable();
+    let was_asked = || layout.journal(Domain::Shared).is_some_and(|it| it.was_asked().unwrap_or(false));
+    if own.peek().is_some() && was_asked() {
+        own.for_each(|it| drop(it.1.note_asked()));
+    }
+}
+
+impl FileManager {
+    /// Comes before any rank may cut for `epoch`. Where it fails, a file that is taken just after the cut counts as taken before.
+    pub fn look_before_cut(&self, incarnation: Incarnation, block: Block, epoch: Epoch) {
+        let first = self.roster().blocks.get(&block).map(|it| it.next_epoch);
+        let Some(first) = first.filter(|_| self.places.stops_if_taken) else { return };
+        let look = |journal: &Journal| {
+            if journal.was_asked()? {
+                return Ok(BTreeSet::new());
+            }
+            let changes = undo_log::changes(journal, incarnation, block, first..epoch)?;
+            let mut paths = outputs::counted_on(journal, block)?;
+            paths.extend(changes.names.union(&changes.modified).map(RawPath::from));
+            paths.retain(|it| Status::at(it).is_ok_and(|it| it.is_regular()));
+            io::Result::Ok(paths)
+        };
+        let seen = journals(&self.layout).map(|(domain, it)| (domain, look(&it).unwrap_or_default()));
+        let (seen, mut roster) = (BTreeMap::from_iter(seen), self.roster());
+        if roster.incarnation == incarnation {
+            roster.blocks.entry(block).and_modify(|it| it.seen_before_cut = Some((epoch, seen)));
+        }
+    }
+}
+
+/// Those of the files that were `seen` before the `cut` which another program has taken since. It may have done so for a marker
+/// that came after the cut, and that a restore would show it again.
+pub(super) fn taken_around_cut<'a>(
+    journal: &Journal,
+    (incarnation, block, cut): (Incarnation, Block, Epoch),
+    seen: impl Iterator<Item = &'a RawPath>,
+) -> io::Result<BTreeSet<RawPath>> {
+    let gone = BTreeSet::from_iter(seen.filter(|it| Status::at(it).is_err()).map(|it| it.to_path_buf()));
+    if gone.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let floor = journal.floor()?;
+    let mut taken = journal.gone_outputs((incarnation.next(), floor), gone.clone())?;
+    // The name of a newer file has the record of its creation. The survey reads all ranks' records, and so comes last.
+    let emptied = undo_log::changes(journal, incarnation, block, floor..cut.next())?.emptied;
+    if gone.iter().any(|it| !taken.contains(it) && !emptied.contains(it)) {
+        taken.extend(&Survey::of_running_job(journal, incarnation)?.taken() & &gone);
+    }
+    Ok(taken.iter().map(RawPath::from).collect())
+}
+
+/// For the first of the blocks that still run: the files of those that have ended, unless its list has them or they had gone by the `cut`.
+pub(super) fn take_over(
+    journal: &Journal,
+    (incarnation, block, cut): (Incarnation, Block, Epoch),
+) -> io::Result<BTreeSet<RawPath>> {
+    let (disk, ended) = (Disk::of(journal), Disk::of(journal).retired(incarnation)?);
+    if ended.is_empty() || disk.running(incarnation)?.difference(&ended).next() != Some(&block) {
+        return Ok(BTreeSet::new());
+    }
+    let mut left = &outputs::left_by(journal, &ended)? - &outputs::counted_on(journal, block)?;
+    let mut view = View::at(journal.clone(), incarnation, cut);
+    left.retain(|it| matches!(view.identify(it), Ok(Some(_))));
+    Ok(left)
+}

@@ -1,0 +1,54 @@
+//! B4: a packer that a marker sets off takes committed files, at the moments when no list would have had them.
+
+use super::Scene;
+use crate::stage::{self, Shelf, Stage};
+use cutline_protocol::Block;
+
+#[test]
+fn files_that_are_taken_just_after_the_cut_count_as_there() {
+    for (older, newer) in [("patch day 0 1", ""), ("", "patch day 0 1")] {
+        for (before, script) in [("true", "rm day"), ("rm day", "true"), ("true", "")] {
+            let mut scene = Scene::new(Stage::sharing_node, older, newer);
+            scene.script(before);
+            scene.commit = scene.commit.next();
+            scene.node.look_before_cut(scene.commit);
+            script.is_empty().then(|| scene.obey("remove day"));
+            stage::cut(&mut scene.ranks, scene.commit);
+            scene.obey("truncate done");
+            scene.script(script);
+            scene.piece = scene.node.save(scene.commit);
+            scene.stage.trim(&scene.node, scene.commit);
+            if script == "rm day" { scene.stops_at("day") } else { scene.restore() }
+        }
+    }
+}
+
+#[test]
+fn they_may_not_be_taken_however_many_commits_come_before_the_marker_does() {
+    let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1", "truncate done");
+    scene.restore();
+    (0..6).for_each(|_| scene.commit());
+    scene.script("rm day");
+    assert!(!scene.goes_on_with("truncate done"));
+}
+
+#[test]
+fn nor_may_those_of_a_block_that_has_ended() {
+    for name in ["early", "last"] {
+        for commits in [1, 5] {
+            let mut scene = Scene::new(Stage::sharing_node, "", "");
+            scene.ranks.extend(scene.node.start_block(Block(1), 1, scene.commit));
+            scene.ranks[1].ask("patch early 0 1");
+            scene.commit = scene.commit.next();
+            stage::cut(&mut scene.ranks, scene.commit);
+            scene.node.save(scene.commit);
+            scene.node.file_manager.save(Block(1), scene.commit, &mut Shelf::default()).unwrap();
+            scene.ranks.pop().unwrap().ask("patch last 0 1");
+            scene.node.file_manager.finish(Block(1)).unwrap();
+            (0..commits).for_each(|_| scene.commit());
+            scene.obey("truncate done");
+            scene.script(&format!("rm {name}"));
+            scene.stops_at(name);
+        }
+    }
+}
