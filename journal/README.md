@@ -78,6 +78,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
 | [seals](seals.md) | One rule for a script that changes the job's files, and what leaves no evidence |
+| [own-disks](own-disks.md) | The same rule on a machine's own disk, and on a spare |
 | [versions-of-inputs](versions-of-inputs.md) | One description of an input's version |
 | [what-a-file-system-promises](what-a-file-system-promises.md) | What to sync on Lustre, GPFS and other file servers |
 | [fence-without-a-clock](fence-without-a-clock.md) | Beginning a rollback only when no old call is in flight |
@@ -768,10 +769,11 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2542](bugs/bug-2542-owners-are-not-rolled-back.md) | A change of a file's owner or group was not rolled back | fixed |
 | [B2543](bugs/bug-2543-ended-block-vouches-for-removed-files.md) | A job that was alone stopped after one node's ranks had tidied up and ended | fixed |
 | [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | A deleted file that was open had a new time of change after a restore, and another inode number for a child | partly fixed |
-| [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | partly fixed |
+| [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | fixed |
 | [B2546](bugs/bug-2546-replaced-input-that-the-job-has-linked.md) | A rollback deleted a new input that the job had linked | fixed |
 | [B2547](bugs/bug-2547-rotated-log-that-the-job-then-packs.md) | Lines came twice after a script had rotated a log and the job had packed its successor | fixed |
 | [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | partly fixed |
 | [B2549](bugs/bug-2549-taken-open-log-is-not-put-back.md) | `--if-taken redo` did not put back an open log whose name the lost work had made again | fixed |
 | [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | A rollback brings back a removed input that the lost work had linked | open |
+| [B2553](bugs/bug-2553-redo-blames-a-delivery.md) | `--if-taken redo` stopped again, and blamed a delivery | fixed |
 | [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | A job among power cuts once ended early, with no node to take a copy | open |

@@ -80,7 +80,7 @@ Three acts were said to leave none. Each claim was too wide, and this is what st
 2. **A store through another program's mapping, to a file that the job has mapped for writing too.** It raises no event, and moves the time as the job's own store does.
    The rest of the claim is refuted. A `write` to a file that the job both maps and writes is now found, unless it comes during one of the job's calls or in the last
    milliseconds of a lost node. A store to a file that the job has not mapped moves its time, and so breaks the seal, unless that page was dirty already.
-   On a file server and on a machine's own disk no edit of mapped bytes is seen.
+   On a file server no edit of mapped bytes is seen.
 3. **A plain read of a half-remade file.** It is not true that this leaves no evidence: on the same machine `inotify` reports a `read`, also under `noatime`. But a viewer
    leaves the very same events as an archiver, and must not stop the run. A load through a mapping, and a read on another client, leave none.
 

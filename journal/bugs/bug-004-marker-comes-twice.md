@@ -23,12 +23,20 @@ Until a script has asked, each snapshot looks up each output that is still there
 
 The test `a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warning` had just this script. It now asks first, and is called `a_file_that_is_taken_once_it_is_settled_…`.
 
-**A slow script** may remove the files only after the rollback has looked. So the same look is now repeated while the job runs, until a commit has all the lost work's files again, and for four snapshots at most
-(`b004_slow_packer_meets_the_marker_twice.py`). The price is that a person who clears committed output away just after a resume stops the run too, unless anybody has asked.
+**A slow script** may remove the files only after the rollback has looked. So the same look is repeated while the job runs, until a commit has all the lost work's files again
+(`b004_slow_packer_meets_the_marker_twice.py`). That used to end after four snapshots, since some files never come again. Now it only slows down then, to a hundredth of the time.
+The price is that a person who clears committed output away after a resume stops the run too, unless anybody has asked.
+
+**At a cut.** A list is made after its cut, and could not tell whether a file had gone before that or for a marker of the next epoch. So each block now looks at its outputs before any rank may cut (`agent/unasked.rs`).
+One that was there then, and that the job has not removed, counts as present at that cut. That costs one more `stat` for each output and snapshot until a script has asked, and a survey if a new file has gone in between.
+Counting every missing file as present for one more snapshot needs no look, but would stop a restore after a commit that the user had waited for.
+
+**Blocks that have ended** leave their files to the first that still runs, whose list counts on them from its next snapshot. **Own disks** have the same lists and checks ([own disks](../own-disks.md)).
+The tests are in `files/tests/taken/unasked.rs` and `own_disks.rs`.
 
 **Left open.**
-- A script that removes the files in the moment between the cut and its snapshot's list, or more than four snapshots after the rollback.
-- Files on a machine's own disk, and those of a block that has ended ([B2543](bug-2543-ended-block-vouches-for-removed-files.md)).
+- A packer that takes only files which were made between that look and the cut, and does so before the list.
+- A removal from a disk that has then died. Its only trace was on that disk.
 - One question vouches for all scripts of the job.
 
 **Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the four after it.

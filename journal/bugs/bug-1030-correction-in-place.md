@@ -34,7 +34,7 @@ The watch on mapped files (`undo/src/seals/mapped.rs`) tells the job's own calls
 for about 20 ms, and new files are watched too. A private mapping counts as a use.
 
 **Left open.**
-- An edit of mapped bytes if the script maps the file too, during one of the job's own calls on it, in the instant of the loss, or on a file server or an own disk.
+- An edit of mapped bytes if the script maps the file too, during one of the job's own calls on it, in the instant of the loss, or on a file server.
 - An edit before the loss of a file that the job has open on a file server. The job's own writes may have lost their receipts there, so a stop would end runs that no script has touched.
 - An edit that puts the time back, of old bytes far from the lost work's writes, or before a power cut.
 - A file that the lost work had created and never looked at loses a script's `chmod g+w` when it is made again. Stopping there would end a run for every `chmod -R g+rwX` (B984).

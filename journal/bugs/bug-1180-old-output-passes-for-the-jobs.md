@@ -18,8 +18,9 @@ The lists excuse no change of a mode either, and the ends of reads go by the sam
 **Own disks.** There the lists excused everything, since nothing records the files that an agent brings back. Now the agent marks the logs of lost work when it brings or removes any, and only then do the lists count.
 That costs one link for each log. The case is `fixed/b1180_old_output_on_an_own_disk_is_missed_early.py`.
 
-**Left open.** They still excuse after such a restore, before the first commit, and in a `$TMPDIR` that travels. The watch on open files and the doubt after a power cut still go by a size and a time.
+**Files that are brought back** to a disk that holds the snapshot were taken by somebody else, so they no longer mark the logs. Nor do the lists excuse anything before the first commit.
+Files that come to a spare are [guarded](../own-disks.md). The tests are in `files/tests/taken/own_disks.rs`.
+
+**Left open.** The lists still excuse in a `$TMPDIR`, and on a disk from which the rollback has found a file missing that it needed. The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.
-
-[Seals](../seals.md) do not reach the rest. It concerns files that the lost work has only looked at, on a disk where an agent has put other inodes in their place. The agent would have to record which file it has brought to each path.

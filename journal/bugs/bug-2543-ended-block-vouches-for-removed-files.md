@@ -8,6 +8,6 @@
 
 **Fix.** When a block ends, its list says that no later snapshot counts on any of its outputs (`end_list` in `files/src/agent/outputs.rs`).
 
-**Cost.** A script that takes those files without asking is no longer noticed ([B4](bug-004-marker-comes-twice.md)). If the disk has no room for that entry, the stop remains.
+**Cost.** None since a block that runs on takes those files over ([B4](bug-004-marker-comes-twice.md)). If the disk has no room for that entry, the stop remains.
 
 **Test.** `the_files_of_a_block_that_has_ended_may_be_removed_by_the_job`.

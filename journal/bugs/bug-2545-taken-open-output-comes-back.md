@@ -1,4 +1,4 @@
-# B2545: An output that was open at the cut came back after a script had moved it (partly fixed)
+# B2545: An output that was open at the cut came back after a script had moved it (fixed)
 
 **Found by** independent testing of scripts beside a job.
 
@@ -12,6 +12,8 @@ It stops too if the script has put another file or a link in its place (`replace
 **A wrong guess.** The first form of that check asked for the file's pin, to tell a replacement from a copy of the whole directory. It passed its test, and missed the replacement in half of a dozen whole jobs, since the pin goes once the journal has a copy.
 Now another kind or size counts too.
 
-**Left open.** A replacement of the same size, once the pin has gone. A replacement on a machine's own disk. Once any script has asked `cutline confirm` or `cutline files --settled`, taken outputs are not looked for. A script that takes only settled files never takes an open one.
+**A file of the same size** counts if its directory is still the one that the record names, since in a copy of the whole directory that is another too. The check also runs on a machine's own disk, but not in `$TMPDIR`, which job scripts stage again.
 
-**Tests.** `an_output_that_is_open_again_at_the_cut_does_not_come_back_once_it_is_taken` and `an_open_output_that_a_script_has_replaced_stops_the_restore_although_no_work_is_lost`. What is left is `open/b2545_open_output_is_replaced_by_one_of_its_size.py`.
+Once any script has asked `cutline confirm` or `cutline files --settled`, taken outputs are not looked for. A script that takes only settled files never takes an open one.
+
+**Tests.** `an_output_that_is_open_again_at_the_cut_does_not_come_back_once_it_is_taken` and `an_open_output_that_a_script_has_replaced_stops_the_restore_although_no_work_is_lost`. The whole job is `fixed/b2545_open_output_is_replaced_by_one_of_its_size.py`.

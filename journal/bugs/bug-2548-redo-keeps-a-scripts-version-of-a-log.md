@@ -11,7 +11,9 @@ If either disagrees, the script's version is set aside and the file is rebuilt f
 
 **Not taken.** Every broken seal could make the file foreign. But a colleague's line breaks the seal too, and would then lose the run whenever the power cut has taken the copy.
 
-**Left open.** An edit of a file of which the journal has no copy from before the edit, because it is large or the lost work had not closed it. In a log that concerns only bytes that are older than the kept receipts.
-If the file was open, the edit stays also without a power cut.
+**Without a copy** from before the edit, nothing can undo it, or tell it from a `touch`. So `--if-taken redo` stops too and names the file, unless its size or time has changed since the last stop (`rollback/lasting_edits.rs`).
+The user undoes the edit, or keeps it with `touch`. Making the file foreign was not taken, since that stop has no cure but `--exclude` or `--fresh`. A log that has only grown is exempt, as that is a colleague's line.
 
-**Tests.** `redoing_after_a_power_cut_does_not_keep_a_scripts_start_of_a_log` and `redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file`. What is left is `open/b2548_redo_keeps_an_edit_of_an_open_file.py`.
+**Left open.** A file server keeps no seals, so nothing shows the edit there (B1030). Nor does a run that has had `--if-taken redo` from its start, or a log whose editor has also made it longer. The edit then stays, as it does under `mpirun`.
+
+**Tests.** `redoing_after_a_power_cut_does_not_keep_a_scripts_start_of_a_log` and `redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file`. The rest are `redoing_waits_until_an_edit_that_it_cannot_undo_has_been_undone_or_accepted` and `fixed/b2548_redo_keeps_an_edit_of_an_open_file.py`.

@@ -39,7 +39,9 @@ The test is `a_scripts_change_that_cannot_be_hidden_does_not_pass_for_the_jobs`.
 Each rollback notes where it has left the directories that the lost work had moved, so an exchange shows before the redone work has moved them again. And an entry is followed into a directory that the rollback has made anew.
 The tests are in `redone_answers`. The second also mends `nor_is_another_link_or_directory_at_a_name_that_the_job_has_moved`, which had ended with 0 and a wrong listing since listings are kept after a power cut.
 
-**What is left** has no record to go by: an own disk to which a restore has brought files, a look while the ranks cut, and a directory that another rank has moved in earlier than it did. A stop there would hit jobs that are alone.
+**Own disks** now follow the same rules, also before the first commit and after a file was brought back. A new name on a spare [leaves no evidence](../own-disks.md#what-leaves-no-evidence).
+
+**What is left** has no record to go by: a look while the ranks cut, and a directory that another rank has moved in earlier than it did. A stop there would hit jobs that are alone.
 
 **The second and third hold for listings only.** With them in force for opens too, `at_random::in_a_shared_folder` once stopped a job that was alone, in the check for task farms. By reading, that check judges opens which are no longer due,
 and no commit keeps the note of the directories up for those. That cause was not confirmed.
