@@ -28,14 +28,14 @@ The test `a_file_that_is_taken_once_it_is_committed_brings_no_stop_and_no_warnin
 The price is that a person who clears committed output away after a resume stops the run too, unless anybody has asked.
 
 **At a cut.** A list is made after its cut, and could not tell whether a file had gone before that or for a marker of the next epoch. So each block now looks at its outputs before any rank may cut (`agent/unasked.rs`).
-One that was there then, and that the job has not removed, counts as present at that cut. That costs one more `stat` for each output and snapshot until a script has asked, and a survey if a new file has gone in between.
+One that had not gone by then, and that another program has taken since, counts as present at that cut. That costs one more `stat` for each output and snapshot until a script has asked, and a survey if a new file has gone in between, as a temporary one may.
 Counting every missing file as present for one more snapshot needs no look, but would stop a restore after a commit that the user had waited for.
 
 **Blocks that have ended** leave their files to the first that still runs, whose list counts on them from its next snapshot. **Own disks** have the same lists and checks ([own disks](../own-disks.md)).
 The tests are in `files/tests/taken/unasked.rs` and `own_disks.rs`.
 
 **Left open.**
-- A packer that takes only files which were made between that look and the cut, and does so before the list.
+- A packer that takes, just after the cut, only files whose names were empty at that look although the job had used them in that epoch.
 - A removal from a disk that has then died. Its only trace was on that disk.
 - One question vouches for all scripts of the job.
 

@@ -36,30 +36,30 @@ impl FileManager {
         let Some(first) = first.filter(|_| self.places.stops_if_taken) else { return };
         let look = |journal: &Journal| {
             if journal.was_asked()? {
-                return Ok(BTreeSet::new());
+                return Ok(None);
             }
             let changes = undo_log::changes(journal, incarnation, block, first..epoch)?;
             let mut paths = outputs::counted_on(journal, block)?;
             paths.extend(changes.names.union(&changes.modified).map(RawPath::from));
-            paths.retain(|it| Status::at(it).is_ok_and(|it| it.is_regular()));
-            io::Result::Ok(paths)
+            paths.retain(|it| Status::at(it).is_err());
+            io::Result::Ok(Some(paths))
         };
-        let seen = journals(&self.layout).map(|(domain, it)| (domain, look(&it).unwrap_or_default()));
-        let (seen, mut roster) = (BTreeMap::from_iter(seen), self.roster());
+        let gone = journals(&self.layout).filter_map(|(domain, it)| Some((domain, look(&it).ok()??)));
+        let (gone, mut roster) = (BTreeMap::from_iter(gone), self.roster());
         if roster.incarnation == incarnation {
-            roster.blocks.entry(block).and_modify(|it| it.seen_before_cut = Some((epoch, seen)));
+            roster.blocks.entry(block).and_modify(|it| it.gone_before_cut = Some((epoch, gone)));
         }
     }
 }
 
-/// Those of the files that were `seen` before the `cut` which another program has taken since. It may have done so for a marker
+/// Those of the `paths` that another program has taken, perhaps only after the `cut`. It may have done so for a marker
 /// that came after the cut, and that a restore would show it again.
-pub(super) fn taken_around_cut<'a>(
+pub(super) fn taken_around_cut(
     journal: &Journal,
     (incarnation, block, cut): (Incarnation, Block, Epoch),
-    seen: impl Iterator<Item = &'a RawPath>,
+    paths: impl Iterator<Item = RawPath>,
 ) -> io::Result<BTreeSet<RawPath>> {
-    let gone = BTreeSet::from_iter(seen.filter(|it| Status::at(it).is_err()).map(|it| it.to_path_buf()));
+    let gone = BTreeSet::from_iter(paths.filter(|it| Status::at(it).is_err()).map(|it| it.to_path_buf()));
     if gone.is_empty() {
         return Ok(BTreeSet::new());
     }

@@ -24,6 +24,22 @@ fn files_that_are_taken_just_after_the_cut_count_as_there() {
 }
 
 #[test]
+fn so_do_those_that_were_made_just_before_it_unless_the_job_has_removed_them() {
+    for is_taken in [true, false] {
+        let mut scene = Scene::new(Stage::sharing_node, "", "");
+        scene.commit = scene.commit.next();
+        scene.node.look_before_cut(scene.commit);
+        scene.obey(if is_taken { "patch day 0 1" } else { "patch day 0 1; remove day" });
+        stage::cut(&mut scene.ranks, scene.commit);
+        scene.obey("truncate done");
+        scene.script("rm -f day");
+        scene.piece = scene.node.save(scene.commit);
+        scene.stage.trim(&scene.node, scene.commit);
+        if is_taken { scene.stops_at("day") } else { scene.restore() }
+    }
+}
+
+#[test]
 fn they_may_not_be_taken_however_many_commits_come_before_the_marker_does() {
     let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1", "truncate done");
     scene.restore();
