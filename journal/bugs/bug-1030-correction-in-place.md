@@ -34,7 +34,7 @@ The watch on mapped files (`undo/src/seals/mapped.rs`) tells the job's own calls
 for about 20 ms, and new files are watched too. A private mapping counts as a use.
 
 **Left open.**
-- An edit of mapped bytes if the script maps the file too, during one of the job's own calls on it, in the instant of the loss, or on an own disk.
+- An edit of mapped bytes if the script maps the file too, during one of the job's own calls on it, or in the instant of the loss.
   On a file server also one from another machine, which raises no event here and leaves what a store could have left, and one of a file on which the job has made a call since the last cut.
 - An edit before the loss of a file that the job has open on a file server, if it has several writers, if a later write covers the edit, in old bytes far from the lost work's writes, or where a burst has [promised nothing](../seals.md#open-and-mapped-files-on-a-server).
   In the last case the job's own writes may have lost their receipts, so a stop would end runs that no script has touched.
