@@ -41,7 +41,7 @@ impl Numbers {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.given.is_empty() && self.births.is_empty() && self.devices.is_empty()
+        self.given.is_empty() && self.by_real.is_empty() && self.births.is_empty() && self.devices.is_empty()
     }
 
     pub fn device(&self, real: u64) -> u64 {
@@ -55,6 +55,11 @@ impl Numbers {
         if freed != shown {
             self.devices.extend([(real, shown), (other, freed)]);
         }
+    }
+
+    /// For a `copy` that stands in for a file which is still there, under another name or descriptor. The two are one to the program.
+    pub fn share(&mut self, copy: InodeNumber, original: InodeNumber) {
+        self.by_real.insert(copy, self.shown(original));
     }
 
     pub fn shown(&self, real: InodeNumber) -> InodeNumber {
