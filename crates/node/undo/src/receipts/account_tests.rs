@@ -122,3 +122,18 @@ fn a_record_is_proved_although_another_rank_has_written_into_it_before_and_after
     (model.account.pieces[1].by.number, model.account.pieces[1].old) = (0, None);
     assert_eq!(model.judge(), (Vec::new(), [false; 2]));
 }
+
+#[test]
+fn on_a_server_only_the_lines_from_the_first_race_on_are_excused() {
+    for (log, is_found) in [(b"a b d ", false), (b"a b c ", false), (b"a B d ", true), (b"A b c ", true)] {
+        let mut account = Model::new().account;
+        for (writer, start, line) in [(1, 0, b"a "), (2, 2, b"b "), (1, 4, b"c "), (2, 4, b"d ")] {
+            let cells = of_cells(start, &[line]).into_iter().map(|it| (it, None)).collect();
+            let how = How { is_append: true, ..How::default() };
+            account.add(writer, Change::Write { range: start..start + 2, cells, how });
+        }
+        account.sort();
+        let mut now = Bytes::new(6, |_, buffer| io::Read::read_exact(&mut &log[..], buffer));
+        assert_eq!(account.is_contradicted(Rule::Log { is_remote: true }, &mut now).unwrap(), is_found);
+    }
+}

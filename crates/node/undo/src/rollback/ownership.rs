@@ -316,12 +316,14 @@ impl Ownership {
         self.accounts(file).count() == 1
     }
 
-    /// Whether the promises in the file's receipts speak for all that the job has done to it. Appends to a log make none, several
-    /// clients may send one another's old bytes, and on FUSE two files may have had one identity.
-    pub(super) fn has_promised(&self, file: FileId) -> bool {
+    /// Whether the promises in the file's `receipts` speak for all that the job has done to it. Appends to a log make none, and on
+    /// FUSE two files may have had one identity.
+    pub(super) fn has_promised(&self, file: FileId, receipts: &Receipts) -> bool {
+        let accounts = self.accounts.get(&file).into_iter().flatten();
+        let writers = accounts.filter(|it| it.1.sessions.iter().any(|it| !it.is_unwritten)).map(|it| *it.0);
         self.is_remote
             && !self.has_lost_notes
-            && self.has_one_writer(file)
+            && (self.has_one_writer(file) || receipts.has_promises_of(writers))
             && !self.sessions(file).any(|it| it.only_appends)
             && self.first_modes(file).count() <= 1
     }

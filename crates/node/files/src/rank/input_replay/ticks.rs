@@ -5,6 +5,7 @@
 
 use super::super::kernel::{borrow, nap_ns};
 use super::super::known;
+use super::super::process::page;
 use super::monotonic_ns;
 use super::names::shielded;
 use super::owners::is_known_as_written;
@@ -12,6 +13,7 @@ use crate::page::now_ns;
 use cutline_undo::identity::Status;
 use rustix::fd::RawFd;
 use rustix::time::ClockId;
+use std::cell::{Cell, OnceCell};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -23,6 +25,14 @@ const WAIT_NS_MAX: u64 = SECOND_NS + 2 * LAG_NS;
 /// Kerberos, for one, accepts no more.
 const SKEW_NS_MAX: u64 = 300 * SECOND_NS;
 const NAP_NS: u64 = SECOND_NS / 100;
+
+/// A file that was written again during the wait, so that its stamps prove nothing.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Restless {
+    InPlace,
+    /// It may be a feed that only grows.
+    Otherwise,
+}
 
 /// How long a file whose time of change is `changed_ns` can still be edited without getting another.
 fn remaining_ns(changed_ns: u64, now_ns: u64) -> u64 {
@@ -39,13 +49,15 @@ fn may_be_current(changed_ns: u64, now_ns: u64, outlasted_ns: u64) -> bool {
 }
 
 /// Comes after an open for reading, and before its note. It sleeps without a shield, so that snapshots go on.
-pub(super) fn wait_for_next(fd: RawFd) {
+/// It gives up on a file that is written in every second, and then says how.
+pub(super) fn wait_for_next(fd: RawFd) -> Option<Restless> {
     static OUTLASTED_NS: AtomicU64 = AtomicU64::new(0);
-    let first_ns = std::cell::OnceCell::new();
+    let (first, last) = (OnceCell::new(), Cell::new(None));
     let is_unsettled = || {
         let (status, now_ns) = (Status::cached(borrow(fd))?, now_ns(ClockId::RealtimeCoarse));
         let changed_ns = status.changed_ns();
-        first_ns.get_or_init(|| changed_ns);
+        first.get_or_init(|| (status, page().epoch(), page().is_snapshot_open()));
+        last.set(Some((status, page().epoch())));
         let is_current = remaining_ns(changed_ns, now_ns) > 0
             || may_be_current(changed_ns, now_ns, OUTLASTED_NS.load(SeqCst));
         if !status.is_regular() || !is_current {
@@ -57,11 +69,16 @@ pub(super) fn wait_for_next(fd: RawFd) {
     // The note meets the same error, and deals with it.
     while shielded(is_unsettled).unwrap_or(false) {
         if monotonic_ns() >= *end_ns.get_or_insert_with(|| monotonic_ns() + WAIT_NS_MAX) {
-            first_ns.get().inspect(|it| _ = OUTLASTED_NS.fetch_max(**it, SeqCst));
-            return;
+            let ((then, first_epoch, was_cutting), (now, epoch)) = (*first.get()?, last.get()?);
+            OUTLASTED_NS.fetch_max(then.changed_ns(), SeqCst);
+            // Around a cut, the writer may be a rank of which no record tells.
+            let is_edit = now.size_bytes() == then.size_bytes() && epoch == first_epoch && !was_cutting;
+            let restless = if is_edit { Restless::InPlace } else { Restless::Otherwise };
+            return (now.modified_ns() != then.modified_ns()).then_some(restless);
         }
         nap_ns(NAP_NS);
     }
+    None
 }
 
 #[cfg(test)]

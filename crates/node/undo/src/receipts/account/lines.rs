@@ -9,6 +9,10 @@ impl Piece {
     fn is_line(&self) -> bool {
         self.how.is_baseline || self.how.is_append
     }
+
+    fn may_collide(&self, first_collision: Option<u64>) -> bool {
+        first_collision.is_some_and(|it| self.range.end > it)
+    }
 }
 
 impl Account {
@@ -19,44 +23,51 @@ impl Account {
 
     /// Appends from several clients of a file server may overwrite one another. But then one of them has expected a size that
     /// was out of date, so its receipt lies on another's, or has been taken back.
-    fn may_collide(&self, is_remote: bool) -> bool {
-        let has_race = |cell: &[Piece]| overlapping(cell.iter()).iter().any(|group| group.len() > 1);
-        let has_any_race =
-            || !self.unknown.is_empty() || !self.erased.is_empty() || self.cells().any(has_race);
-        is_remote && self.has_several_writers() && has_any_race()
+    /// This is the offset of the first such race. The lines before it are where their receipts say.
+    fn first_collision(&self, is_remote: bool) -> Option<u64> {
+        if !is_remote || !self.has_several_writers() {
+            return None;
+        }
+        let mut groups = self.cells().flat_map(|it| overlapping(it.iter()));
+        let raced = groups.find(|it| it.len() > 1).map(|it| it[0].range.start);
+        let erased = (!self.erased.is_empty()).then_some(0);
+        [raced, self.unknown.first().map(|it| it.start), erased].into_iter().flatten().min()
     }
 
     /// Whether the piece is known to have been at its place. An append counts on a file server even before it has returned,
     /// since that receipt may still be in the client's cache.
-    fn is_placed(&self, piece: &Piece, (is_remote, may_collide): (bool, bool)) -> bool {
+    fn is_placed(&self, piece: &Piece, (is_remote, collision): (bool, Option<u64>)) -> bool {
         !piece.is_erasure
-            && (!piece.how.is_append || (!may_collide && (is_remote || self.has_returned(piece))))
+            && (!piece.how.is_append
+                || (!piece.may_collide(collision) && (is_remote || self.has_returned(piece))))
     }
 
     /// How much of a log of `size_bytes` only an edit can change.
     pub(crate) fn lasting_bytes(&self, size_bytes: u64, is_remote: bool) -> u64 {
-        let may_collide = self.may_collide(is_remote);
+        let collision = self.first_collision(is_remote);
         if self.origins != 1 {
             return 0;
-        } else if self.erased.is_empty() && !may_collide {
+        } else if self.erased.is_empty() && collision.is_none() {
             return size_bytes;
         }
-        let placed = self.pieces.iter().filter(|it| self.is_placed(it, (is_remote, may_collide)));
+        let placed = self.pieces.iter().filter(|it| self.is_placed(it, (is_remote, collision)));
         let ends = placed.flat_map(|it| self.erased.gaps(&it.range)).map(|it| it.end);
         ends.max().map_or(0, |it| it.min(size_bytes))
     }
 
     pub(super) fn lacks_lines(&self, bytes: &mut Bytes, is_remote: bool) -> io::Result<bool> {
-        let (may_collide, is_shared) = (self.may_collide(is_remote), is_remote && self.has_several_writers());
+        let (collision, is_shared) =
+            (self.first_collision(is_remote), is_remote && self.has_several_writers());
         for pieces in self.cells().filter(|_| self.origins == 1) {
             let now = bytes.cell(pieces[0].range.start)?;
             let mut groups = overlapping(pieces.iter().filter(|it| !it.is_erasure));
             // A client may send a whole page, with zeros where it has not heard of another's line.
             let may_be_lost = |it: &&Piece| {
-                it.how.is_append && (may_collide || (is_shared && now.bytes(&it.range).contains(&0)))
+                it.how.is_append
+                    && (it.may_collide(collision) || (is_shared && now.bytes(&it.range).contains(&0)))
             };
             groups.retain(|group| !group.iter().any(may_be_lost));
-            let is_placed = |it: &Piece| self.is_placed(it, (is_remote, may_collide));
+            let is_placed = |it: &Piece| self.is_placed(it, (is_remote, collision));
             if groups.iter().any(|group| self.lacks_bytes_of(group, now, is_placed)) {
                 return Ok(true);
             }
