@@ -26,7 +26,7 @@ has repeated its uses of them or a script has asked `cutline confirm`. After a p
 |---|---|
 | Compare `ctime` with the cut or with the death | It cannot work, since these edits lie between the job's own writes. |
 | Commit nothing until the job has caught up | It cannot work, since after a power cut nobody knows how far that is. |
-| Sync each receipt before its write | It would close the rest, at a guessed 0.1 to 5 ms for each write. It was not built. |
+| Sync each receipt before its write | It would close most of the rest, and make a small write [about 30 times slower](#two-histories). |
 | Stop for every broken seal (e27eda35) | No recorded case was wrong. But 28 right cases stopped, 7 of them for good, and so did a run with a colleague's line in its log. Ten tests failed. |
 | One exclusive lock for each file (e27eda35) | A rank that was held up in a write held up all other writers of that file, and two tests hung. Now the lock is shared: the first to come compares, and the last to go seals. |
 | Drop the check of receipts (e27eda35) | It missed edits that keep the time, and left file servers with no guard. The check is back. |
@@ -93,8 +93,47 @@ A file server adds a fourth. A client can send its bytes and die before it has s
 | Send every receipt before its write | It would be exact, at one request for each write. It was not built. |
 | Note a close after each write, as time allows | It was not built, since a close also tells the watch that a file is finished, and the rollback that no client has cached writes. |
 | Promise to send receipts first below some offset (`Change::SentBelow`) | This was kept. A process that writes seldom promises all. A burst gives up the bytes beyond its last write, and then all, in two requests. An older file costs one request for each process and snapshot. Nothing was timed. |
+| Hold a file with several writers against their promises | This was kept, if each has made one and none is a child, which may share an offset. The lowest promise counts. |
 | Watch mapped files with `inotify`, as on a local disk | This was kept (`seals/mapped/on_server.rs`). There is no witness, so any call of the job's on that file excuses all writes until the next cut. |
 
 A wrong guess: the first watch was set through the journal's pin, and saw nothing. `bindfs` shows each name of a file as an inode of its own.
 The agent also first asked whose a write was, and only then recorded it. Under a load of 100, the node was lost before that in 2 of 15 cases. Now it records the write at once, and the rollback asks again.
 A new size is found apart from all this, since the first receipt that may change it is sent at once.
+
+## Two histories
+A rollback sees only bytes, times and the journal. Suppose that a script's change leaves the same three as a job that is alone and meets an ordinary
+failure. A stop would then end that job, and going on would undo the change. No rule is right for both, so only more evidence can help, and the job has to pay for it beforehand.
+
+**The job's own change has lost its receipt.** In the first history a script writes X at some place, and the job's machine is lost. In the second the job writes the same X there at the same moment.
+The file's page reaches the server or the disk, the receipt's does not, and the machine is lost. The bytes and the times agree. A script leaves the journal alone, so that agrees too if the job's write leaves no lasting trace in it.
+
+`tests/known-issues/twins.py` shows this with a real job. It copies the disk's image before and after that write, and compares all files, links and attributes in the copies.
+The page cache above the image stands for the lost client's cache, and `bindfs` for the server. Each form ran once, and no real NFS was tried.
+
+| The job's change | Entries | What differs | So this cannot be found |
+|---|---|---|---|
+| `log`: a line after a burst of 100 | 29 | the file alone | a colleague's line (B18) |
+| `burst`: a write after 100 scattered ones | 33 | the file alone | an edit after a burst, with one writer or several |
+| `store`: a store through a mapping | 37 | the file alone | another client's edit of mapped bytes, and a local one in the instant of the loss, whose event dies with the agent |
+| `other-disk`: a write to another disk than the journal's | 35 | the file alone | an edit before a power cut, where no seal lasts (B1669) |
+| `seldom`, the control: a write under a promise | 33 | the file and the receipts | nothing: this edit is found |
+
+**The edit leaves only a time.** That is so for old bytes far from the job's writes, of which nothing is recorded, and for bytes that the job then writes over. In the second history the file has had those old bytes all along, or the
+covered edit was never made. What is left is a time that is later than the job's receipt. But a server sets the time when a client's cache sends a write, which may be at any later moment. This step is argued, since `bindfs` has no such cache.
+
+**The edit puts the time back.** Then only the time of change has moved. In the second history the journal has linked or unlinked the file. `twins.py times` finds a job's files in just that state in 18 of 24 looks: a closed file
+always, and an open one after each commit. So a seal that held that time as it is would stop nearly every job. Of bytes near the job's writes the receipts still tell, unless the power is cut.
+
+| Evidence that would part them | Local ext4 | `bindfs` |
+|---|---|---|
+| None: a write of 64 bytes and its receipt, as today | 19 µs | 110 µs |
+| Each receipt is synced before its write. That parts all but the stores of the first kind. | 638 µs | 3,093 µs |
+| Each write is flushed, and its stamp is synced. That parts the second kind. | 2,946 µs | 7,245 µs |
+| Each file that the job writes is read and hashed whole at each cut. That parts old bytes, also under an old time. Reading 64 MiB took: | 0.05 s | 0.12 s |
+
+These are from `twins.py costs`, which makes the bare calls. The first three rows are medians of 51, at a load of about 90. A store would need a page fault and such a receipt each time, which was not measured.
+
+**Where this proof does not reach.** In three cases more evidence could be had for less, and that is not built.
+- On a local disk without a power cut, `inotify` would report an edit that puts the time back, at two watches for each file. Or each of the journal's links and unlinks could renew the seal.
+- On a server, it also reports a local edit of a mapped file on which the job makes calls. Those would have to be bracketed by a witness on that machine.
+- On NFS, a receipt sometimes has the checksum of the bytes that a small write has replaced, which would show an edit under it.

@@ -51,8 +51,12 @@ So the lines are now compared unless the receipts show such a race (`b003_edit_o
 
 **A log whose mark had gone.** The mark goes when the job has written more than the lost work, and with it went the comparison that was still due. Now a process that opens the log again also minds a new time at the same size.
 
-**Still open.** An append by `pwrite` that races with another program's is not compared, since that call does not tell where its bytes have landed. Nor are the lines of a log on a file server whose writers have raced.
-On FUSE and SMB, an edit of a log that the job never reads is missed if the job gets beyond the lost work before the next snapshot.
+On FUSE and SMB no time tells, so the process compares the log with its receipts before it ends the mark, and leaves the mark for the next check if they differ (`b003_edit_of_an_unread_log_on_fuse.py`).
+That reads the log and all ranks' receipts once after a restore, which was not timed.
+
+**Still open.** On a file server, lines are compared up to the first race between the log's writers, and not beyond. There a receipt may name the wrong place, and one client's line may have replaced a part of another's.
+A checksum cannot tell such a mixture from an edit, so a job that is alone leaves the same unexplained bytes: see [two histories](../seals.md#two-histories). Appends would have to take turns across clients, at a flush for each line.
+Nor is an append by `pwrite` compared if it races with another program's, since that call does not tell where its bytes have landed. A search for its checksum could find it, and was not tried.
 
 Since [B1030](bug-1030-correction-in-place.md) an edit that is found stops the run. Under `--if-taken redo`, a script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 

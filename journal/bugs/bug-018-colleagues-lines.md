@@ -32,6 +32,7 @@ On a file server an ordinary loss may bring such a warning and a small file for 
 - If the writer's own node is lost after a burst of its lines, or the job has several writers there, the colleague's is still taken out of the log and kept (`limits/b018_line_after_a_burst_is_taken_out_of_the_log.py`). To vouch for every line would cost three
   requests for each line of every rank's log. The burst's last line is not known for the last until time has passed, and a process has no thread of its own that could wait for that.
   No stop can take its place. A client that dies after it has sent a line, and before it has sent the receipt, leaves the same bytes. Nor does it prove anything that the redone work writes other ones, since logs hold timings.
+  [Two histories](../seals.md#two-histories) shows that with a real job (`log`, and `other-disk` for the next point). A synced receipt would take a line from 0.1 ms to 3.1 ms.
 - After a power cut of a local disk, the log's [seal](../seals.md) shows that somebody else has written, and the run stops (`fixed/b018_power_cut_hides_whose_lines_they_are.py`). Where their line begins is not known, so
   `--if-taken redo` takes it out and keeps a copy. That happens without a stop if the log is on another disk than the journal, or on another file system than ext4 and XFS, and the job has not appended since.
 

@@ -36,9 +36,10 @@ for about 20 ms, and new files are watched too. A private mapping counts as a us
 **Left open.**
 - An edit of mapped bytes if the script maps the file too, during one of the job's own calls on it, in the instant of the loss, or on an own disk.
   On a file server also one from another machine, which raises no event here and leaves what a store could have left, and one of a file on which the job has made a call since the last cut.
-- An edit before the loss of a file that the job has open on a file server, if it has several writers, if a later write covers the edit, in old bytes far from the lost work's writes, or where a burst has [promised nothing](../seals.md#open-and-mapped-files-on-a-server).
-  In the last case the job's own writes may have lost their receipts, so a stop would end runs that no script has touched.
+- An edit before the loss of a file that the job has open on a file server, if a later write covers the edit, in old bytes far from the lost work's writes, or where a burst has [promised nothing](../seals.md#open-and-mapped-files-on-a-server).
+  Several writers are covered (`b1030_edit_of_a_file_that_two_ranks_write_on_a_server.py`), unless one is a child, or another process has truncated those bytes.
 - An edit that puts the time back, of old bytes far from the lost work's writes, or before a power cut.
+- [Two histories](../seals.md#two-histories) shows for which of these three points a job that is alone leaves the same state, what more evidence costs, and where that proof does not reach.
 - A file that the lost work had created and never looked at loses a script's `chmod g+w` when it is made again. Stopping there would end a run for every `chmod -R g+rwX` (B984).
 
 **Tests.** `crates/node/files/tests/taken/changes.rs`, and the four forms of `b1030_script_corrects_a_file_that_is_read_back.py`.

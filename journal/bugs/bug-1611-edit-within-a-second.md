@@ -18,7 +18,11 @@
 That costs up to 1.1 s for each open of a file that has just been changed, and only where times are whole seconds. A stop at such a version was not taken, since it would hit every prompt delivery.
 The case is `fixed/b1611_large_input_is_edited_within_a_second.py`. It used to be void unless the edit fell into the second of the read, which can no longer happen.
 
-**What is left.** A file that is edited again within that wait, and twice in the next second, with a read through one descriptor in between or without a hash.
+**An edit in every second.** If the file is written again during that wait, its stamps are no longer believed. One that has a hash is hashed again at its close, and counts as still open if it differs.
+One that is too large for that, and has kept its size, matches no file in redone work, so a loss stops the run. The case is `fixed/b1611_input_is_edited_in_every_second.py`.
+
+**What is left.** Such a large file, if it also changes its size during the wait, or a snapshot is cut then. It may be a feed that only grows, or a rank's own file, and only a hash of all its bytes at each open would tell.
+And an edit that is undone again between an open and its close, within one second, leaves the same bytes and times as none.
 
 **Clocks that differ.** A process now waits for a whole second by its own clock when it first meets a time that is less than five minutes old and later than all that it has waited for.
 That costs 1.1 s for each newer time, where it used to cost only the rest of that second. It does not cover a clock that lags by more, or two editors whose clocks differ. Only the rule has a test; no job has run beside such a clock.

@@ -20,7 +20,7 @@ until it is closed, so a `chmod` of it stops the run long after a loss. `--if-ta
 **Since then,** [seals and one judge](../seals.md) have replaced the stamps and their exemptions. A removal, and the replacement of a renamed or open file, stop the run too.
 On a file server the guard goes by the notes of each close, the receipts and a hash. The tests are in `files/tests/taken/seals.rs`.
 
-**Left open.** An edit of mapped bytes from another client of a file server (B1030). A change on a machine's own disk to which the restore has brought the files from a snapshot, since that ends the guard.
-On a file server, an append to a log with several writers.
+**Left open.** An edit of mapped bytes from another client of a file server (B1030), which [leaves what a store leaves](../seals.md#two-histories). A change on a machine's own disk to which the restore has brought the files from a snapshot, since that ends the guard.
+On a file server, an append to a log with several writers, for which nothing was tried.
 
 **Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.

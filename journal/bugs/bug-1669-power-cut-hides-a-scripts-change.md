@@ -18,7 +18,7 @@ Of 89 cases with a script and a power cut, 37 were wrong, in one run each. Some 
 2. Each snapshot notes the shared mappings of files that the job has lately changed.
 3. The job records which kinds of change it makes to an older file (`undo/src/ordered.rs`). ext4 and XFS write those records before the changes, so a size or attributes that none explains stop the rollback.
 
-**Not taken.** A sync for each receipt would close the rest, and make every write wait for the disk.
+**Not taken.** A sync for each receipt would close the rest, and take a small write from 19 µs to 638 µs.
 
 **Cost.** Up to 24 more syncs for each rank and snapshot, and then one every 5 s. One or two more links for each older file and snapshot, and three more calls for each change of its attributes. None of that was timed.
 After a power cut, a script's change of a file that the lost work had both changed and used stops the run whenever the job next meets it.
@@ -28,7 +28,7 @@ Every file of the lost work is guarded, used or not. For sixteen snapshots it al
 
 **Left open.** An edit during one of the job's own calls on the file, or one that puts the time back, just before the power cut. Any edit of a file in whose write the power cut has fallen. A change of nothing but the owner's bits, unless it takes away the leave to write.
 Files on another disk than the journal's,
-and on other file systems than ext4 and XFS, where no order between a seal and its file is known.
+and on other file systems than ext4 and XFS, where no order between a seal and its file is known. A job that is alone leaves the same state there, and also that of a time that was put back: see [two histories](../seals.md#two-histories).
 
 **`chmod a-w`.** A restore adds the owner's bits for a moment, and a seal that was set just then would stop a job that is alone. So the write bit enters a seal only during a call of the job's, when no restore is under way.
 Its loss then breaks the seal. The case is `fixed/b1669_read_only_mode_is_undone_after_a_power_cut.py`.

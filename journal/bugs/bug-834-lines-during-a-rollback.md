@@ -23,5 +23,16 @@ The late lines were also lost if the machine died before their copy was synced, 
 
 **Ways that were weighed for the form `held`, and not built.** A [seal](../seals.md) cannot help, since the truncation is the rollback's own call and takes the line's trace with it.
 A stop whenever no lease can be had would end every restore of two jobs that keep one log open. A new inode would lose all the colleague's later lines.
-`inotify` on the directory can report that a line has come, but not bring it back. `FALLOC_FL_COLLAPSE_RANGE` removes bytes from the middle of a file and cannot lose an append, so it could close this on ext4 and XFS.
-It takes whole blocks only, so the rollback would have to pad the log and move its last kept block first, and an interrupted attempt would have to tell that padding from others' lines.
+`inotify` on the directory can report that a line has come, but not bring it back. A stop on that report was not tried.
+
+**An attempt that failed.** `FALLOC_FL_COLLAPSE_RANGE` removes bytes from the middle of a file, and cannot lose an append. It takes whole blocks only, so the log has to be padded first.
+`tests/known-issues/shorten.py` tries that outside the product, 100 times beside a colleague who appends and reads with pauses of 0.1 ms.
+
+| Way | Rounds that lost a line | Rounds in which the reader met padding |
+|---|---|---|
+| Truncation, on ext4 and on tmpfs | 4 and 4 | 0 |
+| Collapse, on ext4 | 0 | 30 |
+| Collapse of a log that was empty at the cut | `EINVAL` | |
+| Collapse, on tmpfs | `EOPNOTSUPP` | |
+
+So it trades a rare lost line for bytes that nobody has logged. Every `tail -f` would be exposed to those, since a viewer also keeps the lease away, and a death before the collapse would leave them in the log. It was not taken.
