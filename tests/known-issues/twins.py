@@ -8,10 +8,10 @@ client or a power cut takes, and the disk's image for what is left.
 
 import atexit
 import collections
+import itertools
 import os
 import shutil
 import subprocess
-import sys
 import time
 import zlib
 from pathlib import Path
@@ -90,7 +90,7 @@ def times():
     scene = Scene(model, "echo a >open; echo a >closed")
     scene.reach(steps[0])
     counts = collections.Counter()
-    for step, following in zip(steps, steps[1:]):
+    for step, following in itertools.pairwise(steps):
         for moment in ("after the write", "after a commit"):
             for name in ("open", "closed"):
                 now = (scene.cwd / name).stat()
