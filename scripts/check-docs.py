@@ -28,7 +28,8 @@ COMMAND = re.compile(r"(?:^\s*(?:\$ )?|[\"(] ?|(?:&&|\|\||if|until|=0) )cutline 
 # The options of other programs, which the manual names on their own. `cutline run` translates those of the launchers.
 FOREIGN_OPTIONS = {
     "launchers": """--allow-run-as-root --app --chdir --cpu-bind --depth --distribution --export --gmca --hint
-        --kill-on-bad-exit --mca --mpi --no-kill --nodelist --ntasks-per-socket --quiet --tag-output --unbuffered""",
+        --het-group --kill-on-bad-exit --line-buffer --mca --mpi --no-kill --no-transfer --nodelist
+        --ntasks-per-socket --quiet --tag-output --unbuffered""",
     "sbatch": "--mem",
     "an MPI's configure": "--enable-debug --with-device --with-libfabric",
     "the test tools": "--run-ignored",
