@@ -119,7 +119,17 @@ fn a_well_formed_record_of_another_job_stops_the_rollback() {
     let (path, ours) = location_record(&job);
     // It says the same in the same place, so only the key can tell them apart.
     assert_eq!(path.file_name(), their_path.file_name());
-    assert_eq!(ours.as_os_str().len(), theirs.as_os_str().len());
+    // A step of a link's target spells one bit if it is empty, and otherwise two.
+    let bytes = |it: &PathBuf| {
+        it.to_str().unwrap()[1..]
+            .strip_suffix("proc/self/stat")
+            .unwrap()
+            .split_terminator('/')
+            .map(|it| 1 + usize::from(!it.is_empty()))
+            .sum::<usize>()
+            / 8
+    };
+    assert_eq!(bytes(&ours), bytes(&theirs));
     fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(theirs, &path)).unwrap();
     job.run_instead(&plan);
     job.wait().exits_with(65).says("damaged or forged");

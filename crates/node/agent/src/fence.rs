@@ -185,7 +185,7 @@ fn ousted(claim: Claim) -> String {
 
 /// Makes the link unless it is there, and returns what it then says.
 fn link(journal: &OwnedFd, name: &str, text: &str) -> io::Result<String> {
-    with_retries(|| match rustix::fs::symlinkat(text, journal, name) {
+    with_retries(|| match cutline_files::link::make_at(text, std::os::fd::AsFd::as_fd(journal), name) {
         Ok(()) | Err(Errno::EXIST) => Ok(cutline_private::sync_names(journal)?),
         Err(error) => Err(error.into()),
     })
@@ -194,7 +194,11 @@ fn link(journal: &OwnedFd, name: &str, text: &str) -> io::Result<String> {
 }
 
 fn target(journal: &OwnedFd, name: &str) -> io::Result<String> {
-    with_retries(|| Ok(rustix::fs::readlinkat(journal, name, Vec::new())?.to_string_lossy().into_owned()))
+    with_retries(|| {
+        Ok(cutline_files::link::read_at(std::os::fd::AsFd::as_fd(journal), name.as_ref())?
+            .to_string_lossy()
+            .into_owned())
+    })
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ pub enum Access {
 
 impl Records {
     pub(crate) fn claim(&self, key: &Key) -> io::Result<()> {
-        self.create_with(key, |path| rustix::fs::symlink("claimed", path)).map(drop)
+        self.create_with(key, |path| crate::link::mark(path)).map(drop)
     }
 
     pub(crate) fn claim_range(
@@ -37,7 +37,7 @@ impl Records {
         self.create_with(&key, |path| rustix::fs::mkdir(path, rustix::fs::Mode::RWXU))?;
         make_directory(&self.path(&key))?;
         let name = format!("{}.{}.{}", range.start, range.end, rank.0);
-        is_first(rustix::fs::symlink("claimed", self.path(&key).join(name))).map(drop)
+        is_first(crate::link::mark(self.path(&key).join(name))).map(drop)
     }
 
     pub fn is_name_claimed(&self, name: &Name) -> io::Result<bool> {

@@ -55,7 +55,7 @@ impl NewNames {
 
     /// When the journal was copied here, by the disk's clock. None if it is the original.
     pub fn copied_ns(&self) -> io::Result<Option<u64>> {
-        let link = unless_absent(std::fs::read_link(self.identity_link()))?;
+        let link = unless_absent(crate::link::read(self.identity_link()))?;
         let Some((link, log)) = link.zip(Inode::open(&self.log)?) else { return Ok(None) };
         (link != *log.id.to_string()).then(|| Ok(log.status()?.changed_ns())).transpose()
     }
@@ -78,7 +78,7 @@ impl NewNames {
             unless_absent(std::fs::remove_file(self.identity_link()))?;
         }
         let log = Inode::new(cutline_private::append_to_file(&self.log)?)?;
-        is_first(rustix::fs::symlink(log.id.to_string(), self.identity_link())).map(drop)
+        is_first(crate::link::make(log.id.to_string(), self.identity_link())).map(drop)
     }
 
     /// Makes a copy the original, once all that it may have missed has been dealt with.

@@ -23,7 +23,7 @@ fn empty_then(journal: &Path) -> String {
 
 /// What that link says in the directory `top`.
 fn read_mark(top: &Path) -> String {
-    fs::read_link(top.join("created")).unwrap_or_default().to_string_lossy().into_owned()
+    crate::link::read(top.join("created")).unwrap_or_default().to_string_lossy().into_owned()
 }
 
 fn is_another_jobs(mark: &str, journal: &Path) -> bool {
@@ -51,7 +51,7 @@ pub(crate) fn note_creation(journal: BorrowedFd, path: &Path) -> io::Result<()> 
         "disk" => it.is_directory() && has_only_notes,
         name => is_ours("", name),
     });
-    is_first(rustix::fs::symlink(
+    is_first(crate::link::make(
         if is_empty { empty_then(path) } else { "created".into() },
         top.join("created"),
     ))
@@ -136,7 +136,7 @@ fn clear(directory: &Path, part: &str, proved: &mut Option<FileId>) -> io::Resul
             }
             // The links that say these things lead to their own names.
             ("", name @ ("created" | "damaged"))
-                if fs::read_link(&entry.path).is_ok_and(|it| it == *name) =>
+                if crate::link::read(&entry.path).is_ok_and(|it| it == *name) =>
             {
                 remove_anchored(&entry.path)?
             }

@@ -8,7 +8,7 @@
 //! Unlike those of [`crate::times`], these notes prove nothing about a file's bytes, and are kept on file servers too.
 
 use crate::disk::{make_directory, open_mark, parent, unless_absent};
-use crate::identity::{Inode, Status, read_link};
+use crate::identity::{Inode, Status};
 use crate::journal::{DirectoryLock, Journal};
 use crate::times::look;
 use cutline_private::Anchor;
@@ -32,7 +32,7 @@ fn read(path: &Path, is_remote: bool, real_ns: u64, look: impl FnOnce() -> Optio
     }
     let until_ns = if is_remote { Status::fresh(path) } else { Status::at(path) }.ok()?.modified_ns();
     (until_ns == OPEN_NS || real_ns <= until_ns).then_some(())?;
-    let target = read_link(CWD, path).ok()?;
+    let target = crate::link::read(path).ok()?;
     let (shown_ns, noted_look) = target.to_str()?.split_once('.')?;
     u64::from_str_radix(shown_ns, 16).ok().filter(|_| u32::from_str_radix(noted_look, 16).ok() == look())
 }
@@ -41,7 +41,7 @@ fn write(path: &Path, shown_ns: u64, file: Status) -> io::Result<()> {
     let make = || {
         let path = Anchor::private(path)?;
         unless_absent(fs::remove_file(&*path))?;
-        std::os::unix::fs::symlink(format!("{shown_ns:x}.{:x}", look(file)), &*path)
+        crate::link::make(format!("{shown_ns:x}.{:x}", look(file)), &*path).map_err(std::io::Error::from)
     };
     unless_absent(make())?.map_or_else(|| make_directory(parent(path)).and_then(|()| make()), Ok)
 }

@@ -70,8 +70,10 @@ impl Durable {
     }
 
     fn read(journal: &Journal, path: &Path) -> io::Result<Option<Self>> {
-        let target = unless_absent(rustix::fs::readlink(path, Vec::new()))?;
-        Ok(target.and_then(|it| decode(&journal.key, "synced", &cobs::decode_vec(it.as_bytes()).ok()?).ok()))
+        let target = unless_absent(crate::link::read(path))?;
+        Ok(target.and_then(|it| {
+            decode(&journal.key, "synced", &cobs::decode_vec(it.as_os_str().as_bytes()).ok()?).ok()
+        }))
     }
 
     fn encode(&self, journal: &Journal) -> Vec<u8> {
@@ -101,13 +103,13 @@ pub fn has_failed(journal: &Journal, incarnation: Incarnation) -> io::Result<boo
 fn failure(directory: &Path) -> io::Error {
     const UNKNOWN: &str =
         "a node of this machine has died or failed in the middle of a sync, whose outcome is not known";
-    let number = fs::read_link(directory.join(FAILURE)).ok().and_then(|it| it.to_str()?.parse().ok());
+    let number = crate::link::read(directory.join(FAILURE)).ok().and_then(|it| it.to_str()?.parse().ok());
     number.map_or_else(|| io::Error::other(UNKNOWN), io::Error::from_raw_os_error)
 }
 
 /// Comes after a commit's own syncs, and waits for the one in the background that may have been told of their error.
 pub fn check_failures(journal: &Journal, incarnation: Incarnation) -> io::Result<()> {
-    let current = || unless_absent(fs::read_link(directory(journal, incarnation).join(SYNCING)));
+    let current = || unless_absent(crate::link::read(directory(journal, incarnation).join(SYNCING)));
     let (first, began) = (current()?, Instant::now());
     while first.is_some() && current()? == first {
         if has_failed(journal, incarnation)? {
@@ -361,7 +363,7 @@ pub fn note_written(
         // A note that no longer holds is the evidence.
         if !is_same && noted.get(file).is_none_or(|old| matches!(old.is_gone_from(&inode), Ok(false))) {
             permit()?;
-            rustix::fs::symlink(OsStr::from_bytes(&target), &*anchor(*file, "pending")?)?;
+            crate::link::make(OsStr::from_bytes(&target), &*anchor(*file, "pending")?)?;
             pending.push(note);
         }
     }
@@ -389,10 +391,10 @@ pub fn note_written(
 /// The mark comes first, since a disk that has failed may take none.
 fn sync_marked(directory: &Path, file: FileId, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     let mark = Anchor::private(&directory.join(SYNCING))?;
-    rustix::fs::symlink(file.to_string(), &*mark)?;
+    crate::link::make(file.to_string(), &*mark)?;
     sync().and_then(|()| fs::remove_file(&*mark)).inspect_err(|error| {
         let _ =
-            error.raw_os_error().map(|it| rustix::fs::symlink(it.to_string(), mark.with_file_name(FAILURE)));
+            error.raw_os_error().map(|it| crate::link::make(it.to_string(), mark.with_file_name(FAILURE)));
     })
 }
 

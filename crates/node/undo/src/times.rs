@@ -6,11 +6,10 @@
 //! file must also look the same, and have the name under which it was last pinned.
 
 use crate::disk::{make_directory, unless_absent};
-use crate::identity::{Inode, Status, hash_path, kernel_name, read_link};
+use crate::identity::{Inode, Status, hash_path, kernel_name};
 use crate::shown;
 use cutline_private::Anchor;
 use rustix::fd::AsFd;
-use rustix::fs::CWD;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,7 +24,7 @@ struct Note {
 
 impl Note {
     fn read(path: &Path) -> Option<Self> {
-        let target = read_link(CWD, path).ok()?;
+        let target = crate::link::read(path).ok()?;
         let mut numbers = target.to_str()?.split('.').map(|it| u64::from_str_radix(it, 16).ok());
         let mut next = || numbers.next().flatten();
         Some(Self { real_ns: next()?, shown_ns: next()?, look: next()? as u32, name: next()? as u32 })
@@ -35,7 +34,8 @@ impl Note {
         make_directory(crate::disk::parent(path))?;
         let (Self { real_ns, shown_ns, look, name }, path) = (self, Anchor::private(path)?);
         unless_absent(fs::remove_file(&*path))?;
-        std::os::unix::fs::symlink(format!("{real_ns:x}.{shown_ns:x}.{look:x}.{name:x}"), &*path)
+        crate::link::make(format!("{real_ns:x}.{shown_ns:x}.{look:x}.{name:x}"), &*path)
+            .map_err(std::io::Error::from)
     }
 
     fn holds_for(&self, now: Status, name: u32) -> bool {

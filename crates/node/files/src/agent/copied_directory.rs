@@ -9,10 +9,10 @@ use crate::places::{Domain, Layout, Places, Role};
 use cutline_protocol::is_io_failure;
 use cutline_undo::RollbackError;
 use std::ffi::{OsStr, OsString};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 /// Comes before the path, so that no program that follows links is led in a circle.
 const PREFIX: &str = "in ";
@@ -40,7 +40,7 @@ pub(super) fn note_origins(places: &Places, layout: &Layout) {
         text.push(parent(&journal.directory));
         if !link.is_symlink() {
             let _ = cutline_private::directory(parent(&link), cutline_private::Missing::Create)
-                .and_then(|_| std::os::unix::fs::symlink(text, &link))
+                .and_then(|_| Ok(cutline_undo::link::make(text, &link)?))
                 .and_then(|()| sync_path(parent(&link)));
         }
     }
@@ -60,7 +60,7 @@ fn journals(places: &Places, layout: &Layout) -> Vec<Journal> {
 }
 
 fn find_copied(journal: &Journal) -> io::Result<Option<RollbackError>> {
-    let text = match cutline_private::with_retries(|| fs::read_link(link_in(journal))) {
+    let text = match cutline_private::with_retries(|| cutline_undo::link::read(link_in(journal))) {
         Ok(text) => text,
         Err(error) if is_io_failure(&error) => return Err(error),
         Err(_) => return Ok(None),

@@ -101,7 +101,8 @@ impl EarlierJob {
             let Some(status) = own_status(&path)? else { continue };
             // A link that has gone meanwhile is no signature either.
             let is_current = status.is_symlink()
-                && unless_absent(fs::read_link(&path))?.is_none_or(|it| it == Path::new(SIGNATURE_FORMAT));
+                && unless_absent(cutline_undo::link::read(&path))?
+                    .is_none_or(|it| it == Path::new(SIGNATURE_FORMAT));
             earlier.extend((!is_current).then_some(path));
         }
         Ok(earlier)

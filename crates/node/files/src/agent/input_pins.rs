@@ -66,7 +66,7 @@ impl FileManager {
     /// The times of change that the large file at `path` had just before it was pinned, and just after.
     pub fn pin_times(&self, path: &Path) -> Option<[u64; 2]> {
         let (journal, file) = self.find_input(path)?;
-        let note = std::fs::read_link(journal.input_pin_path(file?).with_extension(PIN_TIMES)).ok()?;
+        let note = cutline_undo::link::read(journal.input_pin_path(file?).with_extension(PIN_TIMES)).ok()?;
         let (before, after) = note.to_str()?.split_once('.')?;
         Some([before.parse().ok()?, after.parse().ok()?])
     }
@@ -144,7 +144,7 @@ impl FileManager {
 fn note_pin_times(pin: &Path, before: Status, file: &Inode) -> io::Result<()> {
     let (note, after) = (Anchor::private(&pin.with_extension(PIN_TIMES))?, file.status()?);
     unless_absent(std::fs::remove_file(&*note))?;
-    std::os::unix::fs::symlink(format!("{}.{}", before.changed_ns(), after.changed_ns()), &*note)?;
+    cutline_undo::link::make(format!("{}.{}", before.changed_ns(), after.changed_ns()), &*note)?;
     sync_path(parent(pin))
 }
 

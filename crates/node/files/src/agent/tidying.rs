@@ -1,4 +1,4 @@
-//! Notices that a command like `find . -xtype l -delete` has removed a journal's symbolic links (B984).
+//! Notices that a command like `find . -type l -delete` has removed a journal's symbolic links (B984).
 //!
 //! Its records are such links, so no rollback can reach the last commit any more. The next commit needs none of them,
 //! and so the node asks for one at once.

@@ -291,7 +291,7 @@ impl CommandMarker {
             if !was_running && is_there(&journal.directory.join(REPLACED))? {
                 return Ok(());
             }
-            match rustix::fs::symlink(SIGNATURE_FORMAT, &mark) {
+            match cutline_undo::link::make(SIGNATURE_FORMAT, &mark) {
                 Ok(()) | Err(rustix::io::Errno::EXIST) => sync_path(&journal.directory)?,
                 Err(error) => return Err(error.into()),
             }

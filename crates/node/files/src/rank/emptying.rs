@@ -83,7 +83,7 @@ fn in_journal(domain: crate::places::Domain, name: &str) -> io::Result<PathBuf> 
 pub(super) fn note_held_by_path(fd: BorrowedFd) -> io::Result<()> {
     let inode = Inode::new(fd)?;
     match known::classify(&inode)?.filter(|it| inode.glance.is_regular() && !it.is_remote) {
-        Some(subject) => match rustix::fs::symlink("held", in_journal(subject.domain, "held-by-path")?) {
+        Some(subject) => match cutline_undo::link::mark(in_journal(subject.domain, "held-by-path")?) {
             Ok(()) | Err(rustix::io::Errno::EXIST) => Ok(()),
             Err(errno) => Err(errno.into()),
         },

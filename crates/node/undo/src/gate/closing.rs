@@ -6,7 +6,7 @@ use super::machine::{Caller, Machine, Role, Thread};
 use super::ticket::{Kind, Ticket};
 use super::{CLOSING, Closed, Gate, KEEPER, LINK, LOCK_HOLDERS, control_lock, open};
 use crate::disk::{entries, unless_absent};
-use crate::identity::{Status, magic_link, read_link};
+use crate::identity::{Status, magic_link};
 use crate::journal::Journal;
 use cutline_private::Anchor;
 use cutline_protocol::Incarnation;
@@ -237,7 +237,8 @@ impl Gate {
                 Some(thread) => (!thread.halt(ticket.role)?).then_some(Holder::Thread(ticket.thread)),
                 None if self.is_spent(&ticket, here)? => None,
                 None if ticket.kind == Kind::Creation => {
-                    let name = unless_gone(read_link(self.fd.as_fd(), ticket.to_string().as_ref()))?;
+                    let name =
+                        unless_gone(crate::link::read_at(self.fd.as_fd(), ticket.to_string().as_ref()))?;
                     closing.late_creations.extend(name.map(|it| (ticket.machine.name.clone(), it)));
                     None
                 }

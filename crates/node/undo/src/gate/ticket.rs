@@ -15,7 +15,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{fmt, io};
 
-/// A link with a longer target takes a block of the disk, which may be full.
+/// A link with a longer text would take a block even in its bare form, and the disk may be full.
 const TARGET_BYTES_MAX: usize = 59;
 
 /// What a ticket is for, by the harm that it would do if it came after a rollback.
@@ -77,10 +77,10 @@ impl<F: AsFd> Gate<F> {
 
     pub(super) fn put_ticket(&self, machine: &Machine, role: Role, change: Change) -> io::Result<Ticket> {
         let (kind, target) = match change {
-            Change::Destructive => (Kind::Destructive, &b"ticket"[..]),
-            Change::Unvouched => (Kind::Unvouched, &b"ticket"[..]),
+            Change::Destructive => (Kind::Destructive, &b""[..]),
+            Change::Unvouched => (Kind::Unvouched, &b""[..]),
             Change::Creation(path) => (Kind::Creation, path.as_os_str().as_bytes()),
-            Change::Nothing => (Kind::Probe, &b"ticket"[..]),
+            Change::Nothing => (Kind::Probe, &b""[..]),
         };
         let thread = Caller::this_thread(machine, role).thread;
         let started =
@@ -88,7 +88,13 @@ impl<F: AsFd> Gate<F> {
         let nonce = crate::records::random()? as u32;
         let ticket = Ticket { kind, role, thread, started, nonce, machine: machine.clone() };
         let target = &target[target.len().saturating_sub(TARGET_BYTES_MAX)..];
-        match retry_on_intr(|| rustix::fs::symlinkat(target, &self.fd, ticket.to_string())) {
+        match retry_on_intr(|| {
+            crate::link::make_at(
+                std::ffi::OsStr::from_bytes(target),
+                std::os::fd::AsFd::as_fd(&self.fd),
+                ticket.to_string(),
+            )
+        }) {
             // A request that had to be repeated finds its own work done.
             Ok(()) | Err(Errno::EXIST) => Ok(ticket),
             Err(errno) => Err(Closed::if_gone(errno)),

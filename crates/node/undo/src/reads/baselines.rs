@@ -125,7 +125,7 @@ impl Records {
             if !written? {
                 return Ok(None);
             }
-            is_first(rustix::fs::symlink("synced", &synced))?;
+            is_first(crate::link::mark(&synced))?;
         }
         self.read_baseline(&path)
     }

@@ -49,7 +49,7 @@ impl RankLogs {
     pub fn mark(&self, burst: Burst) -> io::Result<()> {
         let mark = self.mark_path(burst);
         make_directory(disk::parent(&mark))?;
-        is_first(rustix::fs::symlink("unsynced", &*Anchor::private(&mark)?))?;
+        is_first(crate::link::mark(&*Anchor::private(&mark)?))?;
         disk::sync(disk::parent(&mark))
     }
 

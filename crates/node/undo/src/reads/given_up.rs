@@ -27,7 +27,7 @@ impl Records {
     pub(super) fn set_mark(&self, mark: &str, is_set: bool) -> io::Result<()> {
         let path = self.directory.join(mark);
         let change = || match is_set {
-            true => is_first(rustix::fs::symlink(mark, &path)).map(drop),
+            true => is_first(crate::link::make(mark, &path)).map(drop),
             false => std::fs::remove_file(&path),
         };
         unless_absent(change().and_then(|()| disk::sync(&self.directory))).map(drop)

@@ -171,7 +171,7 @@ impl Handled {
 
     /// Comes before the commit of `epoch`, which waits for all ranks. So the first does it for all.
     pub(super) fn hold(journal: &Journal, lost: &Records, epoch: Epoch) -> io::Result<()> {
-        if !is_first(rustix::fs::symlink("held", lost.directory.join(format!("held.{epoch}.handled"))))? {
+        if !is_first(crate::link::mark(lost.directory.join(format!("held.{epoch}.handled"))))? {
             return Ok(());
         }
         // The redone work begins at the snapshot, which may be older than the epoch of this log.

@@ -40,7 +40,7 @@ impl Journal {
             all.iter().take(HASHES_MAX / 2).try_for_each(|it| remove_tree(&it.path))?;
         }
         let Version { changed_ns, mode, links, .. } = Version::of(file.id, file.status()?);
-        is_first(rustix::fs::symlink(format!("{hash}.{changed_ns}.{mode}.{links}"), path)).map(drop)
+        is_first(crate::link::make(format!("{hash}.{changed_ns}.{mode}.{links}"), path)).map(drop)
     }
 
     /// Whether the caller is the first of `incarnation` to offer to take that hash.
@@ -52,11 +52,11 @@ impl Journal {
     ) -> io::Result<bool> {
         let path = self.hash_path(file, size_bytes, modified_ns);
         is_first(rustix::fs::mkdir(disk::parent(&path), Mode::RWXU))?;
-        is_first(rustix::fs::symlink("claimed", path.with_added_extension(incarnation.to_string())))
+        is_first(crate::link::mark(path.with_added_extension(incarnation.to_string())))
     }
 
     fn noted_numbers(&self, file: FileId, size_bytes: u64, modified_ns: u64) -> io::Result<Vec<u128>> {
-        let noted = unless_absent(std::fs::read_link(self.hash_path(file, size_bytes, modified_ns)))?;
+        let noted = unless_absent(crate::link::read(self.hash_path(file, size_bytes, modified_ns)))?;
         Ok(noted.unwrap_or_default().to_string_lossy().split('.').map_while(|it| it.parse().ok()).collect())
     }
 

@@ -29,7 +29,7 @@ impl Journal {
             return Ok(());
         }
         make_directory(parent(&mark))?;
-        is_first(rustix::fs::symlink(status.changed_ns().to_string(), &*Anchor::private(&mark)?)).map(drop)
+        is_first(crate::link::make(status.changed_ns().to_string(), &*Anchor::private(&mark)?)).map(drop)
     }
 
     /// None unless this version of `file` has been pinned under its present name.
@@ -38,14 +38,14 @@ impl Journal {
         file: &Inode<impl AsFd>,
         status: Status,
     ) -> io::Result<Option<u64>> {
-        let noted = unless_absent(std::fs::read_link(self.pinned_mark(file, status)?))?;
+        let noted = unless_absent(crate::link::read(self.pinned_mark(file, status)?))?;
         Ok(noted.and_then(|it| it.to_str()?.parse().ok()))
     }
 
     /// For a large file that is pinned now, the times of change that an agent has noted just before and just after that.
     pub(super) fn times_around_pin(&self, file: FileId) -> Option<[u64; 2]> {
         let pin = Some(self.input_pin_path(file)).filter(|it| it.exists())?;
-        let note = std::fs::read_link(pin.with_extension("0.0")).ok()?;
+        let note = crate::link::read(pin.with_extension("0.0")).ok()?;
         let (before, after) = note.to_str()?.split_once('.')?;
         Some([before.parse().ok()?, after.parse().ok()?])
     }

@@ -42,7 +42,7 @@ impl Journal {
             }
         }
         numbers.map_or(Ok(()), Renumbering::finish)?;
-        reserved.iter().try_for_each(|it| is_first(rustix::fs::symlink("reserved", it)).map(drop))
+        reserved.iter().try_for_each(|it| is_first(crate::link::mark(it)).map(drop))
     }
 
     /// The directory of the file that was `read`, if another program has taken that file's only name there.

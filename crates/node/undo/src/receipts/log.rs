@@ -180,7 +180,7 @@ pub(crate) fn trim(journal: &Journal, committed: Range<Epoch>) -> io::Result<()>
     // An older receipt without the newer one for the same bytes would pass for a sign of an edit.
     let (own, marks) =
         (journal.incarnation_directory(incarnation), numbered(journal, incarnation, "receipts-from.")?);
-    is_first(rustix::fs::symlink("trimmed", own.join(format!("receipts-from.{}", committed.start))))?;
+    is_first(crate::link::mark(own.join(format!("receipts-from.{}", committed.start))))?;
     disk::sync(&own)?;
     let marks = marks.into_iter().filter(|(epoch, _)| *epoch < committed.start).map(|(_, path)| path);
     let logs = spent.iter().map(|it| it.receipts_directory());

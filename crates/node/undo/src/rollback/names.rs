@@ -354,7 +354,7 @@ impl<'a> Names<'a> {
             } else if is_temporary(&name) {
                 self.set_aside(&name)?;
             } else {
-                let mark = |id| disk::is_first(rustix::fs::symlink("kept", self.own.kept_directory_mark(id)));
+                let mark = |id| disk::is_first(crate::link::mark(self.own.kept_directory_mark(id)));
                 id.map(mark).transpose().map_err(RollbackError::at(&path))?;
                 self.notices.extend(
                     kept.iter().all(|it| !it.starts_with(&path)).then(|| Notice::DirectoryKept(path.clone())),

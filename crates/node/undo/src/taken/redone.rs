@@ -29,8 +29,8 @@ use std::{fs, io};
 const LIST: &str = "0000000000000000.list";
 const TOLD: &str = "0000000000000000.told";
 const ASKED: &str = "0000000000000000.asked";
-/// What is no longer than this is stored as a symbolic link.
-const LINK_BYTES_MAX: usize = 900;
+/// What is no longer than this is stored as a symbolic link. Taking its zeros out adds up to two bytes.
+const LINK_BYTES_MAX: usize = crate::link::TEXT_BYTES_MAX - 2;
 
 /// Every path at which lost work has left a file.
 pub type RedoneList = BTreeMap<RawPath, Redone>;
@@ -164,7 +164,7 @@ impl Journal {
 
     fn read_in_redone<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
         let path = self.redone_directory().join(name);
-        let read = || match fs::read_link(&path) {
+        let read = || match crate::link::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => fs::read(&path),
             target => Ok(cobs::decode_vec(target?.as_os_str().as_bytes()).unwrap_or_default()),
         };
@@ -180,10 +180,7 @@ impl Journal {
         let write = || {
             let bytes = encode(&self.key, &format!("redone/{name}"), value);
             if bytes.len() <= LINK_BYTES_MAX {
-                rustix::fs::symlink(
-                    OsStr::from_bytes(&cobs::encode_vec(&bytes)),
-                    &*Anchor::private(&draft)?,
-                )?;
+                crate::link::make(OsStr::from_bytes(&cobs::encode_vec(&bytes)), &*Anchor::private(&draft)?)?;
             } else {
                 let file = open_or_create(&draft)?;
                 disk::write_all_at(&file, &bytes, 0).and_then(|()| Ok(rustix::fs::fsync(&file)?))?;

@@ -38,7 +38,7 @@ impl Journal {
     /// Comes before anything is put at `path`. Only its last part counts, since the job may move the directory.
     pub(crate) fn note_aside(&self, path: &Path) -> io::Result<()> {
         let mark = self.aside_mark(path);
-        make_directory(parent(&mark)).and_then(|()| is_first(rustix::fs::symlink("aside", &mark)))?;
+        make_directory(parent(&mark)).and_then(|()| is_first(crate::link::mark(&mark)))?;
         disk::sync(parent(&mark)).and_then(|()| disk::sync(&self.entrance()))
     }
 

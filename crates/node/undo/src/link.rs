@@ -1,0 +1,131 @@
+//! The symbolic links in which a journal keeps its records and marks.
+//!
+//! People remove links that lead nowhere (`find -xtype l -delete`), so these lead somewhere. In the root directory, `/`,
+//! `./` and `../` all stay there, and a text is spelt in those three steps. See journal/bugs/bug-984-tidying-harms-the-journal.md.
+
+use crate::disk::parent;
+use rustix::fd::BorrowedFd;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, readlinkat, symlinkat, utimensat};
+use rustix::io::Errno;
+use std::ffi::{OsStr, OsString};
+use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+
+/// Every machine has this file, and nobody can change it or its mode through a link.
+const END: &[u8] = b"proc/self/stat";
+
+/// The longest text whose spelling always fits into a path.
+pub(crate) const TEXT_BYTES_MAX: usize = (4095 - 1 - END.len()) / 12;
+
+/// The link by whose absence a journal is known to have lost links.
+const WITNESS: &str = "created";
+
+/// Makes a link that says nothing but that it is there. It takes no block.
+pub fn mark(path: impl AsRef<Path>) -> rustix::io::Result<()> {
+    make("", path)
+}
+
+pub fn make(text: impl AsRef<OsStr>, path: impl AsRef<Path>) -> rustix::io::Result<()> {
+    make_at(text, CWD, path)
+}
+
+pub fn make_at(text: impl AsRef<OsStr>, at: BorrowedFd, path: impl AsRef<Path>) -> rustix::io::Result<()> {
+    let (text, path) = (text.as_ref(), path.as_ref());
+    match symlinkat(spell(text.as_bytes()), at, path) {
+        // The bare text may still fit. It leads nowhere, so from now on the witness must not either.
+        Err(error @ (Errno::NOSPC | Errno::DQUOT | Errno::NAMETOOLONG)) if !text.is_empty() => {
+            let is_relative = path.is_relative() && rustix::fd::AsRawFd::as_raw_fd(&at) >= 0;
+            let whole = if is_relative { crate::identity::magic_link(at).join(path) } else { path.into() };
+            expose_witness(parent(&whole)).map_err(|it| Errno::from_io_error(&it).unwrap_or(error))?;
+            symlinkat(text, at, path)
+        }
+        result => result,
+    }
+}
+
+/// Otherwise a tidying could take some records unnoticed, and a rollback would go wrong.
+fn expose_witness(below: &Path) -> io::Result<()> {
+    let below = below.canonicalize()?;
+    let Some(witness) = below.ancestors().map(|it| it.join(WITNESS)).find(|it| it.is_symlink()) else {
+        return Ok(());
+    };
+    // One that is not spelt is bare already, or is none of ours.
+    let Some(text) = unspell(std::fs::read_link(&witness)?.as_os_str().as_bytes()) else { return Ok(()) };
+    let made = rustix::fs::lstat(&witness)?;
+    let time = Timespec { tv_sec: made.st_mtime, tv_nsec: made.st_mtime_nsec as _ };
+    let draft = witness.with_extension(format!("{:x}", crate::records::random()?));
+    rustix::fs::symlink(text, &draft)?;
+    // Its time says when the journal was made.
+    utimensat(
+        CWD,
+        &draft,
+        &Timestamps { last_access: time, last_modification: time },
+        AtFlags::SYMLINK_NOFOLLOW,
+    )?;
+    std::fs::rename(draft, witness)
+}
+
+pub fn read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+    read_at(CWD, path.as_ref())
+}
+
+pub fn read_at(at: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
+    let target = readlinkat(at, path, Vec::new())?.into_bytes();
+    Ok(OsString::from_vec(unspell(&target).unwrap_or(target)).into())
+}
+
+/// `/` stands for the bit 0, `./` for 10 and `../` for 11.
+fn spell(text: &[u8]) -> Vec<u8> {
+    let mut bits = text.iter().flat_map(|byte| (0..8).map(move |at| byte >> at & 1 == 1));
+    let mut target = Vec::with_capacity(text.len() * 10 + 1 + END.len());
+    target.push(b'/');
+    while let Some(bit) = bits.next() {
+        let dots = if bit { 1 + usize::from(bits.next() == Some(true)) } else { 0 };
+        target.extend(&b"../"[2 - dots..]);
+    }
+    target.extend(END);
+    target
+}
+
+fn unspell(target: &[u8]) -> Option<Vec<u8>> {
+    let mut bits = Vec::<u8>::with_capacity(target.len());
+    for step in target.strip_prefix(b"/")?.strip_suffix(END)?.split_inclusive(|it| *it == b'/') {
+        bits.extend(match step {
+            b"/" => &[0][..],
+            b"./" => &[1, 0],
+            b"../" => &[1, 1],
+            _ => return None,
+        });
+    }
+    Some(bits.chunks_exact(8).map(|byte| byte.iter().rev().fold(0, |sum, bit| sum << 1 | bit)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_leads_somewhere_and_gives_its_text_back() {
+        let top = tempfile::tempdir().unwrap();
+        let texts = (0..=255).map(|it| vec![it, it]).chain([vec![], b"/a/../b".to_vec()]);
+        for (at, text) in texts.enumerate() {
+            let (path, text) = (top.path().join(at.to_string()), OsString::from_vec(text));
+            make(&text, &path).unwrap();
+            assert!(path.exists() && read(&path).unwrap().into_os_string() == text, "{text:?}");
+        }
+        assert!(spell(&[255; TEXT_BYTES_MAX]).len() <= 4095);
+    }
+
+    #[test]
+    fn the_witness_leads_nowhere_once_any_link_does() {
+        let top = tempfile::tempdir().unwrap();
+        let (witness, long) = (top.path().join(WITNESS), top.path().join("epoch/long"));
+        std::fs::create_dir(parent(&long)).unwrap();
+        make("17", &witness).unwrap();
+        assert!(witness.exists());
+        make("x/".repeat(450), &long).unwrap();
+        assert!(!long.exists() && !witness.exists());
+        assert_eq!((read(&witness).unwrap(), read(&long).unwrap()), ("17".into(), "x/".repeat(450).into()));
+    }
+}
