@@ -18,8 +18,9 @@ The same check covers a link that the job has read, the source of a link or a re
 **Own disks.** Each host now looks for taken files in its own directories too. An open input is judged by the very function that the restore uses (`OpenInput::judge`), so a replacement
 without a hash counts, and `--resume` excuses only an edit in place, as it does there. See also [B1990](bug-1990-refused-from-gives-up-commits.md).
 
-**Left.** If a block is to run on another machine than at the older snapshot, that machine's copy of an open input is compared only by the restore, which then tries the other machines.
-If none has a true copy, the job stops with the older commit intact.
+**A block that is to move.** Its new host compares its own copy of each open input, unless the piece brings that file (`find_false_copy`). A false copy refuses the older commit, although another spare may have a true one.
+
+**Left.** A copy of the same size is compared only by the restore if the input had no hash yet, or if the host cannot read the piece before. The job then stops with the older commit intact, and names the file.
 
 **Test.** `from_is_refused_while_an_input_of_the_work_to_be_redone_is_gone`, `so_it_is_at_a_changed_link_or_source_and_at_an_open_input_with_no_pin`, and `tests/known-issues/fixed/b1104_going_back_gives_up_the_newest_commit.py`.
 `fixed/b1104_going_back_stops_at_a_taken_file.py` has the taken file, and `so_it_is_at_what_has_been_changed_or_taken_on_a_machines_own_disk` one on an own disk.

@@ -1,4 +1,4 @@
-# B984: Tidying the working directory harms the journal (partly fixed)
+# B984: Tidying the working directory harms the journal
 
 **How it showed.** After `chmod -R g+rwX .`, the next loss stopped the run with 65, and the message named no cure. After a restore and
 `find . -type d -empty -delete`, every snapshot aborted. `find . -xtype l -delete` removed undo records.
@@ -12,7 +12,7 @@ The general check had refused them for their pins, which are hard links. The tes
 
 **Cost.** Each such file takes two more calls. A rollback lists the journal once more. A colleague who may write to the job's files can also change the journal's copies of them until then.
 
-**Left open.** `find -xtype l -delete` still removes the records, so the next loss stops the run. A record is a symbolic link because that alone is made whole, and in order with the job's next change,
+**The links.** `find -xtype l -delete` removed the records, so the next loss stopped the run. A record is a symbolic link because that alone is made whole, and in order with the job's next change,
 without a sync or a free block. Three other forms were tried outside cutline, on ext4 under load and with GNU `find` 4.9:
 
 | A record as | Making one, µs | `find -xtype l` |
@@ -23,14 +23,23 @@ without a sync or a free block. Three other forms were tried outside cutline, on
 | A link through a loop | Not timed | The same |
 
 The last two rest on how one version of one program treats an error, and a test with `-e` takes them all the same. They would also have to reach some thirty kinds of link at once, since a journal that keeps its records
-and loses the mark of a rollback is worse than one that is seen to be gone. So neither was built. A target that leads somewhere has room for one bit in two or three bytes, which is too little.
+and loses the mark of a rollback is worse than one that is seen to be gone. They would also make the user's `find` fail. So neither was built.
 
-**Narrowed.** The next commit needs none of the deleted links, also after a restore. So each node looks for the journal's first link with its heartbeat, every ten seconds, and if that has gone it warns and asks for a snapshot
-(`agent/tidying.rs`). The run is now lost only by a failure in those seconds, or by a tidying between two commands. The test is the form `links-then-saved`.
+**The links now lead somewhere** (`undo/src/link.rs`). In the root directory the steps `/`, `./` and `../` all stay where they are, so a target can spell any text in them and then end at `/proc/self/stat`,
+which nobody can change through a link. No request is added. We had first dismissed this as too long, without measuring: a byte takes a little over nine, and the longest target in the test's journal had 812 bytes.
+A mark with no text has 15. The test is the form `links`.
+
+The cost is one block for each record until the next commit, which made 43 µs of 28 in the trial above. It has not been timed in cutline. A record of more than 340 bytes, and no longer of more than 1,000, goes into a synced file.
+
+**Where the spelling does not fit,** because the disk is full or allows only 1,023 bytes as XFS does, the bare text is stored as before. The journal's link `created` is first made bare too, and stays so.
+A tidying then takes that link, and the journal is known to be damaged instead of being rolled back wrongly.
+
+**So the heartbeat stays,** for that case and for `find -type l -delete`. The next commit needs none of the deleted links. Each node looks for `created` every ten seconds, and if that has gone it warns and asks for a snapshot
+(`agent/tidying.rs`). The test is the form `links-then-saved`.
 
 Two more ways were thought through. A file under the name that each link leads to would double the calls for every record. A journal that cannot be listed would keep `find` out, but also `cp -a`, `tar` and `du`, and not root.
 
 **A second name for each link** was tried outside cutline: a hard link to one file, named like the link's target. `find -xtype l` then found none of 2,000 links, and the cost was lost in the noise of a busy ext4. On NFS it is
-one more round trip for each record. So this can be closed, but it is not built. Some forty places make such links, the second names have to be removed with them, and one place that is missed turns today's stop into a wrong rollback.
+one more round trip for each record. That is why it was not chosen.
 
 **Found by** independent testing of the files.

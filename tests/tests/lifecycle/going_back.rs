@@ -195,6 +195,27 @@ at('newest'); open('result', 'w').write(text + file.read())";
     assert_eq!(refuses_each("--local own --archive ../archive", (inputs, body), &changes), "12");
 }
 
+/// B1104, B1990. A new directory stands for another machine's.
+#[test]
+fn so_it_is_at_a_false_copy_of_an_open_input_and_at_an_own_disk_that_cannot_be_rolled_back() {
+    let body = "file = open('own/open'); open('own/log', 'w').write('1'); at('older')
+open('own/log', 'w').write('2')
+at('newest'); open('result', 'w').write(open('own/log').read() + file.read())";
+    let (leave, come_back) = ("mv own ../own; mkdir own", "rm -r own; mv ../own own");
+    let changes = [
+        [&format!("{leave}; printf 5 >own/open"), come_back, "--resume", "/open open then"],
+        [leave, come_back, "--resume", "/open open then"],
+        [
+            "mkdir ../epoch; for it in own/.cutline-*/epoch.1.*; do mv $it ../epoch; done",
+            "mv ../epoch/* own/.cutline-*/",
+            "",
+            "cannot be rolled back",
+        ],
+    ];
+    let inputs = "mkdir own; printf 3 >own/open";
+    assert_eq!(refuses_each("--local own --archive ../archive", (inputs, body), &changes), "23");
+}
+
 /// B1990. The option `--resume` accepts an edit of an open input, and not its loss.
 #[test]
 fn so_it_is_at_an_input_that_the_job_has_moved_and_the_user_has_edited() {

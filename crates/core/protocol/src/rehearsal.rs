@@ -28,6 +28,8 @@ pub struct Rehearsal {
     pub newest: Epoch,
     pub incarnation: Incarnation,
     pub pieces: Vec<((PieceName, Digest), CopyPlace)>,
+    /// The blocks that would run here.
+    pub hosted: Vec<Block>,
     pub checks_own_files: bool,
     pub checks_shared_files: bool,
     /// This node has not seen the job run. Only a new command is held to the inputs that the job had read.

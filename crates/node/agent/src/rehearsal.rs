@@ -1,6 +1,7 @@
 //! This node's share of the check before the job goes back to an older commit.
 
 use crate::input_check;
+use crate::supervisor::saving::FILES_PART;
 use crate::worker::JobContext;
 use cutline_protocol::{CopyPlace, Digest, PieceName, Rehearsal, RehearsalFault, Report};
 use cutline_store::Store;
@@ -28,7 +29,7 @@ fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), Rehearsa
             }
         };
         let store = store.map_err(|reason| RehearsalFault { block: Some(piece.0.block), reason })?;
-        check_open_inputs(job_context, &store, piece, rehearsal.is_new_command)
+        check_open_inputs(job_context, &store, piece, rehearsal)
             .and_then(|()| {
                 if rehearsal.is_new_command { check_read_inputs(job_context, &store, piece) } else { Ok(()) }
             })
@@ -61,14 +62,22 @@ fn check_open_inputs(
     job_context: &JobContext,
     store: &Store,
     piece: (PieceName, Digest),
-    is_new_command: bool,
+    rehearsal: &Rehearsal,
 ) -> Result<(), String> {
     let config = &job_context.site.config;
-    let accepts_edits = config.accepts_changed_inputs && is_new_command;
-    let part = store.read(piece.0, piece.1, input_check::PART).map_err(std::io::Error::other);
-    match part.and_then(|part| {
-        input_check::find_edited(&job_context.file_manager, piece.0.block, accepts_edits, part)
-    }) {
+    let accepts_edits = config.accepts_changed_inputs && rehearsal.is_new_command;
+    let (file_manager, block) = (&job_context.file_manager, piece.0.block);
+    let part = |name| store.read(piece.0, piece.1, name).map_err(std::io::Error::other);
+    let find =
+        || match input_check::find_edited(file_manager, block, accepts_edits, part(input_check::PART)?)? {
+            None if rehearsal.hosted.contains(&block) => input_check::find_false_copy(
+                file_manager,
+                block,
+                (part(input_check::PART)?, part(FILES_PART)?),
+            ),
+            edited => Ok(edited),
+        };
+    match find() {
         Ok(None) => Ok(()),
         Ok(Some(path)) => Err(format!(
             "the job had {0} open then, and that file has been changed or removed since; put that version back, or see \

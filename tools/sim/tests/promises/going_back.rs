@@ -112,3 +112,22 @@ fn each_host_reads_its_own_piece_before_the_newest_commit_is_given_up() {
     assert_eq!(group.next_restore(), Some(older));
     group.finish();
 }
+
+/// B1990.
+#[test]
+fn a_host_that_cannot_get_its_piece_leaves_a_commit_that_is_restored_once_it_can() {
+    let mut group = with_history(2);
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    let older = offered(&group)[1];
+    group.destroy(group.hosts()[1]);
+    group.ask_to_go_back(older);
+    group.start_all();
+    let all = Vec::from_iter(group.machines());
+    all.iter().for_each(|&it| group.set_disk_full(it, true));
+    group.pass(std::time::Duration::from_secs(20));
+    assert!(offered(&group).contains(&older));
+    all.iter().for_each(|&it| group.set_disk_full(it, false));
+    assert_eq!(group.next_restore(), Some(older));
+    group.finish();
+}

@@ -18,6 +18,13 @@ impl Agent {
             newest: record.restore_point(),
             incarnation: record.incarnation,
             pieces: own.map(|((block, piece), &(_, place))| ((name(block), piece.digest), place)).collect(),
+            hosted: record
+                .shape
+                .all_blocks()
+                .zip(&order.hosts)
+                .filter(|it| *it.1 == me)
+                .map(|it| it.0)
+                .collect(),
             checks_own_files: order.hosts.contains(&me),
             checks_shared_files: order.hosts.first() == Some(&me),
             is_new_command: !self.facts.has_seen_job_run,

@@ -85,6 +85,21 @@ pub(crate) fn find_edited(
     open.find_edited(file_manager, (block, cut), accepts_edits)
 }
 
+/// This machine's copy of an input that was open in the snapshot with these parts, if it is missing or differs.
+pub(crate) fn find_false_copy(
+    file_manager: &FileManager,
+    block: Block,
+    (mut part, files_part): (impl Read, impl Read),
+) -> io::Result<Option<PathBuf>> {
+    let mut bytes = Vec::new();
+    part.read_to_end(&mut bytes)?;
+    let Saved { cut, open, .. } = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+    if file_manager.has_run_here(block, cut)? {
+        return Ok(None);
+    }
+    open.find_false_copy(file_manager.find_copies(files_part)?)
+}
+
 /// Has the files in this machine's own directories hashed, so that a spare is ready when it is needed.
 pub(crate) fn prepare(job_context: &Arc<JobContext>) {
     let weak = Arc::downgrade(job_context);

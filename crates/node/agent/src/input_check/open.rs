@@ -191,7 +191,7 @@ impl OpenInputs {
                         .find_edited(path, input.fingerprint)?
                         .is_some_and(|it| !input.is_at(&it).unwrap_or(true))
             } else if !is_there && is_from_elsewhere()? {
-                // The piece brings it, or it is this machine's copy, for whose sake the restore tries other machines.
+                // The piece brings it, or it is this machine's copy, which `find_false_copy` compares.
                 false
             } else {
                 match input.judge(file_manager, path, epoch)? {
@@ -202,6 +202,26 @@ impl OpenInputs {
             };
             if stops {
                 return Ok(Some(path.to_path_buf()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Before a block comes to this machine: a copy that is missing or differs. `locate` says where each has to be.
+    pub(super) fn find_false_copy(
+        &self,
+        locate: impl Fn(&Path) -> io::Result<Option<PathBuf>>,
+    ) -> io::Result<Option<PathBuf>> {
+        for (path, input) in self.0.iter().filter(|(_, it)| !it.is_only_mapped && !it.had_lost_its_name) {
+            let Some(copy) = locate(path)? else { continue };
+            let then = input.fingerprint;
+            let is_false = match Fingerprint::at(&copy) {
+                Some(now) if now.version.id == then.version.id => false,
+                Some(now) if then.hash.is_none() => now.version.bytes != then.version.bytes,
+                _ => !input.is_at(&copy)?,
+            };
+            if is_false {
+                return Ok(Some(copy));
             }
         }
         Ok(None)

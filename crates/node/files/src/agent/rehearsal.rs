@@ -1,11 +1,14 @@
 //! Whether the job's files and inputs would allow it to go back to an older commit. Nothing is changed.
 
 use super::disk::Disk;
+use super::error::without_advice;
 use super::file_manager::FileManager;
+use super::manifest::Manifest;
 use super::outputs;
 use crate::places::{Domain, Layout, Role};
 use crate::{Places, RollbackError};
 use cutline_protocol::{Block, Epoch, Incarnation, Rehearsal};
+use cutline_undo::NewNames;
 use cutline_undo::identity::FileId;
 use cutline_undo::reads::Read;
 use std::io;
@@ -66,19 +69,61 @@ impl FileManager {
         Ok(self.handled_files()?.contains_key(&file) || self.outputs_so_far()?.contains_key(path))
     }
 
-    /// Fails if the rollback of one of this machine's own directories would stop at a file that has been taken.
-    fn check_taken_on_own_disks(&self, snapshot: Epoch) -> Result<(), RollbackError> {
+    /// For a block that would come here with this part of its piece: where this machine must have a copy of an input.
+    /// That is nowhere for a file that the piece brings, or that the rollback may change.
+    pub fn find_copies(
+        &self,
+        mut part: impl io::Read,
+    ) -> io::Result<impl Fn(&Path) -> io::Result<Option<PathBuf>>> {
+        let listings = Manifest::read(&mut part)?.directories;
+        Ok(move |path: &Path| {
+            let around = listings.iter().filter_map(|it| Some((it, path.strip_prefix(&*it.root).ok()?)));
+            let here = match around.min_by_key(|(_, inside)| inside.as_os_str().len()) {
+                Some((it, inside)) if inside.ancestors().any(|name| it.items.contains_key(name)) => {
+                    return Ok(None);
+                }
+                Some((it, inside)) => self.layout.directory(&it.role).map(|now| now.path.join(inside)),
+                None => Some(path.into()),
+            };
+            let Some(here) = here.filter(|it| self.is_on_own_disk(it) && !self.is_no_input(it)) else {
+                return Ok(None);
+            };
+            // Another block may have left its own version, which is cleaned away first.
+            let is_left = self.changed_paths()?.trees.iter().any(|it| here.starts_with(it));
+            Ok((!is_left).then_some(here))
+        })
+    }
+
+    /// Fails if the rollback of one of this machine's own directories would stop the job.
+    fn check_own_disks(&self, rehearsal: &Rehearsal) -> Result<(), String> {
+        let snapshot = rehearsal.snapshot;
         for directory in self.layout.directories.iter().filter(|it| it.role != Role::Temporary) {
             let journal = directory.journal();
-            let holds = || {
-                io::Result::Ok(journal.floor()? <= snapshot && !Disk::of(&journal).held(snapshot)?.is_empty())
-            };
-            // After any other error the directory is made again from the snapshot, here or elsewhere.
-            if holds().is_ok_and(|it| it)
+            let is_in_reach = journal.floor().is_ok_and(|it| it <= snapshot);
+            let held = Disk::of(&journal).held(snapshot).unwrap_or_default();
+            if !is_in_reach || held.is_empty() {
+                continue;
+            }
+            if self.places.stops_if_taken
                 && let Err(taken @ RollbackError::Taken(_)) =
                     cutline_undo::check_taken_since(&journal, snapshot)
             {
-                return Err(taken);
+                return Err(taken.to_string());
+            }
+            // A copied directory is made again from the snapshot.
+            if !NewNames::of(&journal).copied_ns().is_ok_and(|it| it.is_none()) {
+                continue;
+            }
+            let journal = journal.excluding(self.layout.excluded());
+            let _ = journal.mend_modes();
+            if let Err(refusal) = cutline_undo::check_own_records(&journal, snapshot, rehearsal.incarnation)
+                && refusal.needs_attention()
+            {
+                return Err(format!(
+                    "{} cannot be rolled back, since {}; undo that, or replace the directory by a new one with the inputs",
+                    directory.path.display(),
+                    without_advice(&refusal)
+                ));
             }
         }
         Ok(())
@@ -86,11 +131,8 @@ impl FileManager {
 
     /// For every host to do, while no rank runs anywhere. The error is a reason for the user.
     pub fn rehearse(&self, rehearsal: &Rehearsal) -> Result<(), String> {
-        if self.places.stops_if_taken {
-            self.check_taken_on_own_disks(rehearsal.snapshot).map_err(|error| error.to_string())?;
-        }
+        self.check_own_disks(rehearsal)?;
         for (domain, journal) in outputs::journals(&self.layout).filter(|(_, it)| it.directory.exists()) {
-            // A directory of the machine's own that cannot be rolled back is made again from the snapshot.
             if domain == Domain::Shared {
                 if !rehearsal.checks_shared_files {
                     continue;

@@ -5,7 +5,7 @@ The model appends to its output. After a commit, the user runs one command in th
 
 `chmod`: `chmod -R g+rwX .`
 `links`: `find . -xtype l -delete`
-`links-then-saved`: likewise, and the loss comes only after the snapshot that the job then takes by itself.
+`links-then-saved`: `find . -type l -delete`, and the loss comes only after the snapshot that the job then takes by itself.
 `empty`: `find . -type d -empty -delete`, which comes after the loss. A snapshot must then still commit.
 `files`: `find . -empty -delete`
 `control`: there is no such command.
@@ -21,7 +21,7 @@ from scene import CONTROL, Scene, form
 COMMANDS = {
     "chmod": "chmod -R g+rwX .",
     "links": "find . -xtype l -delete",
-    "links-then-saved": "find . -xtype l -delete",
+    "links-then-saved": "find . -type l -delete",
     "empty": "find . -type d -empty -delete",
     "files": "find . -empty -delete",
 }
