@@ -486,7 +486,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B981](bugs/bug-981-from-undoes-confirmed-files.md) | Going back to a stall's older commit undoes confirmed files | fixed |
 | [B982](bugs/bug-982-open-input-grows.md) | Redone work reads what was appended to an open input | partly fixed |
 | [B983](bugs/bug-983-signal-would-end-the-deadlock.md) | A wait that a signal would end is taken for a deadlock | fixed |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | fixed |
+| [B984](bugs/bug-984-tidying-harms-the-journal.md) | Tidying the working directory harms the journal | mostly fixed |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | A machine that comes back is left out for an edit that nobody made | open |
 | [B985](bugs/bug-985-append-by-a-flag-gets-a-wrong-receipt.md) | An append by `RWF_APPEND` gets a wrong receipt | fixed |
 | [B986](bugs/bug-986-mixed-fortran-passes-the-swap.md) | Mixed Fortran passes the check for a swapped MPI | fixed |

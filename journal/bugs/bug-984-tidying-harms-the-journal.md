@@ -1,4 +1,4 @@
-# B984: Tidying the working directory harms the journal
+# B984: Tidying the working directory harms the journal (mostly fixed)
 
 **How it showed.** After `chmod -R g+rwX .`, the next loss stopped the run with 65, and the message named no cure. After a restore and
 `find . -type d -empty -delete`, every snapshot aborted. `find . -xtype l -delete` removed undo records.
@@ -32,6 +32,7 @@ A mark with no text has 15. The test is the form `links`.
 The cost is one block for each record until the next commit, which made 43 µs of 28 in the trial above. It has not been timed in cutline. A record of more than 340 bytes, and no longer of more than 1,000, goes into a synced file.
 
 **Where the spelling does not fit,** because the disk is full or allows only 1,023 bytes as XFS does, the bare text is stored as before. The journal's link `created` is first made bare too, and stays so.
+The marks of the watch are always bare, since an open and a close must take no block; we had overlooked that until its test failed.
 A tidying then takes that link, and the journal is known to be damaged instead of being rolled back wrongly.
 
 **So the heartbeat stays,** for that case and for `find -type l -delete`. The next commit needs none of the deleted links. Each node looks for `created` every ten seconds, and if that has gone it warns and asks for a snapshot

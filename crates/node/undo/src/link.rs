@@ -3,7 +3,7 @@
 //! People remove links that lead nowhere (`find -xtype l -delete`), so these lead somewhere. In the root directory, `/`,
 //! `./` and `../` all stay there, and a text is spelt in those three steps. See journal/bugs/bug-984-tidying-harms-the-journal.md.
 
-use crate::disk::parent;
+use crate::disk::{parent, unless_absent};
 use rustix::fd::BorrowedFd;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, readlinkat, symlinkat, utimensat};
 use rustix::io::Errno;
@@ -44,15 +44,27 @@ pub fn make_at(text: impl AsRef<OsStr>, at: BorrowedFd, path: impl AsRef<Path>) 
     }
 }
 
+/// For a link that must take no block, in the journal at `top`.
+pub(crate) fn make_bare(text: &OsStr, top: &Path, path: &Path) -> io::Result<()> {
+    bare_witness(&top.join(WITNESS))?;
+    Ok(rustix::fs::symlink(text, path)?)
+}
+
 /// Otherwise a tidying could take some records unnoticed, and a rollback would go wrong.
 fn expose_witness(below: &Path) -> io::Result<()> {
     let below = below.canonicalize()?;
-    let Some(witness) = below.ancestors().map(|it| it.join(WITNESS)).find(|it| it.is_symlink()) else {
-        return Ok(());
-    };
+    below
+        .ancestors()
+        .map(|it| it.join(WITNESS))
+        .find(|it| it.is_symlink())
+        .map_or(Ok(()), |it| bare_witness(&it))
+}
+
+fn bare_witness(witness: &Path) -> io::Result<()> {
+    let target = unless_absent(std::fs::read_link(witness))?.unwrap_or_default();
     // One that is not spelt is bare already, or is none of ours.
-    let Some(text) = unspell(std::fs::read_link(&witness)?.as_os_str().as_bytes()) else { return Ok(()) };
-    let made = rustix::fs::lstat(&witness)?;
+    let Some(text) = unspell(target.as_os_str().as_bytes()) else { return Ok(()) };
+    let made = rustix::fs::lstat(witness)?;
     let time = Timespec { tv_sec: made.st_mtime, tv_nsec: made.st_mtime_nsec as _ };
     let draft = witness.with_extension(format!("{:x}", crate::records::random()?));
     rustix::fs::symlink(text, &draft)?;
