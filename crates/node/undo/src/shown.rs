@@ -8,7 +8,7 @@
 //! Unlike those of [`crate::times`], these notes prove nothing about a file's bytes, and are kept on file servers too.
 
 use crate::disk::{make_directory, open_mark, parent, unless_absent};
-use crate::identity::{Inode, Status, read_link};
+use crate::identity::{Inode, Status};
 use crate::journal::{DirectoryLock, Journal};
 use crate::spare_notes::{self, Spare};
 use crate::times::look;
@@ -37,7 +37,7 @@ fn read(path: &Path, is_remote: bool, real_ns: u64, look: impl FnOnce() -> Optio
         return (Some(spare.look) == look()).then_some(spare.shown_ns);
     };
     holds(note.modified_ns()).then_some(())?;
-    let target = read_link(CWD, path).ok()?;
+    let target = crate::link::read(path).ok()?;
     let (shown_ns, noted_look) = target.to_str()?.split_once('.')?;
     u64::from_str_radix(shown_ns, 16).ok().filter(|_| u32::from_str_radix(noted_look, 16).ok() == look())
 }
@@ -46,7 +46,7 @@ fn write(path: &Path, shown_ns: u64, file: Status) -> io::Result<()> {
     let make = || {
         let path = Anchor::private(path)?;
         unless_absent(fs::remove_file(&*path))?;
-        std::os::unix::fs::symlink(format!("{shown_ns:x}.{:x}", look(file)), &*path)
+        crate::link::make(format!("{shown_ns:x}.{:x}", look(file)), &*path).map_err(std::io::Error::from)
     };
     let made = unless_absent(make())
         .and_then(|it| it.map_or_else(|| make_directory(parent(path)).and_then(|()| make()), Ok));
