@@ -60,3 +60,21 @@ After a crash in a burst, the gap is kept for good, since another thread or a ch
 
 **A stop flag that comes soon after a power cut** stops the run, and that stays. The disk has only a limit on the lost looks, so it is the same whether the redone look is a repeated one, which must miss the flag, or a new one, which must find it.
 Hiding the flag up to the limit was considered and not built: a model that ends before then would miss it with exit code 0. Syncing each look is option A above.
+
+## What a power cut can hide
+
+This is the one argument for what is left of B21, B1183 and B1613 after a power cut. Take a use whose note is not on the disk when the power fails, and these two histories.
+
+| | Before the cut of power | Afterwards | The job must |
+|---|---|---|---|
+| 1 | The job uses a path, and a script changes it | The job comes to that use again | get the old answer, or stop |
+| 2 | The job has not come so far, and the script makes the same change | The job comes to that use for the first time | go on with the new answer |
+
+A use changes nothing on the disk but its note, and the job's later output is unsynced too. So the disks are the same, byte for byte, and any rule acts alike on both. A rule that stops can do so only for a bounded set of paths, since otherwise it is option B:
+a flag or a delivery three days later would stop the run. The limits and baselines are such bounds, and each needs a sync before the use that it covers. These uses have none.
+
+| Use | History 2, which has to go on | What would part them, and its cost |
+|---|---|---|
+| An `rmdir` that found names, or a refusal beyond the single syncs (B1183) | A script empties a directory or opens it up, as it does before a delivery | A sync for each such failure. That was built for `rmdir`, and broke the promise of under one sync a step. |
+| The last entry, if it is also damaged (B1613) | The power fails during that entry's sync, before the call has returned. Then an input is removed, or an older file is delivered by `mv`. | A second sync after each first, for the count. That was built, and took 1,565 syncs in 1,216 steps. |
+| An open in `/etc` or `/usr/lib` (B21) | No script at all: a diskless machine starts from its site's present image, so every file there is new | A sync for each open. Option A took 4,000 syncs and 2.7 s for 2,000 opens, against 38 and 0.71 s. |

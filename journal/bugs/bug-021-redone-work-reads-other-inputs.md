@@ -98,3 +98,10 @@ The case that shows a changed file of the operating system's is `fixed/b021_syst
 **`/etc` and `/usr/lib`.** The first open of each version there now has a note with its size, its time, and the time of the open (`input_replay/system_files.rs`). Redone work stops at another version only if that has come to the machine after the lost open,
 so a spare that has always differed passes. The files that describe a machine, such as `/etc/hosts`, are exempt. Each such open costs one `statx`, and the first in an epoch three calls more. The note is not synced, so a power cut can take it.
 Libraries that the loader opens before a program starts, and Python modules that have a cache, get none. The test is `a_changed_file_of_the_operating_systems_stops_redone_work_until_it_is_excluded`.
+
+**A child's system libraries, and Python's cached modules,** now get that note too. A module costs the same calls as any other open there, and a child about five for each library when it starts.
+The test is `so_does_a_library_that_a_child_loads_or_a_module_that_python_has_a_cache_of`. For a note that a power cut has taken, see [the argument on power cuts](../lost-notes-of-reads.md#what-a-power-cut-can-hide).
+
+**Why the farms stay.** In one history, ranks 1 and 2 have both read version A of `input`, and rank 1 has then read B, which a script had staged for its task. After the loss rank 2 gets that task, and is given A. In the other, `input` is a steering file
+that the ranks read by the clock, and this time rank 2 comes first. The notes, the order of the opens and the checksums of the messages can be the same in both, and the second must go on. Only the meaning of the bytes parts them.
+Tasks that differ only after a message's first 64 bytes could be told by hashing whole messages. That is a pass over every byte that a rank receives, in every run, and it has not been built or measured.

@@ -35,3 +35,8 @@ A power cut can also take the note of a directory that was not empty. Syncing th
 Only a read-only mount has a test. One with a sticky directory ended in the rollback, which could not put back another user's file that the job had failed to remove.
 
 **After a power cut** the job's own `chmod` is told by its durable record of a write, which a change of names does not make (`nor_does_a_refused_creation_after_a_power_cut`). Notes that the power cut has taken are still missed.
+
+**A failed removal of another user's file** made every rollback fail, in a job that was alone. No pin can be made of such a file, so its bytes are saved, and the rollback opened it for writing to put those back.
+It now leaves a file that it may not write, if the job has no record of a write or the bytes are the same (`a_failed_removal_of_another_users_file_does_not_fail_the_rollback`).
+
+**What stays** is a note that a power cut has taken: see [the argument on power cuts](../lost-notes-of-reads.md#what-a-power-cut-can-hide).

@@ -71,3 +71,6 @@ The price is a stop at a steering file that is changed twice after a loss, if th
 | Any script has asked `confirm` or `--settled`, and the answering one does not | One script that asks, and answers each request once |
 | The model keeps making new files while it waits, and a commit comes in between or the file is always there | A model that is steered |
 | It is at a file that is always there, and the model has looked at fewer than three times | A model that reads its settings now and then |
+
+In each row, history 1 is: the script answers the lost request and then the repeated one. History 2 is: it makes two deliveries at the same two moments, for reasons of its own. The files, their times, the job's calls and the calls of `confirm` are the same, since
+no call says which script has asked, or which request a file answers. No sync or note would part them. Only a script that is inside the snapshot does, because its first answer is then rolled back with the request.

@@ -24,3 +24,9 @@ is shown another. The copy also gets the original's time of change. The tests ar
 A stop there would hit every model that asks whether its steering file exists before it opens it.
 
 **An original that has a second name or a pin** keeps its number from all other files, so the copy is now shown under that number too (`a_replaced_input_that_has_a_second_name_keeps_its_number_under_both`). Only a replacement after the rollback is left.
+
+**A replacement after the rollback.** The rollback now keeps each copied input open that is still there (`O_PATH`, until the lost work has been committed), so no other file can get its number, and the copy is shown under it.
+The ranks make no call for that. The test is `an_input_that_is_replaced_after_the_rollback_keeps_its_number`.
+
+**What stays** is such a replacement on a file server, which knows nothing of that descriptor, or beyond the first 128 inputs. There the job may be shown a new file under the freed number before it opens the input again, and one of the two must then change its number.
+A model that compares the numbers and a steered model whose runtime only calls `fstat` on each file, as Python and Fortran do, make the same calls, and the second must go on. A hard link would keep the number. But `gzip` refuses a file that has one, so a script that packs used inputs would fail.

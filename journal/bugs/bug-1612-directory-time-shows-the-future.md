@@ -23,3 +23,10 @@ Showing that move again would tell a rank of another rank's file before it is th
 
 **A design that has not been built.** A rank can count its own calls in each directory in memory, at `names::noted`. If two lost looks have the same count and another time, and no other rank has changed a name there,
 then another program has. The redone look can then touch the directory first. The notes would have to say which rank has written them, and today they only name its block.
+
+**That design is now built,** in `input_replay/directory_times.rs`, with processes for ranks, since the notes of changes already name their writer. A process counts its changes of each directory in memory, and a look's note has the count. If no other process
+has changed names there, the time moves between two looks with the same count exactly if it did in the lost work: the look touches the directory first, or shows the last time again. The test is `a_directory_that_both_change_shows_a_new_time_at_the_same_looks`.
+
+**What stays** is a directory that two of the job's processes change. In one history a script makes and removes a name there between two looks of rank 0, and rank 1 makes its file just before the first. In the other there is no script, and rank 1 makes its file between them.
+The looks' notes and rank 1's record are the same, but for a time that no record has. The first needs the move again, and in the second that would announce a file which is not there yet. A `stat` of the directory after each change would part them, unless both
+fall into one tick of the clock or the script comes between the two calls. That is one more call for each creation, removal and rename; it was counted and not timed. After a power cut or on a file server, the notes that would name a second process may be missing, so every directory is such a one.

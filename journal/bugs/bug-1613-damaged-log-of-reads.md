@@ -27,3 +27,5 @@ But a rank that changes names at random then waited for 1,565 syncs in 1,216 ste
 **The count of written entries** goes to the disk with each sync. If the log has fewer after a power cut, it was damaged or the cut came during that sync, and nothing tells which. The rollback now records a gap for so many uses. Within it, redone work stops
 at a file that another program has made or written since the snapshot (`a_power_cut_does_not_hide_that_the_last_note_of_a_changed_input_is_damaged`). It takes no sync. A removal, or a rename of an older file, is still missed there:
 the damaged entry was the only trace of the path, and a time of change does not do, since a power cut can take the notes of our own pins.
+
+That this cannot be closed without the second sync is shown in [the argument on power cuts](../lost-notes-of-reads.md#what-a-power-cut-can-hide).

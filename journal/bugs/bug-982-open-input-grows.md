@@ -62,3 +62,7 @@ only because its time of change has moved. A library that is edited and put back
 
 **Tried and taken out: a stop at another program's `chmod`.** That would close the case of an edit that is put back beside a new mode. But `fixed/b1952_untouched_large_input_passes_for_edited.py chmod` then stopped with 65, and that is a delivery
 under its own name, which has to go on. Both leave the same bytes, size and time of modification, with a new mode and time of change. The same holds for a new count of links, which another job's pin and a delivery by `ln` leave too.
+
+**The two histories.** In one, a script edits a mapped input, puts the bytes and the time back, and the file then gets a new mode, name or pin. In the other only that last step happens: a delivery's `chmod`, a package manager's link, or the job's own rename or pin.
+The last step overwrites the time of change, so the inode and its bytes are the same in both, and a read through a mapping makes no call. Both attempts to stop there failed on the second history: B1952's `chmod` ended with 65, and so did two tests of mpi4py.
+Only a private copy of each mapped input would part them, at the cost of its whole size for each job.

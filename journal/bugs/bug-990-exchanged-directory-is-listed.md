@@ -53,3 +53,16 @@ It then finds the record of a name and not that of the last call there, and forg
 with the disk (`input_replay/at_cut.rs`). A note stays in doubt only if its answer has changed and the work before the snapshot has a record of that very entry or file, or of a name that has led the path elsewhere. On a file server the record alone counts.
 That costs one read of the rank's new log in each snapshot, some calls for each such note, and none in the program's calls. Keeping all records of the last interval instead would have had every snapshot read them.
 The test is `a_scripts_removal_does_not_pass_for_the_jobs_in_the_looks_of_a_cut`. Still missed is a script's change, within the moments of the cut, of a path that the job has itself changed in the interval before.
+
+**Opens and looks after an exchange** now go by where the rollback has left the directory too, for as long as that use is still due. Commits keep that note up for just so long, which was the suspected cause of the false stop above.
+The test is `a_file_in_a_directory_that_a_script_has_exchanged_since_the_rollback_is_read_as_it_was`.
+
+**Why the rest stays.** In each row the redone look has another answer than its note, and the journal is the same in both histories.
+
+| With a script | The job alone, which must go on | What would part them |
+|---|---|---|
+| It changes a name in directory D, which the job later moves to the path. This time another rank moves D there before the look. | D has had that name since before the job, and the other rank is early in the same way | A listing of D, and of all below it, at the snapshot. Nothing says then that D will be moved, so that is every directory, at each cut. |
+| It removes or changes the job's new file in the moments of a cut | A rank that has not cut yet does that, a second time in the interval. Only its first change of a name has a record. | The order of all ranks' calls against the look: a shared counter in each call, which on a cluster is a round trip. |
+| It changes a file on an own disk, and that machine dies | Another rank of that machine changes it | The dead disk's records. They would have to reach a second machine before each call returns. |
+
+None of the three was built. The nearest measured cost is that of a sync for each look, [6.8 s for 2,000 against 0.34 s](../lost-notes-of-reads.md#the-options).

@@ -442,3 +442,108 @@ fn a_removed_input_that_the_rollback_has_put_back_is_there_for_all_of_the_redone
     finish(&mut job).exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "True\nTrue\n");
 }
+
+/// Starts a job that may write to the sticky directory `in`, and not remove another user's `in/a`. It has tried to.
+fn fail_to_remove_anothers_file() -> Job {
+    let model = model("at('saved'); say(os.system('rm -f in/a') > 0, read('in/a')); at('lost')");
+    let sandbox = model.sandbox();
+    for it in [CapabilitySet::DAC_OVERRIDE, CapabilitySet::FOWNER, CapabilitySet::CHOWN] {
+        rustix::thread::remove_capability_from_bounding_set(it).unwrap();
+    }
+    let mut job = save(&model, sandbox);
+    shell(&job.sandbox, "chmod 1777 in");
+    for path in ["work/in", "work/in/a"] {
+        std::os::unix::fs::chown(job.sandbox.path(path), Some(1), None).unwrap();
+    }
+    step(&mut job, ["saved", "lost"], "true");
+    job
+}
+
+#[test]
+fn a_failed_removal_of_another_users_file_does_not_fail_the_rollback() {
+    let Some(mut job) = as_root().then(fail_to_remove_anothers_file) else { return };
+    job.kill_rank(0);
+    job.next("restore_finished");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True 1\n");
+}
+
+/// Saves `script`, runs it to `lost`, and has a script make a `change` after the rollback.
+fn change_after_the_rollback(script: &str, change: &str) -> Job {
+    let mut job = lose_after_two_changes(script, ["true", "rm ../cues/saved"]);
+    job.next("restore_finished");
+    shell(&job.sandbox, change);
+    job
+}
+
+/// B1610.
+#[test]
+fn an_input_that_is_replaced_after_the_rollback_keeps_its_number() {
+    let script = "seen = os.stat('in/a').st_ino; at('saved'); open('in/new', 'w').close()
+say(os.stat('in/a').st_ino == seen, os.path.samefile('in/a', 'in/new'), read('in/a')); at('two'); at('lost')";
+    let mut job = change_after_the_rollback(script, "echo 22 >next; mv next in/a");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True False 1\n");
+}
+
+/// B990.
+#[test]
+fn a_file_in_a_directory_that_a_script_has_exchanged_since_the_rollback_is_read_as_it_was() {
+    let own =
+        "exists(os.environ['TEST_CUES'] + '/lose') or (os.rename('in', 'away'), os.rename('away', 'in'))";
+    let script = format!("at('saved'); {own}; say(read('in/a')); at('two'); at('lost')");
+    let mut job = change_after_the_rollback(&script, "mv in aside; mv other in; touch ../cues/lose");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "1\n");
+}
+
+/// B1612. The script's first change is lost, and its second comes between two looks that had seen none.
+#[test]
+fn a_directory_that_both_change_shows_a_new_time_at_the_same_looks() {
+    let script = "stamp = lambda: os.stat('in').st_mtime_ns; at('saved'); os.mkdir('in/own'); time.sleep(0.02)
+first = stamp(); at('two'); second = stamp(); open(os.environ['TEST_CUES'] + '/done', 'w'); time.sleep(0.02); at('three')
+say(first != second, second != stamp()); at('lost')";
+    let change = ["touch in/c; rm in/c; touch ../cues/three", "rm ../cues/three ../cues/done"];
+    let mut job = lose_after_two_changes(script, change);
+    job.wait_until("the second look", |job| job.sandbox.path("cues/done").exists());
+    shell(&job.sandbox, "touch in/d; touch -d tomorrow in; touch ../cues/three");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True False\n");
+}
+
+/// B833.
+#[test]
+fn nor_is_one_of_an_item_that_is_too_large_for_a_hash() {
+    let take = "print(1, file=open('large', 'a')); open(os.environ['TEST_CUES'] + '/done', 'w'); at('changed'); os.remove('large')";
+    let model = model(&format!("at('saved'); {take}; at('lost')"));
+    for (edit, code) in [("true", 0), ("printf 3 1<>large; touch -d tomorrow large", 65)] {
+        let sandbox = model.sandbox();
+        shell(&sandbox, "truncate -s 300K large");
+        let mut job = save(&model, sandbox);
+        job.cue("saved");
+        step(&mut job, ["changed", "lost"], "echo 2 >next; mv next large; rm ../cues/changed ../cues/done");
+        job.kill_rank(0);
+        job.wait_until("the redone change", |job| job.sandbox.path("cues/done").exists());
+        shell(&job.sandbox, &format!("{edit}; touch ../cues/changed"));
+        finish(&mut job).exits_with(code);
+    }
+}
+
+/// B21.
+#[test]
+fn so_does_a_library_that_a_child_loads_or_a_module_that_python_has_a_cache_of() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let mount = std::process::Command::new("mount").args(["-t", "tmpfs", "none", "/etc/opt"]).status();
+    assert!(mount.unwrap().success());
+    let install = "cd /etc/opt; cp /usr/lib/*/libz.so.1 .; echo x=1 >co2.py; python3 -m compileall -q co2.py";
+    for (usage, name) in [
+        ("os.system('LD_PRELOAD=$LD_PRELOAD:/etc/opt/libz.so.1 /bin/true')", "/etc/opt/libz.so.1"),
+        ("__import__('sys').path.append('/etc/opt'); import co2", "/etc/opt/co2.py"),
+    ] {
+        let script = format!("at('saved'); at('two'); {usage}; at('lost')");
+        let mut job = lose_after_two_changes(&script, [install, &format!("echo >>{name}")]);
+        finish(&mut job).exits_with(65).says(&format!("--exclude {name}"));
+    }
+}

@@ -103,8 +103,8 @@ pub(super) fn source_of_cache(cache: &[u8]) -> Option<PathBuf> {
     Some(directory.with_file_name(cache.file_prefix()?).with_extension("py"))
 }
 
-/// The libraries that the loader has opened before this one could see it, as the loader spells them.
-pub(super) fn loaded_libraries() -> Vec<PathBuf> {
+/// The libraries that the loader has opened before this one could see it, as the loader spells them. The operating system's come second.
+pub(super) fn loaded_libraries() -> (Vec<PathBuf>, Vec<PathBuf>) {
     unsafe extern "C" fn add(library: *mut libc::dl_phdr_info, _: usize, paths: *mut c_void) -> c_int {
         // SAFETY: the loader passes a named library, and the vector from below.
         let (library, paths) = unsafe { (&*library, &mut *paths.cast::<Vec<(u64, PathBuf)>>()) };
@@ -121,10 +121,8 @@ pub(super) fn loaded_libraries() -> Vec<PathBuf> {
         libc::dladdr(add as *const c_void, &mut own);
         own.dli_fbase as u64
     };
-    let is_input = |(base, path): &(u64, PathBuf)| {
-        *base != own && !path.as_os_str().is_empty() && !is_system_file(path.as_os_str().as_bytes())
-    };
-    all.into_iter().filter(is_input).map(|(_, path)| path).collect()
+    let others = all.into_iter().filter(|(base, path)| *base != own && !path.as_os_str().is_empty());
+    others.map(|(_, path)| path).partition(|path| !is_system_file(path.as_os_str().as_bytes()))
 }
 
 /// For a file that the process depends on, and that we have not seen it open. Call this behind a shield.

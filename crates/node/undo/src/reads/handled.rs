@@ -240,11 +240,16 @@ impl Journal {
     }
 
     /// Whether `path` is another directory than the last call of `incarnation` has put there, or else the rollback. The `lost`
-    /// log has what commits have kept of those calls.
-    pub fn is_exchanged(&self, incarnation: Incarnation, path: &Path, lost: &Lost) -> io::Result<bool> {
+    /// log has what commits have kept of those calls. They keep what the rollback has left only while its use `is_due`.
+    pub fn is_exchanged(
+        &self,
+        incarnation: Incarnation,
+        path: &Path,
+        (lost, is_due): (&Lost, bool),
+    ) -> io::Result<bool> {
         loop {
             let floor = self.floor()?;
-            let answer = self.is_exchanged_since((incarnation, floor), path, lost);
+            let answer = self.is_exchanged_since((incarnation, floor), path, (lost, is_due));
             // Otherwise a commit has been removing those records meanwhile.
             if self.floor()? == floor {
                 return answer;
@@ -256,7 +261,7 @@ impl Journal {
         &self,
         (incarnation, floor): (Incarnation, Epoch),
         path: &Path,
-        lost: &Lost,
+        (lost, is_due): (&Lost, bool),
     ) -> io::Result<bool> {
         let directory = path.parent().and_then(|it| Inode::open(&it.join(".")).ok()?);
         let Some((directory, last)) = directory.zip(path.file_name()) else { return Ok(false) };
@@ -267,9 +272,8 @@ impl Journal {
         let placed = match call {
             Some((_, placed)) => placed,
             None => {
-                // An open is also judged when it is no longer due, and commits do not keep `left` up for that.
-                let (handled, is_listing) = (lost.handled()?, lost.entry.read.kept == super::Kept::Listing);
-                let left = handled.left_at(&name).filter(|_| is_listing).map(|it| lost.successor_of(it));
+                let handled = lost.handled()?;
+                let left = handled.left_at(&name).filter(|_| is_due).map(|it| lost.successor_of(it));
                 let filled =
                     handled.filled.get(&name_hash(&name)).filter(|_| handled.filled_in == incarnation);
                 filled.copied().or(left.transpose()?)

@@ -86,7 +86,15 @@ pub(super) fn restore(
     if !past.extents.contains_key(&file) && inode.status()?.size_bytes() == size_bytes {
         return Ok(());
     }
-    let (target, mut present) = (open_to_write(inode, OFlags::empty())?, Vec::new());
+    let (target, mut present) = match open_to_write(inode, OFlags::empty()) {
+        Err(error)
+            if error.kind() == io::ErrorKind::PermissionDenied
+                && needs_no_repair(past, (file, size_bytes), inode)? =>
+        {
+            return Ok(());
+        }
+        opened => (opened?, Vec::new()),
+    };
     let mut rest = Rest::open(tails, (inode.id, &inode.magic_link()))?;
     // Also if the size is right, since the call waits for a frozen rank's write, which can outlast the lease.
     if !inode.file_system.is_remote() || target.metadata()?.len() != size_bytes {
@@ -107,6 +115,21 @@ pub(super) fn restore(
         Ok(())
     })?;
     crate::holes::punch(past, file, &target, permit)
+}
+
+/// For another user's file. No pin can be made of it, so its bytes are saved before its removal, also if that then fails.
+fn needs_no_repair(past: &Past, (file, size_bytes): (FileId, u64), inode: &Inode) -> io::Result<bool> {
+    let is_written = past.epochs.iter().any(|it| it.has_record_of_write(file));
+    if inode.id == file && !inode.file_system.is_remote() && !is_written {
+        return Ok(true);
+    }
+    let source = File::open(inode.magic_link())?;
+    let mut is_same = source.metadata()?.len() == size_bytes;
+    each_saved(past, file, size_bytes, |offset, bytes| {
+        let mut present = vec![0; bytes.len()];
+        read_or_zeros(&source, &mut present, offset).map(|()| is_same &= present == bytes)
+    })?;
+    Ok(is_same)
 }
 
 /// The caller sets the mode afterwards.

@@ -17,16 +17,23 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 pub(super) static IS_NOTING_CODE: AtomicBool = AtomicBool::new(false);
 
 /// When a child starts, and has only one thread.
-pub(in super::super) fn note_child_code(libraries: &[PathBuf]) {
+pub(in super::super) fn note_child_code(libraries: &[PathBuf], of_the_system: &[PathBuf]) {
     IS_NOTING_CODE.store(true, SeqCst);
     for name in program().iter().chain(libraries).filter_map(|it| name_of(libc::AT_FDCWD, &c_path(it))) {
-        while let Err(error) = with(|it| note(it, &name)) {
-            let Some(wait_ns) = operation::wait_after(&error, || name.display().to_string()) else { break };
-            nap_ns(wait_ns);
-        }
-        super::super::process::warn(None);
+        insist(&name, note);
     }
     IS_NOTING_CODE.store(false, SeqCst);
+    for name in of_the_system.iter().filter(|it| super::system_files::is_covered(it)) {
+        insist(name, InputReplay::meet_unopened);
+    }
+}
+
+fn insist(name: &Path, note: fn(&mut InputReplay, &Path) -> io::Result<()>) {
+    while let Err(error) = with(|it| note(it, name)) {
+        let Some(wait_ns) = operation::wait_after(&error, || name.display().to_string()) else { break };
+        nap_ns(wait_ns);
+    }
+    super::super::process::warn(None);
 }
 
 /// As it was spelt, since a link on the way may be pointed elsewhere. None for one of the operating system's.

@@ -3,7 +3,7 @@
 use super::super::process::{hooks, settings};
 use super::sources::Purpose;
 use super::{InputReplay, check_replay, with};
-use crate::agent::is_name_of_output;
+use crate::agent::{is_any_output, is_name_of_output};
 use crate::places::Domain;
 use cutline_protocol::Incarnation;
 use cutline_undo::identity::{FileId, Inode, Status};
@@ -34,10 +34,12 @@ fn is_edited(lost: &Lost, inode: &Inode, now: Status) -> io::Result<bool> {
     // The job's own change has given it a new time, so it counts what that change has found.
     let so_far = Own::so_far(&lost.journal, settings().incarnation)?;
     // The job may write other bytes this time, such as a date. Then the file still has the time that it has left.
-    if read.hash.is_some()
-        && !so_far.has_left(file, now.modified_ns())
-        && !super::has_same_bytes(lost, inode).unwrap_or(true)
-    {
+    let may_differ = || match read.hash {
+        Some(_) => Ok(!super::has_same_bytes(lost, inode).unwrap_or(true)),
+        // A commit has taken the note of that time into its lists.
+        None => is_any_output(&lost.journal, now).map(|is_listed| !is_listed && !so_far.has_left_open(file)),
+    };
+    if !so_far.has_left(file, now.modified_ns()) && may_differ()? {
         return Ok(true);
     }
     let found_ns = so_far.found_ns(file);

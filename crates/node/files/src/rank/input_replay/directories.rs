@@ -64,6 +64,11 @@ impl InputReplay {
         let Some(lost) = self.lost_look(key)? else { return Ok(None) };
         let read = &lost.entry.read;
         let link = read.link.filter(|_| !follows);
+        if link.is_none()
+            && let Some(shown) = self.follow_time(name, &lost)?
+        {
+            return Ok(Some(shown));
+        }
         let now = match link {
             Some(_) => Status::at(name).ok().filter(|it| it.kind().is_symlink()),
             None if read.is_own => None,

@@ -343,7 +343,9 @@ impl<'a> Owners<'a> {
 
     /// Whether `step` is another directory than the redone work has last put there.
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
-        self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
+        // The check for task farms also judges opens that have been redone.
+        let is_due = self.lost.entry.read.kept == Kept::Listing || super::is_to_come(&self.lost.entry);
+        self.lost.journal.is_exchanged(settings().incarnation, step, (self.lost, is_due))
     }
 }
 

@@ -3,10 +3,11 @@
 //! Those files differ between sound machines, so they are not compared with another machine's, and get no copy. One counts as
 //! changed only if it is another version, and has come to this machine after the lost open.
 
+use super::super::inputs::source_of_cache;
 use super::super::kernel::borrow;
 use super::super::operation;
 use super::super::process::{page, settings};
-use super::{InputReplay, is_due, stamp, stop, with};
+use super::{InputReplay, is_due, stamp, stop, what_is_at, with};
 use crate::page::now_ns;
 use crate::places::Domain;
 use crate::read_counts::SYSTEM;
@@ -44,17 +45,35 @@ const OF_THE_MACHINE: [&str; 17] = [
 /// Takes the result of an open of `path` for reading, and returns it.
 #[inline(never)] // Its frame would lie on the program's stack during every other open too.
 pub(super) fn handle_open(fd: isize, path: &CStr) -> isize {
-    let is_among = |all: &[&str]| all.iter().any(|it| path.to_bytes().starts_with(it.as_bytes()));
     let name = Path::new(OsStr::from_bytes(path.to_bytes()));
-    if fd >= 0 && is_among(&PLACES) && !is_among(&OF_THE_MACHINE) && !path.to_bytes().ends_with(b".pyc") {
-        operation::change(&[], || Ok(with(|it| it.meet_system_file(name, fd as RawFd)).map(|()| 0)?));
+    // Python does not open a module of which it has a cache.
+    let meet = |it: &mut InputReplay| match source_of_cache(path.to_bytes()) {
+        Some(source) => it.meet_unopened(&source),
+        None => it.meet_system_file(name, Status::cached(borrow(fd as RawFd)).ok()),
+    };
+    if fd >= 0 && is_covered(name) {
+        operation::change(&[], || Ok(with(meet).map(|()| 0)?));
     }
     fd
 }
 
+pub(super) fn is_covered(name: &Path) -> bool {
+    let is_among = |all: &[&str]| all.iter().any(|it| name.as_os_str().as_bytes().starts_with(it.as_bytes()));
+    is_among(&PLACES) && !is_among(&OF_THE_MACHINE)
+}
+
 impl InputReplay {
-    fn meet_system_file(&mut self, name: &Path, fd: RawFd) -> io::Result<()> {
-        let status = Status::cached(borrow(fd)).ok().filter(Status::is_regular);
+    /// For a library that the loader has opened, or a module of Python's.
+    pub(super) fn meet_unopened(&mut self, name: &Path) -> io::Result<()> {
+        let status = match Status::at(name).ok() {
+            Some(link) if link.kind().is_symlink() => what_is_at(name)?.map(|it| it.1),
+            status => status,
+        };
+        self.meet_system_file(name, status)
+    }
+
+    fn meet_system_file(&mut self, name: &Path, status: Option<Status>) -> io::Result<()> {
+        let status = status.filter(Status::is_regular);
         let Some(now) = status.filter(|_| !settings().layout.excludes(name)) else { return Ok(()) };
         let key = name.join(SYSTEM);
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
@@ -62,10 +81,8 @@ impl InputReplay {
             if (now.size_bytes(), now.modified_ns()) != (then.size_bytes, then.modified_ns)
                 && now.changed_ns() >= then.changed_ns
                 && !settings().is_begun_anew
-                && !super::owners::may_ever_have_written(
-                    &lost.journal,
-                    cutline_undo::identity::identify(borrow(fd))?,
-                )?
+                && let Some((file, _)) = what_is_at(name)?
+                && !super::owners::may_ever_have_written(&lost.journal, file.id)?
             {
                 stop(name, "that file has been changed since");
             }
