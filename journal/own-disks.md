@@ -29,4 +29,11 @@ After a move, and until a script has asked, each snapshot examines the seal of e
 A spare's disk has seen none of the lost work. What that work had found under each name, and what a script had removed from its disk, was recorded only on the machine that has died.
 So a new name on the spare cannot be told from a delivery that comes in time, which must not stop the run. The same holds for a file that the job has made only after the move.
 
-If blocks share an own disk to which they have come together, one may fill a file that a rank of another has mapped already. So writes to mapped bytes count there only from the next cut on.
+If blocks share an own disk to which they have come together, one may fill a file that a rank of another has mapped already. A block is noted as running before its first file, and as held after its last.
+So a write to mapped bytes is excused only if a block was between those notes when it came, to within a round of 20 ms. In that time an agent's write and a script's raise the same event, which names no writer, and the first must not stop the run.
+
+## Two needless stops
+`at_random::on_machines_own_disks` failed in 3 of 6 runs at a load of 90. The guess was `guard_brought`, and both causes lay in the lists of outputs.
+
+- A file made with `O_TMPFILE` is noted as `#123 (deleted)`. That name was gone, and had no record of a removal, so it counted as taken just after the cut. Such names are now left out.
+- A block that returns to a disk was noted as held before its old list there was cut back. By reading, another node's patrol then missed files that the job had removed elsewhere. The list now comes first.

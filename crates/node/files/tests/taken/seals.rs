@@ -166,7 +166,7 @@ fn a_write_to_mapped_bytes_is_told_from_the_jobs_stores_and_calls() {
 fn a_private_mapping_shows_a_colleagues_line_as_a_shared_one_does() {
     let scene = Scene::new(Stage::sharing_node, "open out; write 1; map privately; shut", "append out 2");
     scene.script("printf X >>out");
-    scene.stops_at("out");
+    scene.stops_twice_at("out");
 }
 
 /// B4. The packer has seen the marker of the lost work, and is slow.
@@ -309,7 +309,7 @@ fn a_write_to_mapped_bytes_on_a_server_is_the_jobs_only_if_it_has_made_a_call_on
         std::thread::sleep(Duration::from_millis(5));
     }
     assert_eq!(broken(), 1);
-    scene.stops_at("out");
+    scene.stops_twice_at("out");
 }
 
 /// A lost client may have sent a receipt without its bytes.
@@ -510,4 +510,25 @@ fn redoing_does_not_take_a_file_in_the_place_of_a_moved_output_for_a_delivery() 
         scene.restore();
         assert!(scene.goes_on_with(&format!("{make}; {rest}")), "{make} | {rest}");
     }
+}
+
+/// B2548. The script writes where the job has not, so the journal cannot undo that.
+#[test]
+fn redoing_on_a_server_waits_for_an_edit_that_it_cannot_undo() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    let stage = Stage::within(server.0.path(), 0);
+    let scene = Scene::on(stage, Stage::sharing_node, "patch out 199999 1", "edit out; put 199999 2");
+    scene.script("printf X 1<>out; printf Y >>out");
+    scene.stops_twice_at("out");
+}
+
+/// B2548. The log is older than the job, so no receipt has its first line.
+#[test]
+fn so_it_does_for_a_log_that_has_been_edited_and_made_longer() {
+    let Some(stage) = ordered_stage() else { return };
+    std::fs::write(stage.path("out"), "an earlier run\n").unwrap();
+    let mut scene = Scene::on(stage, Stage::sharing_node, "open out; write 1", "write 2");
+    scene.script(&format!("{LATER}; printf X 1<>out; echo more >>out"));
+    scene.cut_power();
+    scene.stops_twice_at("out");
 }

@@ -3,6 +3,7 @@
 //! The journal has only the bytes that the job has written over, unless it has a copy. An edit of any others cannot be undone, or
 //! even found. So the user has to undo it or accept it, and a new time of modification shows that they have.
 
+use super::audit;
 use super::contents::is_restorable;
 use super::files::Plan;
 use super::names::Names;
@@ -26,21 +27,33 @@ pub(super) fn find(
 ) -> io::Result<Vec<PathBuf>> {
     let lost = LostWork::read(journal, &names.past, &names.tree, ownership)?;
     let (edits, mut paths) = (lost.written_by_both()?, Vec::new());
-    let stopping = if edits.is_empty() { return Ok(paths) } else { lost.changed_by_others()? };
+    if edits.is_empty() && !ownership.is_remote {
+        return Ok(paths);
+    }
+    let mut stopping = lost.changed_by_others()?;
+    // A file server keeps no seals, so there the receipts tell.
+    if ownership.is_remote {
+        stopping.extend(audit::edited_by_others(journal, (names, ownership), verdicts, false)?);
+    }
     let newest = names.past.epochs.last().expect("there is something to undo");
     for plan in plans.iter().filter(|it| verdicts.get(&it.id) != Some(&Verdict::Foreign)) {
-        let edit = edits.get(&plan.id).filter(|it| !(it.is_log && it.has_only_grown));
-        let Some((edit, path)) = edit.zip(plan.source_path(names).filter(|it| stopping.contains(it))) else {
+        // A log that has grown counts too, since its size and time cannot tell a colleague's line from a longer version.
+        let is_written_over =
+            edits.get(&plan.id).map(|it| it.is_written_over).or(ownership.is_remote.then_some(true));
+        let Some((is_written_over, path)) =
+            is_written_over.zip(plan.source_path(names).filter(|it| stopping.contains(it)))
+        else {
             continue;
         };
         let size_bytes = plan.original().attributes.size_bytes;
         if ownership.is_created(plan.id) || is_restorable(&names.past, plan.id, size_bytes, 0) {
             continue;
         }
+        // A client may remember the time from before the user has seen to the file.
+        ownership.is_remote.then(|| drop(Status::fresh(&path)));
         let now = Inode::expect(&path, plan.id)?.status()?;
         // `check` has held the file against a copy, which proves something only if it is older than the edit.
-        if let Some((copy, _)) =
-            plan.open_copy(names)?.filter(|it| it.1 >= size_bytes && !edit.is_written_over)
+        if let Some((copy, _)) = plan.open_copy(names)?.filter(|it| it.1 >= size_bytes && !is_written_over)
             && Status::cached(&copy)?.modified_ns() < now.modified_ns()
         {
             continue;
