@@ -31,6 +31,10 @@ The price is that a person who clears committed output away after a resume stops
 One that had not gone by then, and that another program has taken since, counts as present at that cut. That costs one more `stat` for each output and snapshot until a script has asked, and a survey if a new file has gone in between, as a temporary one may.
 Counting every missing file as present for one more snapshot needs no look, but would stop a restore after a commit that the user had waited for.
 
+**A name that is used again** may be empty at the look, and hold another file at the cut. Two attempts failed on this history: the job makes `day` and removes it, the block looks, the job makes it again and cuts, and a script takes it.
+- The look ignored names that the job had emptied itself, and the survey ran for those too. No restore stopped. A name that was filled in the same epoch never counts as emptied.
+- The look kept how often the block's notes had filled each name, and a higher count at the cut sent the name to the survey. No restore stopped either. Whether the count or the survey misses it was not traced.
+
 **Blocks that have ended** leave their files to the first that still runs, whose list counts on them from its next snapshot. **Own disks** have the same lists and checks ([own disks](../own-disks.md)).
 The tests are in `files/tests/taken/unasked.rs` and `own_disks.rs`.
 

@@ -21,6 +21,9 @@ That costs one link for each log. The case is `fixed/b1180_old_output_on_an_own_
 **Files that are brought back** to a disk that holds the snapshot were taken by somebody else, so they no longer mark the logs. Nor do the lists excuse anything before the first commit.
 Files that come to a spare are [guarded](../own-disks.md). The tests are in `files/tests/taken/own_disks.rs`.
 
-**Left open.** The lists still excuse in a `$TMPDIR`, and on a disk from which the rollback has found a file missing that it needed. The watch on open files and the doubt after a power cut still go by a size and a time.
+**In `$TMPDIR`, and on a disk that has lost a file which the rollback needed,** the lists excused everything. Now a damaged disk marks no logs. A `$TMPDIR` marks them only if the agent brings files there, or a job script may have staged it again.
+
+**Left open.** In `$TMPDIR` the lists excuse after a new command. A job script that stages it again removes and replaces old output just as an outsider does, between the same two commands, and that run must go on.
+They also excuse there once the agent has brought files, for which nothing was tried. The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.

@@ -150,6 +150,18 @@ impl Stage {
         })
     }
 
+    /// To this one the files lie in the `$TMPDIR` of a job on one machine.
+    pub(crate) fn node_in_temporary(&self) -> Node {
+        self.node(Places {
+            shared: vec!["/".into()],
+            is_on_one_machine: true,
+            temporary: Some(self.work.path().into()),
+            working_folder: self.journal.path().into(),
+            shared_journal: Some(self.journal.path().into()),
+            ..Places::default()
+        })
+    }
+
     /// Its working directory is `x`, and the rest of the files lie beside that, on the same disk.
     pub(crate) fn node_within_x(&self) -> Node {
         self.node(Places { working_folder: "x".into(), ..Places::default() })

@@ -143,3 +143,58 @@ fn a_write_to_mapped_bytes_is_seen() {
     }
     scene.stops_twice_at("out");
 }
+
+/// B1180.
+#[test]
+fn so_it_does_on_a_disk_that_has_lost_a_file_which_the_rollback_needed() {
+    let mut scene = Scene::new(Stage::lone_node, "append old 1; append log 1", "append log 2");
+    let before = scene.ranks[0].ask("stat old");
+    scene.script("rm old");
+    let after = scene.ranks[0].ask("stat old");
+    scene.ranks.clear();
+    scene.script("rm log");
+    let journal = scene.stage.own_journal_paths().into_iter().find(|it| it.ends_with("incarnation.1"));
+    std::os::unix::fs::symlink("damaged", journal.unwrap().with_file_name("damaged")).unwrap();
+    scene.node = scene.node.redoing();
+    scene.restore();
+    assert_eq!([(); 2].map(|()| scene.ranks[0].ask("stat old")), [before, after]);
+}
+
+/// B1030. Once both have their files, no write is an agent's.
+#[test]
+fn so_it_is_before_the_first_cut_of_blocks_that_have_come_to_one_disk() {
+    use cutline_protocol::Block;
+    let mut scene = Scene::new(Stage::lone_node, "patch out 0 12", "");
+    scene.ranks.extend(scene.node.start_block(Block(1), 1, scene.commit));
+    scene.ranks[1].ask("patch other 0 1");
+    scene.commit = scene.commit.next();
+    crate::stage::cut(&mut scene.ranks, scene.commit);
+    scene.piece = scene.node.save(scene.commit);
+    let mut second = crate::stage::Shelf::default();
+    scene.node.file_manager.save(Block(1), scene.commit, &mut second).unwrap();
+    scene.ranks.clear();
+    scene.stage.replace_disk(0);
+    scene.node = scene.stage.lone_node().catch_up_with(&scene.node);
+    scene.node.restore(scene.commit, &scene.piece).unwrap();
+    scene.node.load_block(Block(1), scene.commit, &second.piece).unwrap();
+    scene.ranks = scene.node.start(1, scene.commit);
+    scene.obey("store out");
+    scene.script("printf X 1<>out");
+    let began = Instant::now();
+    while !scene.stage.own_journal_paths().iter().any(|it| it.to_string_lossy().contains(".broken.")) {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    scene.refuses_for("out");
+}
+
+/// B1180.
+#[test]
+fn old_output_in_the_temporary_directory_goes_again_when_it_went() {
+    let mut scene = Scene::new(Stage::node_in_temporary, "append old 1", "");
+    let before = scene.ranks[0].ask("stat old");
+    scene.script("rm old");
+    let after = scene.ranks[0].ask("stat old");
+    scene.restore();
+    assert_eq!([(); 2].map(|()| scene.ranks[0].ask("stat old")), [before, after]);
+}

@@ -349,7 +349,7 @@ impl<'a> Owners<'a> {
 
 /// For a machine's own directory. Its agent tells the logs of lost work if it does anything more.
 fn is_rolled_back_in_place(domain: crate::places::Domain) -> bool {
-    settings().layout.travelling().any(|(it, directory)| it == domain && !directory.role.is_temporary())
+    settings().layout.travelling().any(|(it, _)| it == domain)
 }
 
 /// For a directory that has other names than the `lost` work has seen, or a file that has. The job records either first.
