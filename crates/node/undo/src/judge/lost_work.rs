@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 #[derive(Clone, Copy)]
 pub(crate) struct Edit {
     pub is_log: bool,
+    pub has_only_grown: bool,
     /// The job has had the file in hand since.
     pub is_written_over: bool,
 }
@@ -108,7 +109,7 @@ impl<'a> LostWork<'a> {
             let (changes, _) = self.changes((*file, path), *seal, (&found, device))?;
             if (changes.bytes || changes.end) && self.is_output(*file, true) {
                 let (is_log, is_written_over) = (self.is_log(*file, *seal), found.contains_key(file));
-                files.insert(*file, Edit { is_log, is_written_over });
+                files.insert(*file, Edit { is_log, has_only_grown: !changes.bytes, is_written_over });
             }
         }
         Ok(files)
