@@ -309,7 +309,7 @@ fn a_write_to_mapped_bytes_on_a_server_is_the_jobs_only_if_it_has_made_a_call_on
         std::thread::sleep(Duration::from_millis(5));
     }
     assert_eq!(broken(), 1);
-    scene.stops_at("out");
+    scene.stops_twice_at("out");
 }
 
 /// A lost client may have sent a receipt without its bytes.
@@ -510,4 +510,14 @@ fn redoing_does_not_take_a_file_in_the_place_of_a_moved_output_for_a_delivery() 
         scene.restore();
         assert!(scene.goes_on_with(&format!("{make}; {rest}")), "{make} | {rest}");
     }
+}
+
+/// B2548. The script writes where the job has not, so the journal cannot undo that.
+#[test]
+fn redoing_on_a_server_waits_for_an_edit_that_it_cannot_undo() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    let stage = Stage::within(server.0.path(), 0);
+    let scene = Scene::on(stage, Stage::sharing_node, "patch out 199999 1", "edit out; put 199999 2");
+    scene.script("printf X 1<>out; printf Y >>out");
+    scene.stops_twice_at("out");
 }
