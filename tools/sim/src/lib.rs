@@ -38,7 +38,7 @@ mod script;
 mod setup;
 mod shared_file;
 
-pub use agent::{Part, RANK_BYTES};
+pub use agent::{Part, RANK_BYTES, Room};
 pub use clock::{millis, secs};
 pub use group::{Group, Machine};
 pub use ledger::Mood;

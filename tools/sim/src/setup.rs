@@ -23,6 +23,8 @@ pub struct Setup {
     pub keep: u32,
     pub from: Option<Epoch>,
     pub has_archive: bool,
+    /// `--store archive`, which needs one.
+    pub stores_in_archive: bool,
     /// See [`cutline_protocol::Rerun::told`].
     pub told: Vec<u64>,
     pub retention: cutline_protocol::Retention,
@@ -68,6 +70,7 @@ impl Setup {
             keep: 1,
             from: None,
             has_archive: false,
+            stores_in_archive: false,
             told: Vec::new(),
             retention: cutline_protocol::Retention { last: 2, hourly: 3, ..Default::default() },
             steps_back: false,
@@ -133,6 +136,7 @@ impl Setup {
             keep,
             from,
             has_archive,
+            stores_in_archive: self.stores_in_archive,
             rerun: cutline_protocol::Rerun { told: self.told.clone(), ..Default::default() },
             last_claim: note.map(|note| note.claim).unwrap_or_default(),
             heritage: note.cloned().map(Ok),

@@ -40,9 +40,26 @@ pub(crate) fn register(run: &Run) {
         if let Err(error) = write(&number, run)
             && node == 0
         {
-            say!("cutline: warning: `cutline status --job {number}` will not find this run: {error:#}");
+            match run.archive.as_ref().filter(|_| !has_home()) {
+                Some(archive) => say!(
+                    "cutline: this node has no home directory, so give `cutline status` and the like --dir {}, and not --job",
+                    archive.display()
+                ),
+                None => say!(
+                    "cutline: warning: `cutline status --job {number}` will not find this run: {error:#}"
+                ),
+            }
         }
     }
+}
+
+/// The compute nodes of some sites have none that can be written. A file server's passing error does not count as that.
+pub(crate) fn has_home() -> bool {
+    use rustix::io::Errno;
+    let access = |home: PathBuf| rustix::fs::access(home, rustix::fs::Access::WRITE_OK);
+    std::env::home_dir().is_some_and(|home| {
+        !matches!(access(home), Err(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::ROFS))
+    })
 }
 
 fn write(number: &str, run: &Run) -> anyhow::Result<()> {

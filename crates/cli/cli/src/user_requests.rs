@@ -149,7 +149,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
             Some(record) if then == Then::Suspend && !has_been_suspended(&first, &last, &record) => {
                 bail!(describe_other_end(&record))
             }
-            Some(record) if user_request.as_ref().is_some_and(|it| record.restore_point() > it.after) => {
+            Some(record) if user_request.as_ref().is_some_and(|it| record.saved_point() > it.after) => {
                 break record;
             }
             Some(record) if then == Then::Suspend && record.is_suspended && is_deadlocked => break record,
@@ -157,7 +157,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         }
     };
     drop(progress);
-    let snapshot = record.restore_point();
+    let snapshot = record.saved_point();
     if then == Then::Suspend && record.archive.is_some() && !record.is_archived() {
         say!(
             "cutline: suspended at snapshot {snapshot}, but it could not be archived; resume on the same machines"
@@ -245,6 +245,7 @@ fn activity(user_request: &UserRequest, desired_state: &DesiredState) -> String 
         _ if orders.stage != Stage::Run => "waiting for the ranks to be restored".into(),
         (Some((snapshot, _)), _) if !is_saved => format!("taking snapshot {snapshot}"),
         (_, None) if orders.is_beyond_saving => "the job has deadlocked; waiting for --stall-timeout".into(),
+        _ if desired_state.record.is_commit_unnoted() => "waiting for the archive's note".into(),
         (_, Some(order)) => format!("archiving snapshot {}", order.snapshot),
         _ if orders.leaving.iter().any(|it| !it.has_handed_over) => "handing over copies and votes".into(),
         _ => "waiting for the job".into(),
@@ -253,7 +254,7 @@ fn activity(user_request: &UserRequest, desired_state: &DesiredState) -> String 
 
 fn is_granted(user_request: &UserRequest, desired_state: &DesiredState) -> bool {
     let record = &desired_state.record;
-    record.restore_point() > user_request.after
+    record.saved_point() > user_request.after
         && match &user_request.then {
             Then::Continue => record.commit.as_ref().is_some_and(|commit| commit.announced),
             Then::Vouch => record.settled_point() > user_request.after,

@@ -217,6 +217,20 @@ impl Record {
         self.commit.as_ref().map_or(Epoch(0), |commit| commit.snapshot)
     }
 
+    /// The newest commit lies in the archive alone, and the note there may not name it yet. It would be lost together with
+    /// the ledger, so nobody is told of it, and nothing is built on it.
+    pub fn is_commit_unnoted(&self) -> bool {
+        let is_unnoted = |(commit, archive): (&Commit, &Archived)| {
+            !commit.announced && archive.snapshot() == commit.snapshot && archive.noted != commit.snapshot
+        };
+        self.commit.as_ref().zip(self.archive.as_ref()).is_some_and(is_unnoted)
+    }
+
+    /// The newest commit that may be called saved. See [`Self::is_commit_unnoted`].
+    pub fn saved_point(&self) -> Epoch {
+        self.archive.as_ref().filter(|_| self.is_commit_unnoted()).map_or(self.restore_point(), |it| it.noted)
+    }
+
     /// The oldest snapshot that a restore may still go back to: a kept one, or the archive's.
     ///
     /// One that is kept for fear of a deadlock does not count. The job may be waiting for a script, which would in turn

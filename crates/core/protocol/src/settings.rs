@@ -44,6 +44,9 @@ pub struct Settings {
     /// What the archive's marks add to that job's [`crate::wait::Stalls::vouched`].
     pub vouched: (crate::JobId, Epoch),
     pub has_archive: bool,
+    /// `--store archive`: hosts write their pieces straight there, and no node keeps a copy.
+    #[serde(default)]
+    pub stores_in_archive: bool,
     /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
     pub heritage: Option<Result<Record, String>>,
     /// The job goes on from the newest commit of its heritage, which is on the machines' disks and not in the archive.
@@ -89,6 +92,11 @@ impl Settings {
     /// See [`Self::from`]. `None` once the job has gone back there.
     pub(crate) fn wanted_retreat(&self, record: &Record) -> Option<Epoch> {
         self.from.filter(|&snapshot| !record.has_gone_back_to(snapshot))
+    }
+
+    /// With fewer live nodes, nothing can commit.
+    pub(crate) fn nodes_for_commit(&self) -> usize {
+        if self.stores_in_archive { 1 } else { self.replicas as usize }
     }
 
     pub(crate) fn unix_ms(&self, now: Time) -> u64 {

@@ -51,7 +51,9 @@ pub struct NodeReport {
     pub user_requests: Vec<UserRequest>,
     /// How its share of the last order for the archive has ended.
     pub archived: Option<(Stamp, Result<(), crate::ArchiveFault>)>,
-    /// Likewise for the last rehearsal.
+    /// The last snapshot for whose piece it has found no room in the archive, with `--store archive`.
+    pub archive_full_at: Epoch,
+    /// How its share of the last rehearsal has ended.
     pub rehearsed: Option<(Stamp, Result<(), crate::RehearsalFault>)>,
     /// The commit named by the last note that it wrote in the archive, as coordinator.
     pub noted: Option<Result<Epoch, String>>,

@@ -9,15 +9,19 @@
 //! cutline-runtime/JOB/ the build that the job runs with; see [`crate::runtime`]
 //! block-N/             an ordinary store, with that block's pieces
 //! block-N.2/           another, for as long as a node that hangs keeps the lock of the first
+//! block-N.INCARNATION/ with `--store archive`, that of the block's host; see [`OwnStores`]
+//! cutline.key          under Slurm, the user's key, if the nodes are not to take it from a home directory
 //! ```
 //!
 //! A node that was given up may still write here. Its note sorts below its successor's, and it never
 //! deletes a piece that the highest note names or that is newer than its own.
 
 mod names;
+mod own_stores;
 mod pieces;
 
 pub(crate) use names::{Kind, number_in};
+pub(crate) use own_stores::OwnStores;
 
 use crate::clock;
 use crate::fence::Fence;
@@ -37,6 +41,7 @@ use tokio::sync::Semaphore;
 
 /// A coordinator renews its note every two seconds, and a lost one is replaced in five.
 pub(crate) const RENEWAL_PATIENCE: Duration = Duration::from_secs(10);
+const KEY: &str = "cutline.key";
 const UNNOTED: &str = Kind::Unnoted.prefix();
 const ENDED: &str = Kind::Ended.prefix();
 
@@ -102,9 +107,15 @@ impl Archive {
         Kind::Note.prefix(),
         "printed",
         storage::DIRECTORY,
+        KEY,
         ENDED,
         UNNOTED,
     ];
+
+    /// It outlives the job, like the logs.
+    pub fn key_file(&self) -> PathBuf {
+        self.0.join(KEY)
+    }
 
     /// A directory with a copy of what has been printed, in any allocation.
     pub fn printed_marks(&self) -> PathBuf {
@@ -247,7 +258,7 @@ impl Archive {
             written = self.remove_pieces(record.job).and_then(|()| records::write_durably(&path, record));
         }
         // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
-        let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.restore_point().0));
+        let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.saved_point().0));
         let mut outdated = self.entries(Kind::Unnoted)?;
         if written.is_ok() {
             outdated.extend(

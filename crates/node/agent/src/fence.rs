@@ -163,7 +163,9 @@ impl CommitMark {
     /// If the mark `is_whole`, the next run can go on from it.
     pub(crate) fn update(&mut self, record: &Record, is_whole: bool) -> io::Result<()> {
         let (position, commit) = self.last;
-        if record.position() > position && record.restore_point() != commit && !record.is_over() {
+        // A commit that nobody has been told of may be lost without a word.
+        let is_new = record.restore_point() != commit && !record.is_commit_unnoted();
+        if record.position() > position && is_new && !record.is_over() {
             self.fence.mark_commit(record, is_whole)?;
             self.last = (record.position(), record.restore_point());
         }

@@ -17,6 +17,9 @@ pub(crate) struct Archive {
     pub(crate) note: Option<Arc<Record>>,
     pub(super) pieces: BTreeMap<PieceName, Rc<Content>>,
     hidden_from: Vec<Machine>,
+    /// These two only with `--store archive`.
+    pub(super) hung_since: Option<std::time::Duration>,
+    pub(super) room: super::Room,
 }
 
 impl Group {
@@ -41,15 +44,20 @@ impl Group {
     }
 
     pub(crate) fn write_note(&mut self, pid: Pid, record: Arc<Record>) {
-        self.later(pid, millis(30), move |group| {
-            let (archived, order) = (archived_in(&record), |note: &Record| (note.term, note.sequence));
-            let signal = record.signals.newest_id();
-            if group.archive.note.as_deref().map(order) < Some(order(&record)) {
-                group.archive.note = Some(record);
-            }
-            signal.into_iter().for_each(|id| group.report(pid, Report::NotedSignal(id)));
-            group.report(pid, Report::Noted(Ok(archived)));
-        });
+        match self.setup.stores_in_archive {
+            true => self.write_newest_note(pid, Some(record)),
+            false => self.later(pid, millis(30), move |group| group.finish_note(pid, record)),
+        }
+    }
+
+    pub(super) fn finish_note(&mut self, pid: Pid, record: Arc<Record>) {
+        let (archived, order) = (archived_in(&record), |note: &Record| (note.term, note.sequence));
+        let signal = record.signals.newest_id();
+        if self.archive.note.as_deref().map(order) < Some(order(&record)) {
+            self.archive.note = Some(record);
+        }
+        signal.into_iter().for_each(|id| self.report(pid, Report::NotedSignal(id)));
+        self.report(pid, Report::Noted(Ok(archived)));
     }
 
     pub(super) fn put_in_archive(

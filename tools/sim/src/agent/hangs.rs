@@ -12,6 +12,7 @@ pub(crate) enum Needs {
     Disk,
     Ranks,
     SharedFiles,
+    Archive,
 }
 
 impl Group {
@@ -24,7 +25,10 @@ impl Group {
         job: impl FnOnce(&mut Self) + 'static,
     ) {
         self.later(pid, delay, move |group| match group.hung_since(needs, pid) {
-            Some(_) => group.later_with(needs, pid, millis(100), job),
+            Some(_) => {
+                group.process(pid).agent.waits_for_archive |= matches!(needs, Needs::Archive);
+                group.later_with(needs, pid, millis(100), job)
+            }
             None => job(group),
         });
     }
@@ -33,6 +37,7 @@ impl Group {
         match needs {
             Needs::Disk => self.hardware[self.machine_of(pid).0].disk_hung_since,
             Needs::SharedFiles => self.shared_hung_since,
+            Needs::Archive => self.archive.hung_since,
             Needs::Ranks => {
                 // Only the first block writes often enough to meet a file server that hangs.
                 let (shared, agent) = (self.shared_hung_since, &self.process(pid).agent);
@@ -47,10 +52,14 @@ impl Group {
 
     pub(crate) fn look_for_hangs(&mut self, pid: Pid) {
         let (now, timeout) = (self.now, self.setup.rank_timeout);
-        let testimony = self.process(pid).agent.witness_since.zip(self.shared_hung_since);
+        let (archive, shared) = (self.archive.hung_since, self.shared_hung_since);
+        let agent = &mut self.process(pid).agent;
+        agent.waits_for_archive &= archive.is_some();
+        let (testimony, in_archive) =
+            (agent.witness_since.zip(shared.or(archive)), archive.filter(|_| agent.waits_for_archive));
         let causes = [
             (HangKind::Disk, self.hung_since(Needs::Disk, pid)),
-            (HangKind::Stuck, self.hung_since(Needs::Ranks, pid)),
+            (HangKind::Stuck, self.hung_since(Needs::Ranks, pid).or(in_archive)),
             (HangKind::Shared, testimony.map(|(asked_at, hung_at)| asked_at.max(hung_at))),
         ];
         let hang = causes.into_iter().find_map(|(kind, since)| {

@@ -25,7 +25,9 @@ pub(super) struct Draft {
 
 impl Group {
     pub(super) fn take_step(&mut self, pid: Pid, epoch: Epoch, step: Step) {
-        let is_relayed = self.hardware[self.machine_of(pid).0].is_disk_full && self.dice.u8(..4) > 0;
+        let is_relayed = !self.setup.stores_in_archive
+            && self.hardware[self.machine_of(pid).0].is_disk_full
+            && self.dice.u8(..4) > 0;
         let orders = self.process(pid).node.desired_state().map(|it| &it.orders);
         let is_relayed =
             is_relayed || orders.is_some_and(|it| it.relaying.iter().any(|life| life.pid as usize == pid.0));
@@ -125,7 +127,7 @@ impl Group {
         let writing = self.writing_time(pid);
         let disk = vec![(self.machine_of(pid), crate::Part::Disk)];
         self.after_passing(pid, disk, 0.0, move |group| {
-            group.later_with(Needs::Disk, pid, writing, move |group| {
+            group.later_with(group.store_needs(), pid, writing, move |group| {
                 if group.draft(pid, incarnation, name).is_some() {
                     let saving = group
                         .store_piece(pid, content)

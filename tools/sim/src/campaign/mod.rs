@@ -24,8 +24,19 @@ pub const WITH_LIMPS: u64 = 2_000_000_000;
 /// From this one on, the storm has no slow parts, and is followed by going back, and by faults that last.
 pub const WITH_SIEGE: u64 = 3_000_000_000;
 
+/// From this one on, all those kinds come again with `--store archive`, and with an archive that hangs or is full.
+pub const IN_ARCHIVE: u64 = 4_000_000_000;
+
+fn has_hangs(seed: u64) -> bool {
+    seed % IN_ARCHIVE >= WITH_HANGS
+}
+
 fn has_limps(seed: u64) -> bool {
-    (WITH_LIMPS..WITH_SIEGE).contains(&seed)
+    (WITH_LIMPS..WITH_SIEGE).contains(&(seed % IN_ARCHIVE))
+}
+
+fn has_siege(seed: u64) -> bool {
+    seed % IN_ARCHIVE >= WITH_SIEGE
 }
 
 /// What a run went through, to show that the seeds reach what they are meant to.
@@ -64,7 +75,7 @@ impl std::ops::AddAssign for Tale {
 pub fn run(seed: u64, is_traced: bool) -> Result<Tale, Violation> {
     let mut group = draw_setup(seed, is_traced).start();
     note!(group, "{:?}", group.setup);
-    let faults = if seed >= WITH_SIEGE {
+    let faults = if has_siege(seed) {
         group.step_limit = group.setup.steps / 2;
         let faults = group.storm()?;
         group.recover()?;
@@ -108,7 +119,8 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         interval: Interval::Every(millis(dice.u64(200..2500))),
         pack: dice.u8(..4) == 0,
         keep: dice.u32(1..=2),
-        has_archive: dice.u8(..4) <= u8::from(seed >= WITH_SIEGE),
+        has_archive: dice.u8(..4) <= u8::from(has_siege(seed)) || seed >= IN_ARCHIVE,
+        stores_in_archive: seed >= IN_ARCHIVE,
         machines_per_rack: dice.usize(1..=2),
         sees_deaths: dice.u8(..3) == 0,
         steps: dice.u32(8..70) * if has_limps(seed) { 4 } else { 1 },

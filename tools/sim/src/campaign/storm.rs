@@ -1,7 +1,7 @@
 //! The first part of a run: faults that overlap, many of them timed to land on a step of the protocol.
 
 use crate::disk::Disk;
-use crate::{Group, Machine, Mood, Part, Site, Violation, secs};
+use crate::{Group, Machine, Mood, Part, Room, Site, Violation, secs};
 use Fault::*;
 use cutline_protocol::{PieceName, Then};
 use std::time::Duration;
@@ -37,6 +37,8 @@ enum Fault {
     HungFileServer,
     ShutDown,
     Limp,
+    HungArchive,
+    FullArchive,
 }
 
 pub(super) const PARTS: [Part; 3] = [Part::Processor, Part::Disk, Part::Link];
@@ -54,11 +56,14 @@ impl Group {
         // A run with only a few kinds of fault goes deeper into each than one with all of them would.
         let mut kinds: Vec<_> =
             (0..self.dice.usize(1..8)).map(|_| FAULTS[self.dice.usize(..FAULTS.len())]).collect();
-        if self.setup.seed >= super::WITH_HANGS {
+        if super::has_hangs(self.setup.seed) {
             kinds.extend([HungDisk, HungDisk, HungRank, HungRank, HungFileServer, ShutDown]);
         }
         if super::has_limps(self.setup.seed) {
             kinds.extend([Limp; 6]);
+        }
+        if self.setup.stores_in_archive {
+            kinds.extend([HungArchive, FullArchive, NewAllocation]);
         }
         let mut old_disks = Vec::new();
         let faults = self.dice.u64(1..12);
@@ -136,6 +141,12 @@ impl Group {
                 self.slow_down(victim, part, times);
                 return self.after(lasts * 15, move |group| group.slow_down(victim, part, 1));
             }
+            HungArchive => self.set_archive_hung(true),
+            FullArchive => {
+                let some = Room::For(self.dice.usize(..=3) * self.setup.nodes as usize);
+                let room = if self.dice.bool() { some } else { Room::NotEvenForNotes };
+                self.set_room_in_archive(room);
+            }
             HungDisk => self.hang_disk(victim),
             HungRank => self.hang_a_rank(victim),
             HungFileServer => self.set_shared_files_hung(true),
@@ -180,8 +191,11 @@ impl Group {
             note!(group, "the {fault:?} of {victim} is over");
             group.network.cuts.retain(|cut| !cuts.contains(cut));
             group.mend(victim);
-            if matches!(fault, HungFileServer) {
-                group.set_shared_files_hung(false);
+            match fault {
+                HungFileServer => group.set_shared_files_hung(false),
+                HungArchive => group.set_archive_hung(false),
+                FullArchive => group.set_room_in_archive(Room::Ample),
+                _ => {}
             }
             if matches!(fault, ErraticLedger | LedgerOutage) {
                 group.ledger.mood = Mood::Prompt;

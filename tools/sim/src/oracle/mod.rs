@@ -55,7 +55,7 @@ impl Oracle {
     pub(crate) fn new(setup: &Setup, pattern: Pattern) -> Self {
         Self {
             nodes: setup.nodes,
-            replicas: setup.replicas,
+            replicas: if setup.stores_in_archive { 1 } else { setup.replicas },
             may_pack: setup.pack,
             may_give_up: setup.wait.is_some(),
             pattern,

@@ -3,6 +3,7 @@
 #![allow(clippy::print_stdout, reason = "no job depends on this process")]
 
 mod archive;
+mod archive_store;
 mod clocks;
 mod commit;
 mod coordinator;

@@ -6,7 +6,7 @@ use super::{meeting, time_limit};
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
 use cutline_agent::say;
-use cutline_agent::{Layout, records};
+use cutline_agent::{Archive, Layout, records};
 use cutline_net::{Key, KeyError};
 use std::io::Write;
 use std::net::ToSocketAddrs;
@@ -140,15 +140,17 @@ impl Step {
             self.host
         );
         run.wait.get_or_insert(WAIT);
-        let dir = run.dir.insert(dir);
-        Layout::create_private(dir)
+        run.dir = Some(dir.clone());
+        Layout::create_private(&dir)
             .with_context(|| format!("cannot write in {}; choose another --dir", dir.display()))?;
         if is_bound_to_nodes {
             cutline_private::create_file(&dir.join(COMMAND_FILE))?.write_all(command.as_bytes())?;
         }
         // Each step has a key of its own, so that it never meets the ledger of an earlier one that it does not resume.
-        let (users, path) =
-            (run.cluster.key.as_ref().map_or_else(users_key, |it| Ok(Key::load(it)?))?, dir.join("step.key"));
+        let (users, path) = (
+            run.cluster.key.as_ref().map_or_else(|| users_key(run), |it| Ok(Key::load(it)?))?,
+            dir.join("step.key"),
+        );
         super::folder::remove(&path)?;
         users.subkey(&self.name).save(&path)?;
         run.cluster.key = Some(path);
@@ -267,7 +269,7 @@ impl Step {
 fn parent_directory(run: &Run) -> PathBuf {
     run.dir
         .clone()
-        .unwrap_or_else(|| super::volatile::on_a_disk(std::env::temp_dir(), run.allow_memory_store))
+        .unwrap_or_else(|| super::volatile::on_a_disk(std::env::temp_dir(), run.may_have_dir_in_memory()))
 }
 
 /// A job that has failed after a commit still is, by `--retry`.
@@ -300,12 +302,24 @@ fn key_folder() -> anyhow::Result<PathBuf> {
     Ok(std::env::home_dir().context("HOME is not set; give --key")?.join(".config/cutline"))
 }
 
-/// The machines share the user's home directory, so a key kept there yields the same step key on each.
-fn users_key() -> anyhow::Result<Key> {
-    let folder = key_folder()?;
+/// A key in a directory that the machines share yields the same step key on each. That is the user's home directory, or
+/// the archive if there is none. Nodes without disks may each have a home of their own, in memory.
+fn users_key(run: &Run) -> anyhow::Result<Key> {
+    let at_home = || key_at(&key_folder()?.join("key"));
+    let Some(archive) = &run.archive else { return at_home() };
+    let in_archive = || key_at(&Archive(std::path::absolute(archive)?).key_file());
+    if run.stores_in_archive() || !crate::slurm_jobs::has_home() { in_archive() } else { at_home() }
+}
+
+fn key_at(path: &Path) -> anyhow::Result<Key> {
+    let folder = path.with_file_name("");
     Layout::create_private(&folder)
         .with_context(|| format!("cannot keep a key in {}; give --key", folder.display()))?;
-    Ok(match Key::create(folder.join("key")) {
+    // A full disk takes no new key, but may have the old one.
+    if cutline_private::exists(path)? {
+        return Ok(Key::load(path)?);
+    }
+    Ok(match Key::create(path) {
         Err(KeyError::Exists { path }) => Key::load(path),
         created => created,
     }?)

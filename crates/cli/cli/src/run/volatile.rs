@@ -9,7 +9,8 @@ pub(super) const LASTING: &str = "/var/tmp";
 
 /// Where the job works on a disk image in memory too, no `--dir` could carry it through a power cut.
 pub(super) fn check(dir: &Path, is_allowed: bool) -> Result<(), Refusal> {
-    const HINT: &str = "choose a --dir on a disk, or accept that with --allow-memory-store";
+    const HINT: &str = "choose a --dir on a disk, keep the commits on shared storage with --store archive and --archive, or \
+                        accept that with --allow-memory-store";
     let shown = dir.display();
     if is_allowed {
         return Ok(());

@@ -4,7 +4,8 @@ use crate::answer::answer;
 use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
-use cutline_protocol::{Attempt, Commit, Epoch, Record, SnapshotStats};
+use cutline_agent::Archive;
+use cutline_protocol::{Attempt, Commit, Epoch, PieceName, Record, SnapshotStats};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -61,7 +62,7 @@ pub(super) fn row(job: &Job, attempt: &Attempt, is_wide: bool) -> String {
         copies.filter(|&copies| copies > 0).map_or("-".into(), |copies| copies.to_string()),
         self::outcome(record, attempt),
     ];
-    columns(is_wide, if *snapshot == record.restore_point() { '*' } else { ' ' }, cells)
+    columns(is_wide, if *snapshot == record.saved_point() { '*' } else { ' ' }, cells)
 }
 
 /// A narrow table does without the slowest rank and the skew.
@@ -82,7 +83,10 @@ pub(super) fn outcome(record: &Record, attempt: &Attempt) -> String {
     };
     let fate = match record.kept(snapshot) {
         _ if record.exit_code == Some(0) => return "committed; no longer needed".into(),
-        _ if snapshot == record.restore_point() => "committed; a restore would use this",
+        _ if snapshot > record.saved_point() && record.is_commit_unnoted() => {
+            return "written; waiting for the archive's note".into();
+        }
+        _ if snapshot == record.saved_point() => "committed; a restore would use this",
         Some(_) if snapshot < record.stalls.vouched => "committed, but later output has been settled",
         Some(_) => "committed, and kept",
         None => "committed, since replaced",
@@ -97,23 +101,36 @@ fn is_archived(record: &Record, snapshot: Epoch) -> bool {
 fn describe(job: &Job, attempt: &Attempt) -> Value {
     let commit = job.record.kept(attempt.snapshot);
     let figures = attempt.outcome.as_ref().ok();
+    let archive = match job.is_from_archive {
+        _ if commit.is_none() || !job.stores_in_archive() => None,
+        true => Some(Archive(job.layout.0.clone())),
+        false => job.layout.read_config().ok().and_then(|it| it.archive),
+    };
     let pieces = commit.iter().flat_map(|commit| job.record.shape.all_blocks().zip(&commit.pieces)).map(|(block, piece)| {
         let store = |node: &str| {
             let member = job.live.iter().flat_map(|desired_state| desired_state.roster.iter()).find(|member| member.name == node);
             let here = Some(job.layout.node(node)).filter(|folder| folder.exists());
             member.map(|member| member.store.clone().into()).or(here)
         };
+        let in_archive = archive.as_ref().filter(|_| piece.holders.is_empty()).map(|archive| {
+            let name = PieceName { snapshot: attempt.snapshot, block };
+            json!({ "node": null, "store": archive.store_of(job.record.job, name) })
+        });
         json!({
             "block": block,
             "ranks": Vec::from_iter(job.record.shape.rank_range(block)),
             "digest": piece.digest.to_string(),
-            "copies": Vec::from_iter(piece.holders.iter().map(|node| json!({ "node": node, "store": store(node) }))),
+            "copies": Vec::from_iter(piece.holders.iter().map(|node| json!({ "node": node, "store": store(node) })).chain(in_archive)),
         })
     });
     json!({
         "snapshot": attempt.snapshot,
-        "status": if figures.is_some() { "committed" } else { "aborted" },
-        "restore_point": attempt.snapshot == job.record.restore_point(),
+        "status": match figures {
+            None => "aborted",
+            Some(_) if attempt.snapshot > job.record.saved_point() && job.record.is_commit_unnoted() => "written",
+            Some(_) => "committed",
+        },
+        "restore_point": attempt.snapshot == job.record.saved_point(),
         "kept": commit.is_some() && attempt.snapshot >= job.record.stalls.vouched,
         "archived": is_archived(&job.record, attempt.snapshot),
         "time": attempt.started_unix_ms as f64 / 1e3,

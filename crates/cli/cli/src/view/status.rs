@@ -7,7 +7,7 @@ use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
 use cutline_agent::is_visibly_in_memory;
-use cutline_protocol::{Archived, Ending, Epoch, Member, Rank, SlowCause, SlowState, SnapshotTask, Stage};
+use cutline_protocol::{Ending, Epoch, Member, Rank, SlowCause, SlowState, SnapshotTask, Stage};
 use serde::Serialize;
 use std::fmt;
 use std::time::Duration;
@@ -36,6 +36,8 @@ pub(super) struct Status<'a> {
     pub(super) unsaved_seconds: f64,
     /// Of the piece that has the fewest, on live nodes.
     pub(super) copies: Option<usize>,
+    /// `nodes` or `archive`, as given to `--store`.
+    store: &'static str,
     /// Some of the stores are in memory, so a power cut may lose all that is not archived.
     in_memory: bool,
     open_snapshot: Option<Epoch>,
@@ -139,6 +141,7 @@ impl<'a> Status<'a> {
         let (record, live) = (&job.record, job.live.as_ref());
         let roster = live.map_or(&[][..], |desired_state| &desired_state.roster);
         let reason = live.and_then(|desired_state| desired_state.orders.refusal.as_deref());
+        let stores_in_archive = job.stores_in_archive();
         let live_copies =
             |holders: &[String]| roster.iter().filter(|member| holders.contains(&member.name)).count();
         let node = |member: &'a Member| {
@@ -206,8 +209,8 @@ impl<'a> Status<'a> {
             command: &record.shape.command,
             ranks: record.shape.ranks,
             coordinator: live.map(|_| record.coordinator.name.as_str()),
-            snapshot: record.commit.as_ref().map(|commit| commit.snapshot),
-            archived: record.archive.as_ref().map(Archived::snapshot),
+            snapshot: Some(record.saved_point()).filter(|it| *it > Epoch(0)),
+            archived: record.archive.as_ref().map(|it| it.snapshot().min(record.saved_point())),
             reach_seconds: older
                 .first()
                 .zip(record.commit.as_ref())
@@ -219,10 +222,12 @@ impl<'a> Status<'a> {
                 0.0
             },
             copies: live
-                .and(record.commit.as_ref())
+                .and(record.commit.as_ref().filter(|_| !stores_in_archive))
                 .and_then(|commit| commit.pieces.iter().map(|piece| live_copies(&piece.holders)).min()),
-            in_memory: roster.iter().any(|member| member.is_store_in_memory)
-                || is_visibly_in_memory(&job.layout.0),
+            store: if stores_in_archive { "archive" } else { "nodes" },
+            in_memory: !stores_in_archive
+                && (roster.iter().any(|member| member.is_store_in_memory)
+                    || is_visibly_in_memory(&job.layout.0)),
             open_snapshot: live.and_then(|desired_state| Some(desired_state.orders.snapshot?.0)),
             snapshot_waiting: live.and_then(|it| it.orders.waiting.as_ref()).map(|(node, it)| {
                 SnapshotWaiting { snapshot: it.snapshot, node, rank: it.rank, reason: &it.reason }
@@ -254,8 +259,8 @@ impl<'a> Status<'a> {
     }
 
     pub(super) fn is_safe(&self) -> bool {
-        self.exit_code.is_some()
-            || (self.state == "running" && !self.stalled && self.copies.is_some_and(|copies| copies >= 2))
+        let is_saved = self.copies.map_or(self.store == "archive" && self.snapshot.is_some(), |it| it >= 2);
+        self.exit_code.is_some() || (self.state == "running" && !self.stalled && is_saved)
     }
 }
 
@@ -275,6 +280,9 @@ impl fmt::Display for Status<'_> {
         let saved = match (self.snapshot, self.copies) {
             _ if self.exit_code == Some(0) => "nothing; the snapshots are no longer needed".into(),
             (None, _) => "nothing yet".into(),
+            (Some(snapshot), None) if self.store == "archive" => {
+                format!("snapshot {snapshot}, in the archive alone, as safe as its file system")
+            }
             (Some(snapshot), None) => format!("snapshot {snapshot}"),
             (Some(snapshot), Some(copies @ 0..2)) => {
                 format!("snapshot {snapshot}, BUT ONLY {copies} LIVE COPY")

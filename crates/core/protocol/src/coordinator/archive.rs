@@ -57,6 +57,10 @@ impl Coordinator {
             Some(Err(reason)) if now >= self.archivist.rest_until => return self.archive_failed(now, reason),
             _ => return,
         }
+        if self.record.is_commit_unnoted() {
+            self.announce_commit();
+            (self.archivist.unannounced, self.archivist.trouble) = (Some(archived), None);
+        }
         if let Some(archive) = self.record.archive.as_mut().filter(|archive| archive.noted != archived) {
             archive.oldest_noted = archive.commits().map(|commit| commit.snapshot).min();
             archive.noted = archived;
@@ -103,14 +107,14 @@ impl Coordinator {
     }
 
     /// Files are about to be undone past a commit that the archive, or an earlier allocation's disks, still
-    /// offer. The archive must have heard of that first.
+    /// offer. The archive must have heard of that first, as it must of a commit that is nowhere else.
     pub(super) fn awaits_note(&self) -> bool {
         // A job that has committed since has been restored once, and so has had its note.
         let retreats = self.record.retreats;
         let is_going_back = (retreats.count > 0 && retreats.last == self.record.restore_point())
             || (self.record.allocation > 0 && self.members.is_new());
         let Some(archive) = &self.record.archive else { return false };
-        is_going_back && self.own_note() != Some(Ok(archive.snapshot()))
+        self.record.is_commit_unnoted() || (is_going_back && self.own_note() != Some(Ok(archive.snapshot())))
     }
 
     /// A node reports on its note only once its run owns the archive, and the last owner's ranks have stopped.
@@ -223,7 +227,7 @@ impl Coordinator {
     }
 
     /// Makes this commit the archive's newest, and thins the others.
-    fn add_to_archive(&mut self, snapshot: Epoch) {
+    pub(super) fn add_to_archive(&mut self, snapshot: Epoch) {
         let (commit, stalls) = (self.record.kept(snapshot).cloned(), &self.record.stalls);
         let Some(archive) = &mut self.record.archive else { return };
         archive.older.extend(std::mem::replace(&mut archive.commit, commit));
@@ -250,7 +254,7 @@ impl Coordinator {
     }
 
     /// The newest commit matters more than any history. The room is freed by the next try, once the note has changed.
-    fn give_up_oldest_archived(&mut self, now: Time) {
+    pub(super) fn give_up_oldest_archived(&mut self, now: Time) {
         let Some(archive) = self.record.archive.as_mut().filter(|archive| !archive.older.is_empty()) else {
             return;
         };
@@ -267,8 +271,13 @@ impl Coordinator {
         self.archivist.order = None;
         self.archivist.urgent_failures += u32::from(is_urgent);
         self.archivist.rest_until = now + if is_urgent { URGENT_RETRY_AFTER } else { RETRY_AFTER };
-        if self.archivist.trouble.replace(reason.clone()).as_ref() != Some(&reason) {
-            self.warn(format!("the archive is not being brought up to date: {reason}"));
+        self.warn_of_archive(format!("the archive is not being brought up to date: {reason}"));
+    }
+
+    /// Only once, while the trouble lasts.
+    pub(super) fn warn_of_archive(&mut self, message: String) {
+        if self.archivist.trouble.replace(message.clone()).as_ref() != Some(&message) {
+            self.warn(message);
         }
     }
 }

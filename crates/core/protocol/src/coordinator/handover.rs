@@ -91,6 +91,9 @@ impl Coordinator {
         let has_heirs = self.members.lives().filter(|&life| !is_leaving(life)).nth(1).is_some();
         let voters = self.members.all_facts().filter(|it| it.has_vote && has_heirs);
         let mut risks = BTreeMap::from_iter(voters.map(|it| (it.member.life, Risk::Vote)));
+        if self.settings.stores_in_archive {
+            return risks;
+        }
         let holders = self.members.holders();
         for piece in self.record.shape.all_blocks().filter_map(|block| self.record.committed_piece(block)) {
             let (leaving, mut staying): (Vec<_>, Vec<_>) =

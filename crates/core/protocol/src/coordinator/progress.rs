@@ -15,7 +15,9 @@ impl Coordinator {
                 (Step::Cut, Some(Saving::Prepared)) => SnapshotTask::Cutting,
                 (Step::Prepare | Step::Cut, _) => continue,
                 (Step::Seal, Some(&Saving::Saved(digest, _))) => {
-                    if holders.of((piece, digest)).len() >= self.settings.replicas as usize {
+                    if self.settings.stores_in_archive
+                        || holders.of((piece, digest)).len() >= self.settings.replicas as usize
+                    {
                         continue;
                     }
                     SnapshotTask::Copying

@@ -17,7 +17,7 @@ impl Coordinator {
 
     /// Whether there is a commit for this request, from which the ranks could go on without undoing a signal.
     pub(super) fn has_commit_for(&self, request: &UserRequest) -> bool {
-        let committed = self.record.restore_point();
+        let committed = self.record.saved_point();
         request.after < committed
             && (self.record.signals.last_without() < Some(committed)
                 || committed.0 - request.after.0 >= SNAPSHOTS_PER_REQUEST)

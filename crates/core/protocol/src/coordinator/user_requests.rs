@@ -66,7 +66,7 @@ impl Coordinator {
         if !self.is_archive_settled() && !self.is_archiving_hung() {
             return;
         }
-        let newest = self.record.restore_point();
+        let newest = self.record.saved_point();
         if !self.is_suspending() {
             self.warn(format!("the ranks could not be saved, so a resume goes back to snapshot {newest}"));
         }

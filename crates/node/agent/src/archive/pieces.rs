@@ -17,15 +17,18 @@ use std::time::{Duration, Instant};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 impl Archive {
-    /// The store that has this piece, or else the block's first.
+    /// The store that has this piece, or else the block's first. Of several, it is the latest that has all its files,
+    /// since the others may be on their way out.
     pub fn store_of(&self, job: JobId, piece: PieceName) -> PathBuf {
-        let has_piece = |store: &PathBuf| {
-            cutline_store::inspect(store)
-                .is_ok_and(|all| all.iter().any(|it| (it.job, it.name) == (job, piece)))
+        let find = |store: PathBuf| {
+            let found = cutline_store::inspect(&store)
+                .ok()?
+                .into_iter()
+                .find(|it| (it.job, it.name) == (job, piece))?;
+            Some((found.summary().is_ok(), number_of(&store), store))
         };
-        let first = self.store(piece.block, 1);
-        let other = || self.stores(piece.block).ok()?.into_iter().find(has_piece);
-        if has_piece(&first) { first } else { other().unwrap_or(first) }
+        let best = self.stores(piece.block).unwrap_or_default().into_iter().filter_map(find).max();
+        best.map_or_else(|| self.store(piece.block, 1), |(.., store)| store)
     }
 
     /// Whether all files of the piece are here, and none is cut short. An error proves neither.
@@ -38,7 +41,7 @@ impl Archive {
     }
 
     /// Those that there are.
-    fn stores(&self, block: Block) -> io::Result<Vec<PathBuf>> {
+    pub(super) fn stores(&self, block: Block) -> io::Result<Vec<PathBuf>> {
         let (first, mut all) = (self.store(block, 1), self.entries(Kind::Store)?);
         all.retain(|store| store.with_extension("") == first);
         Ok(all)
@@ -160,6 +163,11 @@ impl Archive {
         let try_one = |folder: PathBuf| Some(lock(&folder, PATIENCE).transpose()?.map(|it| (folder, it)));
         folders.find_map(try_one).expect("there is no end of names")
     }
+}
+
+/// What follows the block's number in a store's name, or 0.
+pub(super) fn number_of(store: &Path) -> u64 {
+    store.extension().and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0)
 }
 
 /// A store has one writer at a time. Where the file system has no locks, the orders alone see to that.

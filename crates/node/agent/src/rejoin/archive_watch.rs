@@ -85,9 +85,10 @@ pub(super) fn is_behind_archive(found: &Record, me: &LocalView) -> bool {
 /// The note that this command would found a ledger on, unless the machine knows better than that.
 fn find_heritage<'a>(config: &'a Config, known: Option<&Record>) -> Option<&'a Record> {
     let note = config.settings.heritage.as_ref()?.as_ref().ok()?;
-    let progress =
-        |record: &Record| (record.retreats.count, record.restore_point(), record.exit_code.is_some());
-    known.is_none_or(|known| known.job == note.job && progress(known) <= progress(note)).then_some(note)
+    let progress = |record: &Record, commit| (record.retreats.count, commit, record.exit_code.is_some());
+    let is_covered =
+        |known: &Record| progress(known, known.saved_point()) <= progress(note, note.restore_point());
+    known.is_none_or(|known| known.job == note.job && is_covered(known)).then_some(note)
 }
 
 fn find_ending(note: &Record, me: &LocalView) -> Option<(JobId, Ending)> {

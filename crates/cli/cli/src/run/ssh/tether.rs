@@ -135,7 +135,7 @@ async fn is_remembered(orders: &mut mpsc::Receiver<ToHost>) -> bool {
 fn complete(run: &mut Run, briefing: HostConfig) {
     let temporary = std::env::var_os("TMPDIR").unwrap_or(volatile::LASTING.into());
     let inside =
-        run.dir.take().unwrap_or_else(|| volatile::on_a_disk(temporary.into(), run.allow_memory_store));
+        run.dir.take().unwrap_or_else(|| volatile::on_a_disk(temporary.into(), run.may_have_dir_in_memory()));
     let dir = cutline_private::claim(&inside.join(briefing.folder_name));
     let key_file = dir.join("hosts.key");
     (run.dir, run.fresh, run.once) = (Some(dir), false, true);

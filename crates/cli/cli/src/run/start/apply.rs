@@ -29,7 +29,10 @@ pub(super) fn apply(
             check_new_job(config, run)?;
             config.settings.from = from;
         }
-        Decision::Resume(how) => resume(config, run, known(), *how)?,
+        Decision::Resume(how) => {
+            crate::run::archive_store::check_resume(run, claim.record.as_ref(), note)?;
+            resume(config, run, known(), *how)?
+        }
     }
     if run.cluster.nodes.is_none() && config.archive.is_none() {
         claim.exclude_copies(config)?;
