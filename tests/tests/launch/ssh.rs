@@ -346,3 +346,13 @@ fn sigterm_to_the_command_and_its_ssh_clients_saves_the_run_and_their_death_is_n
     signal_clients(&job, Signal::KILL);
     job.wait().exits_with(69).says("before the run had been suspended");
 }
+
+#[test]
+fn hosts_that_keep_their_commits_in_the_archive_survive_a_loss() {
+    let mut job =
+        start(ring(), 3, |plan| plan.options("--store archive --archive ../archive --trust-archive"));
+    let saved = job.fresh_commit();
+    job.destroy_node(&job.node_of(0));
+    assert!(job.next("restore_finished").snapshot() >= saved.snapshot());
+    job.ends_as_a_plain_run();
+}

@@ -1,6 +1,7 @@
 //! What a running job promises about its copies, its disks and its doors.
 
 mod archive;
+mod archive_store;
 mod copies;
 mod damage;
 mod disks;

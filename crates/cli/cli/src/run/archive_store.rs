@@ -66,7 +66,7 @@ fn is_this_machine(host: &str) -> bool {
     (host, 0).to_socket_addrs().into_iter().flatten().any(|address| UdpSocket::bind(address).is_ok())
 }
 
-/// Refuses a command that could not find the newest commit of the job in `--dir`.
+/// For a job that has run with `--store nodes`. Refuses a command that could not find the newest commit of the job in `--dir`.
 pub(super) fn check_resume(run: &Run, here: Option<&Record>, note: Option<&Record>) -> Result<(), Refusal> {
     let current = here.filter(|here| note.is_none_or(|note| note.position() <= here.position()));
     let Some((record, commit)) = current.and_then(|it| Some((it, it.commit.as_ref()?))) else {

@@ -5,7 +5,7 @@ use crate::arguments::About;
 use crate::job::Job;
 use crate::units;
 use cutline_agent::Archive;
-use cutline_protocol::{Attempt, Commit, Epoch, PieceName, Record, SnapshotStats};
+use cutline_protocol::{Attempt, Commit, Epoch, Record, SnapshotStats};
 use serde_json::{Value, json};
 use std::time::Duration;
 
@@ -112,10 +112,7 @@ fn describe(job: &Job, attempt: &Attempt) -> Value {
             let here = Some(job.layout.node(node)).filter(|folder| folder.exists());
             member.map(|member| member.store.clone().into()).or(here)
         };
-        let in_archive = archive.as_ref().filter(|_| piece.holders.is_empty()).map(|archive| {
-            let name = PieceName { snapshot: attempt.snapshot, block };
-            json!({ "node": null, "store": archive.store_of(job.record.job, name) })
-        });
+        let in_archive = archive.as_ref().map(|archive| json!({ "node": null, "store": archive.0 }));
         json!({
             "block": block,
             "ranks": Vec::from_iter(job.record.shape.rank_range(block)),
