@@ -2,6 +2,7 @@
 //!
 //! `rmtree` and `find` fail if a directory has another number when they open it, and `tar -g` takes it for a new one. So
 //! the new inode is shown under the old one's number. A file that the kernel later gives that number is shown another.
+//! The time of birth, which nobody can set either, is kept in the same table.
 
 use crate::disk::{make_directory, open_or_create, parent, sync, unless_absent};
 use crate::identity::{FileId, Inode, RawPath, Status, kernel_name};
@@ -22,23 +23,61 @@ pub struct Numbers {
     /// Each that has ever been given out, with the file that has it now. A file that has had to give way to one of
     /// them must not get its own number back.
     given: BTreeMap<InodeNumber, Option<InodeNumber>>,
+    /// The times of birth to show, by a file's real inode number and its real time of birth.
+    births: BTreeMap<(u64, u64), u64>,
+    /// The devices to show for this machine's. They only trade places, so no two look the same.
+    #[serde(skip)]
+    devices: BTreeMap<u64, u64>,
 }
 
 impl Numbers {
     pub const fn new() -> Self {
-        Self { by_real: BTreeMap::new(), given: BTreeMap::new() }
+        Self {
+            by_real: BTreeMap::new(),
+            given: BTreeMap::new(),
+            births: BTreeMap::new(),
+            devices: BTreeMap::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.given.is_empty()
+        self.given.is_empty() && self.by_real.is_empty() && self.births.is_empty() && self.devices.is_empty()
+    }
+
+    pub fn device(&self, real: u64) -> u64 {
+        self.devices.get(&real).copied().unwrap_or(real)
+    }
+
+    /// Comes before any number is given. The device that has been shown as `shown` takes the place of `real`.
+    pub fn give_device(&mut self, real: u64, shown: u64) {
+        let (freed, other) =
+            (self.device(real), self.devices.iter().find(|it| *it.1 == shown).map_or(shown, |it| *it.0));
+        if freed != shown {
+            self.devices.extend([(real, shown), (other, freed)]);
+        }
+    }
+
+    /// For a `copy` that stands in for a file which is still there, under another name or descriptor. The two are one to the program.
+    pub fn share(&mut self, copy: InodeNumber, original: InodeNumber) {
+        self.by_real.insert(copy, self.shown(original));
     }
 
     pub fn shown(&self, real: InodeNumber) -> InodeNumber {
-        let mut shown = real;
+        let mut shown = (self.device(real.0), real.1);
         while self.given.contains_key(&shown) {
             shown.1 = shown.1.wrapping_add(1 << 48);
         }
         self.by_real.get(&real).copied().unwrap_or(shown)
+    }
+
+    pub fn birth(&self, real @ (_, born_ns): (u64, u64)) -> u64 {
+        self.births.get(&real).copied().unwrap_or(born_ns)
+    }
+
+    pub fn give_birth(&mut self, real: (u64, u64), shown_ns: u64) {
+        if self.birth(real) != shown_ns {
+            self.births.insert(real, shown_ns);
+        }
     }
 
     /// Whether this file has been given a number, or this number has been given to a file.
@@ -79,6 +118,10 @@ impl Table {
         let position = || self.devices().iter().position(|it| *it == Some(real.0));
         let by_number = || position().map(|it| self.numbers.shown((it as u64, real.1)).1);
         self.of_files.get(&id).copied().or_else(by_number).unwrap_or(real.1)
+    }
+
+    pub(crate) fn birth(&self, (number, born_ns): (u64, Option<u64>)) -> Option<u64> {
+        born_ns.map(|it| self.numbers.birth((number, it)))
     }
 
     fn give(&mut self, file: &Inode, shown: u64) -> io::Result<()> {
@@ -133,6 +176,17 @@ impl<'a> Renumbering<'a> {
         Ok(())
     }
 
+    /// `now` stands for the file that had this real number and time of birth.
+    pub(crate) fn succeed_birth(&mut self, then: (u64, Option<u64>), now: Status) {
+        self.give_birth(now, self.before.birth(then));
+    }
+
+    pub fn give_birth(&mut self, now: Status, shown_ns: Option<u64>) {
+        if let Some((born_ns, shown_ns)) = now.born_ns().zip(shown_ns) {
+            self.after.numbers.give_birth((now.inode().1, born_ns), shown_ns);
+        }
+    }
+
     pub fn give(&mut self, now: &Inode, shown: u64) -> io::Result<()> {
         self.after.give(now, shown)
     }
@@ -181,11 +235,13 @@ impl Journal {
         let (devices, mut lapsed) = (table.devices(), BTreeSet::new());
         let here = |it: InodeNumber| Some((devices.get(it.0 as usize).copied()??, it.1));
         for (shown, real) in table.numbers.given.iter().filter_map(|(it, real)| Some((here(*it)?, real))) {
+            let shown = (numbers.device(shown.0), shown.1);
             match real.and_then(here) {
                 Some(real) => numbers.give(real, shown),
                 None => drop(lapsed.insert(shown)),
             }
         }
+        numbers.births.extend(&table.numbers.births);
         lapsed.into_iter().for_each(|shown| _ = numbers.given.entry(shown).or_default());
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use super::fingerprint::Fingerprint;
 use super::hashes::{self, Urgency};
-use cutline_files::{ChangedPaths, FileManager, RawPath};
+use cutline_files::{ChangedPaths, FileManager, RawPath, ShownDirectories};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
@@ -10,6 +10,8 @@ use std::{fs, io};
 
 /// No further directory is listed after so many entries. Each costs a `stat` and some 100 bytes in every snapshot.
 const ENTRIES_MAX: usize = 100_000;
+/// So many files keep their inode numbers on a spare, the nearest to the top first. Each new process there reads the table.
+const NUMBERED_FILES_MAX: usize = 4096;
 /// Installed software is taken to be the same on every machine.
 const SOFTWARE: [&str; 4] = ["/usr", "/bin", "/sbin", "/dev"];
 /// So is what lies here, as far as the inventory does not have it.
@@ -39,6 +41,8 @@ pub(super) struct Inventory {
     pub listed: BTreeSet<RawPath>,
     /// Those that should have been listed with all that is below them, and for which there was no room.
     pub left_out: BTreeSet<RawPath>,
+    /// Of the directories that have been listed, and of their files.
+    pub shown: ShownDirectories,
 }
 
 impl Inventory {
@@ -57,6 +61,7 @@ impl Inventory {
             _ => (locate(path), entry.clone()),
         };
         self.entries = self.entries.iter().map(relocated).collect();
+        self.shown = self.shown.iter().map(|(path, it)| (locate(path), *it)).collect();
         self.listed = self.listed.iter().map(&locate).collect();
         self.left_out = self.left_out.iter().map(&locate).collect();
     }
@@ -127,6 +132,12 @@ impl Scope<'_> {
             }
             inventory.listed.insert((&directory).into());
         }
+        let directories = inventory.listed.union(&inventory.left_out).map(|it| &**it);
+        let mut files =
+            Vec::from_iter(inventory.entries.iter().filter(|it| it.1.file().is_some()).map(|it| &**it.0));
+        files.sort_by_cached_key(|it| it.iter().count());
+        files.truncate(NUMBERED_FILES_MAX);
+        inventory.shown = self.file_manager.shown_directories(directories.chain(files));
         inventory
     }
 
