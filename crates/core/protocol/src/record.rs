@@ -81,6 +81,8 @@ pub struct Record {
     pub signals: crate::signals::Notes,
     /// What `--from` has named before [`Retreats::asked`].
     pub asked_earlier: Vec<Epoch>,
+    /// The last call of `cutline after-commit` that has been run. So have all before it.
+    pub last_call: Option<crate::after_commit::CallId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -106,6 +106,14 @@ impl Shape {
         self.rank_range(block).map(Rank)
     }
 
+    /// For the user. The commands of `--beside` are saved as ranks are, under the numbers that follow the last rank's.
+    pub fn name_of(&self, rank: Rank) -> String {
+        match rank.0.checked_sub(self.ranks) {
+            Some(index) => format!("command {} of --beside", index + 1),
+            None => format!("rank {rank}"),
+        }
+    }
+
     pub fn rank_range(&self, block: Block) -> Range<u32> {
         let first = |block: u32| block * (self.ranks / self.blocks) + block.min(self.ranks % self.blocks);
         first(block.0)..first(block.0 + 1)

@@ -1,5 +1,6 @@
 //! What every agent reports, on every heartbeat: how things are.
 
+use crate::after_commit::{CallId, CallState};
 use crate::audit::Tally;
 use crate::wait::{RankWait, Wait};
 use crate::{
@@ -57,6 +58,8 @@ pub struct NodeReport {
     pub noted: Option<Result<Epoch, String>>,
     /// The id of the newest signal in that note.
     pub noted_signal: Option<u64>,
+    /// The last call of `cutline after-commit` that it was given, in whichever incarnation.
+    pub call: Option<(CallId, CallState)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -92,6 +95,8 @@ pub struct BlockReport {
     pub inputs: crate::InputCheck,
     /// Known once the block has finished.
     pub results: Results,
+    /// The first of its calls of `cutline after-commit` that is not known to have been run.
+    pub next_call: Option<CallId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +147,8 @@ pub enum BlockState {
     Loading,
     Loaded,
     Running,
+    /// Every rank has exited with 0, and a command of `--beside` runs on. Blocks without one skip this state.
+    RanksEnded,
     /// Every rank has exited with 0, but the last output must wait until all blocks have: it is uncommitted, or
     /// a child is still to write it. Other blocks skip this state.
     Exited,

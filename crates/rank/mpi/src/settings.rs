@@ -104,6 +104,12 @@ pub(crate) fn apply(world: &World) {
     }
 }
 
+/// Whether [`apply`] sets this variable in order to lead an MPI to us. Those that only number the rank do not count.
+pub fn steers_mpi(name: &OsStr) -> bool {
+    let names = OPEN_MPI.iter().chain(MPICH).map(|(name, _)| *name);
+    names.chain(["FLUX_PMI_LIBRARY_PATH", "FLUX_JOB_ID", "PMI_FD"]).any(|it| it == name)
+}
+
 /// Open MPI 4's other way of making windows. It has fewer bugs, but does not allow `MPI_THREAD_MULTIPLE`.
 pub(crate) fn build_windows_from_messages() {
     set("OMPI_MCA_osc", "sm,pt2pt");

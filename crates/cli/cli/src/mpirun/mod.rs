@@ -87,7 +87,9 @@ pub(crate) fn rewrite(words: &[OsString], is_in_slurm: bool) -> Result<Line, Str
     }
     let words_of = |part: Part| {
         // An option may be said twice, as by `--cpu-bind=cores --hint=nomultithread`. The last value of a variable counts.
-        let is_last = |(at, option): &(usize, &OsString)| !part.options[at + 1..].contains(option);
+        let is_last = |(at, option): &(usize, &OsString)| {
+            option.as_encoded_bytes().starts_with(b"--beside=") || !part.options[at + 1..].contains(option)
+        };
         let options = part.options.iter().enumerate().filter(is_last).map(|(_, option)| option.clone());
         Vec::from_iter(options.chain(["--".into()]).chain(part.program.iter().cloned()))
     };

@@ -25,7 +25,7 @@ pub(super) fn check(run: &Run, room: Option<u32>) -> anyhow::Result<(Vec<Program
     share_leading_variables(&mut segments, &run.leading_x)?;
     let mut first_rank = 0;
     let check_next = |segment: &Segment| {
-        let checked = check_one(segment, first_rank);
+        let checked = check_one(segment, first_rank, if first_rank == 0 { &run.beside } else { &[] });
         first_rank += i64::from(segment.ranks.unwrap_or(0));
         checked
     };
@@ -100,7 +100,7 @@ fn locate(segment: &Segment) -> (PathBuf, Vec<OsString>) {
     (file, words)
 }
 
-fn check_one(segment: &Segment, first_rank: i64) -> anyhow::Result<(Program, String)> {
+fn check_one(segment: &Segment, first_rank: i64, beside: &[String]) -> anyhow::Result<(Program, String)> {
     let ranks = segment.ranks.context(NO_COUNT)?;
     let folder = folder_of(segment);
     ensure!(folder.is_dir(), "--wdir {} is not a folder; create it first", folder.display());
@@ -113,7 +113,8 @@ fn check_one(segment: &Segment, first_rank: i64) -> anyhow::Result<(Program, Str
     let offset = segment.range_start.map(|start| first_rank - start);
     let offset = offset.filter(|offset| *offset != 0 && said.iter().any(|word| word.contains("%o")));
     let offset = offset.map_or(String::new(), |offset| format!(" (%o from {offset})"));
-    let description = format!("-n {ranks} {}{offset}{place}{task} [{checksum:08x}]", said.join(" "));
+    let beside = String::from_iter(beside.iter().map(|line| format!(" (--beside {line:?})")));
+    let description = format!("-n {ranks} {}{offset}{place}{task}{beside} [{checksum:08x}]", said.join(" "));
     Ok((
         Program {
             ranks,

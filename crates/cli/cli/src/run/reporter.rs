@@ -154,7 +154,7 @@ pub(super) fn refill_emptied_file(
     }
     let mut output = BufWriter::new(File::from(std::io::stdout().as_fd().try_clone_to_owned()?));
     let mut print = || {
-        for rank in 0..config.settings.shape.ranks {
+        for rank in 0..config.settings.shape.ranks + config.beside.len() as u32 {
             let mut log = match cutline_private::file(
                 &config.layout.rank_log(Rank(rank), "out"),
                 cutline_private::OFlags::RDONLY,

@@ -47,7 +47,7 @@ impl Coordinator {
                     self.start(now, stage, dead);
                 }
             }
-            Phase::Running if self.have_all_finished() => self.conclude(now),
+            Phase::Running if self.have_all_finished() && self.next_call().is_none() => self.conclude(now),
             Phase::Running => {
                 self.note_inputs_elsewhere();
                 self.grant_user_requests(now);
@@ -65,12 +65,19 @@ impl Coordinator {
         self.all_blocks(|block| block.state == BlockState::Finished)
     }
 
+    /// If so, no more snapshots are taken.
     pub(super) fn have_all_exited(&self) -> bool {
-        self.all_blocks(|block| block.state >= BlockState::Exited)
+        self.all_blocks(|block| block.state >= BlockState::Exited) && !self.may_calls_need_snapshot()
     }
 
     pub(super) fn is_rest_to_be_printed(&self) -> bool {
         matches!(self.phase, Phase::Running) && self.have_all_exited() && !self.have_all_finished()
+    }
+
+    pub(super) fn is_beside_to_end(&self) -> bool {
+        matches!(self.phase, Phase::Running)
+            && self.all_blocks(|block| block.state >= BlockState::RanksEnded)
+            && !self.all_blocks(|block| block.state > BlockState::RanksEnded)
     }
 
     pub(super) fn printed_by_all(&self) -> Epoch {

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 /// How long a job that is to stop waits for a last snapshot, not counting the time in which one is being written.
 const LAST_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
+/// How long it waits for a command of `cutline after-commit`. After SIGTERM, Slurm leaves a machine 30 s by default.
+const CALL_PATIENCE: Duration = Duration::from_secs(60);
+const CALL_PATIENCE_AT_SHUTDOWN: Duration = Duration::from_secs(10);
 /// Machines that have SIGTERM within this time have had one notice. SIGKILL may follow too soon for a second snapshot.
 const SAME_NOTICE: Duration = Duration::from_secs(1);
 
@@ -37,6 +40,7 @@ impl Coordinator {
         self.user_requests().any(|user_request| !self.has_commit_for(user_request))
             || self.does_suspension_await_commit()
             || self.does_signal_await_snapshot()
+            || self.does_call_await_snapshot()
             || self.does_move_await_commit()
     }
 
@@ -65,6 +69,16 @@ impl Coordinator {
     pub(super) fn suspend_once_archived(&mut self, now: Time) {
         if !self.is_archive_settled() && !self.is_archiving_hung() {
             return;
+        }
+        if self.is_call_running() {
+            let patience =
+                if self.are_most_shutting_down() { CALL_PATIENCE_AT_SHUTDOWN } else { CALL_PATIENCE };
+            if self.suspension.as_ref().is_some_and(|it| it.waited < patience) {
+                return;
+            }
+            self.warn(
+                "a command of `cutline after-commit` is cut short, and runs again after the resume".into(),
+            );
         }
         let newest = self.record.restore_point();
         if !self.is_suspending() {

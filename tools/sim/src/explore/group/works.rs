@@ -115,7 +115,11 @@ impl Works {
                 self.chores.push(Chore::Write(Rc::new(Content { name, digest, ranks })));
             }
             // Simulated ranks print nothing, and never hold back.
-            Direction::PrintRest | Direction::Hurry | Direction::Signal(_) => {}
+            Direction::PrintRest
+            | Direction::EndBeside
+            | Direction::ForgetCalls(_)
+            | Direction::Hurry
+            | Direction::Signal(_) => {}
             Direction::Close(epoch) => {
                 supervisor.draft = None;
                 self.ranks().for_each(|rank| drop(rank.close(epoch)));

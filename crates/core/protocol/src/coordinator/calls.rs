@@ -1,0 +1,88 @@
+//! Has the calls of `cutline after-commit` run, one at a time. See [`crate::after_commit`].
+//!
+//! Calls that are left when the ranks have ended get one more snapshot, so that no loss can undo or lose them either.
+
+use super::Coordinator;
+use super::phase::Phase;
+use crate::after_commit::{CallId, CallState};
+use crate::time::SILENCE;
+use crate::{BlockState, Epoch, Interval};
+use std::time::Duration;
+
+/// How long the last calls wait for their snapshot, not counting the time in which one is being written or archived.
+const LAST_CALLS_PATIENCE: Duration = Duration::from_secs(30);
+
+impl Coordinator {
+    pub(super) fn tend_calls(&mut self, since_last_review: Duration) {
+        let done = self.call_states().filter(|(_, state)| *state == CallState::Done).map(|(id, _)| id).max();
+        self.record.last_call = self.record.last_call.max(done);
+        let is_saving =
+            self.is_writing_snapshot() || (self.archivist.order.is_some() && !self.is_archiving_hung());
+        self.last_calls_waited = match self.next_call() {
+            _ if !self.have_blocks_exited() => Duration::ZERO,
+            // The blocks are now told that no more snapshots will come.
+            None => Duration::MAX,
+            Some(id) if is_saving || id.after < self.final_point() => self.last_calls_waited,
+            Some(_) => self.last_calls_waited.saturating_add(since_last_review.min(SILENCE)),
+        };
+    }
+
+    /// See [`crate::Orders::call`].
+    pub(super) fn call_to_run(&self) -> Option<CallId> {
+        self.due_call().filter(|&id| Some(id) > self.record.last_call && !self.is_call_running())
+    }
+
+    /// Whether one is running or could be. The job's end waits for that, whatever its exit code.
+    pub(super) fn is_busy_with_calls(&self) -> bool {
+        self.is_call_running() || self.due_call().is_some()
+    }
+
+    pub(super) fn is_call_running(&self) -> bool {
+        self.call_states().any(|(_, state)| state == CallState::Running)
+    }
+
+    /// The job's first. For a moment after it has run, that is still the same.
+    pub(super) fn next_call(&self) -> Option<CallId> {
+        self.blocks().filter_map(|(_, block)| block?.next_call).min()
+    }
+
+    /// Whether snapshots are to go on for the calls' sake, although every block has exited.
+    pub(super) fn may_calls_need_snapshot(&self) -> bool {
+        self.next_call().is_some()
+            && self.settings.interval != Interval::Off
+            && self.last_calls_waited < LAST_CALLS_PATIENCE
+    }
+
+    pub(super) fn does_call_await_snapshot(&self) -> bool {
+        self.next_call().is_some_and(|id| id.after >= self.record.restore_point())
+            && self.have_blocks_exited()
+    }
+
+    fn due_call(&self) -> Option<CallId> {
+        let is_running = matches!(self.phase, Phase::Running) && self.ending.is_none();
+        let is_too_late_for_snapshots = || {
+            !self.may_calls_need_snapshot() && self.all_blocks(|block| block.state == BlockState::Finished)
+        };
+        self.next_call()
+            .filter(|_| is_running && !self.is_suspension_wished() && self.all_blocks(|_| true))
+            .filter(|id| id.after < self.final_point() || is_too_late_for_snapshots())
+    }
+
+    /// The oldest snapshot that the job could go back to unasked, even after the loss of all its machines.
+    fn final_point(&self) -> Epoch {
+        let committed = self.record.restore_point();
+        match self.settings.steps_back && !self.have_blocks_exited() {
+            true => self.record.settled_point(),
+            false => self.record.archive.as_ref().map_or(committed, |it| it.noted.min(committed)),
+        }
+    }
+
+    fn have_blocks_exited(&self) -> bool {
+        matches!(self.phase, Phase::Running) && self.all_blocks(|block| block.state >= BlockState::Exited)
+    }
+
+    /// A node that has lost its ranks may still be running one.
+    fn call_states(&self) -> impl Iterator<Item = (CallId, CallState)> {
+        self.members.all_facts().filter_map(|facts| facts.call)
+    }
+}

@@ -1,0 +1,7 @@
+//! The calls of `cutline after-commit` on a node. [`cutline_protocol::after_commit`] has the design.
+
+mod queue;
+mod runner;
+
+pub(crate) use queue::{CallQueue, PART};
+pub(crate) use runner::{owns, run};

@@ -1,0 +1,123 @@
+//! The parent of a command of `--beside`.
+//!
+//! The agent starts `sh -c COMMAND`, which forks before `main`. The child goes on to be that shell. The parent leads the
+//! tree, waits, and then exits with 0 whatever has become of the command, so it can be saved until the job ends.
+//!
+//! A process of the command that starts MPI is alone in its `MPI_COMM_WORLD`, as it is without a launcher.
+
+use crate::{agent, ending};
+use cutline_channel::Endpoint;
+use cutline_channel::wiring::{Notice, segment_bytes};
+use cutline_guest::private::Fd;
+use cutline_guest::{CriticalSection, detour, identity, unsavable};
+use cutline_mpi::World;
+use cutline_protocol::rank::FromRank;
+use cutline_protocol::{Epoch, JobId, Rank};
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::fd::AsFd;
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+
+/// The command may send these to its whole process group, as `trap 'kill 0'` does.
+const BLOCKED: [i32; 7] =
+    [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGTERM];
+
+/// The id by which the parent knows the command's first process, while that runs.
+static FIRST: AtomicI32 = AtomicI32::new(0);
+/// This is part of every image, so the command has its SIGTERM once, whichever snapshot it comes back from.
+static WAS_TOLD_TO_END: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process belongs to a command of `--beside`.
+pub(crate) fn is_beside() -> bool {
+    let _shield = CriticalSection::raise();
+    cutline_files::tree_state().is_beside.load(SeqCst)
+}
+
+/// Returns only in the child. It acts as a program would, so no shield may be up.
+pub(crate) fn fork_command(line: &str) {
+    // SAFETY: the sets are written before they are read, and the only other thread is ours.
+    let first = unsafe {
+        let [mut blocked, mut before] = std::mem::zeroed::<[libc::sigset_t; 2]>();
+        BLOCKED.iter().for_each(|&signal| _ = libc::sigaddset(&mut blocked, signal));
+        libc::sigprocmask(libc::SIG_BLOCK, &blocked, &mut before);
+        let first = libc::fork();
+        if first == 0 {
+            libc::sigprocmask(libc::SIG_SETMASK, &before, std::ptr::null_mut());
+            return;
+        }
+        first
+    };
+    if first < 0 {
+        ending::fail(format!("cannot fork: {}", io::Error::last_os_error()));
+    }
+    FIRST.store(first, SeqCst);
+    let mut status = 0;
+    // SAFETY: the call stores one number.
+    while unsafe { libc::waitpid(first, &mut status, 0) } < 0
+        && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
+    {}
+    FIRST.store(0, SeqCst);
+    if let Some(failure) = describe_failure(status, WAS_TOLD_TO_END.load(SeqCst)) {
+        let _shield = CriticalSection::raise();
+        let line = &line[..line.floor_char_boundary(200)];
+        agent::tell(&FromRank::Warning(format!(
+            "`{line}` of --beside has {failure}; the job goes on without it"
+        )));
+    }
+    ending::exit(0)
+}
+
+fn describe_failure(status: i32, was_told_to_end: bool) -> Option<String> {
+    let (code, failure) = match libc::WIFSIGNALED(status) {
+        true => (128 + libc::WTERMSIG(status), format!("died of signal {}", libc::WTERMSIG(status))),
+        false => (libc::WEXITSTATUS(status), format!("failed with exit code {}", libc::WEXITSTATUS(status))),
+    };
+    (code != 0 && !(was_told_to_end && code == 128 + libc::SIGTERM)).then_some(failure)
+}
+
+/// Gives this process channels to itself. No checkpointer tends them, so snapshots wait until it has ended.
+pub(crate) fn join_alone() -> (&'static Endpoint, World) {
+    static ALONE: OnceLock<Endpoint> = OnceLock::new();
+    let connect = || {
+        let _shield = CriticalSection::raise();
+        unsavable::note(|| {
+            "has started MPI beside the job; start such a program only for a short task".into()
+        });
+        let segment = memfd_create("cutline-channels", MemfdFlags::CLOEXEC)?;
+        ftruncate(&segment, segment_bytes(1) as u64)?;
+        let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        // All that a link broker would ever say to it.
+        let (broker, ours) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        Notice::Welcome { slot: 0, slots: 1 }.send(&broker, &[segment.as_fd(), event.as_fd()])?;
+        Notice::Neighbour { peer: Rank(0), slot: 0 }.send(&broker, &[event.as_fd()])?;
+        std::mem::forget(Fd::adopt(broker)?);
+        Endpoint::new(Rank(0), 1, Epoch(0), Fd::adopt(ours)?)
+    };
+    let endpoint = ALONE.get_or_init(|| connect().unwrap_or_else(|error| refuse_mpi(&error.to_string())));
+    (endpoint, World { job: JobId::default(), rank: Rank(0), size: 1, program_index: 0 })
+}
+
+/// Beside the job, an MPI that cannot be served ends only its own process.
+pub(crate) fn refuse_mpi(reason: &str) -> ! {
+    if !is_beside() {
+        ending::refuse(reason);
+    }
+    cutline_guest::complain(format_args!("{reason}"));
+    ending::exit(1)
+}
+
+/// For the parent's checkpointer. Returns false if the command has not started yet, or has ended.
+pub(crate) fn tell_to_end() -> bool {
+    let first = FIRST.load(SeqCst);
+    if first != 0 && !WAS_TOLD_TO_END.swap(true, SeqCst) {
+        // SAFETY: the call touches no memory.
+        unsafe {
+            detour::syscall(libc::SYS_kill, [identity::real_pid(first) as usize, libc::SIGTERM as usize])
+        };
+    }
+    first != 0
+}
