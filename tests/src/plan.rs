@@ -60,6 +60,12 @@ impl Plan {
         self
     }
 
+    /// `--beside`, with a line that may have spaces.
+    pub fn beside(mut self, line: &str) -> Self {
+        self.options.push(format!("--beside={line}"));
+        self
+    }
+
     /// Set for cutline, and not for the plain run.
     pub fn env(mut self, name: &str, value: &str) -> Self {
         self.environment.push((name.into(), value.into()));

@@ -1,5 +1,7 @@
 //! A rank's processes, threads, memory and system calls come through a restore unchanged.
 
+mod after_commit;
+mod beside;
 mod children;
 mod kept_logs;
 mod limits;

@@ -37,7 +37,7 @@ pub(crate) fn is_beside() -> bool {
 }
 
 /// Returns only in the child. It acts as a program would, so no shield may be up.
-pub(crate) fn fork_command(line: &str) {
+pub(crate) fn fork_command() {
     // SAFETY: the sets are written before they are read, and the only other thread is ours.
     let first = unsafe {
         let [mut blocked, mut before] = std::mem::zeroed::<[libc::sigset_t; 2]>();
@@ -62,10 +62,7 @@ pub(crate) fn fork_command(line: &str) {
     FIRST.store(0, SeqCst);
     if let Some(failure) = describe_failure(status, WAS_TOLD_TO_END.load(SeqCst)) {
         let _shield = CriticalSection::raise();
-        let line = &line[..line.floor_char_boundary(200)];
-        agent::tell(&FromRank::Warning(format!(
-            "`{line}` of --beside has {failure}; the job goes on without it"
-        )));
+        agent::tell(&FromRank::BesideFailed(failure));
     }
     ending::exit(0)
 }

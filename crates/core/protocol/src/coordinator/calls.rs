@@ -29,7 +29,8 @@ impl Coordinator {
 
     /// See [`crate::Orders::call`].
     pub(super) fn call_to_run(&self) -> Option<CallId> {
-        self.due_call().filter(|&id| Some(id) > self.record.last_call && !self.is_call_running())
+        let is_none_running = || self.members.have_all_reported() && !self.is_call_running();
+        self.due_call().filter(|&id| Some(id) > self.record.last_call && is_none_running())
     }
 
     /// Whether one is running or could be. The job's end waits for that, whatever its exit code.

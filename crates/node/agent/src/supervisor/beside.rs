@@ -4,10 +4,11 @@
 
 use super::SupervisorTask;
 use super::process::{Process, preload};
+use super::shell_line::with_last_exec;
 use crate::Config;
 use crate::inputs::Input;
 use cutline_protocol::rank::ToRank;
-use cutline_protocol::{BlockNews, BlockState};
+use cutline_protocol::{BlockNews, BlockState, Rank};
 use std::time::Duration;
 use tokio::process::Command;
 
@@ -20,7 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) fn command(config: &Config, line: &str) -> Command {
     let mut command = Command::new("/bin/sh");
-    command.arg0("sh").args(["-c", line]).current_dir(&config.working_folder);
+    command.arg0("sh").args(["-c", &with_last_exec(line)]).current_dir(&config.working_folder);
     command.env("LD_PRELOAD", preload(None));
     for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
         if RANK_VARIABLES.iter().any(|start| name.starts_with(start))
@@ -51,6 +52,7 @@ impl SupervisorTask {
     }
 
     pub(super) fn end_beside(&mut self) {
+        self.is_beside_ending = true;
         // One that cannot be told is dead, which its exit will report.
         self.unfinished_beside().for_each(|process| _ = process.socket.send(&ToRank::EndBeside, &[]));
         let inbox = self.inbox.clone();
@@ -58,6 +60,13 @@ impl SupervisorTask {
             tokio::time::sleep(PATIENCE).await;
             inbox.send(super::News::BesideIsLate);
         });
+    }
+
+    pub(super) fn warn_of_failed_beside(&self, rank: Rank, failure: &str) {
+        let site = &self.job_context.site;
+        let line = site.config.beside_at(rank).unwrap_or_default();
+        site.inputs
+            .send(Input::Warning(format!("`{line}` of --beside has {failure}; the job goes on without it")));
     }
 
     pub(super) fn warn_of_late_beside(&self) {

@@ -1,0 +1,146 @@
+//! `cutline after-commit`: a command that no rollback could take back runs once, in order, and only for work that stays.
+
+use cutline_tests::{Cluster, Job, Plan, Sandbox, Workload};
+
+/// The ranks take turns. At each cue, one mails its number from a directory and with a variable of its own.
+const MODEL: &str = r#"export R=$OMPI_COMM_WORLD_RANK TOP=$PWD/..
+mkdir box$R; cd box$R
+for n in 1 2 3 4; do
+    until [ -e "$TEST_CUES/$n" ] || [ -e "$TEST_CUES/hurry" ]; do sleep .02; done
+    if [ $((n % 2)) = $R ]; then
+        $TOP/bin/cutline after-commit -- sh ../mail $n && echo called $n && touch ../called.$n
+    fi
+    until [ -e ../called.$n ]; do sleep .02; done
+done
+"#;
+
+/// It waits while there is the cue `hold`. The last two variables work only inside the group.
+const MAIL: &str = r#"echo $1 >>$TOP/begun
+while [ -e "$TEST_CUES/hold" ]; do sleep .02; done
+echo $1 $R ${PWD##*/} $LD_PRELOAD $PMI_FD >>$TOP/mails
+"#;
+
+const MAILS: [&str; 4] = ["1 1 box1\n", "2 0 box0\n", "3 1 box1\n", "4 0 box0\n"];
+
+/// Other tests link and unlink the `cutline` there, which would count as a change to a program of the lost work.
+const OPTIONS: &str = "--exclude ../bin";
+
+fn plan() -> Plan {
+    model().protected().options(OPTIONS)
+}
+
+fn model() -> Workload {
+    Workload::new(2, "sh").arg("model").input("model", MODEL).input("mail", MAIL)
+}
+
+fn call(job: &mut Job, number: usize) {
+    job.cue(&number.to_string());
+    job.prints(&format!("called {number}"));
+}
+
+#[track_caller]
+fn await_mails(job: &mut Job, count: usize) {
+    job.wait_until("the mails", |job| job.sandbox.read("mails").lines().count() >= count);
+    assert_eq!(job.sandbox.read("mails"), MAILS[..count].concat());
+}
+
+fn release(sandbox: &Sandbox) {
+    std::fs::remove_file(sandbox.path("cues/hold")).unwrap();
+}
+
+#[test]
+fn each_call_runs_once_and_in_order_and_none_before_its_commit() {
+    let mut job = plan().spares(3).interval("1h").start();
+    (1..=2).for_each(|number| call(&mut job, number));
+    job.destroy_node(&job.node_of(1));
+    job.next("restore_finished");
+    job.wait_until("the calls again", |job| job.sandbox.path("work/called.2").exists());
+    assert_eq!(job.sandbox.read("begun"), "");
+    job.snapshot_now();
+    await_mails(&mut job, 2);
+    call(&mut job, 3);
+    // The snapshot still holds the calls that have been run.
+    job.kill_rank(0);
+    job.next("restore_finished");
+    let commits = job.all("snapshot_committed").len();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("mails"), MAILS.concat());
+    assert_eq!(job.all("snapshot_committed").len(), commits + 1, "the last calls have a snapshot");
+}
+
+#[test]
+fn a_command_outlives_a_restore_and_runs_again_only_if_its_machine_dies() {
+    let mut job = plan().spares(3).start();
+    job.cue("hold");
+    job.cue("hurry");
+    job.wait_until("the first command", |job| job.sandbox.read("begun") == "1\n");
+    job.fresh_commit();
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.fresh_commit();
+    assert_eq!(job.sandbox.read("begun"), "1\n");
+    job.destroy_node(&job.node_of(1));
+    job.wait_until("the command again", |job| job.sandbox.read("begun") == "1\n1\n");
+    release(&job.sandbox);
+    job.wait().exits_with(0);
+    assert_eq!([job.sandbox.read("begun"), job.sandbox.read("mails")], ["1\n1\n2\n3\n4\n", &MAILS.concat()]);
+}
+
+#[test]
+fn none_is_lost_or_repeated_over_a_suspension_and_the_loss_of_every_node() {
+    let plan = plan().interval("off").options("--archive ../archive");
+    let mut job = plan.start();
+    job.cue("hold");
+    (1..=2).for_each(|number| call(&mut job, number));
+    job.snapshot_now();
+    job.wait_until("the first command", |job| job.sandbox.read("begun") == "1\n");
+    call(&mut job, 3);
+    job.signal_command(cutline_tests::Signal::TERM);
+    job.next("snapshot_committed");
+    release(&job.sandbox);
+    job.wait().exits_with(75);
+    assert_eq!(job.sandbox.read("mails"), MAILS[0]);
+    job.next_allocation(&plan);
+    await_mails(&mut job, 3);
+    job.finish().exits_with(0);
+    assert_eq!([job.sandbox.read("begun"), job.sandbox.read("mails")], ["1\n2\n3\n4\n", &MAILS.concat()]);
+}
+
+#[test]
+fn a_new_coordinator_of_a_cluster_goes_on_with_the_calls() {
+    let mut cluster = Cluster::new(&model(), 2, 1).options(OPTIONS).running();
+    cluster.etcd_members(3);
+    ["1", "2"].iter().for_each(|cue| cluster.sandbox.write(format!("cues/{cue}"), ""));
+    cluster.wait_until("two mails", |cluster| cluster.sandbox.read("mails") == MAILS[..2].concat());
+    cluster.fresh_commit();
+    cluster.destroy(cluster.coordinator());
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    assert_eq!(cluster.sandbox.read("mails"), MAILS.concat());
+}
+
+#[test]
+fn a_failing_command_is_reported_and_a_failing_job_runs_none_that_a_retry_would_undo() {
+    let script = r#"c="../bin/cutline after-commit --"
+        $c sh -c 'echo no route >&2; exit 4'; $c ./absent; $c touch ../first
+        until [ -e "$TEST_CUES/hurry" ]; do sleep .02; done
+        $c touch ../second; exit 3"#;
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).protected().interval("off").start();
+    job.wait_until("a commit with the calls", |job| {
+        job.cutline("snapshot");
+        job.sandbox.path("first").exists()
+    });
+    let outcome = job.finish().exits_with(3).says("is not run again: no route");
+    outcome
+        .says("`./absent` of `cutline after-commit` cannot be started")
+        .says("are not run, since the job has failed");
+    assert!(!job.sandbox.path("second").exists());
+}
+
+#[test]
+fn outside_a_job_the_command_is_simply_run() {
+    let sandbox = Sandbox::default();
+    let run = |words: &[&str]| sandbox.run(sandbox.cutline().args(["after-commit", "--"]).args(words));
+    assert_eq!(run(&["sh", "-c", "echo now; exit 5"]).exits_with(5).stdout, "now\n");
+    run(&["./absent"]).exits_with(127).says("cannot run ./absent");
+}
