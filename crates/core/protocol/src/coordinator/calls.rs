@@ -29,7 +29,8 @@ impl Coordinator {
 
     /// See [`crate::Orders::call`].
     pub(super) fn call_to_run(&self) -> Option<CallId> {
-        let is_none_running = || self.members.have_all_reported() && !self.is_call_running();
+        // A new coordinator first hears from every node.
+        let is_none_running = || self.members.all(|_| true) && !self.is_call_running();
         self.due_call().filter(|&id| Some(id) > self.record.last_call && is_none_running())
     }
 
