@@ -83,6 +83,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [what-a-file-system-promises](what-a-file-system-promises.md) | What to sync on Lustre, GPFS and other file servers |
 | [fence-without-a-clock](fence-without-a-clock.md) | Beginning a rollback only when no old call is in flight |
 | [taken-output](taken-output.md), [kept-files](kept-files.md), [confirm](confirm.md) | Scripts that act on work which is then lost |
+| [beside](beside.md) | Scripts inside the snapshot, and commands that wait for a commit |
 | [keeping-the-whole-log](keeping-the-whole-log.md) | Standard output as a view of a log that is kept |
 | [proving-a-deadlock](proving-a-deadlock.md) | Never committing a deadlock over the last good snapshot |
 | [calls-at-a-protected-mapping](calls-at-a-protected-mapping.md) | System calls that were made twice |
