@@ -311,7 +311,7 @@ fn lose_a_node_after(script: &str) -> Job {
 #[test]
 fn a_directory_that_has_been_packed_and_deleted_is_not_made_again_with_only_its_last_files() {
     let mut job = lose_a_node_after("tar cf jan.tar jan; rm -r jan");
-    job.wait().exits_with(65).says("jan was removed from outside the job");
+    job.wait().exits_with(65).says("jan was removed from outside the job").says("--beside");
     assert!(!job.sandbox.path("work/jan").exists());
     job.sandbox.run(job.sandbox.command("tar").args(["xf", "jan.tar"])).exits_with(0);
     job.run_again();

@@ -104,7 +104,7 @@ fn a_namelist_that_is_edited_before_the_first_commit_is_read_as_it_was_unless_th
     let mut job = start();
     job.kill_everything();
     job.run_again();
-    job.wait().exits_with(65).says("work/input.nml, and that file has been changed");
+    job.wait().exits_with(65).says("work/input.nml, and that file has been changed").says("--beside");
 
     let mut job = start();
     job.signal_command(Signal::INT);
@@ -826,7 +826,12 @@ fn a_file_that_the_lost_work_has_itself_removed_or_moved_does_not_count_as_taken
 #[test]
 fn a_second_answer_stops_the_run_although_the_lost_work_had_looked_only_once() {
     let mut job = deliver_twice_after_a_vain_look(plan);
-    job.wait().exits_with(65).says("may be a second answer").says("work/forcing").says("--if-taken redo");
+    job.wait()
+        .exits_with(65)
+        .says("may be a second answer")
+        .says("work/forcing")
+        .says("--if-taken redo")
+        .says("--beside");
     assert_eq!(job.sandbox.read("work/result"), "same\n");
 }
 

@@ -4,6 +4,9 @@ use crate::{Ending, RunFailure};
 use std::error::Error;
 use std::io;
 
+/// Ends the message of every stop that another program has caused. A job cannot be resumed with another `--beside`.
+pub const OUTSIDER_CURE: &str = "to avoid this in a new run, start such a script with `cutline run --beside`";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorClass {
     /// Another attempt or another machine may succeed: `EIO`, `ESTALE`, a full disk, a broken connection.

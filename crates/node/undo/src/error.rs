@@ -1,6 +1,6 @@
 //! Why the files cannot be rolled back. No message offers a way on that could end in a wrong file.
 
-use cutline_protocol::Epoch;
+use cutline_protocol::{Epoch, OUTSIDER_CURE};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -60,7 +60,17 @@ impl RollbackError {
     }
 
     fn cause_and_hint(&self) -> String {
-        self.explain().map(|(cause, hint)| format!("{cause}; {hint}")).unwrap_or_default()
+        let (cause, hint) = self.explain().unwrap_or_default();
+        match self {
+            Self::Edited(_)
+            | Self::StillEdited(_)
+            | Self::Missing(_)
+            | Self::Vanished(_)
+            | Self::Emptied(_) => {
+                format!("{cause}; {hint}; {OUTSIDER_CURE}")
+            }
+            _ => format!("{cause}; {hint}"),
+        }
     }
 
     /// The cause and the hint, if the user can do something about it.
@@ -99,7 +109,7 @@ impl RollbackError {
             Self::Vanished(path) => about(
                 path,
                 "was removed from outside the job while the job was making it again, and no snapshot has its start",
-                "start again with --fresh, and let scripts take only what `cutline files --settled` lists",
+                "start again with --fresh",
             ),
             Self::Emptied(path) => (
                 format!(

@@ -8,7 +8,7 @@ use super::fingerprint::{Fingerprint, Hashing, SMALL_BYTES, open};
 use super::hashes::{self, Urgency};
 use super::rehearsal::Whereabouts;
 use cutline_files::{FileId, FileManager, InputPin, OpenFile, OpenFor, RawPath};
-use cutline_protocol::{Block, Epoch, FileVersion, RunFailure};
+use cutline_protocol::{Block, Epoch, FileVersion, OUTSIDER_CURE, RunFailure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -279,7 +279,8 @@ impl OpenInput {
                 // Loads are not noted, so nothing tells which bytes the lost work has seen.
                 let reason = format!(
                     "the job had {} mapped at the snapshot, and that file has been written or touched since, so the \
-                         lost work may have seen other bytes; if it has not, add --resume, or else start anew with --fresh",
+                         lost work may have seen other bytes; if it has not, add --resume, or else start anew with --fresh; \
+                         {OUTSIDER_CURE}",
                     path.display()
                 );
                 return Ok(Finding::Changed(Changed { reason, is_another_file: false }));
@@ -311,7 +312,7 @@ impl OpenInput {
         };
         let reason = format!(
             "the job had {} open at the snapshot, and that file {what}; put the version that the job was reading \
-                 there ({} bytes) and run the same command again, or start anew with --fresh",
+                 there ({} bytes) and run the same command again, or start anew with --fresh; {OUTSIDER_CURE}",
             path.display(),
             then.bytes
         );

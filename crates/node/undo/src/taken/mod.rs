@@ -20,6 +20,7 @@ mod requests;
 mod survey;
 pub(crate) mod turns;
 
+use cutline_protocol::OUTSIDER_CURE;
 pub use redone::{Redone, RedoneList};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -31,8 +32,7 @@ pub use survey::{Output, Survey};
 pub struct TakenFiles(pub BTreeSet<PathBuf>);
 
 impl TakenFiles {
-    pub const CURES: &str =
-        "let scripts wait for `cutline confirm` or take only what `cutline files --settled` lists";
+    pub const CURES: &str = "start scripts with --beside, or let them wait for `cutline confirm` or take only what `cutline files --settled` lists";
 
     /// The first of them, and how many more there are.
     pub fn names(&self) -> String {
@@ -49,9 +49,8 @@ impl fmt::Display for TakenFiles {
             f,
             "another program has changed, removed, renamed or answered files of work that was lost, and might act on them \
              twice: {}; the last commit is intact; if that program is safe to repeat, or once you have undone what it \
-             did, run the same command with --if-taken redo; to avoid this, {}",
+             did, run the same command with --if-taken redo; {OUTSIDER_CURE}, or let it wait for `cutline confirm`",
             self.names(),
-            Self::CURES
         )
     }
 }

@@ -5,7 +5,7 @@
 //! which the lost work was waiting. Neither sign would do alone: scripts take output, and users repeat commands.
 //! Where both happen, a steering file differs from an answer in that the rank does not wait for it.
 
-use super::super::process::{hooks, page, settings};
+use super::super::process::{page, settings};
 use super::second_answers;
 use crate::agent::{is_any_output, is_name_of_output};
 use crate::read_counts::{ANSWERS, AWAITED, GONE_ON, MADE, REPEATED};
@@ -124,7 +124,7 @@ pub(super) fn check(
     };
     if has_come_before(read) && !is_too_old()? && !is_own()? {
         let _shield = CriticalSection::raise();
-        (hooks().doubt)(&format!(
+        super::stop_for_outsider(&format!(
             "has made a file again that a script had taken from the lost work, and now finds {0} with the same bytes for the \
              second time, so that may answer the repeated request and not the next; put the request's number into the \
              answer's name and start anew with --fresh, or add --exclude {0} if the file is right",

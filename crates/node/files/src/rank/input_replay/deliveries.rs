@@ -1,6 +1,6 @@
 //! Gives redone work the delivery that was [`Waiting`] at the loss, after those that the lost work had taken.
 
-use super::super::process::{hooks, settings};
+use super::super::process::settings;
 use super::sources::Purpose;
 use super::{InputReplay, check_replay, with};
 use crate::agent::is_name_of_output;
@@ -80,7 +80,7 @@ impl InputReplay {
             || waiting.lacks_any(lost, (&directory, name.as_ref()), settings().incarnation)?)
             && !is_name_of_output(&lost.journal, &read.real)?
         {
-            (hooks().doubt)(&format!(
+            super::stop_for_outsider(&format!(
                 "is redoing lost work that had taken {0} away, and another file was delivered under that name since, which the \
                  restore has set aside; add --exclude {0} and deliver the files again from the one that is there, or start anew \
                  with --fresh",
@@ -95,7 +95,7 @@ impl InputReplay {
             && is_edited(lost, &file, now)?
         {
             let aside = waiting.next(&directory, name.as_ref(), settings().incarnation)?;
-            (hooks().doubt)(&format!(
+            super::stop_for_outsider(&format!(
                 "is redoing lost work that had read {0}, and it has been edited in the place of the next delivery, which is {1}; \
                  make the edit there, put the earlier {0} back (with cp -p) and run the same command again, or start anew with \
                  --fresh",

@@ -7,7 +7,7 @@
 //! paths than the lost work can have. That says nothing about any other thread or child, which may be far behind.
 
 use super::super::kernel::nap_ns;
-use super::super::process::{hooks, page, settings};
+use super::super::process::{page, settings};
 use super::names::{links_from, resolve};
 use super::{InputReplay, edits, is_input, listed, noting};
 use crate::agent::{handling_of, is_any_output};
@@ -430,7 +430,7 @@ pub(super) fn is_ours(path: &Path) -> bool {
 }
 
 fn stop(name: &Path) {
-    (hooks().doubt)(&format!(
+    super::stop_for_outsider(&format!(
         "may be redoing lost work that had used {0}, which has been changed since, and a machine has failed before it had \
          synced its last notes; add --exclude {0} to have the job use what is there now, or start anew with --fresh",
         name.display()

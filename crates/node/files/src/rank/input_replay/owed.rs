@@ -3,7 +3,7 @@
 //! If the lost work had polled the name, the script may well deliver again, so the redone work is left to look for it.
 //! Nothing commits until it has come.
 
-use super::super::process::{hooks, page, settings, spoil};
+use super::super::process::{page, settings, spoil};
 use crate::read_counts::{Counts, name_in_key};
 use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
@@ -60,7 +60,7 @@ pub(super) fn check(directory: Option<&Path>) {
         && is_any(OWED_BELOW.as_ref())
         && directory.is_none_or(|it| is_any(&it.join(OWED_BELOW)))
     {
-        (hooks().doubt)(&format!(
+        super::stop_for_outsider(&format!(
             "has gone on without {}, which lost work had found in a directory of its own, and which has not been delivered \
              again; run the same command again and deliver it once that directory is there, or add --if-taken redo if the job \
              does not need it, or start anew with --fresh",

@@ -5,7 +5,7 @@
 
 use super::super::kernel::borrow;
 use super::super::operation::{self, Stall};
-use super::super::process::{hooks, page, settings};
+use super::super::process::{page, settings};
 use super::super::{known, listings};
 use super::names::{is_software, resolve, shielded};
 use super::owners::{Owner, Owners};
@@ -139,7 +139,7 @@ impl InputReplay {
             && Owners::read(&lost, &Own::so_far(&lost.journal, settings().incarnation)?)?.of_mode()?
                 == Owner::Other
         {
-            (hooks().doubt)(&format!(
+            super::stop_for_outsider(&format!(
                 "is redoing lost work that was not allowed to write to {0}, and somebody has allowed that since; give it the \
                  mode {1:o}, or whatever else had protected it, and run the same command again, or start anew with --fresh",
                 path.display(),

@@ -5,7 +5,7 @@
 
 use super::super::kernel::as_path;
 use super::super::operation::{self, Stall};
-use super::super::process::{hooks, page, settings};
+use super::super::process::{page, settings};
 use super::super::readers;
 use super::names::{RETRIES_MAX, check_delivery, resolve};
 use super::owners::{Owner, Owners, end_of, has_outputs_in, is_output};
@@ -224,7 +224,7 @@ fn stop(name: &Path, purpose: Purpose) -> isize {
         }
         Purpose::LinkRead => return super::stop(name, "that link has been changed since"),
     };
-    (hooks().doubt)(&format!(
+    super::stop_for_outsider(&format!(
         "is redoing lost work that had moved or linked {0} to {1}, and somebody has exchanged or removed the first since; put \
          it back and run the same command again, or add --exclude {0} to have it take what is there, or start anew with --fresh",
         name.display(),

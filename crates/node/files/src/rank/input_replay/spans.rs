@@ -6,7 +6,7 @@
 
 use super::super::kernel::{borrow, open_descriptors};
 use super::super::known::{self, Subject};
-use super::super::process::{hooks, owns_memory, page, settings};
+use super::super::process::{owns_memory, page, settings};
 use super::super::readers;
 use super::edits::WATCH;
 use super::noting::COPY_BYTES_MAX;
@@ -247,7 +247,7 @@ impl InputReplay {
                     .of_bytes(file, Status::cached(fd)?)?
                     == Owner::Other
             {
-                (hooks().doubt)(&format!(
+                super::stop_for_outsider(&format!(
                     "is redoing lost work that had {0} open or mapped, and that file has grown or changed, so it may not \
                      have the bytes that were read; add --exclude {0} to have it read what is there, or start anew with --fresh",
                     lost.entry.read.real.display()

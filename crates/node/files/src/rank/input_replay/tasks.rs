@@ -145,7 +145,7 @@ impl InputReplay {
 
 fn stop(name: &Path) {
     let _shield = CriticalSection::raise();
-    (hooks().doubt)(&format!(
+    super::stop_for_outsider(&format!(
         "had read {0} in work that was lost, and that file has been changed since; the ranks have shared out the work \
          differently this time, so it is not known which of them is to get which version; give each task's input a name of \
          its own, keep it until the job has ended, and start anew with --fresh, or add --exclude {0} if any version will do",
