@@ -44,4 +44,7 @@ system tests hold these rules.
 
 ## Results
 
-RESULTS
+The five scripts of `tests/generated/members.py` ran under `--beside`, with five node losses in each run. All 51 runs ended with 0 and were
+right, through 255 restores. Of 923 snapshots, 668 committed. Four gave way because a script had used a file before its cut that a rank had
+already changed, and losses or the job's end cost the others. It was a debug build on an overloaded machine, and 49 of the runs kept
+their snapshots in memory, so nothing is known of speed. No file server was tried.
