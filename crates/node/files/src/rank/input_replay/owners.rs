@@ -343,13 +343,15 @@ impl<'a> Owners<'a> {
 
     /// Whether `step` is another directory than the redone work has last put there.
     fn is_exchanged(&self, step: &Path) -> io::Result<bool> {
-        self.lost.journal.is_exchanged(settings().incarnation, step, self.lost)
+        // The check for task farms also judges opens that have been redone.
+        let is_due = self.lost.entry.read.kept == Kept::Listing || super::is_to_come(&self.lost.entry);
+        self.lost.journal.is_exchanged(settings().incarnation, step, (self.lost, is_due))
     }
 }
 
 /// For a machine's own directory. Its agent tells the logs of lost work if it does anything more.
 fn is_rolled_back_in_place(domain: crate::places::Domain) -> bool {
-    settings().layout.travelling().any(|(it, directory)| it == domain && !directory.role.is_temporary())
+    settings().layout.travelling().any(|(it, _)| it == domain)
 }
 
 /// For a directory that has other names than the `lost` work has seen, or a file that has. The job records either first.
