@@ -99,7 +99,7 @@ def missing_pages(source: Path) -> Iterator[str]:
 def commands() -> dict[str, set[str]]:
     """Each command of the reference, such as `node off`, with its options."""
     sections = re.findall(
-        r"^### `cutline ([a-z ]*[a-z]).*?$(.*?)(?=^#|\Z)", REFERENCE.read_text(), re.MULTILINE | re.DOTALL
+        r"^### `cutline ([a-z]+(?:[ -][a-z]+)*).*?$(.*?)(?=^#|\Z)", REFERENCE.read_text(), re.MULTILINE | re.DOTALL
     )
     found = {
         name: set(OPTION.findall(" ".join(re.findall(r"^\| `([^`]*)`", body, re.MULTILINE))))
