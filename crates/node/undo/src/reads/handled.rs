@@ -6,7 +6,7 @@
 use super::{Lost, Own, hash_at, name_at, name_hash, steps_to};
 use crate::codec::{decode, encode};
 use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
-use crate::identity::{FileId, Inode, Status};
+use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Entry, Key, KeyHash, Name};
@@ -17,9 +17,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const INCOMPLETE: &str = "handled-incomplete";
+/// The paths to which agents have brought files since.
+const BROUGHT: &str = "brought";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Handled {
@@ -161,12 +163,7 @@ impl Handled {
     }
 
     fn write(&self, lost: &Records) -> io::Result<()> {
-        let draft = lost.directory.join(format!("handled.{:x}", random()?));
-        let file = open_or_create(&draft)?;
-        write_all_at(&file, &encode(&lost.key, &lost.place("handled"), self), 0)?;
-        rustix::fs::fdatasync(file)?;
-        std::fs::rename(draft, lost.directory.join("handled"))?;
-        disk::sync(&lost.directory)
+        replace(lost, "handled", self)
     }
 
     /// Comes before the commit of `epoch`, which waits for all ranks. So the first does it for all.
@@ -208,7 +205,27 @@ impl Handled {
     }
 }
 
+/// Durably.
+fn replace(lost: &Records, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let draft = lost.directory.join(format!("{name}.{:x}", random()?));
+    let file = open_or_create(&draft)?;
+    write_all_at(&file, &encode(&lost.key, &lost.place(name), value), 0)?;
+    rustix::fs::fdatasync(file)?;
+    std::fs::rename(draft, lost.directory.join(name))?;
+    disk::sync(&lost.directory)
+}
+
+fn brought(lost: &Records) -> io::Result<BTreeSet<RawPath>> {
+    let bytes = unless_absent(std::fs::read(lost.directory.join(BROUGHT)))?;
+    bytes.map_or(Ok(BTreeSet::new()), |it| decode(&lost.key, &lost.place(BROUGHT), &it))
+}
+
 impl Lost {
+    /// See [`Journal::note_brought`].
+    pub fn brought(&self) -> io::Result<BTreeSet<RawPath>> {
+        brought(&self.records())
+    }
+
     pub fn handled(&self) -> io::Result<Handled> {
         Handled::read(&self.records())
     }
@@ -237,6 +254,18 @@ impl Journal {
     pub fn note_unrecorded_changes(&self) -> io::Result<()> {
         // A commit may be removing an old one.
         self.all_lost()?.iter().try_for_each(|it| unless_absent(it.set_mark(INCOMPLETE, true)).map(drop))
+    }
+
+    /// Likewise where it changes nothing but these `paths`. The disk must be locked.
+    pub fn note_brought(&self, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
+        let add_to = |lost: &Records| {
+            let mut all = brought(lost)?;
+            all.extend(paths.iter().map(|it| RawPath::from(it.as_path())));
+            replace(lost, BROUGHT, &all)
+        };
+        // The mark takes no block of a full disk.
+        let note = |lost| add_to(lost).or_else(|_| lost.set_mark(INCOMPLETE, true));
+        self.all_lost()?.iter().try_for_each(note)
     }
 
     /// Whether `path` is another directory than the last call of `incarnation` has put there, or else the rollback. The `lost`

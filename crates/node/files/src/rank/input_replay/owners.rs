@@ -338,6 +338,7 @@ impl<'a> Owners<'a> {
         let read = &self.lost.entry.read;
         Ok(read.is_during_cut
             || self.lost.is_handled_incomplete()
+            || may_be_brought(self.lost, |it| self.may_have_changed(it))?
             || resolve(&read.real)?.is_some_and(|it| it.0.travels() && !is_rolled_back_in_place(it.0)))
     }
 
@@ -347,6 +348,17 @@ impl<'a> Owners<'a> {
         let is_due = self.lost.entry.read.kept == Kept::Listing || super::is_to_come(&self.lost.entry);
         self.lost.journal.is_exchanged(settings().incarnation, step, (self.lost, is_due))
     }
+}
+
+/// Whether an agent has brought a file to the path of the `lost` read, to the way there, or below it. Where a name on the way
+/// `is_changed` by the job, the file may have been brought under another path.
+fn may_be_brought(lost: &Lost, is_changed: impl Fn(&Name) -> bool) -> io::Result<bool> {
+    let (brought, read) = (lost.brought()?, &lost.entry.read);
+    let is_on_way =
+        |step: &PathBuf| brought.contains(step.as_path()) || name_at(step).is_some_and(|it| is_changed(&it));
+    Ok(!brought.is_empty()
+        && (links_from(&read.real).any(|it| has_any_in(&brought, &it))
+            || [&read.real, &read.path].into_iter().any(|it| steps_to(it).iter().any(is_on_way))))
 }
 
 /// For a machine's own directory. Its agent tells the logs of lost work if it does anything more.
@@ -371,7 +383,8 @@ fn of_names_so_far(lost: &Lost) -> io::Result<Owner> {
     let is_unknown = read.is_during_cut
         || !lost.journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
         || lost.handled()?.has_file(file)
-        || lost.is_handled_incomplete();
+        || lost.is_handled_incomplete()
+        || may_be_brought(lost, |it| lost.own.has_entry(it))?;
     Ok(if is_unknown { Owner::Unknown } else { Owner::Other })
 }
 
