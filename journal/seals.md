@@ -30,7 +30,7 @@ has repeated its uses of them or a script has asked `cutline confirm`. After a p
 | Stop for every broken seal (e27eda35) | No recorded case was wrong. But 28 right cases stopped, 7 of them for good, and so did a run with a colleague's line in its log. Ten tests failed. |
 | One exclusive lock for each file (e27eda35) | A rank that was held up in a write held up all other writers of that file, and two tests hung. Now the lock is shared: the first to come compares, and the last to go seals. |
 | Drop the check of receipts (e27eda35) | It missed edits that keep the time, and left file servers with no guard. The check is back. |
-| Let a moved `ctime` break the seal | Every link moves it: the journal's pins, `cp -al`, another job that reads the file. Only a lock around each of our own would keep a job that is alone from stopping. It was not built. |
+| Let a moved `ctime` break the seal | Every link moves it: the journal's pins, `cp -al`, another job that reads the file. A form that allows for our own links [was built, and failed](#two-histories). |
 | Let a moved `ctime` ask for a hash | This was kept, for guarded files that the job reads and is not changing. It had a limit of 32 MiB, which was B1668's rest. Now a larger one is read too, without its holes; that was not timed. |
 | Seals on a file server | A client's cached status cannot be held against another client's call. The note that each process already sends at its first change and at its close serves as the seal, and costs no request. |
 | Guard the bytes of an input that the job has only renamed | That caused the seven lost runs. The replay of inputs gets those right, so only their names are guarded, except on a file server and after a power cut. |
@@ -133,7 +133,9 @@ always, and an open one after each commit. So a seal that held that time as it i
 
 These are from `twins.py costs`, which makes the bare calls. The first three rows are medians of 51, at a load of about 90. A store would need a page fault and such a receipt each time, which was not measured.
 
-**Where this proof does not reach.** In three cases more evidence could be had for less, and that is not built.
-- On a local disk without a power cut, `inotify` would report an edit that puts the time back, at two watches for each file. Or each of the journal's links and unlinks could renew the seal.
+**Where this proof does not reach.** In three cases more evidence could be had for less. One attempt was made, and taken out.
+- On a local disk without a power cut, `inotify` would report an edit that puts the time back, at two watches for each file. That is not built.
+  The attempt put the time of change into the seal, and let the notes of `times.rs` renew it at the journal's links and unlinks. It found the edit that the job had written over.
+  But it also stopped for `ln`, for `touch -a`, and for a link that came and went without its note, as when a node is lost between the two. It failed 3 of the 30 tests of seals.
 - On a server, it also reports a local edit of a mapped file on which the job makes calls. Those would have to be bracketed by a witness on that machine.
 - On NFS, a receipt sometimes has the checksum of the bytes that a small write has replaced, which would show an edit under it.

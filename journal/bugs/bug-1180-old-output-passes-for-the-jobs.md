@@ -21,9 +21,10 @@ That costs one link for each log. The case is `fixed/b1180_old_output_on_an_own_
 **Files that are brought back** to a disk that holds the snapshot were taken by somebody else, so they no longer mark the logs. Nor do the lists excuse anything before the first commit.
 Files that come to a spare are [guarded](../own-disks.md). The tests are in `files/tests/taken/own_disks.rs`.
 
-**In `$TMPDIR`, and on a disk that has lost a file which the rollback needed,** the lists excused everything. Now a damaged disk marks no logs. A `$TMPDIR` marks them only if the agent brings files there, or a job script may have staged it again.
+**In `$TMPDIR`, and on a disk that has lost a file which the rollback needed,** the lists excused everything. Now a damaged disk marks no logs. A `$TMPDIR` marks them only if a block comes or goes, or a job script may have staged it again.
+If the agent brings files back there, each log gets their paths (`brought`). Only those are excused, with what lies above and below them, and paths on which the job has changed a name.
 
 **Left open.** In `$TMPDIR` the lists excuse after a new command. A job script that stages it again removes and replaces old output just as an outsider does, between the same two commands, and that run must go on.
-They also excuse there once the agent has brought files, for which nothing was tried. The watch on open files and the doubt after a power cut still go by a size and a time.
+The watch on open files and the doubt after a power cut still go by a size and a time.
 
 **Test.** `nor_is_an_old_output_or_a_file_with_its_size_and_time_or_a_mode`.

@@ -199,17 +199,17 @@ fn old_output_in_the_temporary_directory_goes_again_when_it_went() {
     assert_eq!([(); 2].map(|()| scene.ranks[0].ask("stat old")), [before, after]);
 }
 
-/// B1180. The agent brings `other` back, which excuses nothing about `old`.
+/// B1180. The agent brings `d/other` back, which excuses nothing about `old`.
 #[test]
 fn so_it_does_when_another_file_has_been_brought_there() {
-    let mut scene = Scene::new(Stage::node_in_temporary, "append old 1; append other 1", "");
+    let mut scene = Scene::new(Stage::node_in_temporary, "append old 1; mkdir d; append d/other 1", "");
     let before = scene.ranks[0].ask("stat old");
     scene.script(&format!("{LATER}; mv old aside; echo 22 >old"));
     let after = scene.ranks[0].ask("stat old");
-    scene.obey("stat other");
-    scene.script("rm other");
+    scene.obey("stat d/other");
+    scene.script("rm -r d");
     scene.restore();
-    assert!(scene.stage.path("other").exists());
+    assert!(scene.stage.path("d/other").exists());
     assert_eq!([(); 2].map(|()| scene.ranks[0].ask("stat old")), [before, after]);
-    assert!(scene.goes_on_with("stat other; consult other; read; shut"));
+    assert!(scene.goes_on_with("stat d/other; consult d/other; read; shut"));
 }
