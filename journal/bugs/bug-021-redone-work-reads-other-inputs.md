@@ -104,4 +104,16 @@ The test is `so_does_a_library_that_a_child_loads_or_a_module_that_python_has_a_
 
 **Why the farms stay.** In one history, ranks 1 and 2 have both read version A of `input`, and rank 1 has then read B, which a script had staged for its task. After the loss rank 2 gets that task, and is given A. In the other, `input` is a steering file
 that the ranks read by the clock, and this time rank 2 comes first. The notes, the order of the opens and the checksums of the messages can be the same in both, and the second must go on. Only the meaning of the bytes parts them.
-Tasks that differ only after a message's first 64 bytes could be told by hashing whole messages. That is a pass over every byte that a rank receives, in every run, and it has not been built or measured.
+
+**The checksum now covers the first KiB of each message,** and not 64 bytes. The form `order` of `fixed/b021_farm_gives_a_task_the_wrong_input.py` ended with 0 and a wrong result before, and now stops.
+Hashing whole messages was built and taken out, since every run would pay for it. These are three alternating runs of a shortened `speed.c`, with a debug build on a machine at a load of 100, so they are rough.
+
+| Bytes hashed | One way for 1 MiB, in µs | The hash alone, best of 200 |
+|---|---|---|
+| 64 | 379, 1,053, 864 | 5 ns with the new hash |
+| 1 KiB | 800, 870, 724 | 142 ns |
+| All | 1,345, 1,313, 1,053 | 153 µs for 1 MiB, where a copy takes 26 µs |
+
+**A spare whose `/etc` is written anew** stopped a job that nobody had touched, since only the size and the time were compared. The note of a file of up to 256 KiB now has its hash, which costs a read at the first open in an epoch.
+A machine that has started since the lost open is excused for what it has written since its start, and for the time of a larger file. Excusing all of its files would miss an upgrade that is followed by a reboot.
+The tests are the table in `system_files.rs` and `a_file_of_the_operating_systems_with_a_new_time_stops_redone_work_only_if_its_bytes_differ`.
