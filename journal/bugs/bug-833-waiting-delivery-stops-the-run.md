@@ -31,4 +31,5 @@ A redone `rename` could go on as a link and a removal, but not over an existing 
 **An edit of the same size** between the redone change and the removal now stops the run too. The item must have the bytes that the lost work removed, or else the time that the job has itself left it with. An item of over 256 KiB has no such hash.
 The test is `nor_is_an_edit_lost_that_keeps_the_size_of_an_item_between_its_change_and_its_removal`.
 
-**Such an item** now stops the run unless it has the time that the job left it with, by the notes or by a commit's lists (`nor_is_one_of_an_item_that_is_too_large_for_a_hash`). One that the job still has open at its removal has no such time, and is not judged by this rule.
+**Such an item** now stops the run unless it has the time that the job left it with, by the notes or by a commit's lists (`nor_is_one_of_an_item_that_is_too_large_for_a_hash`). One that the job still has open at its removal has no such time. If the next delivery was waiting, the run then stops whether or not it was edited, and asks for the deliveries again
+(`a_large_item_that_is_removed_while_open_stops_the_run_until_it_is_delivered_again`).

@@ -67,4 +67,8 @@ The test is `a_file_in_a_directory_that_a_script_has_exchanged_since_the_rollbac
 | It removes or changes the job's new file in the moments of a cut | A rank that has not cut yet does that, a second time in the interval. Only its first change of a name has a record. | The order of all ranks' calls against the look: a shared counter in each call, which on a cluster is a round trip. |
 | It changes a file on an own disk, and that machine dies | Another rank of that machine changes it | The dead disk's records. They would have to reach a second machine before each call returns. |
 
-None of the three was built. The nearest measured cost is that of a sync for each look, [6.8 s for 2,000 against 0.34 s](../lost-notes-of-reads.md#the-options).
+**The first row was partly wrong.** The script's change moves D's time. If that is later than the end of the rollback, and the job has changed no name in D since, the change is somebody else's and is hidden (`Journal::is_unexplained`).
+The test is `a_scripts_change_in_a_directory_that_is_moved_in_early_does_not_pass_for_the_jobs`. The rule does not reach a change before the rollback, an edit in place, a file server, the time after the next commit, or a directory with names
+that are excluded or that the job changes too. Going by the time of the cut was not built: it would hide a delivery that had been staged in D before the lost look.
+
+The other two were not built. The nearest measured cost is that of a sync for each look, [6.8 s for 2,000 against 0.34 s](../lost-notes-of-reads.md#the-options).

@@ -547,3 +547,59 @@ fn so_does_a_library_that_a_child_loads_or_a_module_that_python_has_a_cache_of()
         finish(&mut job).exits_with(65).says(&format!("--exclude {name}"));
     }
 }
+
+/// As on a spare whose `/etc` is written anew.
+#[test]
+fn a_file_of_the_operating_systems_with_a_new_time_stops_redone_work_only_if_its_bytes_differ() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let mount = std::process::Command::new("mount").args(["-t", "tmpfs", "none", "/etc/opt"]).status();
+    assert!(mount.unwrap().success());
+    let install = "cd /etc/opt; echo 280 >co2; echo x=1 >ch4.py; python3 -m compileall -q ch4.py";
+    let script = "at('saved'); at('two'); __import__('sys').path.append('/etc/opt'); import ch4
+say(read('/etc/opt/co2')); at('lost')";
+    for (value, code) in [(280, 0), (560, 65)] {
+        let anew = format!("cd /etc/opt; echo {value} >co2; touch -d tomorrow co2 ch4.py");
+        finish(&mut lose_after_two_changes(script, [install, &anew])).exits_with(code);
+    }
+}
+
+/// B833.
+#[test]
+fn a_large_item_that_is_removed_while_open_stops_the_run_until_it_is_delivered_again() {
+    let take =
+        "fd = os.open('large', os.O_RDWR); os.write(fd, b'1'); open(os.environ['TEST_CUES'] + '/done', 'w')";
+    let model = model(&format!(
+        "at('saved'); {take}; at('changed'); os.remove('large'); at('lost'); say(read('large'))"
+    ));
+    let sandbox = model.sandbox();
+    shell(&sandbox, "truncate -s 300K large");
+    let mut job = save(&model, sandbox);
+    job.cue("saved");
+    step(&mut job, ["changed", "lost"], "echo 2 >next; mv next large; rm ../cues/changed ../cues/done");
+    job.kill_rank(0);
+    job.wait_until("the redone change", |job| job.sandbox.path("cues/done").exists());
+    shell(&job.sandbox, "printf 3 1<>large; touch -d tomorrow large; touch ../cues/changed");
+    job.wait().exits_with(65).says("work/large and deliver the files again");
+
+    job.run_instead(&plan(&model).options("--exclude large"));
+    job.wait_until("the first item's removal", |job| !job.sandbox.path("work/large").exists());
+    shell(&job.sandbox, "echo 3 >next; mv next large");
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "3\n");
+}
+
+/// B990. The redone work moves the directory before the looks, as if another rank were ahead.
+#[test]
+fn a_scripts_change_in_a_directory_that_is_moved_in_early_does_not_pass_for_the_jobs() {
+    let own = "exists(os.environ['TEST_CUES'] + '/lose') and (os.rename('other', 'away'), os.rename('in', 'other'))";
+    let script =
+        format!("at('saved'); {own}; say(exists('other/b'), exists('other/c')); at('two'); at('lost')");
+    let flag = "touch ../before; until [ in -nt ../before ]; do rm -f in/c; touch in/c; done";
+    for change in ["true", flag] {
+        let mut job = change_after_the_rollback(&script, &format!("{change}; touch ../cues/lose"));
+        finish(&mut job).exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "True False\n");
+    }
+}

@@ -257,6 +257,29 @@ impl Journal {
         }
     }
 
+    /// Whether `changed_ns` is after the rollback of `incarnation`, and the job has surely neither made `directory` since nor
+    /// changed a name in it. A file server's client may miss a record, and a commit drops some.
+    pub fn is_unexplained(
+        &self,
+        incarnation: Incarnation,
+        directory: FileId,
+        changed_ns: u64,
+    ) -> io::Result<bool> {
+        let marks = self.numbered("undone")?.into_iter();
+        let Some(([_, target], mark)) = marks.filter(|it| it.0[0] == incarnation.0).min() else {
+            return Ok(false);
+        };
+        if unless_absent(Status::at(&mark))?.is_none_or(|it| changed_ns <= it.changed_ns())
+            || self.is_remote()?
+        {
+            return Ok(false);
+        }
+        let is_explained = Past::read(self, self.epochs_from(Epoch(target))?, &Own::KINDS).and_then(|past| {
+            Ok(past.all_names().any(|it| it.0.directory == directory) || made_in(&past)?.contains(&directory))
+        });
+        Ok(self.floor()? <= Epoch(target) && !is_explained?)
+    }
+
     fn is_exchanged_since(
         &self,
         (incarnation, floor): (Incarnation, Epoch),

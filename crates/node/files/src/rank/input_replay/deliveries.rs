@@ -48,6 +48,18 @@ fn is_edited(lost: &Lost, inode: &Inode, now: Status) -> io::Result<bool> {
     Ok(now.size_bytes() != read.size_bytes || times.is_some_and(|(now_ns, then_ns)| now_ns != then_ns))
 }
 
+/// Whether [`is_edited`] cannot tell. An item that is too large for a hash, and that the job is still writing, may have any time.
+fn may_hide_edit(lost: &Lost, path: &Path) -> io::Result<bool> {
+    let read = &lost.entry.read;
+    let is_unhashed = read.hash.is_none() && lost.own.has_written(read.file);
+    let Some((file, now)) = super::what_is_named(path, false)?.filter(|_| is_unhashed) else {
+        return Ok(false);
+    };
+    Ok((file.id == read.file || lost.was_rebuilt_as(file.id)?)
+        && now.modified_ns() != read.modified_ns
+        && Own::so_far(&lost.journal, settings().incarnation)?.has_left_open(file.id))
+}
+
 impl InputReplay {
     /// A commit may fall between a removal's count and the removal itself, so earlier findings are kept.
     fn waiting(&mut self, journal: &Journal) -> io::Result<&Waiting> {
@@ -78,9 +90,10 @@ impl InputReplay {
         let Some((directory, name)) = directory.zip(path.file_name()) else { return Ok(false) };
         let waiting = self.waiting(&lost.journal)?;
         let has_next = waiting.has_name(&Name { directory: directory.id, name: name.into() });
-        if ((has_next && !is_removal)
+        if (((has_next && !is_removal)
             || waiting.lacks_any(lost, (&directory, name.as_ref()), settings().incarnation)?)
-            && !is_name_of_output(&lost.journal, &read.real)?
+            && !is_name_of_output(&lost.journal, &read.real)?)
+            || (has_next && may_hide_edit(lost, path)?)
         {
             (hooks().doubt)(&format!(
                 "is redoing lost work that had taken {0} away, and another file was delivered under that name since, which the \

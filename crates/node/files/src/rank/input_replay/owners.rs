@@ -272,6 +272,11 @@ impl<'a> Owners<'a> {
         }
         // Nothing records these, so they come and go with their directory.
         let is_unrecorded = paths.iter().any(|it| gaps::is_ours(it) || disk::is_python_cache(it));
+        if let Some(now) = now.as_ref().filter(|_| !is_unrecorded && !changed.is_empty())
+            && self.is_changed_since_rollback(paths, now)?
+        {
+            return Ok(Owner::Other);
+        }
         let ends = Vec::from_iter([then, now].into_iter().flatten().filter(|_| !is_unrecorded));
         let is_delivery =
             |it: &End| it.is_filled && self.has_made(it.entry.directory) && !self.may_have_changed(&it.entry);
@@ -299,6 +304,29 @@ impl<'a> Owners<'a> {
             }
         }
         Ok(Owner::Unknown)
+    }
+
+    /// Whether only another program can have changed names in the directory of `end`, which the job has moved into the path.
+    fn is_changed_since_rollback(&self, paths: &[PathBuf], end: &End) -> io::Result<bool> {
+        let mut above = paths.iter().flat_map(|it| it.ancestors().skip(1));
+        let open = |it| Some((it, Inode::open(&Path::join(it, ".")).ok()??));
+        let found = above.find_map(|it| open(it).filter(|it| it.1.id == end.entry.directory));
+        let Some((path, directory)) = found else { return Ok(false) };
+        let Ok(status) = directory.status() else { return Ok(false) };
+        // A file that is older than that has not come with the change.
+        let come_ns = Status::at(&path.join(&*end.entry.name)).map_or(u64::MAX, |it| it.changed_ns());
+        let may_lack_record = |it: io::Result<std::fs::DirEntry>| {
+            let is_plain = |it: std::fs::FileType| it.is_file() || it.is_dir() || it.is_symlink();
+            it.ok()
+                .filter(|it| it.file_type().is_ok_and(is_plain))
+                .map(|it| it.path())
+                .is_none_or(|it| gaps::is_ours(&it) || disk::is_python_cache(&it) || is_excluded(&it))
+        };
+        let (journal, changed_ns) = (&self.lost.journal, status.modified_ns().min(come_ns));
+        Ok(status.modified_ns() <= status.changed_ns()
+            && journal.is_unexplained(settings().incarnation, directory.id, changed_ns)?
+            && !self.has_written(directory.id)?
+            && path.read_dir().is_ok_and(|mut all| !all.any(may_lack_record)))
     }
 
     /// A rollback makes a directory again that the job has removed. Commits in between would know it by yet another identity.
