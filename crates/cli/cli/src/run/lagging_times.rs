@@ -1,38 +1,81 @@
 //! Refuses a GPFS that shows a write in a file's times only minutes later. An edit of a large or open input could be missed there.
 
 use crate::refusal::Refusal;
-use std::path::Path;
+use cutline_agent::Config;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 /// Nothing but this program of GPFS's shows the setting.
 const MMLSFS: &str = "/usr/lpp/mmfs/bin/mmlsfs";
+const RISK: &str = "so an edit of an input there could be missed";
 
-/// For the directory in which a new job works. Where the setting cannot be had, it is taken to be the default.
-pub(super) fn check(directory: &Path) -> Result<(), Refusal> {
-    let mounts = Path::new(MMLSFS).exists().then(|| std::fs::read_to_string("/proc/self/mounts").ok());
-    let (mounts, real) = (mounts.flatten().unwrap_or_default(), directory.canonicalize().unwrap_or_default());
-    let Some(device) = gpfs_device(&mounts, &real) else { return Ok(()) };
-    let asked = Command::new("timeout").args(["20", MMLSFS, device, "-E"]).stdin(Stdio::null()).output();
-    if !asked.is_ok_and(|it| has_lagging_times(&String::from_utf8_lossy(&it.stdout))) {
-        return Ok(());
+/// A device, the place where it is mounted, and its type.
+type Mount<'a> = [&'a str; 3];
+
+/// For a new job. It may open files on any GPFS, but is refused only for one that its command names or works in.
+pub(super) fn check(config: &Config) -> Result<(), Refusal> {
+    let table = std::fs::read_to_string("/proc/self/mounts").unwrap_or_default();
+    for warning in judge(&table, || named_paths(config), ask)? {
+        cutline_agent::say!("cutline: warning: {warning}");
     }
-    Err(Refusal::usage(
-        format!(
-            "{} is on a GPFS whose file times lag, so an edit of an input could be missed",
-            directory.display()
-        ),
-        "work on another file system, or ask its administrator to restore the default with `mmchfs DEVICE -E yes`",
-    ))
+    Ok(())
 }
 
-fn gpfs_device<'a>(mounts: &'a str, path: &Path) -> Option<&'a str> {
-    let rows = mounts.lines().filter_map(|it| Vec::from_iter(it.split(' ')).first_chunk::<3>().copied());
-    let [device, _, kind] = rows.filter(|it| path.starts_with(it[1])).max_by_key(|it| it[1].len())?;
-    (kind == "gpfs").then_some(device)
+fn named_paths(config: &Config) -> Vec<PathBuf> {
+    let mut paths = vec![config.working_folder.clone()];
+    paths.extend(config.shared_folders.iter().chain(&config.input_file).cloned());
+    for program in &config.programs {
+        let folder = config.working_folder.join(program.folder.as_deref().unwrap_or(Path::new("")));
+        paths.extend(program.words.iter().skip(1).map(|it| folder.join(it)));
+        paths.push(folder);
+    }
+    paths.iter().filter_map(|it| it.canonicalize().ok()).collect()
 }
 
-fn has_lagging_times(listing: &str) -> bool {
-    listing.to_lowercase().lines().any(|it| it.split_whitespace().take(2).eq(["-e", "no"]))
+fn ask(device: &str) -> String {
+    let asked = Command::new("timeout").args(["20", MMLSFS, device, "-E"]).stdin(Stdio::null()).output();
+    asked.map(|it| String::from_utf8_lossy(&it.stdout).into()).unwrap_or_default()
+}
+
+/// Returns the warnings. All are asked at once, since each may be slow to answer.
+fn judge(
+    table: &str,
+    named: impl FnOnce() -> Vec<PathBuf>,
+    ask: impl Fn(&str) -> String + Sync,
+) -> Result<Vec<String>, Refusal> {
+    let rows = table.lines().filter_map(|it| Vec::from_iter(it.split(' ')).first_chunk().copied());
+    let mounts: Vec<Mount> = rows.collect();
+    let mut doubtful = std::thread::scope(|scope| {
+        let gpfs = mounts.iter().filter(|it| it[2] == "gpfs");
+        let asked = Vec::from_iter(gpfs.map(|it| (it, scope.spawn(|| has_lagging_times(&ask(it[0]))))));
+        Vec::from_iter(asked.into_iter().map(|(it, answer)| (it, answer.join().ok().flatten())))
+    });
+    doubtful.retain(|(_, lags)| *lags != Some(false));
+    let named = if doubtful.is_empty() { Vec::new() } else { named() };
+    let mount_of =
+        |path: &Path| mounts.iter().filter(|it| path.starts_with(it[1])).max_by_key(|it| it[1].len());
+    let verdict = |(mount @ [device, place, _], lags): (&Mount, Option<bool>)| match (
+        lags,
+        named.iter().find(|it| mount_of(it) == Some(mount)),
+    ) {
+        (None, _) => {
+            Ok(format!("`mmlsfs {device} -E` does not say whether file times lag in {place}, {RISK}"))
+        }
+        (_, None) => Ok(format!("{place} is a GPFS whose file times lag, {RISK}")),
+        (_, Some(path)) => Err(Refusal::usage(
+            format!("{} is on a GPFS whose file times lag, {RISK}", path.display()),
+            format!(
+                "use another file system, or ask its administrator to restore the default with `mmchfs {device} -E yes`"
+            ),
+        )),
+    };
+    doubtful.into_iter().map(verdict).collect()
+}
+
+fn has_lagging_times(listing: &str) -> Option<bool> {
+    let says =
+        |value| listing.to_lowercase().lines().any(|it| it.split_whitespace().take(2).eq(["-e", value]));
+    (says("no") || says("yes")).then(|| says("no"))
 }
 
 #[cfg(test)]
@@ -40,14 +83,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_gpfs_that_says_so_has_lagging_times() {
-        let mounts = "/dev/sda / ext4 rw 0 0\nfs1 /work gpfs rw 0 0\nnone /work/fast tmpfs rw 0 0\n";
-        for (path, device) in [("/work/run", Some("fs1")), ("/workshop", None), ("/work/fast/run", None)] {
-            assert_eq!(gpfs_device(mounts, Path::new(path)), device, "{path}");
-        }
-        for (value, lags) in [("No", true), ("no", true), ("Yes", false)] {
-            let listing = format!("flag value description\n -E   {value}   Exact mtime mount option\n");
-            assert_eq!(has_lagging_times(&listing), lags);
+    fn every_gpfs_is_asked_and_a_named_one_whose_times_lag_is_refused() {
+        let table = "sda / ext4 rw\nfs1 /work gpfs rw\nfs2 /data gpfs rw\nnone /data/fast tmpfs rw\n";
+        for (value, input, warnings) in [
+            ("Yes", "/data/mesh", Some(0)),
+            ("No", "/data/mesh", None),
+            ("no", "/data/fast/mesh", Some(1)),
+            ("No", "/database", Some(1)),
+            ("", "/data/mesh", Some(1)),
+        ] {
+            let ask = |device: &str| {
+                format!(
+                    "flag value description\n -E  {}  Exact mtime\n",
+                    if device == "fs2" { value } else { "Yes" }
+                )
+            };
+            let verdict = judge(table, || vec!["/work/run".into(), input.into()], ask);
+            assert_eq!(verdict.ok().map(|it| it.len()), warnings, "{value} {input}");
         }
     }
 }

@@ -59,6 +59,7 @@ fn check_new_job(config: &Config, run: &Run) -> anyhow::Result<()> {
             )
         })?;
     }
+    lagging_times::check(config)?;
     if run.cluster.nodes.is_some() {
         return Ok(());
     }
@@ -69,7 +70,6 @@ fn check_new_job(config: &Config, run: &Run) -> anyhow::Result<()> {
             "name the directory of the job's output with --shared",
         ));
     };
-    lagging_times::check(journal.parent().unwrap_or(&journal))?;
     volatile::check_journal(journal.parent().unwrap_or(&journal), run.allow_memory_store)?;
     // The nodes would find this too, but only after they have made a journal of their own.
     config.objection_to_new_job().map_or(Ok(()), |objection| Err(Refusal::from(objection).into()))
