@@ -32,6 +32,18 @@ and `b102_power_cut_under_an_ext4_without_a_journal.py` shows it.
 On a loop device, making and renaming a small file took 21 ms instead of 5, and 26 instead of 8 beside another writer (single runs of debug builds, on a busy machine). It is not merged: each such sync waits for
 all that any program has written to the system's disk, and the test suite, which runs on such a disk and is bound by it, has not been run that way. A whole fix also has to sync so after the journal's other links.
 
+**That sync, and two cheaper forms, break the pause of 100 ms.** A rank would wait for it inside a file call, where it cannot be cut. A script made one record at a time on a root disk of this kind, while another process wrote
+and synced 512 MiB again and again, as a snapshot does. Other programs kept the machine very busy. Each form ran for a few seconds, twice, and the table has both runs.
+
+| A record is | Median, ms | Longest, ms | Waits over 100 ms |
+|---|---|---|---|
+| a link without a sync, as now | 0.3, 0.4 | 7, 13 | 0 of 483 |
+| a link and a sync of the whole disk | 52, 103 | 205, 1,448 | 23 of 82 |
+| a new file, synced with its directory | 7, 44 | 198, 257 | 15 of 209 |
+| a synced write into one file that has its blocks | 3, 26 | 181, 217 | 10 of 336 |
+
+The last is the least that a durable record can cost. Without that writer it took at most 26 ms, and the whole disk's sync up to 690. None was merged, since each would slow every job on such a disk.
+
 Withdrawing the mark after a whole sync cannot close the case. The mark has to be back before the next record, and a power cut between that and the next sync ends in the same stop.
 
 **A data disk of that kind is now refused.** A new job of one machine stops with 2 if its undo journal would lie on an ext4 that is known to have no journal, unless it is given `--allow-memory-store`.
