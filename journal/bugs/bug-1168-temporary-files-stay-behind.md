@@ -38,11 +38,13 @@ A `$TMPDIR` that holds the working directory shares the fate of the journal.
 
 **The edge.** At first a hard link across it, or the rename of a directory or a link, failed with `EXDEV`. A script that did not check went on without the file. Now no call gets that error from cutline.
 - A hard link is made, as between any two journals. A write while the file has names on both sides ends the job with 2, since one journal would not hear of it.
+  A program that copied at `EXDEV` and then wrote used to finish. Sending all such writes to the journal of shared files was tried in a rough form, without the marks of the link. One of two jobs was still refused, for a reason that was not traced.
+  The other stopped at its first restore, since the other journal took the writes for a script's. A whole fix has to roll the two journals back as one. Giving `EXDEV` again would bring back the script that goes on without its file.
 - A file that comes from the snapshot after a wipe is a copy, without its link. The run stops with 65 when it uses that name. Making the link again was not built, since the new `$TMPDIR` may be on another disk.
 - A rename is made of calls that the journals can undo (`rank/crossing.rs`). The old name goes at once, and the new one comes at once, but for a moment there is only a name that begins with `.moving`.
   Directories and links get new inodes. At first the job ended with 2 if one of its processes was in such a directory, which broke `cd $TMPDIR/run; mv $TMPDIR/run out`.
   Now that process moves to the new directory at the next cut, or when one of its calls would notice (`rank/left_behind.rs`). The job ends with 2 only if it uses a descriptor of the old one, or if the new one has moved again before that.
-  Each relative path that is not found, or that begins with `..`, costs a `readlink`. A program that is started by a relative path before any other such call is not found. Nor is a process led on if a cut falls inside the rename, after its subdirectory has gone.
+  Each relative path that is not found, or that begins with `..`, costs a `readlink`. So does each program that is started by a relative path. A cut waits while a process is in a directory that is being renamed, since a restore would lose the hidden name.
 - Refusing every such rename was not chosen, since it would stop `mv` and `shutil.move`, which had worked by copying.
 
 **Tests.** `all_that_a_reboot_has_wiped_comes_back_without_an_archive`, `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`, the tests about the edge in `real_temporary.rs`, and the cases of B1168. None makes a cut fall inside a rename.

@@ -85,6 +85,7 @@ def move(name):
 move('a'); assert os.getcwd() == work + '/a/inner'
 move('b'); assert sorted(os.listdir('../..')) == ['a', 'b']
 move('c'); assert os.listdir() == ['early']
+move('f'); os.symlink('/bin/true', work + '/f/inner/tool'); subprocess.check_call(['./tool'])
 move('d'); at('saved'); open('early', 'a').write('2')
 move('e'); open('late', 'w').write('3'); at('lost')",
     );
