@@ -269,3 +269,18 @@ fn a_file_that_is_made_between_a_cut_and_its_commit_is_not_taken_to_be_at_rest()
     scene.obey("append out 2; stat out");
     scene.node.file_manager.finish(Block(0)).unwrap();
 }
+
+#[test]
+fn a_second_rank_that_goes_on_writing_a_file_after_its_rename_is_no_script() {
+    let mut scene = Scene::new(Stage::sharing_node, "", "patch draft 0 1; rename draft out; patch out 0 22");
+    scene.ranks.clear();
+    scene.node.restore(scene.commit, &scene.piece).unwrap();
+    scene.ranks = scene.node.start(2, scene.commit);
+    for (rank, order) in [(1, "edit draft"), (1, "put 0 1"), (0, "rename draft out"), (1, "put 0 22")] {
+        scene.ranks[rank].ask(order);
+    }
+    scene.obey("stat out; patch out 2 3");
+    scene.ranks[1].ask("shut");
+    scene.commit();
+    assert_eq!(std::fs::read(scene.stage.path("out")).unwrap(), b"223");
+}
