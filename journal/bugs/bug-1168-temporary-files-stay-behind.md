@@ -42,7 +42,7 @@ A `$TMPDIR` that holds the working directory shares the fate of the journal.
 - A rename is made of calls that the journals can undo (`rank/crossing.rs`). The old name goes at once, and the new one comes at once, but for a moment there is only a name that begins with `.moving`.
   Directories and links get new inodes. At first the job ended with 2 if one of its processes was in such a directory, which broke `cd $TMPDIR/run; mv $TMPDIR/run out`.
   Now that process moves to the new directory at the next cut, or when one of its calls would notice (`rank/left_behind.rs`). The job ends with 2 only if it uses a descriptor of the old one, or if the new one has moved again before that.
-  Each relative path that is not found, or that begins with `..`, costs a `readlink`. A program that is started by a relative path before any other such call is not found. Nor is a process led on if a cut falls inside the rename, after its subdirectory has gone.
+  Each relative path that is not found, or that begins with `..`, costs a `readlink`. So does the start of a program by a relative path. A process is not led on if a cut falls inside the rename, after its subdirectory has gone.
 - Refusing every such rename was not chosen, since it would stop `mv` and `shutil.move`, which had worked by copying.
 
 **Tests.** `all_that_a_reboot_has_wiped_comes_back_without_an_archive`, `on_one_machine_temporary_files_reach_the_next_allocation_and_stay_at_the_end`, the tests about the edge in `real_temporary.rs`, and the cases of B1168. None makes a cut fall inside a rename.

@@ -85,6 +85,8 @@ def move(name):
 move('a'); assert os.getcwd() == work + '/a/inner'
 move('b'); assert sorted(os.listdir('../..')) == ['a', 'b']
 move('c'); assert os.listdir() == ['early']
+move('f'); open(f'{work}/f/inner/tool', 'w').write('#!/bin/true'); os.chmod(f'{work}/f/inner/tool', 0o755)
+subprocess.check_call(['./tool'])
 move('d'); at('saved'); open('early', 'a').write('2')
 move('e'); open('late', 'w').write('3'); at('lost')",
     );

@@ -12,6 +12,7 @@ use cutline_guest::{CriticalSection, stack};
 use cutline_private::Anchor;
 use cutline_undo::disk::make_directory;
 use cutline_undo::identity::{Status, kernel_name};
+use cutline_undo::link;
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, Timespec};
 use std::ffi::{CStr, CString, OsStr};
@@ -51,7 +52,7 @@ pub(super) fn note(hidden: &CStr, (from, path): (RawFd, &CStr)) {
         let (note, target) = (Anchor::private(&note).ok()?, [number.to_string().as_bytes(), &place].concat());
         // Lost work may have left one.
         let _ = rustix::fs::unlink(&*note);
-        rustix::fs::symlink(OsStr::from_bytes(&target), &*note).ok()
+        link::make(OsStr::from_bytes(&target), &*note).ok()
     });
 }
 
@@ -72,14 +73,14 @@ fn hidden_above(from: RawFd) -> Option<(PathBuf, PathBuf)> {
 
 /// None if there is no note yet, and nothing inside if the directory has gone from there too.
 fn successor((hidden, below): &(PathBuf, PathBuf)) -> Option<Option<CString>> {
-    let note = rustix::fs::readlink(note_path(hidden.as_os_str())?, Vec::new()).ok()?.into_bytes();
+    let note = link::read(note_path(hidden.as_os_str())?).ok()?.into_os_string().into_encoded_bytes();
     let (number, top) = note.split_at(note.iter().position(|byte| *byte == b'/')?);
     let top = Path::new(OsStr::from_bytes(top));
     let is_same = number_at(top).is_some_and(|it| it.to_string().as_bytes() == number);
     Some(CString::new(top.join(below).as_os_str().as_bytes()).ok().filter(|_| is_same))
 }
 
-/// At a cut, since a restore may give a deleted directory another name.
+/// At a cut, since a restore may give a deleted directory another name, and before a program is started by a relative path.
 pub(super) fn catch_up() {
     if let Some(now) = hidden_above(libc::AT_FDCWD).and_then(|it| successor(&it)).flatten() {
         let _ = rustix::process::chdir(&*now);
