@@ -1,7 +1,8 @@
 //! Stops redone work at a file in `/etc` or `/usr/lib` that has been changed since the lost work opened it.
 //!
 //! Those files differ between sound machines, so they are not compared with another machine's, and get no copy. One counts as
-//! changed only if it is another version, and has come to this machine after the lost open.
+//! changed only if it is another version, and has come to this machine after the lost open. A machine that starts may write all
+//! of `/etc` anew, so small files there are compared by their bytes, and another machine that has started since is not judged.
 
 use super::super::inputs::source_of_cache;
 use super::super::kernel::borrow;
@@ -13,13 +14,16 @@ use crate::places::Domain;
 use crate::read_counts::SYSTEM;
 use cutline_undo::identity::{FileId, Status};
 use cutline_undo::reads::{Kept, Limit, Read};
-use rustix::fd::RawFd;
+use rustix::fd::{AsFd, RawFd};
+use rustix::fs::{Mode, OFlags};
 use rustix::time::ClockId;
 use std::ffi::{CStr, OsStr};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use xxhash_rust::xxh3::xxh3_64;
 
+const HASHED_BYTES_MAX: u64 = 256 << 10;
 const PLACES: [&str; 4] = ["/etc/", "/usr/lib", "/lib/", "/lib64/"];
 /// What describes the machine, its users or its language. A machine that starts writes many of these anew.
 const OF_THE_MACHINE: [&str; 17] = [
@@ -62,6 +66,25 @@ pub(super) fn is_covered(name: &Path) -> bool {
     is_among(&PLACES) && !is_among(&OF_THE_MACHINE)
 }
 
+/// Stands for this machine, also after it has started again.
+fn machine() -> u64 {
+    xxh3_64(rustix::system::uname().nodename().to_bytes())
+}
+
+fn started_ns() -> u64 {
+    now_ns(ClockId::Realtime).saturating_sub(now_ns(ClockId::Boottime))
+}
+
+/// None for a file that comes with its time from a package or an image, as libraries do.
+fn hash_of(name: &Path, status: Status) -> Option<u128> {
+    // Closing a descriptor would drop the program's locks on the file.
+    let is_due = name.starts_with("/etc") && status.size_bytes() <= HASHED_BYTES_MAX;
+    (is_due && !super::super::locks::ever_locked_by_fcntl()).then_some(())?;
+    let file = rustix::fs::open(name, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let mut read = Read::of_file(name, name, FileId(0), status);
+    read.take_hash(file.as_fd()).ok().and(read.hash)
+}
+
 impl InputReplay {
     /// For a library that the loader has opened, or a module of Python's.
     pub(super) fn meet_unopened(&mut self, name: &Path) -> io::Result<()> {
@@ -81,6 +104,8 @@ impl InputReplay {
             if (now.size_bytes(), now.modified_ns()) != (then.size_bytes, then.modified_ns)
                 && now.changed_ns() >= then.changed_ns
                 && !settings().is_begun_anew
+                && (then.context == machine() || started_ns() < then.changed_ns)
+                && then.hash.is_none_or(|it| hash_of(name, now) != Some(it))
                 && let Some((file, _)) = what_is_at(name)?
                 && !super::owners::may_ever_have_written(&lost.journal, file.id)?
             {
@@ -98,6 +123,8 @@ impl InputReplay {
                 first: number,
                 is_own: true,
                 mode: 0,
+                hash: hash_of(name, now),
+                context: machine(),
                 changed_ns: now_ns(ClockId::RealtimeCoarse),
                 ..Read::of_file(&key, name, FileId(0), now)
             };
