@@ -331,6 +331,7 @@ fn a_file_call_fits_a_coroutines_small_stack() {
 fn an_mpi_call_takes_little_more_of_a_coroutines_stack_than_in_a_plain_run() {
     let calls = Workload::new(2, program("mpi/small_stack")).env("LD_BIND_NOW", "1");
     assert_eq!(calls.protected().interval("off").run().exits_with(0).stdout, "");
+    assert_eq!(calls.arg("cold").protected().interval("off").run().exits_with(0).stdout, "");
 }
 
 /// B1450
