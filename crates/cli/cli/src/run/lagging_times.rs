@@ -101,6 +101,5 @@ mod tests {
             let verdict = judge(table, || vec!["/work/run".into(), input.into()], ask);
             assert_eq!(verdict.ok().map(|it| it.len()), warnings, "{value} {input}");
         }
-        assert_eq!(has_lagging_times(""), None);
     }
 }

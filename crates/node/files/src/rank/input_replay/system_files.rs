@@ -21,9 +21,7 @@ use std::ffi::{CStr, OsStr};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use xxhash_rust::xxh3::xxh3_64;
 
-const HASHED_BYTES_MAX: u64 = 256 << 10;
 const PLACES: [&str; 4] = ["/etc/", "/usr/lib", "/lib/", "/lib64/"];
 /// What describes the machine, its users or its language. A machine that starts writes many of these anew.
 const OF_THE_MACHINE: [&str; 17] = [
