@@ -31,8 +31,10 @@ A mark with no text has 15. The test is the form `links`.
 
 The cost is one block for each record until the next commit, which made 43 µs of 28 in the trial above. It has not been timed in cutline. A record of more than 340 bytes, and no longer of more than 1,000, goes into a synced file.
 
-**Where the spelling does not fit,** because the disk is full or allows only 1,023 bytes as XFS does, the bare text is stored as before. The journal's link `created` is first made bare too, and stays so.
-The marks of the watch are always bare, since an open and a close must take no block; we had overlooked that until its test failed.
+**Where the spelling does not fit,** as on XFS, which allows 1,023 bytes, a record leads to a second name: a mark beside it whose name is the text in base64. The marks of the watch always do, since an open and a close
+must take no block. At first both were stored bare, which brought the old loss back after an ordinary restore. Such a record takes one more call, and one for each further 96 bytes. A change of a mark takes four more. Neither was timed.
+
+**If that fails too,** or a link other than a record meets a full disk, the bare text is stored. The journal's link `created` is first made bare too, and stays so.
 A tidying then takes that link, and the journal is known to be damaged instead of being rolled back wrongly.
 
 **So the heartbeat stays,** for that case and for `find -type l -delete`. The next commit needs none of the deleted links. Each node looks for `created` every ten seconds, and if that has gone it warns and asks for a snapshot
@@ -41,6 +43,6 @@ A tidying then takes that link, and the journal is known to be damaged instead o
 Two more ways were thought through. A file under the name that each link leads to would double the calls for every record. A journal that cannot be listed would keep `find` out, but also `cp -a`, `tar` and `du`, and not root.
 
 **A second name for each link** was tried outside cutline: a hard link to one file, named like the link's target. `find -xtype l` then found none of 2,000 links, and the cost was lost in the noise of a busy ext4. On NFS it is
-one more round trip for each record. That is why it was not chosen.
+one more round trip for each record. That is why only the links above have one.
 
 **Found by** independent testing of the files.

@@ -123,7 +123,7 @@ const LINKS_IN: &str = "links-in.0.0.";
 /// For a rank that is about to make a link into `$TMPDIR` in `directory`. The next snapshot makes the note durable.
 pub(crate) fn note_link_in(shared: &Journal, directory: &Path) -> rustix::io::Result<()> {
     let note = shared.entrance().join(format!("disk/{LINKS_IN}{:016x}", hash_path(directory)));
-    match rustix::fs::symlink(directory, note) {
+    match cutline_undo::link::make(directory, note) {
         Err(rustix::io::Errno::EXIST) => Ok(()),
         made => made,
     }
@@ -132,7 +132,7 @@ pub(crate) fn note_link_in(shared: &Journal, directory: &Path) -> rustix::io::Re
 pub(crate) fn directories_with_links(shared: &Journal) -> io::Result<Vec<PathBuf>> {
     let all = cutline_undo::disk::entries(&shared.entrance().join("disk"))?.into_iter().map(|it| it.path);
     let is_note = |it: &PathBuf| it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(LINKS_IN));
-    all.filter(is_note).map(std::fs::read_link).collect()
+    all.filter(is_note).map(cutline_undo::link::read).collect()
 }
 
 const COMMITTED: &str = "disk/committed.0.0";

@@ -4,6 +4,7 @@
 //! `./` and `../` all stay there, and a text is spelt in those three steps. See journal/bugs/bug-984-tidying-harms-the-journal.md.
 
 use crate::disk::{parent, unless_absent};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use rustix::fd::BorrowedFd;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, readlinkat, symlinkat, utimensat};
 use rustix::io::Errno;
@@ -17,6 +18,10 @@ const END: &[u8] = b"proc/self/stat";
 
 /// The longest text whose spelling always fits into a path.
 pub(crate) const TEXT_BYTES_MAX: usize = (4095 - 1 - END.len()) / 12;
+
+/// A second name begins with this, and holds at most so much of the text. A longer text goes through directories.
+const SECOND: char = '+';
+const NAMED_BYTES_MAX: usize = 96;
 
 /// The link by whose absence a journal is known to have lost links.
 const WITNESS: &str = "created";
@@ -44,10 +49,68 @@ pub fn make_at(text: impl AsRef<OsStr>, at: BorrowedFd, path: impl AsRef<Path>) 
     }
 }
 
-/// For a link that must take no block, in the journal at `top`.
-pub(crate) fn make_bare(text: &OsStr, top: &Path, path: &Path) -> io::Result<()> {
-    bare_witness(&top.join(WITNESS))?;
-    Ok(rustix::fs::symlink(text, path)?)
+/// Like [`make`], in a directory whose readers pass over [second names](is_second_name).
+pub(crate) fn make_long(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
+    match symlinkat(spell(text.as_bytes()), CWD, path) {
+        Err(Errno::NOSPC | Errno::DQUOT | Errno::NAMETOOLONG) => make_short(text, path),
+        result => result,
+    }
+}
+
+/// Likewise, but the link leads to a mark beside it whose name is the text. Up to 43 bytes then take no block.
+pub(crate) fn make_short(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
+    let name = |part| format!("{SECOND}{}", BASE64_URL_SAFE_NO_PAD.encode(part));
+    let target = PathBuf::from_iter(text.as_bytes().chunks(NAMED_BYTES_MAX).map(name));
+    let make_both = || {
+        let mut second = parent(path).to_path_buf();
+        for (at, name) in target.iter().enumerate() {
+            second.push(name);
+            let is_last = at + 1 == target.iter().count();
+            match if is_last { mark(&second) } else { rustix::fs::mkdir(&second, rustix::fs::Mode::RWXU) } {
+                Err(Errno::EXIST) => {}
+                made => made?,
+            }
+        }
+        symlinkat(&target, CWD, path)
+    };
+    match make_both() {
+        Ok(()) => Ok(()),
+        Err(Errno::EXIST) => Err(Errno::EXIST),
+        Err(_) => {
+            // A client that has had to repeat its request may have made the link all the same.
+            if !std::fs::read_link(path).is_ok_and(|it| it == target) {
+                remove_second_name(path, &target);
+            }
+            make(text, path)
+        }
+    }
+}
+
+pub(crate) fn is_second_name(name: &str) -> bool {
+    name.len() > 16 && unname(name.as_bytes()).is_some()
+}
+
+fn unname(target: &[u8]) -> Option<Vec<u8>> {
+    let part = |it: &[u8]| BASE64_URL_SAFE_NO_PAD.decode(it.strip_prefix(&[SECOND as u8])?).ok();
+    target.split(|it| *it == b'/').map(part).collect::<Option<Vec<_>>>().map(|it| it.concat())
+}
+
+/// Lets `change` remove or replace what is at `path`, and then removes the second name that it had.
+pub(crate) fn supersede(path: &Path, change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let old = std::fs::read_link(path).ok().filter(|it| unname(it.as_os_str().as_bytes()).is_some());
+    change()?;
+    if let Some(old) = old.filter(|old| !std::fs::read_link(path).is_ok_and(|it| it == *old)) {
+        remove_second_name(path, &old);
+    }
+    Ok(())
+}
+
+/// What cannot be removed goes with the directory.
+fn remove_second_name(link: &Path, target: &Path) {
+    let _ = std::fs::remove_file(parent(link).join(target));
+    for above in target.ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()) {
+        let _ = std::fs::remove_dir(parent(link).join(above));
+    }
 }
 
 /// Otherwise a tidying could take some records unnoticed, and a rollback would go wrong.
@@ -84,7 +147,7 @@ pub fn read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
 
 pub fn read_at(at: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
     let target = readlinkat(at, path, Vec::new())?.into_bytes();
-    Ok(OsString::from_vec(unspell(&target).unwrap_or(target)).into())
+    Ok(OsString::from_vec(unspell(&target).or_else(|| unname(&target)).unwrap_or(target)).into())
 }
 
 /// `/` stands for the bit 0, `./` for 10 and `../` for 11.
@@ -127,6 +190,21 @@ mod tests {
             assert!(path.exists() && read(&path).unwrap().into_os_string() == text, "{text:?}");
         }
         assert!(spell(&[255; TEXT_BYTES_MAX]).len() <= 4095);
+    }
+
+    #[test]
+    fn a_text_that_cannot_be_spelt_leads_to_a_second_name_which_goes_with_it() {
+        let top = tempfile::tempdir().unwrap();
+        let (witness, link) = (top.path().join(WITNESS), top.path().join("link"));
+        make("17", &witness).unwrap();
+        for (text, is_short) in [("/".repeat(43), true), ("x/".repeat(300), false)] {
+            if is_short { make_short(text.as_ref(), &link) } else { make_long(text.as_ref(), &link) }
+                .unwrap();
+            assert!(link.exists() && witness.exists() && read(&link).unwrap().as_os_str() == &*text);
+            assert_eq!(std::fs::read_link(&link).unwrap().as_os_str().len() < 60, is_short);
+            supersede(&link, || std::fs::remove_file(&link)).unwrap();
+            assert_eq!(std::fs::read_dir(top.path()).unwrap().count(), 1);
+        }
     }
 
     #[test]

@@ -86,6 +86,7 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("", ["own" | "serves" | "served" | "alone" | "unsynced", hash, rest @ ..])
         | ("inputs", [hash, rest @ ..]) => is_hash(hash) && rest.iter().all(|it| is_number(it)),
         ("", _) => false,
+        ("watched", _) if crate::link::is_second_name(name) => true,
         (_, words) => words.iter().any(|word| is_hash(word)),
     }
 }

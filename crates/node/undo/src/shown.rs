@@ -91,7 +91,7 @@ fn take_turn(journal: &Path, inode_number: u64) -> Option<Turn> {
 /// Only one can make a name. One that stays for too long is a dead holder's, and is taken over.
 fn take_turn_without_locks(journal: &Path, inode_number: u64) -> Option<Turn> {
     let path = note_path(journal, inode_number).with_extension("turn");
-    match wait_while(libc::EEXIST, || std::os::unix::fs::symlink("taken", &*Anchor::private(&path)?)) {
+    match wait_while(libc::EEXIST, || Ok(crate::link::mark(&*Anchor::private(&path)?)?)) {
         Err(error) if error.raw_os_error() != Some(libc::EEXIST) => None,
         _ => Some(Turn::Name(path)),
     }

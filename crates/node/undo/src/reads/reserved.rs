@@ -32,14 +32,14 @@ fn keep_open(files: Vec<(PathBuf, Inode)>) -> io::Result<()> {
     let (turn, mut kept) = (PathBuf::from(crate::records::random()?.to_string()), Vec::new());
     for (mark, file) in files {
         crate::disk::unless_absent(std::fs::remove_file(&mark))?;
-        rustix::fs::symlink(&turn, &mark)?;
+        crate::link::make(&turn, &mark)?;
         kept.push((mark, file));
     }
     if !kept.is_empty() {
         std::thread::Builder::new().name("kept-inputs".into()).spawn(move || {
             while !kept.is_empty() {
                 std::thread::sleep(Duration::from_secs(1));
-                kept.retain(|(mark, _)| mark.read_link().is_ok_and(|it| it == turn));
+                kept.retain(|(mark, _)| crate::link::read(mark).is_ok_and(|it| it == turn));
             }
         })?;
     }

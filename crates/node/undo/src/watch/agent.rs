@@ -202,7 +202,8 @@ impl Watch {
                 News::Beside(path) => Notice::Beside(path.to_path_buf()),
             };
             if is_dealt_with(&notice) {
-                notices.extend(unless_absent(fs::remove_file(&entry.path))?.map(|()| notice));
+                let removed = crate::link::supersede(&entry.path, || fs::remove_file(&entry.path));
+                notices.extend(unless_absent(removed)?.map(|()| notice));
             }
         }
         Ok(notices)

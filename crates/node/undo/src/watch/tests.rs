@@ -132,6 +132,14 @@ fn the_watch_ends_when_the_job_goes_on_in_a_file_that_does_not_grow() {
 }
 
 #[test]
+fn no_link_of_the_watch_leads_nowhere() {
+    let scene = Scene::after_a_loss();
+    scene.write("1");
+    let all = entries(&scene.journal.watch_directory()).unwrap();
+    assert!(!all.is_empty() && all.iter().all(|it| it.path.exists()));
+}
+
+#[test]
 fn an_open_and_a_close_write_no_link_that_takes_a_block() {
     let scene = Scene::after_a_loss();
     scene.write("1");
