@@ -56,7 +56,8 @@ That reads the log and all ranks' receipts once after a restore, which was not t
 
 **Still open.** On a file server, lines are compared up to the first race between the log's writers, and not beyond. There a receipt may name the wrong place, and one client's line may have replaced a part of another's.
 A checksum cannot tell such a mixture from an edit, so a job that is alone leaves the same unexplained bytes: see [two histories](../seals.md#two-histories). Appends would have to take turns across clients, at a flush for each line.
-Nor is an append by `pwrite` compared if it races with another program's, since that call does not tell where its bytes have landed. A search for its checksum could find it, and was not tried.
+On a local disk, an append by `pwrite` that has raced with another program's does not tell where it has landed. So the process searches what was added during the call, and takes the place if its bytes are there just once
+(`and_in_one_whose_call_does_not_tell_where_it_has_landed`). If they are there twice, or over 16 MiB were added, that line is still not compared.
 
 Since [B1030](bug-1030-correction-in-place.md) an edit that is found stops the run. Under `--if-taken redo`, a script that edits or touches the file during every repetition costs a restore and a set-aside version each time, until the run stops with 65 after sixteen.
 

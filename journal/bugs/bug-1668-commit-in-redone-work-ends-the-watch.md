@@ -21,6 +21,6 @@ until it is closed, so a `chmod` of it stops the run long after a loss. `--if-ta
 On a file server the guard goes by the notes of each close, the receipts and a hash. The tests are in `files/tests/taken/seals.rs`.
 
 **Left open.** An edit of mapped bytes from another client of a file server (B1030), which [leaves what a store leaves](../seals.md#two-histories).
-On a file server, an append to a log with several writers, for which nothing was tried.
+On a file server, a guarded log must have no bytes without a receipt before its writers' first race (`Rule::OwnLog`). An append after that race is still missed, since the job's own lines then lie where no receipt says (B3).
 
 **Tests.** `commits_in_the_middle_of_redone_work_do_not_end_that_watch` and those after it in `files/tests/taken/changes.rs`, and the generated cases with `committed`.

@@ -61,6 +61,18 @@ fn and_in_one_that_has_raced_with_a_colleagues() {
     }
 }
 
+/// B3.
+#[test]
+fn and_in_one_whose_call_does_not_tell_where_it_has_landed() {
+    for offset in [None, Some(3)] {
+        let mut scene = redoing_a_log();
+        let mut log = std::fs::File::options().append(true).open(scene.stage.path("out")).unwrap();
+        let line = "write 3 with RWF_APPEND at 0";
+        scene.ranks[0].hold_before(line, libc::SYS_pwritev2, || log.write_all(b"-").unwrap());
+        assert_eq!(finds_edit(scene, offset, "write 456"), offset.is_some());
+    }
+}
+
 #[test]
 fn and_in_one_that_has_taken_the_place_of_an_interrupted_one() {
     for offset in [None, Some(2)] {

@@ -130,6 +130,21 @@ fn a_file_servers_files_are_guarded_across_commits_too() {
     }
 }
 
+/// B1668.
+#[test]
+fn and_so_is_a_log_with_several_writers_there() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    let (first, second) = (format!("child append out 7; {}", HALVES[5].0), HALVES[5].1);
+    for script in ["true", "printf X >>out"] {
+        let stage = Stage::within(server.0.path(), 0);
+        let mut scene = Scene::on(stage, Stage::sharing_node, "append out 1", &format!("{first}; {second}"));
+        scene.restore();
+        scene.obey(&first);
+        scene.script(&format!("{LATER}; {script}"));
+        assert_eq!(scene.goes_on_with(second), script == "true", "{script}");
+    }
+}
+
 /// B1030. The first edit comes at once after the first store, and the others among the job's own calls.
 #[test]
 fn a_write_to_mapped_bytes_is_told_from_the_jobs_stores_and_calls() {

@@ -137,3 +137,37 @@ fn on_a_server_only_the_lines_from_the_first_race_on_are_excused() {
         assert_eq!(account.is_contradicted(Rule::Log { is_remote: true }, &mut now).unwrap(), is_found);
     }
 }
+
+fn line(start: u64, text: &[u8]) -> Change {
+    let cells = of_cells(start, &[text]).into_iter().map(|it| (it, None)).collect();
+    let how = How { is_append: true, ..How::default() };
+    Change::Write { range: start..start + text.len() as u64, cells, how }
+}
+
+/// B1668. Two writers have expected their lines at these offsets.
+#[test]
+fn an_append_to_a_log_that_is_read_back_on_a_server_is_found_before_the_first_race() {
+    for (starts, log, is_found) in
+        [([0, 2], "a b ", false), ([0, 2], "a b X", true), ([0, 3], "a Xb ", true), ([0, 0], "a b ", false)]
+    {
+        let mut account = Model::new().account;
+        account.add(1, line(starts[0], b"a "));
+        account.add(2, line(starts[1], b"b "));
+        account.sort();
+        let mut now =
+            Bytes::new(log.len() as u64, |_, buffer| io::Read::read_exact(&mut log.as_bytes(), buffer));
+        let data = crate::bytes::ranges(0..now.size_bytes);
+        assert_eq!(account.is_contradicted(Rule::OwnLog(&data), &mut now).unwrap(), is_found, "{log}");
+    }
+}
+
+#[test]
+fn a_promise_does_not_vouch_for_the_epoch_before_it() {
+    let promise = || Change::SentBelow { offset: 9, is_first_in_log: true };
+    for (first, sent_below) in [(vec![], 0), (vec![line(0, b"a")], 0), (vec![line(0, b"a"), promise()], 9)] {
+        let mut account = Account::default();
+        [Change::Created].into_iter().chain(first).for_each(|it| account.add_logged((1, Epoch(1)), it));
+        [line(1, b"b"), promise()].into_iter().for_each(|it| account.add_logged((1, Epoch(2)), it));
+        assert_eq!(account.sent_below(), sent_below);
+    }
+}

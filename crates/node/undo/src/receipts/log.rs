@@ -104,7 +104,7 @@ pub(crate) fn read_into(
                     if let Some(account) = accounts.get_mut(&successors.of(file, records.incarnation))
                         && records.epoch >= account.first_epoch
                     {
-                        account.add(writer, change);
+                        account.add_logged((writer, records.epoch), change);
                     }
                 }
             }

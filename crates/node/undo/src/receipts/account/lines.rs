@@ -75,6 +75,13 @@ impl Account {
         Ok(false)
     }
 
+    /// Whether a log on a file server has `data` that no receipt tells of, before its first race.
+    pub(super) fn has_other_lines(&self, bytes: &mut Bytes, data: &RangeSet<u64>) -> io::Result<bool> {
+        let unraced = data & &crate::bytes::ranges(0..self.first_collision(true).unwrap_or(u64::MAX));
+        Ok(self.origins == 1
+            && !self.unwritten_news(unraced, (bytes, &mut Bytes::new(0, |_, _| Ok(()))))?.is_empty())
+    }
+
     /// For pieces that overlap, in the order of their starts.
     fn lacks_bytes_of(&self, group: &[&Piece], now: Cell, is_placed: impl Fn(&Piece) -> bool) -> bool {
         let is_open = |at: u64| self.erased.contains_key(&at) || self.unknown.contains(&at);
