@@ -44,6 +44,9 @@ pub struct Settings {
     /// What the archive's marks add to that job's [`crate::wait::Stalls::vouched`].
     pub vouched: (crate::JobId, Epoch),
     pub has_archive: bool,
+    /// `--store archive`: hosts write their pieces straight there, and no node keeps a copy.
+    #[serde(default)]
+    pub stores_in_archive: bool,
     /// The archive's record of the job, for an empty ledger to go on from; or why it must not.
     pub heritage: Option<Result<Record, String>>,
     /// The job goes on from the newest commit of its heritage, which is on the machines' disks and not in the archive.
@@ -91,6 +94,11 @@ impl Settings {
         self.from.filter(|&snapshot| !record.has_gone_back_to(snapshot))
     }
 
+    /// With fewer live nodes, nothing can commit.
+    pub(crate) fn nodes_for_commit(&self) -> usize {
+        if self.stores_in_archive { 1 } else { self.replicas as usize }
+    }
+
     pub(crate) fn unix_ms(&self, now: Time) -> u64 {
         (self.unix_origin + now.0).as_millis() as u64
     }
@@ -104,6 +112,14 @@ impl Shape {
     /// Ranks are dealt in even blocks, the first ones taking the remainder.
     pub fn ranks_of(&self, block: Block) -> impl Iterator<Item = Rank> + use<> {
         self.rank_range(block).map(Rank)
+    }
+
+    /// For the user. The commands of `--beside` are saved as ranks are, under the numbers that follow the last rank's.
+    pub fn name_of(&self, rank: Rank) -> String {
+        match rank.0.checked_sub(self.ranks) {
+            Some(index) => format!("command {} of --beside", index + 1),
+            None => format!("rank {rank}"),
+        }
     }
 
     pub fn rank_range(&self, block: Block) -> Range<u32> {
