@@ -414,7 +414,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B830](bugs/bug-830-input-in-shared-memory.md) | Redone work read a later version of an input that lay in /dev/shm | fixed |
 | [B831](bugs/bug-831-ranks-in-turns-are-taken-for-a-farm.md) | Ranks that read a staged input in fixed turns are stopped if their messages hold a timer | open |
 | [B832](bugs/bug-832-waiting-delivery-taken-for-an-output.md) | A delivery that was waiting at a snapshot passed for the job's output, and a later one was skipped after a power cut | fixed |
-| [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | fixed for removals |
+| [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | A delivery that is waiting under a reused name at a loss stops the run | the wrong result is fixed; a stop is left |
 | [B834](bugs/bug-834-lines-during-a-rollback.md) | A colleague's lines that came during a rollback were neither in the log nor in a copy | partly fixed |
 | [B835](bugs/bug-835-closed-input-counts-as-open.md) | After a power cut, a small input that the job had just closed counts as open | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B840](bugs/bug-840-own-window-with-different-units.md) | A one-sided call on a rank's own window went to the wrong cell | fixed |
@@ -495,7 +495,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B987](bugs/bug-987-resume-undoes-a-signal.md) | A resume undoes a forwarded signal | fixed |
 | [B988](bugs/bug-988-delivery-lost-in-two-rollbacks.md) | A delivery is skipped after a rollback to a newer commit and one to an older | fixed |
 | [B989](bugs/bug-989-from-finds-later-files.md) | `--from` finds files that answer the given-up work | fixed |
-| [B990](bugs/bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | fixed for looks, listings and opens |
+| [B990](bugs/bug-990-exchanged-directory-is-listed.md) | Redone work lists a directory that a script has exchanged | partly fixed |
 | [B991](bugs/bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | fixed |
 | [B992](bugs/bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | fixed |
 | [B1000](bugs/bug-1000-restore-undoes-taskset.md) | A restore undoes a wrapper's `taskset` | fixed |
@@ -551,14 +551,14 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1165](bugs/bug-1165-own-relinked-input-blocks-the-resume.md) | A job that has moved its own link to an input is not resumed | fixed |
 | [B1166](bugs/bug-1166-power-cut-changes-the-result.md) | A power cut changes the result of a job that is alone | fixed |
 | [B1167](bugs/bug-1167-mended-input-is-replayed-stale.md) | An input that was refused, and then mended, is replayed stale | fixed |
-| [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | partly fixed |
+| [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | On one machine, files in `$TMPDIR` do not reach the next allocation | mostly fixed |
 | [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | A rollback makes the oldest restart file look the newest | partly fixed |
 | [B1170](bugs/bug-1170-rollback-fills-holes.md) | A rollback turns holes into data | fixed |
 | [B1171](bugs/bug-1171-times-before-1970.md) | A rollback loses times before 1970 | fixed |
 | [B1172](bugs/bug-1172-forty-locked-files.md) | Forty locked files stop all commits | fixed |
 | [B1173](bugs/bug-1173-full-disk-for-kept-files.md) | A full disk for kept files ends the run | fixed |
 | [B1174](bugs/bug-1174-rollback-writes-above-the-job.md) | A rollback writes far above the job's files, and the job's own changes are blamed on another program | fixed |
-| [B1180](bugs/bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | fixed for looks and listings |
+| [B1180](bugs/bug-1180-old-output-passes-for-the-jobs.md) | Any old output, and any file with its size and time, passes for the job's own | partly fixed |
 | [B1181](bugs/bug-1181-confirm-believes-a-cache.md) | `confirm` believed its own client's stale cache | fixed |
 | [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | Calls that failed are not noted, and a missing log of reads counts as empty | partly fixed |
 | [B1184](bugs/bug-1184-rotated-log-loses-the-run.md) | After a log's rotation, a loss left only `--fresh` | fixed |
@@ -771,13 +771,17 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2541](bugs/bug-2541-two-disks-have-one-root.md) | The roots of two disks that were made in the same second had one identity | fixed |
 | [B2542](bugs/bug-2542-owners-are-not-rolled-back.md) | A change of a file's owner or group was not rolled back | fixed |
 | [B2543](bugs/bug-2543-ended-block-vouches-for-removed-files.md) | A job that was alone stopped after one node's ranks had tidied up and ended | fixed |
-| [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | A deleted file that was open had a new time of change after a restore, and another inode number for a child | partly fixed |
+| [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | A deleted file that was open had a new time of change after a restore, and another inode number for a child | fixed |
 | [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | fixed |
 | [B2546](bugs/bug-2546-replaced-input-that-the-job-has-linked.md) | A rollback deleted a new input that the job had linked | fixed |
 | [B2547](bugs/bug-2547-rotated-log-that-the-job-then-packs.md) | Lines came twice after a script had rotated a log and the job had packed its successor | fixed |
 | [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | partly fixed |
 | [B2549](bugs/bug-2549-taken-open-log-is-not-put-back.md) | `--if-taken redo` did not put back an open log whose name the lost work had made again | fixed |
-| [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | A rollback brings back a removed input that the lost work had linked | open |
+| [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | A rollback brings back a removed input that the lost work had linked | fixed |
 | [B2552](bugs/bug-2552-removed-input-and-a-power-cut.md) | An open input is removed and the power is cut, and no cure works | fixed |
 | [B2553](bugs/bug-2553-redo-blames-a-delivery.md) | `--if-taken redo` stopped again, and blamed a delivery | fixed |
-| [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | A job among power cuts once ended early, with no node to take a copy | open |
+| [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | A job among power cuts once ended early, with no node to take a copy | open; the aborts are harmless |
+| [B2561](bugs/bug-2561-linked-program-stops-redone-work.md) | Linking and unlinking a child's large program stops redone work | open |
+| [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | After a power cut, all earlier output is printed again into a file that still has it | open |
+| [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
+| [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |

@@ -9,12 +9,12 @@ It goes strictly by what the bug's page shows:
 
 | Bug | What is left is | Why |
 |---|---|---|
-| [B3](bugs/bug-003-model-writes-into-converted-file.md) | not reached | Logs whose appends have raced, and an unread log on FUSE and SMB. [Receipts](receipts.md) check all else that is made again. |
-| [B4](bugs/bug-004-marker-comes-twice.md) | not reached | Removals at a cut, long after a rollback, on own disks and of a block that has ended. Nothing was built for those. |
+| [B3](bugs/bug-003-model-writes-into-converted-file.md) | not reached | On a file server, lines from a log's first race on. [Two histories](seals.md#two-histories) shows that a job alone leaves the same bytes, unless appends take turns. Locally, a raced `pwrite` whose bytes came twice. |
+| [B4](bugs/bug-004-marker-comes-twice.md) | **tried and failed** | A name that is used again around a cut. Two attempts missed it, the second for a reason that was not traced. |
 | [B11](bugs/bug-011-job-walks-into-its-journal.md) | not reached | Argued only: the removal could be pretended, at a price. |
-| [B18](bugs/bug-018-colleagues-lines.md) | not reached | Argued only: on a file server a dead client's own last line leaves the same bytes, and a note for each line would cost three requests. |
+| [B18](bugs/bug-018-colleagues-lines.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A synced receipt would take a line from 0.1 ms to 3.1 ms. |
 | [B20](bugs/bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
-| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | not reached | Partly fixed. Nothing was built for the rest. |
+| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | **tried and failed** | Hashing whole messages slowed every run, so only the first KiB is hashed. Farms that share inputs are only argued. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) covers lost notes. |
 | [B44](bugs/bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bugs/bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
 | [B52](bugs/bug-052-restore-needs-more-memory.md) | not reached | Nothing was tried. |
@@ -27,10 +27,10 @@ It goes strictly by what the bug's page shows:
 | [B88](bugs/bug-088-rank-kills-its-group.md) | not reached | Its page has an experiment, but no fix was built. |
 | [B95](bugs/bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. Binding to cores was not tried, and the one long pause was not traced. |
 | [B96](bugs/bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
-| [B100](bugs/bug-100-returning-nfs-client.md) | not reached | Argued only: a late creation names only the job's directory. A shared log with unknown hard links is left too. |
-| [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | **tried and failed** | Syncing the records' links does not save them. Other disks are refused, but not the root disk or a container's. Withdrawing the mark after a whole sync is untried. |
-| [B138](bugs/bug-138-answer-to-a-repeated-request.md) | not reached | Argued only: each case that is left makes the calls of a job that has to go on. |
-| [B139](bugs/bug-139-rmtree-across-a-cut.md) | not reached | A spare's own directories beyond the last 32, of which no journal knows. |
+| [B100](bugs/bug-100-returning-nfs-client.md) | **tried and failed** | A late creation. A hidden directory was tried by a script, and breaks `mkdir` locks, group inheritance and `rmdir`. The page argues that no design can fence it. |
+| [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | **tried and failed** | The root disk and a container's are not refused. A sync before each change survived one power cut, but in a script's trial each form of it waited over 100 ms beside a snapshot's writes, at worst 1.4 s. None was merged. |
+| [B138](bugs/bug-138-answer-to-a-repeated-request.md) | **shown impossible** | No call says which request a file answers, so a second answer and a second delivery leave the same traces. A script of `--beside` does not meet it. |
+| [B139](bugs/bug-139-rmtree-across-a-cut.md) | not reached | What the inventory lacks, and a spare with other mount points. To know every number, a snapshot would have to list the whole disk. |
 | [B420](bugs/bug-420-loop-one-segment-behind.md) | not reached | Argued only: such a command looks like a replacement's. |
 | [B422](bugs/bug-422-launcher-is-lost.md) | not reached | No fix has been tried. It would be a new feature. |
 | [B453](bugs/bug-453-slurm-node-without-its-directory.md) | not reached | Partly fixed. Its page has the rest. |
@@ -44,48 +44,48 @@ It goes strictly by what the bug's page shows:
 | [B722](bugs/bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | A reserve that the kernel could take back refused sound jobs, and was taken out. |
 | [B765](bugs/bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B831](bugs/bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
-| [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | not reached | Partly fixed. Its page has the rest. |
-| [B834](bugs/bug-834-lines-during-a-rollback.md) | not reached | Four ways were weighed for a log that another program holds open, and none was built. |
+| [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | not reached | The known wrong results now stop the run. A waiting delivery can still stop it needlessly. |
+| [B834](bugs/bug-834-lines-during-a-rollback.md) | **tried and failed** | A collapse in the place of the truncation was tried by a script, and shows readers padding. |
 | [B846](bugs/bug-846-window-is-not-served-outside-mpi.md) | not reached | It takes a thread inside the MPI, which was not built. |
 | [B971](bugs/bug-971-cluster-killed-at-its-end.md) | not reached | Partly fixed. Its page has the rest. |
 | [B972](bugs/bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Partly fixed. Its page has the rest. |
 | [B980](bugs/bug-980-listing-of-tmp-stops-the-run.md) | not reached | Partly fixed. Its page has the rest. |
-| [B982](bugs/bug-982-open-input-grows.md) | not reached | An edit that is put back with its time, beside a change of mode, links or name, or a later pin. Nothing was built for that. |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | not reached | The seconds before a running job notices, and a tidying between two commands. Two more ways were thought through. |
+| [B982](bugs/bug-982-open-input-grows.md) | **tried and failed** | Two stops were built, and both hit sound jobs. Only a private copy of each mapped input would tell. |
+| [B984](bugs/bug-984-tidying-harms-the-journal.md) | not reached | `find -type l -delete`, and links that are stored bare on a full disk or for a very long text. |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
-| [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Following an exchanged directory for opens too was taken out, after a job that was alone had stopped. |
+| [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
 | B1010 | not reached | It has no page. |
-| [B1030](bugs/bug-1030-correction-in-place.md) | not reached | Mapped bytes on file servers and own disks, open files on a file server, and edits that put the time back. [The seals' page](seals.md#what-leaves-no-evidence) argues that two further forms leave no evidence. |
-| [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A file that is taken from an own disk. The rehearsal errs towards going back. |
+| [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A local witness on a file server, and NFS's old checksums, were not built. |
+| [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A moved block's copy of an open input is compared only by the restore if it has no hash, or if the host cannot get its piece before. |
 | [B1130](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
-| [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | not reached | Links and empty directories in a `$TMPDIR` that stays behind. Nothing was built for those. |
-| [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | not reached | A full disk, two pins at once on a file server, and the time of birth. The time once moved at one restore in seventy. Thirty held after the last fix, which is too few to prove its cause. |
-| [B1180](bugs/bug-1180-old-output-passes-for-the-jobs.md) | not reached | Seals do not reach it. The agent would have to record which file it has brought to each path. |
-| [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | not reached | Refusals other than `EACCES`, and some after a power cut. Syncing the notes of those cost too many syncs. |
+| [B1168](bugs/bug-1168-temporary-files-stay-behind.md) | **tried and failed** | A write to a file that is linked across the edge of `$TMPDIR` ends the job with 2. One rough attempt failed. |
+| [B1169](bugs/bug-1169-oldest-restart-looks-the-newest.md) | not reached | More than 512 notes without room, or a file system that cannot set blocks aside. No reserve holds any number. |
+| [B1180](bugs/bug-1180-old-output-passes-for-the-jobs.md) | not reached | `$TMPDIR` after a new command, and paths that were brought back. Argued only: a job script that stages again acts just like an outsider. |
+| [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | **tried and failed** | Notes that a power cut has taken. Syncing them cost too many syncs. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) has the rest. |
 | [B1186](bugs/bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bugs/bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
 | [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Partly fixed. Its page has the rest. |
 | [B1324](bugs/bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1343](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
-| [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | not reached | A cut takes nothing of the stack now. A system call still takes a little. |
+| [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | **tried and failed** | Moving every call to another stack kills a collector that scans from a handler. What a call takes of the stack was not reduced. |
 | [B1473](bugs/bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | **tried and failed** | As for B1130. |
 | [B1487](bugs/bug-1487-announced-commit-is-dropped-under-slurm.md) | not reached | A commit is announced without its mark if that fails or takes over 4 s. |
 | [B1511](bugs/bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
-| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | not reached | Argued only: the job may by then know another file under the old number. |
-| [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | Edits in every second, and clocks that differ. Nothing was built for those. |
-| [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | not reached | Argued only: the lost looks say that the time moved, but not who moved it. |
+| [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | not reached | A replacement after the rollback, on a file server or beyond 128 inputs. Argued only: a hard link would break `gzip`. |
+| [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | A large file that also grows, an edit during a cut, and clocks that lag by over five minutes or differ between editors. Argued only. |
+| [B1612](bugs/bug-1612-directory-time-shows-the-future.md) | not reached | Two processes that change the directory, a file server, and a power cut. A `stat` after each change would only narrow it. |
 | [B1613](bugs/bug-1613-damaged-log-of-reads.md) | **tried and failed** | Writing the last count through to the disk cost more than one sync a step, and was taken out. |
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
-| [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | Own disks, some changes on file servers, and edits of large files that keep the size and time. |
-| [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | A sync of each receipt before its write would close most of it, and was not built. |
+| [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | On a file server, another client's edit of mapped bytes, and an append after a log's first race. [Two histories](seals.md#two-histories) has the argument. |
+| [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A sync for each receipt would take a small write from 19 µs to 638 µs. |
 | [B1731](bugs/bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | **tried and failed** | Files that are only read are fixed. The first fix gave wrong results on NFS 4 with others, and was taken out. |
 | [B1789](bugs/bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1953](bugs/bug-1953-touch-of-a-mapped-file.md) | not reached | Argued only: a `touch -m` raises the same events as a write. |
-| [B1990](bugs/bug-1990-refused-from-gives-up-commits.md) | not reached | Inputs on own disks, and files that both the job and the user have changed. The rehearsal errs towards going back. |
+| [B1990](bugs/bug-1990-refused-from-gives-up-commits.md) | not reached | As for B1104. Newer commits cannot be restored once the rollback has begun. |
 | [B2012](bugs/bug-2012-machine-with-an-old-job-never-joins.md) | not reached | Separate home folders, or a site's etcd. The command would have to ask the other machines, whose frozen answer names no job. |
 | [B2013](bugs/bug-2013-stand-in-is-missing-on-ssh-hosts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B2015](bugs/bug-2015-settled-hangs-with-the-archive.md) | **tried and failed** | A line of progress came after the call that hangs, and was taken out. |
@@ -93,16 +93,13 @@ It goes strictly by what the bug's page shows:
 | [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | not reached | It has been traced by reading, and its page has the options. None was built. |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | not reached | Argued only: a signature with `--env` would trade this stop for a wrong result. |
-| [B2205](what-a-file-system-promises.md) | not reached | A directory that is striped over several metadata servers. Nothing has run on Lustre. |
-| [B2207](what-a-file-system-promises.md) | not reached | Large and open inputs where times lag. Nothing has run on GPFS. |
-| [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reached | Cutline's own reads are mended. The report did not show again, before or after, so no cure is proved. |
+| [B2207](what-a-file-system-promises.md) | not reached | A lagging GPFS that only the program names gets a warning. Nothing has run on GPFS. |
+| [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reached | Cutline's own reads are mended. Two short protected runs of XIOS were right, which proves no cure, and nothing has run on NFS. |
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
-| [B2544](bugs/bug-2544-deleted-open-file-has-another-number.md) | not reached | A process that first looks at a deleted open file after the restore sees a new time of change. |
-| [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | not reached | An open output that is replaced by a file of its size, or on an own disk. Nothing was built for those. |
-| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | not reached | An edit of a file of which the journal has no copy. Argued only: a stop for every broken seal would lose runs with a colleague's line. |
-| [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | not reached | Found by independent testing. No fix has been tried. |
-| B2551 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
-| B2552 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
-| B2553 | not reached | Found by independent testing. It has no page, and no fix has been tried. |
-| [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | not reached | Seen once, and not traced. |
+| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | **tried and failed** | Logs that have also grown, and logs on a file server. Two stricter rules also stopped at a colleague's line. |
+| [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | not reached | The aborts are harmless. Why the test ended is not known. |
+| [B2561](bugs/bug-2561-linked-program-stops-redone-work.md) | not reached | The cause was found by reading. No fix has been built. |
+| [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | not reached | The cause was found by reading. No fix has been built. |
+| [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | not reached | Seen twice, and not traced. |
+| [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | not reached | Seen in a few runs under load, and not traced. |

@@ -1,4 +1,4 @@
-# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (fixed)
+# B1168: On one machine, files in `$TMPDIR` do not reach the next allocation (mostly fixed)
 
 Found by independent testing of real programs.
 

@@ -33,10 +33,25 @@ An input's pages are dropped after its copy or hash, so the program reads it fro
 | Pauses of 3 ms | 0 wrong of 5 | 0 of 5 | 0 of 6 |
 | Pauses of 200 ms | 0 of 6 | 0 of 6 | 0 of 6 |
 
-The machine was heavily loaded, and MooseFS held each run up for one to three times 30 s, also the plain ones. XIOS was not run again.
+The machine was heavily loaded, and MooseFS held each run up for one to three times 30 s, also the plain ones.
 
 So it is not proved that these reads caused the report, nor that the fix cures it. That a plain run was wrong too shows a race in MooseFS: a client's fill values can arrive after the other's rows. A read makes that client send its writes and wait, and so changes that race.
 A trace shows that cutline now makes none there. It still makes each write slower, which no fix can avoid.
+
+## XIOS, run again: too few runs to settle it
+Debian and conda-forge offered no package, so XIOS's trunk of December 2017 (RemiLacroix-IDRIS/XIOS, abea3eb1) was built unoptimised. Its `test_client` ran with two clients and two servers,
+and wrote one file collectively, each server through its own mount of MooseFS 3.0.117. `usleep` replaced its busy wait, whose calibration did not end under load.
+Cutline was a debug build of 49e58a4d, with `--interval 1s`. Up to three jobs ran at once, at a load of 70 to 90. Every variable's values were hashed; attributes were not compared.
+
+| Records | Plain | Protected |
+|---|---|---|
+| 40 | 2 right (35 and 97 s); 2 stopped early by us | None finished: 2 killed at the limit of 150 s, 1 stopped by us |
+| 5, to fit the time | 2 right (36 and 93 s) | 2 right, with the plain runs' hash (70 and 225 s, 2 and 4 commits); 2 stopped for want of time, one after about 200 s |
+
+Five runs before those, with the busy wait, did not finish: one plain run found no network interface, one protected run was killed at a limit of 40 s, and three were stopped before they had made the file.
+
+No finished run was wrong. But two short protected runs do not show a cure of five in five, and the report's own XIOS set-up was not at hand. Nothing was traced.
+Writes stalled in MooseFS in both modes, and protected runs took longer. Whether cutline's calls cause more stalls is not known.
 
 ## The verdict
 Nothing that is left of this is known to be cutline's.
@@ -45,3 +60,5 @@ Nothing that is left of this is known to be cutline's.
 - Since then 12 protected runs of 12 were right, but so were the 11 before the fix. So the runs prove no cure, and the argument rests on the trace.
 
 A refusal would have to stop every job on FUSE in which two machines write the same bytes. Those are right wherever the clients keep writes in order, and cutline cannot see whether they do.
+
+An independent reader, a model, did not accept this verdict without five runs of XIOS each way, and the small program on NFS. So the bug stays among the known issues.
