@@ -94,7 +94,7 @@ A file server adds a fourth. A client can send its bytes and die before it has s
 | Note a close after each write, as time allows | It was not built, since a close also tells the watch that a file is finished, and the rollback that no client has cached writes. |
 | Promise to send receipts first below some offset (`Change::SentBelow`) | This was kept. A process that writes seldom promises all. A burst gives up the bytes beyond its last write, and then all, in two requests. An older file costs one request for each process and snapshot. Nothing was timed. |
 | Hold a file with several writers against their promises | This was kept, if each has made one and none is a child, which may share an offset. The lowest promise counts. |
-| Watch mapped files with `inotify`, as on a local disk | This was kept (`seals/mapped/on_server.rs`). There is no witness, so any call of the job's on that file excuses all writes until the next cut. |
+| Watch mapped files with `inotify`, as on a local disk | This was kept (`seals/mapped/on_server.rs`). At first any call of the job's on that file excused all writes until the next cut. Now [the receipts bracket its writes](#two-histories). |
 
 A wrong guess: the first watch was set through the journal's pin, and saw nothing. `bindfs` shows each name of a file as an inode of its own.
 The agent also first asked whose a write was, and only then recorded it. Under a load of 100, the node was lost before that in 2 of 15 cases. Now it records the write at once, and the rollback asks again.
@@ -133,9 +133,15 @@ always, and an open one after each commit. So a seal that held that time as it i
 
 These are from `twins.py costs`, which makes the bare calls. The first three rows are medians of 51, at a load of about 90. A store would need a page fault and such a receipt each time, which was not measured.
 
-**Where this proof does not reach.** In three cases more evidence could be had for less. One attempt was made, and taken out.
+**Where this proof does not reach.** In three cases more evidence could be had for less. The first attempt was taken out, and the other two were kept.
 - On a local disk without a power cut, `inotify` would report an edit that puts the time back, at two watches for each file. That is not built.
   The attempt put the time of change into the seal, and let the notes of `times.rs` renew it at the journal's links and unlinks. It found the edit that the job had written over.
   But it also stopped for `ln`, for `touch -a`, and for a link that came and went without its note, as when a node is lost between the two. It failed 3 of the 30 tests of seals.
-- On a server, it also reports a local edit of a mapped file on which the job makes calls. Those would have to be bracketed by a witness on that machine.
-- On NFS, a receipt sometimes has the checksum of the bytes that a small write has replaced, which would show an edit under it.
+- On a server, it also reports a local edit of a mapped file on which the job makes calls. That is now used, with the receipts as the witness. A process that has mapped the file
+  logs that each write has returned (`Change::Returned`), at one more append to its log. After an event the agent counts the writes, and then empties its queue. If all had returned,
+  a later event with the same count is another program's. An edit is still missed if it comes between a call and that count, or is the first event after a cut while the job has the file open.
+  So it is after a truncation, an append, a change of attributes, or writes by several threads at once, and while a process that has not mapped the file has it open and written.
+  In a staged test on `bindfs` the edit stopped the rollback, and a job that was alone went on after 80 writes among stores. The cost was not timed.
+- On NFS, a receipt sometimes has the checksum of the bytes that a small write has replaced. The rollback now compares it with the same process's last write to the same range
+  (`edited_between`), for an open file, below its promise, and in a cell with one writer. A table of receipts finds the edit, and none without it. No real NFS was tried.
+  The first write after a cut has no such checksum, and another client's edit shows only once this client's cache has it.

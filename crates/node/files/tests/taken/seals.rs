@@ -327,6 +327,28 @@ fn a_write_to_mapped_bytes_on_a_server_is_the_jobs_only_if_it_has_made_a_call_on
     scene.stops_twice_at("out");
 }
 
+/// B1030. The script writes until it is seen, since an edit just after a call of the job's passes for that call.
+#[test]
+fn a_write_to_mapped_bytes_on_a_server_is_found_between_the_jobs_calls() {
+    let Some(server) = Mounted::by(FUSE) else { return };
+    let lost = format!("store out; edit out{}", "; put 1 3; store out; put 1 4".repeat(40));
+    for is_alone in [true, false] {
+        let stage = Stage::within(server.0.path(), 0);
+        let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", &lost);
+        if is_alone {
+            scene.restore();
+            continue;
+        }
+        let began = Instant::now();
+        while !scene.stage.journal_files().iter().any(|it| it.contains(".broken.")) {
+            assert!(began.elapsed() < Duration::from_secs(60));
+            scene.script("printf X 1<>out");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        scene.stops_at("out");
+    }
+}
+
 /// A lost client may have sent a receipt without its bytes.
 #[test]
 fn a_write_that_has_not_reached_the_server_is_no_edit() {

@@ -171,3 +171,23 @@ fn a_promise_does_not_vouch_for_the_epoch_before_it() {
         assert_eq!(account.sent_below(), sent_below);
     }
 }
+
+/// B1030. A second writer's cache may be stale, so what it has found proves nothing.
+#[test]
+fn an_edit_that_the_job_has_written_over_shows_in_the_checksum_of_the_old_bytes() {
+    for (is_edited, second_writer, is_found) in [(false, 1, false), (true, 1, true), (true, 2, false)] {
+        let mut model = Model::new();
+        model.write(1, 10, b"one");
+        if is_edited {
+            model.bytes[11] = b'X';
+        }
+        model.write(second_writer, 10, b"two");
+        model.account.sort();
+        let read = |offset: u64, buffer: &mut [u8]| {
+            io::Read::read_exact(&mut &model.bytes[offset as usize..], buffer)
+        };
+        let (mut now, mut at_cut) = (Bytes::new(CELL_BYTES, read), Bytes::new(0, read));
+        let news = model.account.written_news(&crate::bytes::ranges(0..CELL_BYTES), (&mut now, &mut at_cut));
+        assert_eq!(!news.unwrap().is_empty(), is_found);
+    }
+}

@@ -58,6 +58,8 @@ pub(crate) enum Change {
     /// A promise: until the next such receipt, the file server gets the receipt of each change that begins below `offset`
     /// before that change is made. So it knows all that the process has done to those bytes, even if the machine is lost.
     SentBelow { offset: u64, is_first_in_log: bool },
+    /// On a file server, for a file that the process has mapped: its write has returned, but may be in a cache alone.
+    Returned,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -22,7 +22,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Each takes two watches, and the user's other programs need some too.
 const FILES_MAX: usize = 1024;
@@ -88,6 +88,20 @@ pub struct Watcher {
     searches: BTreeMap<FileId, u32>,
     /// On a server: the last epoch for which a write to each file has been dealt with.
     judged: BTreeMap<FileId, Epoch>,
+    /// On a server: the files on which no call of the job's was under way when their events were last read.
+    rests: BTreeMap<FileId, Rest>,
+    /// The written files that the next reading of the events returns too.
+    put_off: BTreeSet<FileId>,
+    /// How often the events have been asked for.
+    round: u64,
+    /// Counting reads all receipts, so it gets only a tenth of the time.
+    next_count: Instant,
+}
+
+struct Rest {
+    round: u64,
+    epoch: Epoch,
+    calls: usize,
 }
 
 impl Watcher {
@@ -104,6 +118,10 @@ impl Watcher {
             is_on_server: None,
             searches,
             judged,
+            rests: BTreeMap::new(),
+            put_off: BTreeSet::new(),
+            round: 0,
+            next_count: Instant::now(),
         }
     }
 
@@ -178,6 +196,11 @@ impl Watcher {
 
     /// Reads all events, and returns the files that were written while they were sealed.
     pub fn read_events(&mut self) -> BTreeSet<FileId> {
+        self.round += 1;
+        &self.drain() | &std::mem::take(&mut self.put_off)
+    }
+
+    fn drain(&mut self) -> BTreeSet<FileId> {
         let (mut buffer, mut written) = ([MaybeUninit::uninit(); 4096], BTreeSet::new());
         let Some(events) = self.events.take() else { return written };
         let mut reader = inotify::Reader::new(&events, &mut buffer);
@@ -186,7 +209,7 @@ impl Watcher {
             if kind.contains(ReadFlags::QUEUE_OVERFLOW) {
                 // Any of the later events may have lost its neighbours too.
                 self.wanted.extend(std::mem::take(&mut self.witnesses).into_values());
-                (self.files, self.sealed) = Default::default();
+                (self.files, self.sealed, self.rests) = Default::default();
                 return written;
             } else if kind.contains(ReadFlags::IGNORED) {
                 self.files.remove(&watch);
@@ -211,14 +234,36 @@ impl Watcher {
         written
     }
 
+    /// On a server: whether the write has come while the job made no call on the file.
+    fn has_come_in_rest(&mut self, file: FileId, epoch: Epoch) -> io::Result<bool> {
+        let (rest, began) = (self.rests.remove(&file), Instant::now());
+        // A write that was read in the round of a count may have come before it.
+        let rest = rest.filter(|it| it.round < self.round && it.epoch == epoch);
+        if rest.is_none() && began < self.next_count {
+            self.put_off.insert(file);
+            return Ok(false);
+        }
+        let calls = on_server::finished_calls(&self.journal, file, epoch)?;
+        self.next_count = began + began.elapsed() * 10;
+        let Some(calls) = calls else { return Ok(false) };
+        // The events of the calls that have just been counted are in the queue by now.
+        let written = self.drain();
+        self.put_off.extend(written);
+        if !self.put_off.contains(&file) {
+            self.rests.insert(file, Rest { round: self.round, epoch, calls });
+        }
+        Ok(rest.is_some_and(|it| it.calls == calls))
+    }
+
     /// Durably. The write has come after all ranks had cut for `epoch`.
     pub fn note_written(&mut self, file: FileId, epoch: Epoch) -> io::Result<()> {
         let records = self.journal.records(self.incarnation, epoch);
         let is_excused = match self.is_on_server == Some(true) {
-            true if self.judged.insert(file, epoch) == Some(epoch) => true,
+            true if self.judged.insert(file, epoch) == Some(epoch) => !self.has_come_in_rest(file, epoch)?,
             true => {
                 on_server::note_announced(&records, file)?;
                 on_server::may_have_called(&self.journal, file, epoch)?
+                    && !self.has_come_in_rest(file, epoch)?
             }
             false => read(&self.journal, self.incarnation, file)?.is_none_or(|it| it.is_punched),
         };

@@ -1,7 +1,8 @@
 //! Tells the job's calls on a mapped file from other programs' where there is no witness, on a file server.
 //!
 //! A client's kernel announces the writes of its own machine. Each call of the job's has logged a receipt or a note before. So a write
-//! to a file that has neither is another program's.
+//! to a file that has neither is another program's. A write of the job's also logs that it has returned. So if all had returned before
+//! an event, and no other has begun by the time it is read, that event is another program's too.
 
 use super::NAPS;
 use crate::disk;
@@ -54,17 +55,31 @@ pub(crate) fn written_by_others(journal: &Journal, epochs: &[Records]) -> io::Re
     Ok(files)
 }
 
-/// Whether the job may have made a call on `file` since all its ranks have cut for `epoch`.
-pub(super) fn may_have_called(journal: &Journal, file: FileId, epoch: Epoch) -> io::Result<bool> {
+/// The receipts for `file` since the cut for `epoch`, and those before it.
+fn accounts(journal: &Journal, file: FileId, epoch: Epoch) -> io::Result<(Account, Account)> {
     let account = |epochs: Vec<Records>| {
         let mut accounts = BTreeMap::from([(file, Account::default())]);
         log::read_into(&mut accounts, &epochs, &Default::default())?;
         io::Result::Ok(accounts.remove(&file).unwrap_or_default())
     };
     let (since, before) = log::epochs(journal)?.into_iter().partition(|it| it.epoch >= epoch);
-    if account(since)?.has_call() || account(before)?.may_have_open_call() {
-        return Ok(true);
-    }
+    Ok((account(since)?, account(before)?))
+}
+
+/// Whether the job may have made a call on `file` since all its ranks have cut for `epoch`.
+pub(super) fn may_have_called(journal: &Journal, file: FileId, epoch: Epoch) -> io::Result<bool> {
+    let (since, before) = accounts(journal, file, epoch)?;
+    Ok(since.has_call() || before.may_have_open_call() || may_lack_receipts(journal, file, epoch)?)
+}
+
+/// A number that grows with each of those calls. None if one may be under way.
+pub(super) fn finished_calls(journal: &Journal, file: FileId, epoch: Epoch) -> io::Result<Option<usize>> {
+    let (since, before) = accounts(journal, file, epoch)?;
+    let is_open = before.may_have_open_call() && before.finished_writes().is_none();
+    Ok(if is_open || may_lack_receipts(journal, file, epoch)? { None } else { since.finished_writes() })
+}
+
+fn may_lack_receipts(journal: &Journal, file: FileId, epoch: Epoch) -> io::Result<bool> {
     for records in journal.epochs_from(epoch)? {
         let mut notes = records.notes(None)?.into_iter().flat_map(|it| it.1);
         // The receipts of appends may have been lost with their machine.
