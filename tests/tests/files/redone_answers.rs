@@ -410,6 +410,20 @@ fn a_changed_file_of_the_operating_systems_stops_redone_work_until_it_is_exclude
     assert_eq!(job.sandbox.read("work/result"), "1120\n");
 }
 
+#[test]
+fn one_that_has_been_written_anew_with_the_same_bytes_does_not() {
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let script = "at('saved'); at('two'); say(read('/etc/opt/co2')); at('lost')";
+    let mount = std::process::Command::new("mount").args(["-t", "tmpfs", "none", "/etc/opt"]).status();
+    assert!(mount.unwrap().success());
+    let changes = ["echo 280 >/etc/opt/co2", "echo 280 >/etc/opt/co2; touch -d tomorrow /etc/opt/co2"];
+    let mut job = lose_after_two_changes(script, changes);
+    finish(&mut job).exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "280\n");
+}
+
 /// B833.
 #[test]
 fn nor_is_an_edit_lost_that_keeps_the_size_of_an_item_between_its_change_and_its_removal() {
@@ -546,4 +560,18 @@ fn so_does_a_library_that_a_child_loads_or_a_module_that_python_has_a_cache_of()
         let mut job = lose_after_two_changes(&script, [install, &format!("echo >>{name}")]);
         finish(&mut job).exits_with(65).says(&format!("--exclude {name}"));
     }
+}
+
+#[test]
+fn redone_work_is_saved_before_it_has_become_the_program_that_the_lost_work_became() {
+    let rest = "echo at lost; until [ -e $TEST_CUES/lost ]; do sleep 0.02; done";
+    let model = model(&format!("at('saved'); os.execv('./shell', ['sh', '-c', '{rest}'])"));
+    let sandbox = model.sandbox();
+    shell(&sandbox, "cp /bin/sh shell");
+    let mut job = save(&model, sandbox);
+    step(&mut job, ["saved", "lost"], "rm ../cues/saved");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.snapshot_now();
+    finish(&mut job).exits_with(0);
 }

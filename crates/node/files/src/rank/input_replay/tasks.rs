@@ -8,6 +8,7 @@
 use super::super::process::{hooks, page, settings};
 use super::{Answer, InputReplay, edits, judge, may_have_lost, what_is_at, with};
 use crate::rank::operation::{self, Stall};
+use crate::read_counts::LOADS;
 use cutline_guest::CriticalSection;
 use cutline_undo::identity::FileId;
 use cutline_undo::reads::{Entry, Kept, Limit, Lost, Read};
@@ -53,6 +54,8 @@ pub(super) fn check_tasks(is_end: bool) -> io::Result<()> {
     let (layout, is_astray) = (&settings().layout, |it: &Entry| page().reads.may_be_astray(&it.read.path));
     let is_wanted = |it: &Entry| {
         it.read.is_file()
+            // That is no path, and a rank's program is compared when it is loaded.
+            && !it.read.path.ends_with(LOADS)
             && (is_astray(it) || it.numbers.start >= page().reads.count(&it.read.path))
             && !layout.excludes(&it.read.path)
             && !layout.excludes(&it.read.real)
