@@ -3,6 +3,7 @@
 //! That makes a new directory and deletes the old one, under a hidden name. The kernel keeps that name for whoever is
 //! still inside. So the name shows what has happened, and a note in the journal says where the directory is now.
 
+use super::captured::Busy;
 use super::crossing::{Call, refuse};
 use super::kernel::{as_path, borrow};
 use super::process::{hooks, settings};
@@ -80,11 +81,13 @@ fn successor((hidden, below): &(PathBuf, PathBuf)) -> Option<Option<CString>> {
     Some(CString::new(top.join(below).as_os_str().as_bytes()).ok().filter(|_| is_same))
 }
 
-/// At a cut, since a restore may give a deleted directory another name, and before a program is started by a relative path.
-pub(super) fn catch_up() {
-    if let Some(now) = hidden_above(libc::AT_FDCWD).and_then(|it| successor(&it)).flatten() {
+/// At a cut, since a restore may give a deleted directory another name. So the cut waits for the rename to end.
+pub(super) fn catch_up() -> Result<(), Busy> {
+    let Some(left) = hidden_above(libc::AT_FDCWD) else { return Ok(()) };
+    if let Some(now) = successor(&left).ok_or(Busy::Renaming)? {
         let _ = rustix::process::chdir(&*now);
     }
+    Ok(())
 }
 
 /// Whether `path` can be found from a deleted directory, so that no error would show that it starts in the wrong one.

@@ -6,7 +6,7 @@
 use super::{Lost, Own, hash_at, name_at, name_hash, steps_to};
 use crate::codec::{decode, encode};
 use crate::disk::{self, is_first, open_or_create, unless_absent, write_all_at};
-use crate::identity::{FileId, Inode, Status};
+use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Entry, Key, KeyHash, Name};
@@ -17,9 +17,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const INCOMPLETE: &str = "handled-incomplete";
+/// The paths to which agents have brought files since.
+const BROUGHT: &str = "brought";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Handled {
@@ -161,12 +163,7 @@ impl Handled {
     }
 
     fn write(&self, lost: &Records) -> io::Result<()> {
-        let draft = lost.directory.join(format!("handled.{:x}", random()?));
-        let file = open_or_create(&draft)?;
-        write_all_at(&file, &encode(&lost.key, &lost.place("handled"), self), 0)?;
-        rustix::fs::fdatasync(file)?;
-        std::fs::rename(draft, lost.directory.join("handled"))?;
-        disk::sync(&lost.directory)
+        replace(lost, "handled", self)
     }
 
     /// Comes before the commit of `epoch`, which waits for all ranks. So the first does it for all.
@@ -208,7 +205,27 @@ impl Handled {
     }
 }
 
+/// Durably.
+fn replace(lost: &Records, name: &str, value: &impl Serialize) -> io::Result<()> {
+    let draft = lost.directory.join(format!("{name}.{:x}", random()?));
+    let file = open_or_create(&draft)?;
+    write_all_at(&file, &encode(&lost.key, &lost.place(name), value), 0)?;
+    rustix::fs::fdatasync(file)?;
+    std::fs::rename(draft, lost.directory.join(name))?;
+    disk::sync(&lost.directory)
+}
+
+fn brought(lost: &Records) -> io::Result<BTreeSet<RawPath>> {
+    let bytes = unless_absent(std::fs::read(lost.directory.join(BROUGHT)))?;
+    bytes.map_or(Ok(BTreeSet::new()), |it| decode(&lost.key, &lost.place(BROUGHT), &it))
+}
+
 impl Lost {
+    /// See [`Journal::note_brought`].
+    pub fn brought(&self) -> io::Result<BTreeSet<RawPath>> {
+        brought(&self.records())
+    }
+
     pub fn handled(&self) -> io::Result<Handled> {
         Handled::read(&self.records())
     }
@@ -239,6 +256,18 @@ impl Journal {
         self.all_lost()?.iter().try_for_each(|it| unless_absent(it.set_mark(INCOMPLETE, true)).map(drop))
     }
 
+    /// Likewise where it changes nothing but these `paths`. The disk must be locked.
+    pub fn note_brought(&self, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
+        let add_to = |lost: &Records| {
+            let mut all = brought(lost)?;
+            all.extend(paths.iter().map(|it| RawPath::from(it.as_path())));
+            replace(lost, BROUGHT, &all)
+        };
+        // The mark takes no block of a full disk.
+        let note = |lost| add_to(lost).or_else(|_| lost.set_mark(INCOMPLETE, true));
+        self.all_lost()?.iter().try_for_each(note)
+    }
+
     /// Whether `path` is another directory than the last call of `incarnation` has put there, or else the rollback. The `lost`
     /// log has what commits have kept of those calls. They keep what the rollback has left only while its use `is_due`.
     pub fn is_exchanged(
@@ -255,6 +284,29 @@ impl Journal {
                 return answer;
             }
         }
+    }
+
+    /// Whether `changed_ns` is after the rollback of `incarnation`, and the job has surely neither made `directory` since nor
+    /// changed a name in it. A file server's client may miss a record, and a commit drops some.
+    pub fn is_unexplained(
+        &self,
+        incarnation: Incarnation,
+        directory: FileId,
+        changed_ns: u64,
+    ) -> io::Result<bool> {
+        let marks = self.numbered("undone")?.into_iter();
+        let Some(([_, target], mark)) = marks.filter(|it| it.0[0] == incarnation.0).min() else {
+            return Ok(false);
+        };
+        if unless_absent(Status::at(&mark))?.is_none_or(|it| changed_ns <= it.changed_ns())
+            || self.is_remote()?
+        {
+            return Ok(false);
+        }
+        let is_explained = Past::read(self, self.epochs_from(Epoch(target))?, &Own::KINDS).and_then(|past| {
+            Ok(past.all_names().any(|it| it.0.directory == directory) || made_in(&past)?.contains(&directory))
+        });
+        Ok(self.floor()? <= Epoch(target) && !is_explained?)
     }
 
     fn is_exchanged_since(
