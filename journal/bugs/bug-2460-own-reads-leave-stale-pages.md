@@ -38,20 +38,28 @@ The machine was heavily loaded, and MooseFS held each run up for one to three ti
 So it is not proved that these reads caused the report, nor that the fix cures it. That a plain run was wrong too shows a race in MooseFS: a client's fill values can arrive after the other's rows. A read makes that client send its writes and wait, and so changes that race.
 A trace shows that cutline now makes none there. It still makes each write slower, which no fix can avoid.
 
-## XIOS, run again: too few runs to settle it
-Debian and conda-forge offered no package, so XIOS's trunk of December 2017 (RemiLacroix-IDRIS/XIOS, abea3eb1) was built unoptimised. Its `test_client` ran with two clients and two servers,
-and wrote one file collectively, each server through its own mount of MooseFS 3.0.117. `usleep` replaced its busy wait, whose calibration did not end under load.
-Cutline was a debug build of 49e58a4d, with `--interval 1s`. Up to three jobs ran at once, at a load of 70 to 90. Every variable's values were hashed; attributes were not compared.
+## XIOS, run again: no finished run was wrong
+XIOS's trunk of December 2017 (RemiLacroix-IDRIS/XIOS, abea3eb1) was built unoptimised, with `usleep` in place of its test's busy wait. Its `test_client` ran with two clients and two servers,
+and wrote one netCDF-4 file collectively, each server through its own mount of MooseFS 3.0.117. Each run had its own MooseFS on one machine, with chunks in memory. The runs overlapped, at a load of up to about 160.
+Cutline was a debug build of 49e58a4d, with `--interval 1s` and no fault. Every variable's values were hashed, and the fields were checked against their formula; attributes were not compared.
 
 | Records | Plain | Protected |
 |---|---|---|
-| 40 | 2 right (35 and 97 s); 2 stopped early by us | None finished: 2 killed at the limit of 150 s, 1 stopped by us |
-| 5, to fit the time | 2 right (36 and 93 s) | 2 right, with the plain runs' hash (70 and 225 s, 2 and 4 commits); 2 stopped for want of time, one after about 200 s |
+| 10 | 6 right of 6 (64 to 126 s) | 5 finished, all with the plain hash (232 to under 387 s; 4, 5, 5, 6 and 6 commits). 2 stopped unfinished for want of time |
+| 5 | 5 right of 5 (42 to 126 s) | 7 finished, all with the plain hash (15 to 296 s; 0, 1, 1, 2, 4, 4 and 5 commits). 2 that started late were stopped for want of time |
 
-Five runs before those, with the busy wait, did not finish: one plain run found no network interface, one protected run was killed at a limit of 40 s, and three were stopped before they had made the file.
+The limit of 300 s was lifted for the protected runs of 10 records.
 
-No finished run was wrong. But two short protected runs do not show a cure of five in five, and the report's own XIOS set-up was not at hand. Nothing was traced.
-Writes stalled in MooseFS in both modes, and protected runs took longer. Whether cutline's calls cause more stalls is not known.
+An earlier attempt finished two runs each way with 5 records, all right. With 40 records, two plain runs were right and no protected run finished (two were killed at 150 s). Its other runs were stopped early or did not start.
+
+So the report was not reproduced. That does not prove that the fix cured it: no build from before the fix was run with XIOS, the lab's own set-up was not at hand, and nothing was traced.
+Writes stalled in MooseFS in both modes, and protected runs mostly took much longer. Six snapshots or more were given up because a rank was in a long file operation. Whether cutline causes more stalls is not known.
+
+## On NFS
+The small netCDF-4 program ran under cutline on Linux's own NFS, in emulated machines: one rank on each of two clients, cached attributes trusted for an hour, three snapshots between the file's creation and its close, and no fault.
+It ran once on version 3 and once on 4.2. Both times the server's file was byte for byte that of a plain run on a local disk, and none of its 311,040 values was wrong.
+Two runs cannot rule out a rare race, and emulated clients are slow. Not run on NFS: a plain run, the build before the fix, a loss with this program, and XIOS.
+The test is `two_clients_write_their_rows_of_one_netcdf_4_file`, in `make test-nfs`.
 
 ## The verdict
 Nothing that is left of this is known to be cutline's.
@@ -61,4 +69,4 @@ Nothing that is left of this is known to be cutline's.
 
 A refusal would have to stop every job on FUSE in which two machines write the same bytes. Those are right wherever the clients keep writes in order, and cutline cannot see whether they do.
 
-An independent reader, a model, did not accept this verdict without five runs of XIOS each way, and the small program on NFS. So the bug stays among the known issues.
+An independent reader, a model, asked for five runs of XIOS each way, and for the small program on NFS. Those are the runs above. They prove no cure, so the bug stays among the known issues.
