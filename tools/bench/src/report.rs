@@ -16,6 +16,8 @@ pub(crate) struct Row {
     label: String,
     pub(crate) spread: Spread,
     judged: Option<(Bar, Verdict)>,
+    /// Lines that are printed below it.
+    pub(crate) details: Vec<String>,
 }
 
 /// What a figure must reach, and what it aims for. Better lies in the direction from the one to the other.
@@ -47,7 +49,13 @@ impl Report {
         samples: impl IntoIterator<Item = f64>,
     ) -> &mut Row {
         let spread = samples.into_iter().collect();
-        self.0.push_mut(Row { name: name.into(), label: label.into(), spread, judged: None })
+        self.0.push_mut(Row {
+            name: name.into(),
+            label: label.into(),
+            spread,
+            judged: None,
+            details: Vec::new(),
+        })
     }
 }
 
@@ -94,7 +102,8 @@ impl fmt::Display for Row {
         write!(formatter, "{label:56}{median:9.2}{least:9.2}{most:9.2}{:9}", spread.samples().len())?;
         judged.map_or(Ok(()), |(Bar { must, aim }, verdict)| {
             write!(formatter, "{must:7}{aim:7}  {}", verdict.word())
-        })
+        })?;
+        self.details.iter().try_for_each(|line| write!(formatter, "\n    {line}"))
     }
 }
 

@@ -17,7 +17,7 @@ pub(crate) use load::Load;
 pub(crate) use meter::Span;
 pub(crate) use processes::{Process, cores};
 pub(crate) use protected::Run;
-pub(crate) use trial::{Plan, Trial, Victim};
+pub(crate) use trial::{Plan, Snapshot, Trial, Victim};
 
 use crate::options::{Options, Part};
 use anyhow::{Context, Result, ensure};
