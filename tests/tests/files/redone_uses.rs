@@ -99,6 +99,32 @@ fn a_flag_that_was_polled_until_a_power_cut_is_not_seen_early() {
     stops_or_finds_the_same(poll, &format!("say({poll})"), "touch flag", ("flag", "False"));
 }
 
+/// B1010. The polls are slow enough for the agent to sync their limits ahead of time, before the cut and after it. The flag
+/// comes at the very last poll of the lost work, which the lowest limit that is still too low would let through.
+#[test]
+fn nor_is_one_whose_limits_the_agent_has_synced() {
+    let before = "def poll(count, last=lambda: 0):
+    for n in range(count - 1): exists('flag'); time.sleep(0.03)
+    last()
+    return exists('flag')
+def is_redone(): return exists(os.environ['TEST_CUES'] + '/done')
+poll(11)";
+    let Some((mut job, _disk)) =
+        resume_after_a_power_cut(before, "say(poll(40, lambda: is_redone() and at('last')))", "")
+    else {
+        return;
+    };
+    job.cue("saved");
+    job.prints("at last");
+    shell(&job.sandbox, "touch flag");
+    job.cue("last");
+    let outcome = finish(&mut job);
+    match outcome.code {
+        0 => assert_eq!(job.sandbox.read("work/result").trim(), "False"),
+        _ => _ = outcome.exits_with(65).says("work/flag"),
+    }
+}
+
 #[test]
 fn nor_is_one_missed_that_was_seen_in_a_burst_beside_the_jobs_output() {
     stops_or_finds_the_same(

@@ -10,7 +10,6 @@ use cutline_protocol::{Block, Incarnation, Rank};
 use cutline_undo::Journal;
 use cutline_undo::reads::RankLogs;
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -43,15 +42,10 @@ impl ReadLogs {
 
     fn catch_up(&self, journals: &[(Domain, Journal)]) {
         for &(incarnation, rank, _, ref page) in self.ranks().iter() {
-            let is_saving = Page::within(page).newest_prepared.load(SeqCst)
-                > Page::within(page).newest_ended.load(SeqCst);
             for (domain, journal) in journals {
                 let (page, logs) =
                     (Page::within(page), || RankLogs { journal: journal.clone(), incarnation, rank });
-                // A rank that a snapshot slows down would have to open its burst again while the disk is busy.
-                if !(is_saving && page.reads.syncs(*domain).is_in_burst()) {
-                    let _ = page.reads.syncs(*domain).catch_up(logs, || page.epoch());
-                }
+                let _ = page.reads.syncs(*domain).catch_up(logs, || page.epoch(), page.is_saving());
             }
         }
     }

@@ -6,7 +6,7 @@
 use super::super::process::{page, settings};
 use super::names::what_is_seen;
 use super::owners::end_of;
-use super::{listed, with};
+use super::{listed, syncing, with};
 use crate::read_counts::name_in_key;
 use cutline_protocol::Epoch;
 use cutline_undo::reads::{EarlierWork, Kept, Limit, Read};
@@ -38,7 +38,7 @@ pub(super) fn note_outdated(epoch: Epoch) -> io::Result<()> {
                 has_any = true;
             }
         }
-        has_any.then(|| with(|it| it.sync(domain))).transpose()?;
+        has_any.then(|| syncing::sync(domain)).transpose()?;
     }
     Ok(())
 }
