@@ -461,7 +461,8 @@ fn an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_by
     let model = script("head -qc 1 first forcing >/dev/null; echo closed; await hurry");
     let mut job = model.protected().interval("off").start_in(sandbox);
     job.prints("closed");
-    let hashes = "ls -l .cutline-*/hashes | grep -q '20971520.[0-9]* -> [0-9]'";
+    // A journal's link spells its text in dots and slashes.
+    let hashes = "ls -l .cutline-*/hashes | grep -q '20971520.[0-9]* -> /[./]'";
     shell(&job.sandbox, &format!("until {hashes}; do sleep 0.05; done"));
     suspend_at(&mut job, "closed");
     job.cue("hurry");
