@@ -94,7 +94,7 @@ It goes strictly by what the bug's page shows:
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | not reached | Argued only: a signature with `--env` would trade this stop for a wrong result. |
 | [B2207](what-a-file-system-promises.md) | not reached | A lagging GPFS that only the program names gets a warning. Nothing has run on GPFS. |
-| [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reached | Cutline's own reads are mended. Two short protected runs of XIOS were right, which proves no cure, and nothing has run on NFS. |
+| [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reproduced | Cutline's own reads are mended. Twelve protected runs of XIOS and two of a small program on NFS were right, which proves no cure. |
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
 | [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | **tried and failed** | Logs that have also grown, and logs on a file server. Two stricter rules also stopped at a colleague's line. |
