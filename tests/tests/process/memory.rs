@@ -33,6 +33,17 @@ fn ranks_that_fill_their_memory_wait_for_their_snapshots_with_a_warning() {
     job.ends_as_a_plain_run();
 }
 
+/// B722. A batch system's limit holds the agents too.
+#[test]
+fn the_agents_leave_the_last_of_the_memory_alone_so_that_snapshots_commit() {
+    let Some(limit) = MemoryLimit::of_mb(470) else { return };
+    let mut job = crowded(&limit, "private", "off");
+    job.all("node_up").iter().for_each(|node| limit.admit(job.agent_of(node.text("node"))));
+    job.snapshot_now();
+    assert_eq!((limit.kills(), job.all("snapshot_aborted").len()), (0, 0));
+    job.ends_as_a_plain_run();
+}
+
 /// A shared mapping has to be copied whole, so no waiting makes room for it.
 #[test]
 fn a_snapshot_that_cannot_fit_is_given_up_and_nothing_is_killed() {
