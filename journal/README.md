@@ -42,6 +42,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [forking](forking.md) | What a forked child inherits |
 | [process-trees](process-trees.md) | Saving a rank with its wrapper and children |
 | [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
+| [polls-and-the-pause](polls-and-the-pause.md) | Keeping a rank that polls a file from waiting for the disk |
 | [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
 | [shared-mappings](shared-mappings.md) | Memory that a clone does not freeze |
