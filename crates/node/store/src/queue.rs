@@ -50,6 +50,10 @@ impl Queue {
         state.bounded_until = Some(Instant::now() + lasts);
     }
 
+    pub(crate) fn is_bounded(&self) -> bool {
+        lock(&self.state).bound_bytes().is_some()
+    }
+
     /// Hands whole `blocks` to `write`, in as many parts as the bound asks for, each with its offset among them.
     pub(crate) fn pass<E>(
         &self,
