@@ -97,6 +97,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-disk-speed](store-disk-speed.md) | How the store writes |
 | [store-sharing-chunks](store-sharing-chunks.md) | Sharing chunks between snapshots, without their rot or their garbage |
 | [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
+| [ring-and-doses](ring-and-doses.md) | A lasting ring, doses, and copying just ahead of the program |
+| [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
+| [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
 | [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |

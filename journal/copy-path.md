@@ -22,7 +22,7 @@ Loading while fetching was not timed, and neither were a job's L and R.
 
 | Question | Chosen | Instead of |
 |---|---|---|
-| Where the second copy comes from | The disk, always. It costs a read, and checks the first copy on the way. | The last six buffers. A slow peer would hold the rank's ring, which may have two slots. |
+| Where the second copy comes from | The disk, always, [at first](second-copy.md). It costs a read, and checks the first copy on the way. | The last six buffers. A slow peer would hold the rank's ring, which may have two slots. |
 | Keys for AEGIS | Exported from the connection's TLS session, one for each direction; the nonce is the record's number. | Keys of the job, whose nonces would have to outlive restores. |
 | How lanes share a piece | The fetcher asks for batches. The source keeps nothing about a lane, so any holder can serve one. | Fixed stripes, pushed by the source. They wait for the slowest lane. |
 | A further holder that hangs | Whatever it is asked for also goes to the end of the source's queue, and is skipped there if it has come. At most a batch or two for each lane travels twice. | A timeout, or telling the coordinator. A holder with a hung disk still sends beats. |
@@ -42,39 +42,3 @@ None of the alternatives was built.
 ## Wrong guesses
 - On an overloaded machine AEGIS seemed to gain 7%. On a quiet one it gains 38%.
 - A connection cannot simply stop speaking TLS: the caller's side may still be reading, and would take a beat for a TLS record. So the caller speaks first.
-
-## In detail, as of 984b7dc8
-
-This was moved here when the manual was shortened.
-
-### Copies
-
-The coordinator orders a node to fetch a piece from another, and counts a copy only while a live node says that it
-holds it. The same order makes the second copy (it follows the piece while that is being written), replaces a lost one,
-repairs a bad one, and brings a piece to a spare. The source offers hashes, and only what the fetcher lacks travels.
-
-A large piece goes over several connections, or *lanes*: about one for each rank of the block, and at most eight. Each asks for the next
-16 MiB when it is free. A committed piece is fetched from all its holders at once. Only the one that was named in the order has to
-answer; what another leaves undone is asked of that one again.
-
-### When things go wrong
-
-| What happens | What cutline does |
-|---|---|
-| A node dies, or its store is emptied or replaced by an old copy | Makes the missing copies at once, beginning [while a silent node is still waited for](restoring-sooner.md), and says `redundancy_restored`. |
-| A node returns with copies that have been made again elsewhere | Leaves those beyond `--replicas` until the next commit, unless their disk is short of room: then they go at once. |
-| A chunk rots | Every read is checked, and a scrub rereads pieces that outlive a few seconds (64 MiB/s, a fifth of the time; less often with over eight local nodes to a core). The copy stops counting, and its bad chunks are fetched again. |
-| Every holder of a piece is away | Refuses to restore, names them, and goes ahead when one returns. |
-| Every copy of a piece is bad | Exits with 65, names the machines, and deletes nothing. It takes an older snapshot only when told to with `--from`. |
-| A peer's disk is full or failing | Warns, and sends copies elsewhere. |
-| A host's own disk is full | One snapshot aborts. The next ones are *relayed*: they pass through 8 MiB of memory to a peer, and from there to a second. With no two other nodes, snapshots wait for room. The job runs on. |
-| A restore finds no room on a host | Moves those ranks to a spare; without one, warns and waits for room. |
-| The disk under all of `--dir` is full | Snapshots abort, with a warning. The job runs on and can end; a restore waits for room if it needs any. |
-| A peer is slow | Starts another copy beside one that takes three times as long as the others, and avoids that peer. |
-| A host's own disk is slow | Waits for it. If it stays far slower than its peers', the host hands its pieces to a peer, and its ranks move to a spare. |
-
-A store leaves 2% of its disk free (256 MiB at most) for the ledger and the job's own files.
-
-`cutline verify` reads every byte of the newest commit's copies on this machine, also while the job runs. It exits with
-0 if all is well, 1 if a copy is bad but a restore would work, and 65 if it would not. It counts the copies on other
-machines as not read, and exits with 2 if that is all of them. `cutline snapshots --json` says where each copy is.

@@ -49,7 +49,7 @@ The first two rows took turns, three times. One run of 4b149fb3 had not ended af
 At 2 GB the disk fell to 0.75 GB/s, and the run took 385 s, which is why earlier ones had run out of time. The rings grew for up to 20 s in the first snapshot,
 and some for 2 s more in the second; the two pauses were 19 s and 1.5 s. A third snapshot, which the meter did not time, reported a `cost_ms` of 7.9 s.
 **That pause is worse than before, and `pause_ms_max`, at 26 ms, does not show it.** The likely cause is cold huge pages, which the host has to supply, and which
-the old path warmed in small steps. It was a wrong guess that a lasting ring could do without that. [Later runs](final-figures.md#the-pause-of-seconds-has-two-causes) confirmed that cause, and found a second.
+the old path warmed in small steps. It was a wrong guess that a lasting ring could do without that. [Later runs](second-copy.md) confirmed that cause, and found a second.
 
 Not measured: 4b149fb3 at 2 GB; threads, small pages, a tenth changed, and real models; and the time base between real machines.
 
