@@ -1,7 +1,10 @@
 //! Copies a program without its debug information, which is four fifths of it.
 //!
-//! The section table and the symbols stay, since a Fortran program's crash handler reads those of every library.
+//! The command loses its symbols too, which are a fifth of the rest. The library keeps them and its section table, since a
+//! Fortran program's crash handler reads those of every library.
 
+use super::COMMAND;
+use super::manifest::Entry;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -23,19 +26,29 @@ const SHF_ALLOC: u64 = 2;
 
 type Header = [u8; HEADER_BYTES];
 
-/// A file that has no debug information, or is not ELF, is copied as it is. So a copy of the copy is the same.
-pub(super) fn copy_stripped(file: &File, to: &mut impl Write) -> io::Result<()> {
+/// A file that has the listed size has been stripped already, perhaps by a build that kept more of it.
+pub(super) fn copy_listed(entry: &Entry, file: &File, to: &mut impl Write) -> io::Result<()> {
+    match file.metadata()?.len() == entry.bytes {
+        true => copy_range(file, 0..entry.bytes, to),
+        false => copy_stripped(&entry.name, file, to),
+    }
+}
+
+/// A file that has nothing to drop, or is not ELF, is copied as it is. So a copy of the copy is the same.
+pub(super) fn copy_stripped(name: &str, file: &File, to: &mut impl Write) -> io::Result<()> {
     let len = file.metadata()?.len();
     let Some(Tables { mut header, mut sections, names }) = read_tables(file, len)? else {
         return copy_range(file, 0..len, to);
     };
-    let is_debug = |it: &Header| {
-        names.get(field(it, SECTION_NAME) as usize..).is_some_and(|name| name.starts_with(b".debug_"))
-            && !is_loaded(it)
+    let dropped: &[&[u8]] =
+        if name == COMMAND { &[b".debug_", b".symtab\0", b".strtab\0"] } else { &[b".debug_"] };
+    let is_dropped = |it: &Header| {
+        let name = names.get(field(it, SECTION_NAME) as usize..).unwrap_or_default();
+        dropped.iter().any(|start| name.starts_with(start)) && !is_loaded(it)
     };
     let loaded_end = sections.iter().filter(|it| is_loaded(it)).map(|it| extent(it).end).max();
-    let first_debug = sections.iter().filter(|it| is_debug(it)).map(|it| extent(it).start).min();
-    let Some(kept_end) = first_debug.filter(|start| loaded_end.is_some_and(|end| end <= *start)) else {
+    let first_dropped = sections.iter().filter(|it| is_dropped(it)).map(|it| extent(it).start).min();
+    let Some(kept_end) = first_dropped.filter(|start| loaded_end.is_some_and(|end| end <= *start)) else {
         return copy_range(file, 0..len, to);
     };
 
@@ -43,7 +56,7 @@ pub(super) fn copy_stripped(file: &File, to: &mut impl Write) -> io::Result<()> 
     ranges.push(HEADER_BYTES as u64..kept_end);
     for section in &mut sections {
         let range = extent(section);
-        if is_debug(section) {
+        if is_dropped(section) {
             *section = [0; HEADER_BYTES];
         } else if range.start >= kept_end && !is_loaded(section) {
             section[SECTION_OFFSET].copy_from_slice(&end.to_le_bytes());
@@ -109,13 +122,37 @@ fn copy_range(file: &File, range: Range<u64>, to: &mut impl Write) -> io::Result
 
 #[cfg(test)]
 mod tests {
+    use super::super::{LIBRARY, manifest::Hashing};
     use super::*;
 
-    fn stripped(bytes: &[u8]) -> io::Result<Vec<u8>> {
-        let mut file = File::from(rustix::fs::memfd_create("program", rustix::fs::MemfdFlags::CLOEXEC)?);
-        file.write_all(bytes)?;
+    fn file_with(bytes: &[u8]) -> File {
+        let mut file =
+            File::from(rustix::fs::memfd_create("program", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        file.write_all(bytes).unwrap();
+        file
+    }
+
+    fn stripped_as(name: &str, bytes: &[u8]) -> io::Result<Vec<u8>> {
         let mut copy = Vec::new();
-        copy_stripped(&file, &mut copy).map(|()| copy)
+        copy_stripped(name, &file_with(bytes), &mut copy).map(|()| copy)
+    }
+
+    fn stripped(bytes: &[u8]) -> io::Result<Vec<u8>> {
+        stripped_as(LIBRARY, bytes)
+    }
+
+    #[test]
+    fn a_command_loses_its_symbols_unless_an_earlier_build_has_stored_it_with_them() {
+        let whole = std::fs::read("/proc/self/exe").unwrap();
+        let (with_symbols, without) = (stripped(&whole).unwrap(), stripped_as(COMMAND, &whole).unwrap());
+        assert!(without.len() < with_symbols.len());
+        assert!(stripped_as(COMMAND, &without).unwrap() == without);
+        for (installed, stored) in [(&whole, &without), (&with_symbols, &with_symbols)] {
+            let (mut hashing, mut copy) = (Hashing::new(io::sink()), Vec::new());
+            hashing.write_all(stored).unwrap();
+            copy_listed(&hashing.finish(COMMAND), &file_with(installed), &mut copy).unwrap();
+            assert!(copy == *stored);
+        }
     }
 
     #[test]

@@ -66,7 +66,7 @@ impl Runtime {
             let mut hashing = Hashing::new(io::sink());
             let file =
                 if starts_ranks && [LIBRARY, RESTORER].contains(&name) { seal(name, file)? } else { file };
-            copy_stripped(&file, &mut hashing)?;
+            copy_stripped(name, &file, &mut hashing)?;
             entries.push(hashing.finish(name));
             files.push(file);
         }
@@ -149,7 +149,7 @@ fn seal(name: &str, file: File) -> io::Result<File> {
         Err(Errno::ACCESS) => return Ok(file),
         copy => copy?,
     });
-    copy_stripped(&file, &mut copy)?;
+    copy_stripped(name, &file, &mut copy)?;
     cutline_private::add_seals(
         &copy,
         SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL,

@@ -7,7 +7,7 @@
 //!
 //! Packed for another machine, a runtime is `runtime.json` followed by each file.
 
-use super::elf::copy_stripped;
+use super::elf::copy_listed;
 use super::manifest::{self, Entry, Hashing, Manifest};
 use super::{COMMAND, Runtime};
 use cutline_private::{Anchor, Missing, OFlags, Untrusted, with_retries};
@@ -39,7 +39,7 @@ impl Runtime {
     pub fn store(&self, directory: &Path) -> io::Result<()> {
         with_retries(|| match holds(directory, &self.manifest.digest()) {
             true => Ok(()),
-            false => write(&self.manifest, directory, |index, to| copy_stripped(&self.files[index], to)),
+            false => write(&self.manifest, directory, |index, to| self.copy(index, to)),
         })
     }
 
@@ -52,8 +52,12 @@ impl Runtime {
     pub fn pack(&self) -> io::Result<Vec<u8>> {
         let mut packed = self.manifest.text.clone();
         packed.reserve_exact(self.manifest.bytes() as usize);
-        self.files.iter().try_for_each(|file| copy_stripped(file, &mut packed))?;
+        (0..self.files.len()).try_for_each(|index| self.copy(index, &mut packed))?;
         Ok(packed)
+    }
+
+    fn copy(&self, index: usize, to: &mut impl Write) -> io::Result<()> {
+        copy_listed(&self.manifest.contents.files[index], &self.files[index], to)
     }
 }
 
@@ -136,7 +140,7 @@ fn open_private(path: &Path) -> io::Result<File> {
 fn holds(directory: &Path, digest: &str) -> bool {
     let is_intact = |(entry, file): (&Entry, &File)| {
         let mut hashing = Hashing::new(io::sink());
-        copy_stripped(file, &mut hashing).is_ok() && hashing.finish(&entry.name) == *entry
+        copy_listed(entry, file, &mut hashing).is_ok() && hashing.finish(&entry.name) == *entry
     };
     Runtime::open(directory).is_ok_and(|it| {
         it.manifest.digest() == digest && it.manifest.contents.files.iter().zip(&it.files).all(is_intact)
