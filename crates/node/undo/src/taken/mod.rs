@@ -49,7 +49,8 @@ impl fmt::Display for TakenFiles {
             f,
             "another program has changed, removed, renamed or answered files of work that was lost, and might act on them \
              twice: {}; the last commit is intact; if that program is safe to repeat, or once you have undone what it \
-             did, run the same command with --if-taken redo; {OUTSIDER_CURE}, or let it wait for `cutline confirm`",
+             did, run the same command with --if-taken redo; {OUTSIDER_CURE}, or let it wait for `cutline confirm` \
+             or take only what `cutline files --settled` lists",
             self.names(),
         )
     }
