@@ -173,6 +173,9 @@ fn a_file_that_was_archived_from_a_directory_that_nodes_turn_out_to_share_does_n
     cluster.etcd_members(3);
     cluster.wait_until("a history file", |cluster| cluster.sandbox.read("stdout").contains("step 6 "));
     cluster.cutline(0, "snapshot").exits_with(0);
+    // A script that takes output without asking stops the run, as in a directory that is known to be shared.
+    let settled = |cluster: &Cluster| names(cluster.cutline(cluster.machine_of(0), "files --settled"));
+    cluster.wait_until("it to be settled", |cluster| settled(cluster).contains("out/history.0.0"));
     let [history, archived] = ["work/out/history.0.0", "archived"].map(|name| cluster.sandbox.path(name));
     fs::rename(&history, &archived).unwrap();
     cluster.kill(cluster.machine_of(0));
