@@ -30,6 +30,7 @@ on_both_versions!(
     the_server_restarts_and_then_a_client_is_lost,
     finished_files_are_archived_from_another_client_before_a_loss,
     a_client_reboots_and_takes_over_from_the_next_that_is_lost,
+    two_clients_write_their_rows_of_one_netcdf_4_file,
 );
 
 /// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
@@ -126,6 +127,18 @@ fn a_client_reboots_and_takes_over_from_the_next_that_is_lost(version: NfsVersio
     cluster.kill(second);
     cluster.is_restored();
     cluster.finish_without(&[second]);
+    cluster.assert_as_plain();
+}
+
+/// B2460. Nothing fails, and each snapshot is asked for as the ranks go on to write.
+fn two_clients_write_their_rows_of_one_netcdf_4_file(version: NfsVersion) {
+    let mut cluster = NfsCluster::running(&Workload::new(2, program("files/netcdf_rows")), version);
+    assert_ne!(cluster.client_of(0), cluster.client_of(1));
+    for _ in 0..3 {
+        cluster.allow_steps(3);
+        cluster.snapshot();
+    }
+    cluster.finish_without(&[]);
     cluster.assert_as_plain();
 }
 
