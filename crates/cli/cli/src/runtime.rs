@@ -19,6 +19,11 @@ pub(crate) fn keep_log(layout: &Layout, node: &str) {
         .and_then(|level| level.parse().ok())
         .unwrap_or(tracing::Level::INFO);
     if let Ok(file) = cutline_private::append_to_file(&layout.node_log(node)) {
-        tracing_subscriber::fmt().with_writer(file).with_max_level(level).log_internal_errors(false).init();
+        tracing_subscriber::fmt()
+            .with_ansi(false)
+            .with_writer(file)
+            .with_max_level(level)
+            .log_internal_errors(false)
+            .init();
     }
 }
