@@ -43,6 +43,9 @@ overwrites its ring until the next snapshot, so the sender now takes chunks from
 | Encrypt straight from the mapping. | A ring may be given back at any time. Reading a hole would take new memory, and the bytes could change after their check. It was not built. |
 | Copy out with `pread`, check the hash, and fall back on the disk. | This was chosen. The ring promises nothing, so a mistake costs only time. |
 
+Three snapshots of 2 x 256 MB on a loaded machine wrote 3.4 GB, in one run of each build. The agents' reads from the disk fell from 2.0 to 0.4 GB.
+Their processor time stayed as it was, 5.8 s against 5.9, so a gain can only be in L, where the disk is the limit.
+
 The price is that the first copy is no longer read back on its way to the second. Every read in a restore is still checked.
 
 ## What failed, or is left
