@@ -139,7 +139,11 @@ impl InputReplay {
                 changed_ns: now_ns(ClockId::RealtimeCoarse),
                 ..Read::of_file(&key, name, FileId(0), now)
             };
-            self.append(domain, &read, (1, true, Limit::default()), &[])?;
+            match self.append(domain, &read, (1, true, Limit::default()), &[]) {
+                // Each child meets the C library again, and one that writes nothing must not wait for room.
+                Err(error) if number > 0 && operation::is_full(&error) => return Ok(()),
+                appended => appended?,
+            };
             self.noted.insert(key.clone(), (stamp(now), None));
             self.count_redone(&key);
         }
