@@ -11,6 +11,8 @@ const ARCHIVED_COMMIT: &str = "$Format:%H$";
 fn main() {
     println!("cargo::rerun-if-changed=build.rs");
     link_for_oldest_glibc();
+    // Each job stores the command, so identical functions are kept once.
+    println!("cargo::rustc-link-arg-bins=-Wl,--icf=all");
     let branch = git(&["symbolic-ref", "HEAD"]);
     for name in ["HEAD", "logs/HEAD"].into_iter().chain(branch.as_deref()) {
         // Cargo takes a missing file for one that has always changed.
