@@ -19,4 +19,9 @@ So the rank now reads the one record that says which file the job's last call ha
 
 **Left open.** A file that is opened before its maker has recorded that, or after the name has changed again, still passes for a delivery.
 
+**The agent met the same wait.** After a restore, the check at each cut read the notes, receipts and logs of reads that ranks on another client were writing. Each
+could cost 30 s, and `fortran_units_come_back_on_a_network_file_system` once had no commit for 60 s. On FUSE the check now leaves the logs since the cut unread, and takes a
+file's size at the cut from its record. It reads them all only before it would stop the run. Reading with `O_DIRECT` and asking again from other threads was tried first.
+It did not help: all attempts ended with the first, and together they held up the whole mount.
+
 **Found by** the test suite.

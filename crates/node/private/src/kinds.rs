@@ -55,6 +55,8 @@ pub struct Kind {
     pub has_local_directory_locks: bool,
     /// A process that is killed in a call stays until the server has answered.
     pub holds_killed_callers: bool,
+    /// A read that meets another client's write may wait long after that has ended. On MooseFS it waits 30 s.
+    pub forgets_reads: bool,
     /// A client may keep outdated pages, and `O_DIRECT` gets past them without any alignment.
     pub keeps_stale_pages: bool,
     /// Zeros that have been written stay data, and do not become a hole.
@@ -93,6 +95,7 @@ const UNKNOWN: Kind = Kind {
     evicts_clients: false,
     has_local_directory_locks: true,
     holds_killed_callers: false,
+    forgets_reads: false,
     keeps_stale_pages: false,
     stores_zeros: false,
 };
@@ -141,7 +144,9 @@ impl Kind {
             GPFS => Self { has_fresh_status: true, has_stable_handles: true, evicts_clients: true, ..SERVER },
             BEEGFS | PANFS | CEPH | WEKA | AFS => SERVER,
             SMB | SMB2 => Self { numbers: Numbers::Bare, ..SERVER },
-            FUSE => Self { holds_killed_callers: true, keeps_stale_pages: true, ..UNKNOWN },
+            FUSE => {
+                Self { holds_killed_callers: true, forgets_reads: true, keeps_stale_pages: true, ..UNKNOWN }
+            }
             // proc, sysfs, cgroup (two kinds), debugfs, tracefs, devpts, mqueue, anonymous inodes, pipes, sockets.
             0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270 | 0x6462_6720 | 0x7472_6163 | 0x1cd1
             | 0x1980_0202 | 0x0904_1934 | 0x5049_5045 | 0x534f_434b => {

@@ -42,6 +42,12 @@ impl Look {
         self.stamp.size_bytes
     }
 
+    /// As it would have been at a cut, as far as anything of it is believed where times are not.
+    pub(super) fn with_size(self, size_bytes: u64) -> Self {
+        let hash = self.hash.filter(|_| size_bytes == self.stamp.size_bytes);
+        Self { stamp: Stamp { size_bytes, ..self.stamp }, hash, is_fresh: false, ..self }
+    }
+
     /// For a file that the job has not changed in between.
     pub(super) fn has_other_bytes_than(self, then: Self) -> bool {
         self.stamp.size_bytes == then.stamp.size_bytes

@@ -81,6 +81,8 @@ struct Guard<'a> {
     journal: &'a Journal,
     incarnation: Incarnation,
     is_remote: bool,
+    /// See [`Journal::unread_from`].
+    unread: Option<Epoch>,
 }
 
 impl<'a> Guard<'a> {
@@ -89,6 +91,7 @@ impl<'a> Guard<'a> {
             journal: &watch.journal,
             incarnation: watch.incarnation,
             is_remote: watch.journal.is_remote()?,
+            unread: None,
         })
     }
 
@@ -141,8 +144,10 @@ impl<'a> Guard<'a> {
         if sizes.is_none_or(|(then, now)| now == then) {
             return Ok(false);
         }
-        let mut accounts = BTreeMap::from([(file, Account::default())]);
-        log::read_into(&mut accounts, &log::epochs(self.journal)?, &Default::default())?;
+        let (mut accounts, mut epochs) =
+            (BTreeMap::from([(file, Account::default())]), log::epochs(self.journal)?);
+        epochs.retain(|it| self.unread.is_none_or(|unread| it.epoch < unread));
+        log::read_into(&mut accounts, &epochs, &Default::default())?;
         Ok(!accounts[&file].may_be_resized(0))
     }
 
@@ -166,8 +171,12 @@ impl<'a> Guard<'a> {
         let after = &epochs[epochs.partition_point(|it| cut.is_none_or(|cut| it.epoch < cut))..];
         let is_unsealed = |it: &Present| it.look.is_some() && it.seal.is_none();
         let needs_notes = present.iter().filter_map(|it| it.2.as_ref()).any(is_unsealed);
-        let [noted, noted_after] =
-            [&epochs[..], after].map(|it| Noted::read(if needs_notes { it } else { &[] }));
+        let read = if self.unread.is_some() {
+            [&epochs[..epochs.len() - after.len()], &[]]
+        } else {
+            [&epochs[..], after]
+        };
+        let [noted, noted_after] = read.map(|it| Noted::read(if needs_notes { it } else { &[] }));
         let (noted, noted_after, no_notes) = (noted?, noted_after?, Noted::default());
         let (broken, mut used, mut next) = (seals::found_broken(&epochs, Epoch(0))?, None, AllLeft::new());
 
@@ -197,10 +206,12 @@ impl<'a> Guard<'a> {
                     look = now.filter(|_| cut.is_some_and(is_at_rest));
                 }
                 Some(Present { seal: None, look: Some(now), .. }) => {
-                    let noted = noted.get(&file).unwrap_or(&no_notes);
+                    let (noted, size) =
+                        (noted.get(&file).unwrap_or(&no_notes), size_at_cut(after, file, now)?);
+                    let now = if self.unread.is_some() { now.with_size(size) } else { now };
                     found.changes |= noted.changes((then_look, same.and_then(|it| it.labels)), now);
                     labels = noted.lasting_labels(now);
-                    size_bytes = Some(size_at_cut(after, file, now)?);
+                    size_bytes = Some(size);
                     let size_then = same.and_then(|it| it.size_bytes);
                     found.changes.bytes |= self.is_resized(file, size_then.zip(size_bytes))?;
                     look = Some(now).filter(|it| !noted_after.contains_key(&file) && noted.vouches_for(*it));
@@ -210,7 +221,7 @@ impl<'a> Guard<'a> {
             if found.changes.has_any() {
                 let used = match &mut used {
                     Some(used) => used,
-                    none => none.insert(Used::since(self.journal, first)?),
+                    none => none.insert(Used::between(self.journal, first, self.unread)?),
                 };
                 let evidence = Evidence {
                     changes: found.changes,
@@ -289,7 +300,8 @@ pub(crate) fn check(watch: &Watch, cut: Option<Epoch>, lease: Lease) -> io::Resu
             return Ok(());
         }
         let restored = watch.guarded_since()?;
-        let guard = Guard::of(watch)?;
+        let unread = cut.filter(|_| looks + 1 < LOOKS.0).map_or(Ok(None), |cut| journal.unread_from(cut))?;
+        let guard = Guard { unread, ..Guard::of(watch)? };
         let verdict = guard.judge((&paths, restored), (floor.max(restored), cut), lease)?;
         looks += 1;
         let is_sure = looks >= LOOKS.0
