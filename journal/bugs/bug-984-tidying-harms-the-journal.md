@@ -25,7 +25,7 @@ without a sync or a free block. Three other forms were tried outside cutline, on
 The last two rest on how one version of one program treats an error, and a test with `-e` takes them all the same. They would also have to reach some thirty kinds of link at once, since a journal that keeps its records
 and loses the mark of a rollback is worse than one that is seen to be gone. They would also make the user's `find` fail. So neither was built.
 
-**The links now lead somewhere** (`undo/src/link.rs`). In the root directory the steps `/`, `./` and `../` all stay where they are, so a target can spell any text in them and then end at `/proc/self/stat`,
+**The links now lead somewhere** (`undo/src/link.rs`). In the root directory the steps `/`, `./` and `../` all stay where they are, so a target can spell any text in them and then end at `/proc/self/auxv`,
 which nobody can change through a link. No request is added. We had first dismissed this as too long, without measuring: a byte takes a little over nine, and the longest target in the test's journal had 812 bytes.
 A mark with no text has 15. The test is the form `links`.
 

@@ -122,7 +122,7 @@ fn a_well_formed_record_of_another_job_stops_the_rollback() {
     // A step of a link's target spells one bit if it is empty, and otherwise two.
     let bytes = |it: &PathBuf| {
         it.to_str().unwrap()[1..]
-            .strip_suffix("proc/self/stat")
+            .strip_suffix("proc/self/auxv")
             .unwrap()
             .split_terminator('/')
             .map(|it| 1 + usize::from(!it.is_empty()))

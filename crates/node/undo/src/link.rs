@@ -13,8 +13,8 @@ use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
-/// Every machine has this file, and nobody can change it or its mode through a link.
-const END: &[u8] = b"proc/self/stat";
+/// Every machine has this file, only its owner may read it, and nobody can change it or its mode through a link.
+const END: &[u8] = b"proc/self/auxv";
 
 /// The longest text whose spelling always fits into a path.
 pub(crate) const TEXT_BYTES_MAX: usize = (4095 - 1 - END.len()) / 12;
