@@ -26,7 +26,7 @@ impl Hold {
     /// All ranks of a machine do so at the same instants. If a thread will not stop again, the hold is over.
     pub(crate) fn breathe(self) -> Option<Self> {
         let Self { mut breaths, frozen, since } = self;
-        sleep(Brake::rest());
+        sleep(Brake::until_next_period());
         let frozen = breaths.allow(frozen, BREATH, FREEZE_PATIENCE).ok()?;
         Some(Self { breaths, frozen, since })
     }
