@@ -106,6 +106,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [full-disks](full-disks.md) | What a full or vanished disk did to a running job |
 | [archive](archive.md) | Outliving an allocation, and going back |
 | [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
+| [short-memory](short-memory.md) | Slowing ranks evenly when memory is short, and the cap on the ring |
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
 | [login-node](login-node.md) | Reaching a job from another machine, with a derived key |

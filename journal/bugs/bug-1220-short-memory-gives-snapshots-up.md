@@ -11,6 +11,7 @@ And the program was let go after the cut, and changed pages until its checkpoint
 
 **Cost.** Smaller writes under such a limit, and one look at the limits before each cut.
 
-**What remains.** Such ranks wait for the disk: for 5 to 9 s in that run, on busy cores. A page cannot change before its old bytes are somewhere, and there is no memory for them.
+**What remains.** Such ranks stood still for 5 to 9 s in that run, on busy cores. They are [now slowed evenly](../short-memory.md), but still go no faster than the disk.
+A page cannot change before its old bytes are somewhere, and there is no memory for them.
 
 **Test.** `quiet/b1220_short_memory_gives_snapshots_up.py`.
