@@ -146,7 +146,8 @@ pub fn read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
 }
 
 pub fn read_at(at: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
-    let target = readlinkat(at, path, Vec::new())?.into_bytes();
+    // With less room, a long target is asked for several times.
+    let target = readlinkat(at, path, Vec::with_capacity(libc::PATH_MAX as usize))?.into_bytes();
     Ok(OsString::from_vec(unspell(&target).or_else(|| unname(&target)).unwrap_or(target)).into())
 }
 

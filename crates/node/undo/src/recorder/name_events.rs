@@ -40,7 +40,7 @@ impl Recorder {
             (lock, records),
             (directory, name.clone(), &look),
             (call, self.output.records.epoch, intent),
-            (is_ordered, &mut self.waiting),
+            (is_ordered, &mut self.caller),
         )
     }
 

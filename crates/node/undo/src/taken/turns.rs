@@ -59,17 +59,26 @@ pub(crate) struct Step {
     pub is_local: bool,
 }
 
-/// The call on another machine that a process is waiting for, and since when.
+/// What a process keeps from one turn to the next, within an incarnation.
 #[derive(Default)]
-pub(crate) struct Waiting(Option<(u64, Instant)>);
+pub(crate) struct Caller {
+    /// The call on another machine that it is waiting for, and since when.
+    awaited: Option<(u64, Instant)>,
+    boot: Option<String>,
+}
 
-impl Waiting {
+impl Caller {
     /// A rank's death ends the wait with a restore. That of a child does not, so after this time the waiter asks for one.
     const TIMEOUT: Duration = Duration::from_secs(60);
 
-    fn check(&mut self, call: u64) -> io::Result<()> {
-        self.0.take_if(|it| it.0 != call);
-        match self.0.get_or_insert_with(|| (call, Instant::now())).1.elapsed() < Self::TIMEOUT {
+    fn reach_of(&mut self, lock: &DirectoryLock) -> io::Result<u32> {
+        let boot = self.boot.take().map_or_else(crate::mounts::boot, Ok)?;
+        lock.reach(self.boot.insert(boot))
+    }
+
+    fn wait_for(&mut self, call: u64) -> io::Result<()> {
+        self.awaited.take_if(|it| it.0 != call);
+        match self.awaited.get_or_insert_with(|| (call, Instant::now())).1.elapsed() < Self::TIMEOUT {
             true => Ok(()),
             false => {
                 Err(io::Error::other("a process on another machine has not ended its call on that name"))
@@ -122,9 +131,9 @@ impl Turn {
         (lock, records): (Option<DirectoryLock>, Records),
         (directory, name, look): (&Inode, Name, &dyn Fn() -> io::Result<Option<FileId>>),
         (call, epoch, intent): (u64, Epoch, Intent),
-        (is_ordered, waiting): (bool, &mut Waiting),
+        (is_ordered, caller): (bool, &mut Caller),
     ) -> io::Result<Self> {
-        let reach = lock.as_ref().map(DirectoryLock::reach).transpose()?;
+        let reach = lock.as_ref().map(|it| caller.reach_of(it)).transpose()?;
         let (last, found) = (records.step(&name, LEFT)?, look()?);
         let missed = last.and_then(|it| it.missed.or(it.lacks_its_file(found).then_some(it.epoch)));
         let first_found = last.map_or(found, |it| it.first_found);
@@ -138,7 +147,7 @@ impl Turn {
                         .transpose()?;
                     records.end_for_the_dead(&name, dead, (last, found))?
                 }
-                Some(other) => waiting.check(other.call)?,
+                Some(other) => caller.wait_for(other.call)?,
                 None => {}
             }
             return Err(io::ErrorKind::Interrupted.into());
