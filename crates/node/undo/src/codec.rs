@@ -10,6 +10,13 @@ use std::io;
 
 const CODE_BYTES: usize = 12;
 
+/// It stands for a record's bytes and its place.
+pub(crate) type Code = [u8; CODE_BYTES];
+
+pub(crate) fn code_of(encoded: &[u8]) -> Code {
+    *encoded.last_chunk().expect("an encoded record ends in its code")
+}
+
 pub(crate) fn encode(key: &Secret, place: &str, value: &impl Serialize) -> Vec<u8> {
     let mut bytes = postcard::to_stdvec(value).expect("records are plain data");
     bytes.extend(code(key, place, &bytes));
@@ -25,7 +32,7 @@ pub(crate) fn damaged(what: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{what} is not as this job wrote it"))
 }
 
-fn code(key: &Secret, place: &str, body: &[u8]) -> [u8; CODE_BYTES] {
+fn code(key: &Secret, place: &str, body: &[u8]) -> Code {
     let hash =
         blake3::Hasher::new_keyed(&key.0).update(place.as_bytes()).update(&[0]).update(body).finalize();
     *hash.as_bytes().first_chunk().expect("a hash is longer than the code")

@@ -166,6 +166,10 @@ impl FileSystem {
         self.is_remote() && !self.commits_at_once()
     }
 
+    pub(crate) fn is_ext4(self) -> bool {
+        self.magic == EXT4
+    }
+
     pub(crate) fn is_overlay(self) -> bool {
         self.magic == OVERLAY
     }

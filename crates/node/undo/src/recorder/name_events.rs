@@ -7,15 +7,34 @@ use super::Recorder;
 use super::output::Due;
 use crate::disk::{self, unless_absent};
 use crate::identity::{FileId, Inode, Status, kernel_name};
-use crate::record::{Key, Name};
+use crate::record::{Entry, Key, Name, Record};
 use crate::taken::events::{EMPTIED, Event, PLACED, RefillLock};
 use crate::taken::turns::{Intent, State, Turn};
 use cutline_protocol::Epoch;
-use rustix::fd::BorrowedFd;
+use rustix::fd::{AsFd, BorrowedFd};
 use std::io;
 use std::path::Path;
 
 impl Recorder {
+    /// Records what `name` has led to, bundled with the records that its call is likely to make next.
+    pub(super) fn put_name(&mut self, directory: &Inode<impl AsFd>, name: &Name, entry: Entry) -> io::Result<()> {
+        let found = match entry {
+            Entry::Absent => None,
+            Entry::File(it) | Entry::Directory(it) => Some(it),
+        };
+        let (output, record) = (&mut self.output, Record::Name(name.clone(), entry));
+        let next = match output.bundles(directory) {
+            true => self.caller.foresee_call(&output.records, name, found)?,
+            false => Vec::new(),
+        };
+        output.check_lease()?;
+        let key = record.key();
+        self.caller.foreseen.create_holder(&output.records, (&key, "name"), &record, &next)?;
+        // Also if another process was first: it may not have synced yet.
+        output.rely_on(&key, output.due_for(directory));
+        Ok(())
+    }
+
     /// Comes first of all for a call that changes `name`. A rename passes its `first` turn when it takes the second.
     pub fn begin_turn(
         &mut self,
@@ -34,12 +53,17 @@ impl Recorder {
             let found = occupant(directory, &name)?.map(|it| it.id);
             self.output.check_lease().map(|()| found)
         };
-        let call = first.map_or_else(crate::records::random, |it| Ok(it.call()))?;
+        let call = first.map_or_else(|| self.caller.take_call(), |it| Ok(it.call()))?;
+        let likely_end = match intent {
+            Intent::Empty => Some(State::Unclaimed),
+            Intent::Fill => first.map(|it| State::Filled(it.found())),
+        };
+        let likely_end = likely_end.filter(|_| self.output.bundles(directory));
         let is_ordered = self.is_ordered_with(directory);
         Turn::begin(
             (lock, records),
             (directory, name.clone(), &look),
-            (call, self.output.records.epoch, intent),
+            (call, self.output.records.epoch, intent, likely_end),
             (is_ordered, &mut self.caller),
         )
     }
@@ -51,13 +75,13 @@ impl Recorder {
         if has_succeeded && turn.intent() == Some(Intent::Fill) {
             // Without a lease, the look may have met a rollback's work.
             let is_leased = || self.output.writer.is_leased();
-            return turn.end(directory, || look().map(|file| State::Filled(file.filter(|_| is_leased()))));
+            return turn.end((directory, &mut self.caller), || look().map(|file| State::Filled(file.filter(|_| is_leased()))));
         }
         // A file server that gets a request twice reports a failure for what it has done.
         let may_have_changed =
             || directory.file_system.is_remote() && !look().is_ok_and(|it: Option<_>| it == turn.found());
         if has_succeeded || may_have_changed() {
-            return turn.end(directory, || Ok(State::Unclaimed));
+            return turn.end((directory, &mut self.caller), || Ok(State::Unclaimed));
         }
         // Another call that relies on it has left a record of its own.
         if let Some((records, key)) = &turn.excuse {
@@ -132,7 +156,8 @@ impl Recorder {
             if !self.is_ordered_with(directory) && !directory.file_system.commits_at_once() {
                 disk::sync(&directory.magic_link())?;
             }
-            self.note_placed(&name, file)?;
+            let end = self.caller.foresee_end(&self.output.records, &name, file);
+            self.note_placed(&name, file, end.filter(|_| self.output.bundles(directory)).as_slice())?;
         }
         lock.take().map_or(Ok(()), RefillLock::remove_emptied)
     }
@@ -141,7 +166,7 @@ impl Recorder {
     pub(super) fn claim_home(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         let state = self.files.get(&file).filter(|_| !self.unwritten.contains(&file));
         if let Some(home) = state.and_then(|it| it.unclaimed_home.clone()) {
-            self.note_placed(&home, Some(file))?;
+            self.note_placed(&home, Some(file), &[])?;
             self.claim_delivery(&home, file, fd)?;
             self.files.entry(file).and_modify(|it| it.unclaimed_home = None);
         }
@@ -160,7 +185,7 @@ impl Recorder {
         let Some(directory) = directory.filter(|it| it.id == home.directory) else { return Ok(()) };
         match self.begin_turn((&directory, &home.name), Intent::Fill, None) {
             Ok(mut turn) if turn.found() == Some(file) => {
-                turn.end(&directory, || Ok(State::Filled(Some(file))))
+                turn.end((&directory, &mut self.caller), || Ok(State::Filled(Some(file))))
             }
             // The call that has the turn records what it leaves.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.output.check_lease(),
@@ -168,9 +193,9 @@ impl Recorder {
         }
     }
 
-    fn note_placed(&mut self, name: &Name, file: Option<FileId>) -> io::Result<()> {
-        let key = Event::Placed(file).key(name);
-        self.output.records.create(&key, &(name, Event::Placed(file)))?;
+    fn note_placed(&mut self, name: &Name, file: Option<FileId>, next: &[Vec<u8>]) -> io::Result<()> {
+        let (key, record) = (Event::Placed(file).key(name), (name, Event::Placed(file)));
+        self.caller.foreseen.create_holder(&self.output.records, (&key, PLACED), &record, next)?;
         self.name_events.insert(key.name);
         Ok(())
     }
@@ -191,7 +216,7 @@ impl Recorder {
     fn add_excuse(&mut self, directory: &Inode, name: &Name, event: Event) -> io::Result<bool> {
         let key = event.key(name);
         self.output.mark()?;
-        let is_first = self.output.records.create(&key, &(name, event))?;
+        let is_first = self.caller.foreseen.create(&self.output.records, &key, &(name, event))?;
         if self.name_events.insert(key.name.clone()) {
             self.output.sync_entry(&key, self.output.due_for(directory));
         }

@@ -6,6 +6,8 @@
 //! both calls use one kernel's locks, the other has died. Its record is then kept as `interrupted`, and replaced.
 
 use super::events::Event;
+use crate::bundles::Foreseen;
+use crate::codec::{Code, code_of};
 use crate::disk;
 use crate::identity::{FileId, Inode, hash_path};
 use crate::journal::{DirectoryLock, Journal};
@@ -65,11 +67,44 @@ pub(crate) struct Caller {
     /// The call on another machine that it is waiting for, and since when.
     awaited: Option<(u64, Instant)>,
     boot: Option<String>,
+    pub foreseen: Foreseen,
+    /// The number of its next call, if that has been drawn.
+    next_call: Option<u64>,
+    /// How its last turn began.
+    last: Option<Step>,
 }
 
 impl Caller {
     /// A rank's death ends the wait with a restore. That of a child does not, so after this time the waiter asks for one.
     const TIMEOUT: Duration = Duration::from_secs(60);
+
+    pub(crate) fn take_call(&mut self) -> io::Result<u64> {
+        self.next_call.take().map_or_else(crate::records::random, Ok)
+    }
+
+    /// The records that are likely to follow the first of a local `name`, which leads to `found`.
+    pub(crate) fn foresee_call(
+        &mut self,
+        records: &Records,
+        name: &Name,
+        found: Option<FileId>,
+    ) -> io::Result<Vec<Vec<u8>>> {
+        // Some journals have no turns at all.
+        let Some(last) = self.last else { return Ok(Vec::new()) };
+        let (call, intent) = (self.take_call()?, if found.is_some() { Intent::Empty } else { Intent::Fill });
+        self.next_call = Some(call);
+        let state = State::Changing(intent, found);
+        let step = Step { call, epoch: records.epoch, first_found: found, missed: None, state, ..last };
+        let mut next = vec![records.sign_step(name, CHANGING, step)];
+        next.extend(found.map(|_| records.sign_step(name, LEFT, Step { state: State::Unclaimed, ..step })));
+        next.push(records.sign(&Event::Emptied.key(name), &(name, Event::Emptied)));
+        Ok(next)
+    }
+
+    /// The record that is likely to end the last turn, which has put `file` at `name`.
+    pub(crate) fn foresee_end(&self, records: &Records, name: &Name, file: Option<FileId>) -> Option<Vec<u8>> {
+        Some(records.sign_step(name, LEFT, Step { state: State::Filled(file), ..self.last? }))
+    }
 
     fn reach_of(&mut self, lock: &DirectoryLock) -> io::Result<u32> {
         let boot = self.boot.take().map_or_else(crate::mounts::boot, Ok)?;
@@ -106,6 +141,10 @@ pub struct Turn {
     step: Step,
     /// Whether `changing` is this turn's to remove.
     has_record: bool,
+    /// Whether an earlier call has made a record `left`.
+    has_predecessor: bool,
+    /// The record `left` that is bundled with `changing`.
+    foreseen_end: Option<Code>,
     /// What the call has left, once that is known.
     left: Option<State>,
     /// The records may be another call's by now.
@@ -127,10 +166,11 @@ impl Turn {
     }
 
     /// `look` tells what the name leads to. It fails with `Interrupted` while a call on another machine has its turn.
+    /// A `likely_end` is bundled with the record.
     pub(crate) fn begin(
         (lock, records): (Option<DirectoryLock>, Records),
         (directory, name, look): (&Inode, Name, &dyn Fn() -> io::Result<Option<FileId>>),
-        (call, epoch, intent): (u64, Epoch, Intent),
+        (call, epoch, intent, likely_end): (u64, Epoch, Intent, Option<State>),
         (is_ordered, caller): (bool, &mut Caller),
     ) -> io::Result<Self> {
         let reach = lock.as_ref().map(|it| caller.reach_of(it)).transpose()?;
@@ -139,7 +179,10 @@ impl Turn {
         let first_found = last.map_or(found, |it| it.first_found);
         let (state, is_local) = (State::Changing(intent, found), !directory.file_system.is_remote());
         let step = Step { call, epoch, first_found, missed, state, reach, is_local };
-        if !records.put_step(&name, CHANGING, step)? {
+        let next = likely_end.map(|state| records.sign_step(&name, LEFT, Step { state, ..step }));
+        let key = Key::of_name(&name, CHANGING);
+        caller.last = Some(step);
+        let Some(held) = caller.foreseen.create_with_next(&records, &key, &(&name, step), next.as_slice())? else {
             match records.step(&name, CHANGING)? {
                 Some(dead) if reach.is_some() && dead.reach == reach => {
                     (!is_ordered && !directory.file_system.commits_at_once())
@@ -151,12 +194,14 @@ impl Turn {
                 None => {}
             }
             return Err(io::ErrorKind::Interrupted.into());
-        }
+        };
         let turn = Self {
             records,
             name,
             step,
             has_record: true,
+            has_predecessor: last.is_some(),
+            foreseen_end: held.first().copied(),
             left: None,
             has_ended: false,
             is_ordered,
@@ -189,7 +234,7 @@ impl Turn {
     /// If this fails, `changing` stays, and it can be called again. `state` counts only the first time that it is known.
     pub(crate) fn end(
         &mut self,
-        directory: &Inode,
+        (directory, caller): (&Inode, &mut Caller),
         state: impl FnOnce() -> io::Result<State>,
     ) -> io::Result<()> {
         self.has_record = false;
@@ -199,12 +244,25 @@ impl Turn {
             disk::sync(&directory.magic_link())?;
         }
         if !self.has_ended {
-            self.records.replace_step(&self.name, Step { state, ..self.step })?;
-            self.found().map_or(Ok(()), |_| self.sync())?;
-            self.records.remove(&Key::of_name(&self.name, CHANGING))?;
+            self.record_end(Step { state, ..self.step }, &mut caller.foreseen)?;
             self.has_ended = true;
         }
         if state == State::Unclaimed { Ok(()) } else { self.sync() }
+    }
+
+    fn record_end(&self, step: Step, foreseen: &mut Foreseen) -> io::Result<()> {
+        let (records, [changing, left]) = (&self.records, KINDS.map(|kind| Key::of_name(&self.name, kind)));
+        let is_foreseen = |code| code == code_of(&records.sign_step(&self.name, LEFT, step));
+        if self.is_ordered && self.foreseen_end.is_some_and(is_foreseen) && records.rename(&changing, &left).is_ok() {
+            return Ok(());
+        }
+        let mut create = || foreseen.create(records, &left, &(&self.name, step));
+        if self.has_predecessor || !create()? {
+            records.remove(&left)?;
+            create()?;
+        }
+        self.found().map_or(Ok(()), |_| self.sync())?;
+        records.remove(&changing).map(drop)
     }
 
     /// The record of the name, which comes first, has had the directories above synced.
@@ -273,13 +331,13 @@ impl Records {
         Ok(self.step(&name, LEFT)?.is_some_and(|it| it.state == State::Filled(Some(file))))
     }
 
-    fn put_step(&self, name: &Name, kind: &str, step: Step) -> io::Result<bool> {
-        self.create(&Key::of_name(name, kind), &(name, step))
+    fn sign_step(&self, name: &Name, kind: &str, step: Step) -> Vec<u8> {
+        self.sign(&Key::of_name(name, kind), &(name, step))
     }
 
     pub(super) fn replace_step(&self, name: &Name, step: Step) -> io::Result<()> {
         self.remove(&Key::of_name(name, LEFT))?;
-        self.put_step(name, LEFT, step).map(drop)
+        self.create(&Key::of_name(name, LEFT), &(name, step)).map(drop)
     }
 }
 
