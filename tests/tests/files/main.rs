@@ -2,6 +2,7 @@
 
 mod across_machines;
 mod at_random;
+mod call_costs;
 mod calls_in_flight;
 mod changed_inputs;
 mod classification;

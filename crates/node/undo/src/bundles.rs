@@ -36,7 +36,12 @@ impl Foreseen {
     }
 
     /// As [`Records::create`].
-    pub(crate) fn create(&mut self, records: &Records, key: &Key, value: &impl Serialize) -> io::Result<bool> {
+    pub(crate) fn create(
+        &mut self,
+        records: &Records,
+        key: &Key,
+        value: &impl Serialize,
+    ) -> io::Result<bool> {
         self.create_with_next(records, key, value, &[]).map(|held| held.is_some())
     }
 
@@ -60,8 +65,10 @@ fn create(records: &Records, key: &Key, signed: Vec<u8>, next: &[Vec<u8>]) -> io
         let all = Vec::from_iter([&signed].into_iter().chain(&next[..count]));
         postcard::to_extend(&all, vec![MARK]).expect("records are plain data")
     };
-    let largest =
-        (1..=next.len()).rev().map(|count| (count, text(count))).find(|it| it.1.len() <= link::TEXT_BYTES_MAX);
+    let largest = (1..=next.len())
+        .rev()
+        .map(|count| (count, text(count)))
+        .find(|it| it.1.len() <= link::TEXT_BYTES_MAX);
     // A record by itself may need no block of a full disk.
     if let Some((count, text)) = largest
         && let Ok(is_first) = records.create_with(key, |path| link::make_spelt(&text, path))

@@ -17,7 +17,12 @@ use std::path::Path;
 
 impl Recorder {
     /// Records what `name` has led to, bundled with the records that its call is likely to make next.
-    pub(super) fn put_name(&mut self, directory: &Inode<impl AsFd>, name: &Name, entry: Entry) -> io::Result<()> {
+    pub(super) fn put_name(
+        &mut self,
+        directory: &Inode<impl AsFd>,
+        name: &Name,
+        entry: Entry,
+    ) -> io::Result<()> {
         let found = match entry {
             Entry::Absent => None,
             Entry::File(it) | Entry::Directory(it) => Some(it),
@@ -75,7 +80,9 @@ impl Recorder {
         if has_succeeded && turn.intent() == Some(Intent::Fill) {
             // Without a lease, the look may have met a rollback's work.
             let is_leased = || self.output.writer.is_leased();
-            return turn.end((directory, &mut self.caller), || look().map(|file| State::Filled(file.filter(|_| is_leased()))));
+            return turn.end((directory, &mut self.caller), || {
+                look().map(|file| State::Filled(file.filter(|_| is_leased())))
+            });
         }
         // A file server that gets a request twice reports a failure for what it has done.
         let may_have_changed =

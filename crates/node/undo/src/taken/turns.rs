@@ -102,7 +102,12 @@ impl Caller {
     }
 
     /// The record that is likely to end the last turn, which has put `file` at `name`.
-    pub(crate) fn foresee_end(&self, records: &Records, name: &Name, file: Option<FileId>) -> Option<Vec<u8>> {
+    pub(crate) fn foresee_end(
+        &self,
+        records: &Records,
+        name: &Name,
+        file: Option<FileId>,
+    ) -> Option<Vec<u8>> {
         Some(records.sign_step(name, LEFT, Step { state: State::Filled(file), ..self.last? }))
     }
 
@@ -182,7 +187,8 @@ impl Turn {
         let next = likely_end.map(|state| records.sign_step(&name, LEFT, Step { state, ..step }));
         let key = Key::of_name(&name, CHANGING);
         caller.last = Some(step);
-        let Some(held) = caller.foreseen.create_with_next(&records, &key, &(&name, step), next.as_slice())? else {
+        let Some(held) = caller.foreseen.create_with_next(&records, &key, &(&name, step), next.as_slice())?
+        else {
             match records.step(&name, CHANGING)? {
                 Some(dead) if reach.is_some() && dead.reach == reach => {
                     (!is_ordered && !directory.file_system.commits_at_once())
@@ -253,7 +259,10 @@ impl Turn {
     fn record_end(&self, step: Step, foreseen: &mut Foreseen) -> io::Result<()> {
         let (records, [changing, left]) = (&self.records, KINDS.map(|kind| Key::of_name(&self.name, kind)));
         let is_foreseen = |code| code == code_of(&records.sign_step(&self.name, LEFT, step));
-        if self.is_ordered && self.foreseen_end.is_some_and(is_foreseen) && records.rename(&changing, &left).is_ok() {
+        if self.is_ordered
+            && self.foreseen_end.is_some_and(is_foreseen)
+            && records.rename(&changing, &left).is_ok()
+        {
             return Ok(());
         }
         let mut create = || foreseen.create(records, &left, &(&self.name, step));
