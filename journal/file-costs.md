@@ -93,3 +93,52 @@ Together the fixes make a solver that writes many small files about a quarter sl
 | Each command under Slurm | One more short step, and one or two questions to Slurm |
 | Syncs, for each rank | Up to 24 after a cut, and then one in 5 s, for its listings, and as many for its own files that it reads back. One at its first listing of each directory, and at the first close of an older file in an interval |
 | Syncs, for each commit | Two under Slurm, and two for a job with files in a `$TMPDIR` that stays |
+
+## Counting what each call does
+
+**The problem.** After the release, [links were spelt out](bugs/bug-984-tidying-harms-the-journal.md) and [files were sealed](seals.md), and neither was timed. One rank with `--interval off`
+made each call on new files under `strace -ff`, on an ext4 that has no journal and is mounted with `discard`. The table has the least count of 12 to 300 rounds, without the debug build's check before each `close`.
+The machine was overloaded, so none of the steps has been timed here.
+
+| System calls, the program's own included | Before | Step 1 | Step 2 | The fewest that we can see |
+|---|---|---|---|---|
+| Create, write and close | 203 | 184 | 178 | 15: the gate and timer (5), the call (3), a record, the identity (2), the seal and notes (4) |
+| `rename` to a free name | 252 | 225 | 203 | 10 |
+| `unlink` | 142 | 122 | 112 | 9 |
+| `mkdir` | 95 | 82 | 76 | 9 |
+| Append | 35 | 35 | 35 | 6, or 1 under a standing claim |
+
+| Blocks that records take; of those, freed within a call | Before | Step 2 |
+|---|---|---|
+| Create, or `mkdir` | 4; 1 | 2; 0 |
+| `rename` | 8; 3 | 4; 0 |
+| `unlink` | 3; 2 | 1; 0 |
+
+An idle open log costs its rank about 360 calls on the shared disk for each snapshot, with five new links and six new directories. **That is unchanged.**
+The test `call_costs` fails if the counts in the tables grow.
+
+**A wrong guess.** We expected the checks of the journal's directories to lead, since they are six calls for each record. But half of the traced time was in the seven `unlink`s of each round. Outside cutline, under the same load,
+making a link took 45 µs without a block and 53 with one. Removing it took 14 and 1,570, because this disk discards each freed block before the call returns. A commit and the job's end pay that for every block that stays.
+
+**Step 1** removed repeated questions. Each turn on a name read the boot's identity and checked the directory of its lock file. A long record was read three times, with growing buffers.
+
+**Step 2: bundles** (`undo/src/bundles.rs`). A call knows most of its records when it makes the first, so that link holds them all, each signed for its own key. The others are short links to it, and `changing` becomes `left` by a rename.
+A record that turns out otherwise is stored as before, and so is any for which a full disk has no block. Readers therefore meet the same records in the same order, and no rule about outsiders has changed. Only `name` and `placed` are
+led to, because nothing removes them while the job runs. Bundles are made only on ext4: XFS allows no link that long, and no file server was tried.
+
+| Other ways to save the block | Why not |
+|---|---|
+| Hard links to the bundle, which save the inodes too | After a `chmod -R g+w`, a directory with a hard link is no longer trusted. |
+| Bare short links, as in the release | `find -xtype l -delete` takes them. |
+| A second name for each record | It holds 43 bytes, and most records have 50 to 80. A chain would take eleven inodes for each new file. |
+| An extended attribute of an empty file | An inode holds about 60 bytes, and making one whole takes five calls. |
+
+**The design that could reach the goals** has not been built, and its figures are guesses.
+
+1. *A new directory covers all that the job makes in it in that epoch.* Its maker keeps it open, with its identity and path, and makes one record. Names in it get no `name`, `changing`, `placed` or `left`, but a line in the
+   notes. A second process that comes to the directory revokes the claim, and the maker then writes today's records. That serves a solver's time directories. The price is that after a power cut, a file that a script has
+   taken from there is known only by its seal.
+2. *Elsewhere a new name costs one record,* with the turn's state as an attribute beside it, in the form of a seal. That is rewritten in place, so no inode comes or goes.
+3. *The recorder keeps its 32 shards and the seals of its open files open,* and checks each once an epoch. That takes five calls from each record. It needs a budget of descriptors, since programs count on their limit.
+4. *One look serves a call.* The replay of inputs and the recorder each find the same directory and file, up to six times. They should hand on one `Place`.
+5. *An open log has one standing record* outside the epochs, made at its `open` with one pin. Its size at the cut goes into the snapshot, and a rollback truncates to that. An idle log then costs a snapshot one `statx`.
