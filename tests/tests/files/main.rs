@@ -6,6 +6,7 @@ mod calls_in_flight;
 mod changed_inputs;
 mod classification;
 mod confirm;
+mod file_calls;
 mod file_servers;
 mod full_disks;
 mod generated;

@@ -13,7 +13,7 @@ use super::originals::Originals;
 use super::outputs;
 use super::placing::present_at;
 use super::saving::LAST_CUT;
-use super::undo_log::{Journal, Shape, numbered, sync_path, unless_absent};
+use super::undo_log::{Journal, Shape, numbered, parent, sync_path, unless_absent};
 use crate::places::{Directory, Domain, Places};
 use crate::real_temporary::write_note;
 use cutline_protocol::{Block, Epoch, Incarnation};
@@ -28,21 +28,32 @@ const STAYING: &str = "staying-temporary";
 const DISTURBED: &str = "disturbed";
 /// What a block has made in a `$TMPDIR` that stays, and that no list of outputs has: directories, links and pipes.
 const MADE: &str = "made-temporary";
+/// Every block lists these at each snapshot, so they lie apart from the notes that each block has. The second holds what
+/// blocks had made when they ended. What a block had made at a cut lies beside its lists of outputs.
+const STAYING_DIRECTORY: &str = "temporaries.0.0";
+const LEFT_DIRECTORY: &str = "left-temporaries.0.0";
+
+/// Like [`write_note`], in a subdirectory of the disk's that may be new.
+fn write_note_below(disk: &Disk, note: &Path, paths: &impl serde::Serialize) -> io::Result<()> {
+    cutline_undo::disk::make_directory(parent(note))?;
+    sync_path(&disk.path).and_then(|()| write_note(note, paths))
+}
 
 fn read_note(note: &Path) -> io::Result<Vec<RawPath>> {
     let bytes = unless_absent(cutline_private::read_file(note))?;
     bytes.map_or(Ok(Vec::new()), |it| postcard::from_bytes(&it).map_err(io::Error::other))
 }
 
-fn read_notes(shared: &Journal, kind: &str, number: u64) -> io::Result<Vec<RawPath>> {
-    let notes = numbered(&Disk::of(shared).path, kind)?.into_iter().filter(|it| it.0 == number);
+fn read_notes(directory: &Path, kind: &str, number: u64) -> io::Result<Vec<RawPath>> {
+    let notes = numbered(directory, kind)?.into_iter().filter(|it| it.0 == number);
     Ok(notes.map(|(_, note)| read_note(&note)).collect::<io::Result<Vec<_>>>()?.concat())
 }
 
 /// Each `$TMPDIR` that ranks have been told, and whose files are in no snapshot: it lies on a file server, the user has
 /// called it shared, or it is a second program's.
 pub(super) fn staying_temporaries(shared: &Journal) -> io::Result<Vec<RawPath>> {
-    read_notes(shared, STAYING, 0)
+    let disk = Disk::of(shared);
+    disk.refresh().and_then(|()| read_notes(&disk.path.join(STAYING_DIRECTORY), STAYING, 0))
 }
 
 /// Notes which of those were there at the `cut`. `names` are the ones that the block has changed since its last.
@@ -51,7 +62,7 @@ pub(super) fn note_made(
     (incarnation, block, cut): (Incarnation, Block, Epoch),
     names: &BTreeSet<PathBuf>,
 ) -> io::Result<()> {
-    let (staying, disk) = (staying_temporaries(shared)?, Disk::of(shared).path);
+    let (staying, disk) = (staying_temporaries(shared)?, Disk::of(shared));
     if staying.is_empty() {
         return Ok(());
     }
@@ -67,15 +78,15 @@ pub(super) fn note_made(
             pending.extend(std::fs::read_dir(&path).into_iter().flatten().flatten().map(|it| it.path()));
         }
     }
-    let mut own = numbered(&disk, MADE)?;
-    own.retain(|(_, note)| note.extension().is_some_and(|it| *it == *block.to_string()));
+    let (own, left) = (numbered(&disk.lists_of(block), MADE)?, disk.path.join(LEFT_DIRECTORY));
     // A block that has ended takes no more snapshots, so the others answer for what it has left.
-    made.extend(read_notes(shared, MADE, LAST_CUT.0)?);
+    made.extend(read_notes(&left, MADE, LAST_CUT.0)?);
     own.iter().try_for_each(|(_, note)| read_note(note).map(|it| made.extend(it)))?;
     let mut view = cutline_undo::View::at(shared.clone(), incarnation, cut);
     made.retain(|it| matches!(view.identify(it), Ok(Some(_))));
     if !made.is_empty() {
-        write_note(&disk.join(format!("{MADE}.{cut}.{block}")), &made)?;
+        let directory = if cut == LAST_CUT { left } else { disk.lists_of(block) };
+        write_note_below(&disk, &directory.join(format!("{MADE}.{cut}.{block}")), &made)?;
     }
     let floor = shared.floor()?;
     own.iter()
@@ -139,8 +150,9 @@ impl FileManager {
     fn note_temporary_of(&self, places: &Places) -> io::Result<()> {
         let temporary = self.layout.staying_temporary(places);
         let Some((path, shared)) = temporary.zip(self.layout.journal(Domain::Shared)) else { return Ok(()) };
-        let note = Disk::of(&shared).path.join(format!("{STAYING}.0.{:016x}", hash_path(&path)));
-        if note.try_exists()? { Ok(()) } else { write_note(&note, &vec![RawPath::from(&path)]) }
+        let disk = Disk::of(&shared);
+        let note = disk.path.join(format!("{STAYING_DIRECTORY}/{STAYING}.0.{:016x}", hash_path(&path)));
+        if note.try_exists()? { Ok(()) } else { write_note_below(&disk, &note, &vec![RawPath::from(&path)]) }
     }
 
     /// In a new command's first restore. The `paths` are from the block's piece. Every restore of `epoch` reads the note.
@@ -154,7 +166,9 @@ impl FileManager {
         let (disk, staying) = (Disk::of(&shared), staying_temporaries(&shared)?);
         if !staying.is_empty() {
             let mut outputs = outputs::present_at((Domain::Shared, &shared), epoch)?;
-            outputs.extend(read_notes(&shared, MADE, epoch.0)?.iter().map(|it| it.to_path_buf()));
+            for directory in disk.lists_of_all()? {
+                outputs.extend(read_notes(&directory, MADE, epoch.0)?.iter().map(|it| it.to_path_buf()));
+            }
             outputs.retain(|it| {
                 staying.iter().any(|top| it.starts_with(&**top)) && it.symlink_metadata().is_err()
             });
@@ -169,6 +183,8 @@ impl FileManager {
 
     /// The temporary files of all blocks that a command which resumed from `epoch` has found gone or changed.
     pub fn disturbed_temporary_files(&self, epoch: Epoch) -> io::Result<Vec<RawPath>> {
-        self.layout.journal(Domain::Shared).map_or(Ok(Vec::new()), |it| read_notes(&it, DISTURBED, epoch.0))
+        self.layout
+            .journal(Domain::Shared)
+            .map_or(Ok(Vec::new()), |it| read_notes(&Disk::of(&it).path, DISTURBED, epoch.0))
     }
 }

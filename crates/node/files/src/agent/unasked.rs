@@ -75,10 +75,15 @@ pub(super) fn taken_around_cut(
 
 /// For the first of the blocks that still run: the files of those that have ended, unless its list has them or they had gone by the `cut`.
 pub(super) fn take_over(
-    journal: &Journal,
+    (domain, journal): (Domain, &Journal),
     (incarnation, block, cut): (Incarnation, Block, Epoch),
 ) -> io::Result<BTreeSet<RawPath>> {
-    let (disk, ended) = (Disk::of(journal), Disk::of(journal).retired(incarnation)?);
+    let disk = Disk::of(journal);
+    // All blocks use the journal of shared files, and only the first need list the notes of the others.
+    if domain == Domain::Shared && !disk.have_retired(incarnation, (0..block.0).map(Block))? {
+        return Ok(BTreeSet::new());
+    }
+    let ended = disk.retired(incarnation)?;
     if ended.is_empty() || disk.running(incarnation)?.difference(&ended).next() != Some(&block) {
         return Ok(BTreeSet::new());
     }
