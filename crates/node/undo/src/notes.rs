@@ -234,14 +234,20 @@ impl Records {
     /// The notes of each process of one block, or of all blocks.
     pub(crate) fn notes(&self, block: Option<Block>) -> io::Result<Vec<(u64, Vec<Note>)>> {
         let mut found = Vec::new();
-        let is_wanted = |number: &str| block.is_none_or(|block| number.parse() == Ok(block.0));
-        for directory in entries(&self.directory)? {
-            if directory.name().strip_prefix("notes.").is_some_and(is_wanted) {
-                for file in entries(&directory.path)? {
-                    let Ok(writer) = u64::from_str_radix(file.name(), 16) else { continue };
-                    let bytes = unless_absent(std::fs::read(&file.path))?.unwrap_or_default();
-                    found.push((writer, self.parse(&bytes)));
-                }
+        let directories = match block {
+            // By name, since every block has one. A network client is to forget that it was missing.
+            Some(block) => unless_absent(Status::fresh(&self.directory))
+                .map(|_| vec![self.directory.join(format!("notes.{block}"))])?,
+            None => {
+                let all = entries(&self.directory)?.into_iter();
+                all.filter(|it| it.name().starts_with("notes.")).map(|it| it.path).collect()
+            }
+        };
+        for directory in directories {
+            for file in entries(&directory)? {
+                let Ok(writer) = u64::from_str_radix(file.name(), 16) else { continue };
+                let bytes = unless_absent(std::fs::read(&file.path))?.unwrap_or_default();
+                found.push((writer, self.parse(&bytes)));
             }
         }
         Ok(found)
