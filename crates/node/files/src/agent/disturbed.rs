@@ -32,6 +32,8 @@ const MADE: &str = "made-temporary";
 /// blocks had made when they ended. What a block had made at a cut lies beside its lists of outputs.
 const STAYING_DIRECTORY: &str = "temporaries.0.0";
 const LEFT_DIRECTORY: &str = "left-temporaries.0.0";
+/// Likewise at each restore.
+const DISTURBED_DIRECTORY: &str = "disturbed-temporaries.0.0";
 
 /// Like [`write_note`], in a subdirectory of the disk's that may be new.
 fn write_note_below(disk: &Disk, note: &Path, paths: &impl serde::Serialize) -> io::Result<()> {
@@ -174,17 +176,17 @@ impl FileManager {
             });
             paths.extend(outputs.iter().map(RawPath::from));
         }
-        let note = disk.path.join(format!("{DISTURBED}.{epoch}.{block}"));
+        let note = disk.path.join(format!("{DISTURBED_DIRECTORY}/{DISTURBED}.{epoch}.{block}"));
         if !paths.is_empty() {
-            return write_note(&note, &paths);
+            return write_note_below(&disk, &note, &paths);
         }
-        unless_absent(std::fs::remove_file(note))?.map_or(Ok(()), |()| sync_path(&disk.path))
+        unless_absent(std::fs::remove_file(&note))?.map_or(Ok(()), |()| sync_path(parent(&note)))
     }
 
     /// The temporary files of all blocks that a command which resumed from `epoch` has found gone or changed.
     pub fn disturbed_temporary_files(&self, epoch: Epoch) -> io::Result<Vec<RawPath>> {
-        self.layout
-            .journal(Domain::Shared)
-            .map_or(Ok(Vec::new()), |it| read_notes(&Disk::of(&it).path, DISTURBED, epoch.0))
+        let Some(shared) = self.layout.journal(Domain::Shared) else { return Ok(Vec::new()) };
+        let disk = Disk::of(&shared);
+        disk.refresh().and_then(|()| read_notes(&disk.path.join(DISTURBED_DIRECTORY), DISTURBED, epoch.0))
     }
 }
