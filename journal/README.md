@@ -18,6 +18,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
 | [far-copies](far-copies.md) | Keeping copies, and etcd's members, away from their neighbours |
 | [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |
+| [long-records](long-records.md) | A record of 10,000 nodes, in an etcd that takes 1.5 MiB |
+| [traffic-in-the-tree](traffic-in-the-tree.md) | Changes go down, and merged output comes up |
+| [restoring-a-thousand-nodes](restoring-a-thousand-nodes.md) | Why a loss among 1,000 local nodes took 16 s |
 
 ## Messages
 
@@ -68,6 +71,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [replaced-inputs](replaced-inputs.md) | Open inputs that somebody replaces, a spare's stale copies, and which output is settled |
 | [printing-once](printing-once.md) | Printing each line once |
 | [comparing-output](comparing-output.md) | Comparing redone output by its content; committed output; children at the end |
+| [listings-in-the-journal](listings-in-the-journal.md) | Listings that grew with the square of the job |
 
 ## Proofs in the place of guesses
 

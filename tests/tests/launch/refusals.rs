@@ -61,9 +61,9 @@ fn more_local_nodes_than_ports() {
 #[test]
 fn more_kept_commits_than_etcd_could_hold() {
     is_refused(
-        Workload::new(400, program("ring"))
+        Workload::new(2000, program("ring"))
             .protected()
-            .nodes(400)
+            .nodes(2000)
             .options("--ledger etcd --keep 100")
             .start(),
         &["--keep", "etcd"],
