@@ -14,7 +14,17 @@ At 500 x 8 that projects to 130 million entries for one restore. The least that 
 | Each block listed the epoch to find its own notes. | It opens them by name. |
 
 The changes were not counted one by one. [`file_calls.rs`](../tests/tests/files/file_calls.rs) compares the calls and the listed entries for each rank at 2 and at 8 nodes.
-At those sizes the listings that do not grow are still most of the sum, so it sees only a gross return.
+These are the entries of `disk/` that were listed for each rank, in one run each, with one rank to a node:
+
+| | Before, 2 nodes | Before, 8 | After, 2 | After, 8 |
+|---|---|---|---|---|
+| A snapshot | 45 | 122 | 17 | 12 |
+| A restore | 135 | 279 | 56 | 42 |
+
+All calls together hardly changed: about 660 for each rank and snapshot at 8 nodes, and 1,400 for a restore.
+
+**Wrong guesses.** The first test summed the entries of all directories, and passed without the change: at these sizes the listings that do not grow are most of the sum.
+The second also counted the journal of `$TMPDIR`, and failed with the change. Local nodes share that one, and each still lists it. No test counts the listings of `watched/`.
 
 **Not taken from the first attempt.** There block 0 alone renewed the journal's lasting links. That saves a fixed number of calls for each node, and nobody would do it once block 0 had ended.
 The first attempt also gave the hashes to the recorders of a machine's own journals, whose names are not all among them.
@@ -22,5 +32,5 @@ The first attempt also gave the hashes to the recorders of a machine's own journ
 **A race that the first attempt had.** "Has any block been here?" reads `disk/` in small steps and stops at the first such note. Block 0 adds its new note and removes all the old
 ones, so a slow listing could miss both. A second listing follows a first that finds none. This was found by reading, and has no test.
 
-**Left.** When a block ends, it lists `disk/` and `watched/`, so the end of a job is still quadratic. So is a new command's look at a `$TMPDIR` that stays.
+**Left.** When a block ends, it lists `disk/` and `watched/`, so the end of a job is still quadratic. So is a new command's look at a `$TMPDIR` that stays, and all work in a machine's own journal that many local nodes share.
 One thread still rolls back the shared files of all ranks.
