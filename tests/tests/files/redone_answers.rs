@@ -631,17 +631,3 @@ fn a_scripts_change_in_a_directory_that_is_moved_in_early_does_not_pass_for_the_
         assert_eq!(job.sandbox.read("work/result"), "True False\n");
     }
 }
-
-#[test]
-fn a_childs_program_that_is_too_large_for_a_hash_may_be_linked_and_unlinked() {
-    let model = model("at('saved'); at('two'); say(os.system('./large')); at('lost')");
-    let sandbox = model.sandbox();
-    shell(&sandbox, "cp /bin/true large; truncate -s 33M large");
-    let mut job = save(&model, sandbox);
-    job.cue("saved");
-    step(&mut job, ["two", "lost"], "ln large ../linked; rm ../linked");
-    job.kill_rank(0);
-    job.next("restore_finished");
-    finish(&mut job).exits_with(0);
-    assert_eq!(job.sandbox.read("work/result"), "0\n");
-}

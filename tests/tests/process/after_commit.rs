@@ -22,8 +22,11 @@ echo $1 $R ${PWD##*/} $LD_PRELOAD $PMI_FD >>$TOP/mails
 
 const MAILS: [&str; 4] = ["1 1 box1\n", "2 0 box0\n", "3 1 box1\n", "4 0 box0\n"];
 
+/// Other tests link and unlink the `cutline` there, which would count as a change to a program of the lost work.
+const OPTIONS: &str = "--exclude ../bin";
+
 fn plan() -> Plan {
-    model().protected()
+    model().protected().options(OPTIONS)
 }
 
 fn model() -> Workload {
@@ -105,7 +108,7 @@ fn none_is_lost_or_repeated_over_a_suspension_and_the_loss_of_every_node() {
 
 #[test]
 fn a_new_coordinator_of_a_cluster_goes_on_with_the_calls() {
-    let mut cluster = Cluster::new(&model(), 2, 1).running();
+    let mut cluster = Cluster::new(&model(), 2, 1).options(OPTIONS).running();
     cluster.etcd_members(3);
     ["1", "2"].iter().for_each(|cue| cluster.sandbox.write(format!("cues/{cue}"), ""));
     cluster.wait_until("two mails", |cluster| cluster.sandbox.read("mails") == MAILS[..2].concat());
