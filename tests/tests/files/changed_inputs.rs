@@ -2,6 +2,7 @@
 
 use cutline_tests::*;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 const NAMELIST: &str = "&run dt=1 /\n";
 
@@ -461,9 +462,15 @@ fn an_input_beyond_a_blocks_allowance_is_hashed_all_the_same_so_that_only_its_by
     let model = script("head -qc 1 first forcing >/dev/null; echo closed; await hurry");
     let mut job = model.protected().interval("off").start_in(sandbox);
     job.prints("closed");
-    // A journal's link spells its text in dots and slashes.
-    let hashes = "ls -l .cutline-*/hashes | grep -q '20971520.[0-9]* -> /[./]'";
-    shell(&job.sandbox, &format!("until {hashes}; do sleep 0.05; done"));
+    let list = |directory: &Path| fs::read_dir(directory).into_iter().flatten().flatten().map(|it| it.path());
+    let is_its_hash = |link: PathBuf| {
+        link.file_stem().is_some_and(|it| it.to_string_lossy().ends_with(".20971520"))
+            && cutline_undo::link::read(&link)
+                .is_ok_and(|it| it.to_string_lossy().starts_with(|first: char| first.is_ascii_digit()))
+    };
+    job.wait_until("its hash", |job| {
+        list(&job.sandbox.path("work")).flat_map(|journal| list(&journal.join("hashes"))).any(is_its_hash)
+    });
     suspend_at(&mut job, "closed");
     job.cue("hurry");
     shell(&job.sandbox, "printf 9 1<>forcing; touch -d 2001-01-01 forcing; ln forcing ../link");

@@ -186,6 +186,23 @@ fn a_file_that_was_archived_from_a_directory_that_nodes_turn_out_to_share_does_n
 }
 
 #[test]
+fn one_that_was_taken_from_there_without_asking_stops_the_run_and_does_not_come_back_either() {
+    let mut cluster = Cluster::new(&monthly(), 2, 1).options("--interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.etcd_members(3);
+    cluster.wait_until("a history file", |cluster| cluster.sandbox.read("stdout").contains("step 6 "));
+    cluster.cutline(0, "snapshot").exits_with(0);
+    let (history, lost) = (cluster.sandbox.path("work/out/history.0.0"), cluster.machine_of(0));
+    fs::rename(&history, cluster.sandbox.path("archived")).unwrap();
+    cluster.kill(lost);
+    let survivors = Vec::from_iter((0..3).filter(|it| *it != lost));
+    cluster.exit_with(&survivors, 65);
+    let said = String::from_iter(survivors.iter().map(|it| cluster.stderr(*it)));
+    assert!(said.contains("out/history.0.0") && said.contains("the last commit is intact"), "{said}");
+    assert!(!history.exists());
+}
+
+#[test]
 fn files_on_a_machines_own_disk_are_listed_where_their_rank_has_moved() {
     if !in_namespaces() {
         return;

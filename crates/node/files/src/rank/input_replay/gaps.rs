@@ -110,7 +110,11 @@ pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
             limits.extend(counts.limits());
         }
         for entry in gap.entries(settings().rank)?.iter().filter(|it| is_counted(&it.read)) {
-            limits.insert(reads.place_of(&entry.read.path), entry.limit);
+            let limit = limits.entry(reads.place_of(&entry.read.path)).or_default();
+            // A child may have logged an older limit just after the rank's next one. Only a use that was synced lowers it.
+            if entry.limit.slack == 0 || entry.limit.end > limit.end {
+                *limit = entry.limit;
+            }
         }
         for (place, limit) in limits {
             reads.at(place).unsure_end.fetch_max(limit.end, SeqCst);
