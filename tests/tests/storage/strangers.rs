@@ -81,12 +81,8 @@ fn keeps_to_itself(plan: Plan) {
     let state = job.sandbox.path("state");
     let mut paths = tree(&state);
     paths.push(state.clone());
-    // The journal's links lead to a file of the kernel's, whose mode is not the job's.
-    let kernels = fs::canonicalize("/proc/self/stat").unwrap();
-    let is_open = |path: &&PathBuf| {
-        path.metadata().is_ok_and(|found| found.permissions().mode() & 0o077 != 0)
-            && !fs::canonicalize(path).is_ok_and(|end| end == kernels)
-    };
+    let is_open =
+        |path: &&PathBuf| path.metadata().is_ok_and(|found| found.permissions().mode() & 0o077 != 0);
     assert_eq!(paths.iter().filter(is_open).collect::<Vec<_>>(), [&state; 0]);
     // A socket in the abstract namespace has no permissions at all.
     let sockets = doors(&job, "--unix");
