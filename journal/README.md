@@ -18,6 +18,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
 | [far-copies](far-copies.md) | Keeping copies, and etcd's members, away from their neighbours |
 | [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |
+| [long-records](long-records.md) | A record of 10,000 nodes, in an etcd that takes 1.5 MiB |
+| [traffic-in-the-tree](traffic-in-the-tree.md) | Changes go down, and merged output comes up |
+| [restoring-a-thousand-nodes](restoring-a-thousand-nodes.md) | Why a loss among 1,000 local nodes took 16 s |
 
 ## Messages
 
@@ -69,6 +72,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [replaced-inputs](replaced-inputs.md) | Open inputs that somebody replaces, a spare's stale copies, and which output is settled |
 | [printing-once](printing-once.md) | Printing each line once |
 | [comparing-output](comparing-output.md) | Comparing redone output by its content; committed output; children at the end |
+| [listings-in-the-journal](listings-in-the-journal.md) | Listings that grew with the square of the job |
 
 ## Proofs in the place of guesses
 
@@ -98,12 +102,16 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-disk-speed](store-disk-speed.md) | How the store writes |
 | [store-sharing-chunks](store-sharing-chunks.md) | Sharing chunks between snapshots, without their rot or their garbage |
 | [store-cycles](store-cycles.md) | What a byte costs on its way to a commit |
+| [ring-and-doses](ring-and-doses.md) | A lasting ring, doses, and copying just ahead of the program |
+| [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
+| [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
 | [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
 | [full-disks](full-disks.md) | What a full or vanished disk did to a running job |
 | [archive](archive.md) | Outliving an allocation, and going back |
 | [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
+| [short-memory](short-memory.md) | Slowing ranks evenly when memory is short, and the cap on the ring |
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
 | [login-node](login-node.md) | Reaching a job from another machine, with a derived key |

@@ -2,10 +2,12 @@
 
 mod across_machines;
 mod at_random;
+mod call_costs;
 mod calls_in_flight;
 mod changed_inputs;
 mod classification;
 mod confirm;
+mod file_calls;
 mod file_servers;
 mod full_disks;
 mod generated;

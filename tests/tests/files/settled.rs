@@ -173,6 +173,9 @@ fn a_file_that_was_archived_from_a_directory_that_nodes_turn_out_to_share_does_n
     cluster.etcd_members(3);
     cluster.wait_until("a history file", |cluster| cluster.sandbox.read("stdout").contains("step 6 "));
     cluster.cutline(0, "snapshot").exits_with(0);
+    // A script that takes output without asking stops the run, as in a directory that is known to be shared.
+    let settled = |cluster: &Cluster| names(cluster.cutline(cluster.machine_of(0), "files --settled"));
+    cluster.wait_until("it to be settled", |cluster| settled(cluster).contains("out/history.0.0"));
     let [history, archived] = ["work/out/history.0.0", "archived"].map(|name| cluster.sandbox.path(name));
     fs::rename(&history, &archived).unwrap();
     cluster.kill(cluster.machine_of(0));
@@ -180,6 +183,23 @@ fn a_file_that_was_archived_from_a_directory_that_nodes_turn_out_to_share_does_n
     assert!(!history.exists());
     fs::rename(archived, history).unwrap();
     cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn one_that_was_taken_from_there_without_asking_stops_the_run_and_does_not_come_back_either() {
+    let mut cluster = Cluster::new(&monthly(), 2, 1).options("--interval off");
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.etcd_members(3);
+    cluster.wait_until("a history file", |cluster| cluster.sandbox.read("stdout").contains("step 6 "));
+    cluster.cutline(0, "snapshot").exits_with(0);
+    let (history, lost) = (cluster.sandbox.path("work/out/history.0.0"), cluster.machine_of(0));
+    fs::rename(&history, cluster.sandbox.path("archived")).unwrap();
+    cluster.kill(lost);
+    let survivors = Vec::from_iter((0..3).filter(|it| *it != lost));
+    cluster.exit_with(&survivors, 65);
+    let said = String::from_iter(survivors.iter().map(|it| cluster.stderr(*it)));
+    assert!(said.contains("out/history.0.0") && said.contains("the last commit is intact"), "{said}");
+    assert!(!history.exists());
 }
 
 #[test]

@@ -13,8 +13,8 @@ use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
-/// Every machine has this file, and nobody can change it or its mode through a link.
-const END: &[u8] = b"proc/self/stat";
+/// Every machine has this file, only its owner may read it, and nobody can change it or its mode through a link.
+const END: &[u8] = b"proc/self/auxv";
 
 /// The longest text whose spelling always fits into a path.
 pub(crate) const TEXT_BYTES_MAX: usize = (4095 - 1 - END.len()) / 12;
@@ -47,6 +47,16 @@ pub fn make_at(text: impl AsRef<OsStr>, at: BorrowedFd, path: impl AsRef<Path>) 
         }
         result => result,
     }
+}
+
+/// Like [`make`], but in no other form if the spelling does not fit.
+pub(crate) fn make_spelt(text: &[u8], path: &Path) -> rustix::io::Result<()> {
+    symlinkat(spell(text), CWD, path)
+}
+
+/// Makes a link that leads to the one called `name` beside it, and has that name for its text.
+pub(crate) fn make_alias(name: &str, path: &Path) -> rustix::io::Result<()> {
+    symlinkat(name, CWD, path)
 }
 
 /// Like [`make`], in a directory whose readers pass over [second names](is_second_name).
@@ -146,7 +156,8 @@ pub fn read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
 }
 
 pub fn read_at(at: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
-    let target = readlinkat(at, path, Vec::new())?.into_bytes();
+    // With less room, a long target is asked for several times.
+    let target = readlinkat(at, path, Vec::with_capacity(libc::PATH_MAX as usize))?.into_bytes();
     Ok(OsString::from_vec(unspell(&target).or_else(|| unname(&target)).unwrap_or(target)).into())
 }
 
