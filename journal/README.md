@@ -45,6 +45,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [forking](forking.md) | What a forked child inherits |
 | [process-trees](process-trees.md) | Saving a rank with its wrapper and children |
 | [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
+| [polls-and-the-pause](polls-and-the-pause.md) | Keeping a rank that polls a file from waiting for the disk |
 | [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
 | [shared-mappings](shared-mappings.md) | Memory that a clone does not freeze |
@@ -394,7 +395,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B712](bugs/bug-712-snapshot-under-interval-off.md) | Deleting a large file ended a job that ran with `--interval off` | fixed |
 | [B720](bugs/bug-720-reserve-at-the-programs-addresses.md) | The reserve takes addresses that the program is about to map again | fixed |
 | [B721](bugs/bug-721-slow-reading-of-a-partly-copied-rank.md) | A rank with a partial reserve is read slowly from end to end | fixed |
-| [B722](bugs/bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that its reserve holds | open |
+| [B722](bugs/bug-722-killed-for-memory-beside-a-reserve.md) | A rank that grows in one call can be killed for the memory that is held ready for a snapshot | open |
 | [B740](bugs/bug-740-thawed-coordinator-blocks-the-resume.md) | A coordinator that thaws during a resume makes the others wait for the old ledger | fixed |
 | [B741](bugs/bug-741-input-on-another-file-system-has-no-pin.md) | A loss stops the run if an open input on another file system than the journal has been replaced | a stop with a cure, which is [a limit](../docs/limits.md) |
 | [B750](bugs/bug-750-write-acknowledged-by-a-lone-voter.md) | A lone etcd voter acknowledged writes that only its own disk held | fixed |
@@ -507,6 +508,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B991](bugs/bug-991-edit-under-a-duplicated-descriptor.md) | An edit in place is missed under a duplicated descriptor | fixed |
 | [B992](bugs/bug-992-sender-of-a-signal.md) | After a restore, a rank's own signal named another sender | fixed |
 | [B1000](bugs/bug-1000-restore-undoes-taskset.md) | A restore undoes a wrapper's `taskset` | fixed |
+| [B1010](polls-and-the-pause.md) | A rank that polls a file waits behind a snapshot's writes | partly fixed |
 | [B1015](bugs/bug-1015-variable-of-a-machine.md) | A variable that differs between machines stops a resume | [a limit](../docs/limits.md) is left |
 | [B1016](bugs/bug-1016-slow-link-costs-a-restore.md) | A link with 3 s of delay costs a restore | fixed |
 | [B1025](bugs/bug-1025-notice-interrupts-a-call.md) | A dropped notice failed a call with `EINTR` | fixed |
@@ -793,3 +795,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | After a power cut, all earlier output is printed again into a file that still has it | open |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
+| [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
+| [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | open |
+| [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | Clearing up after a job of 6651ccef misses its lists of outputs | open |
+| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance, and the pause does not show it | open |
+| [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |

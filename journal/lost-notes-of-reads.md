@@ -51,7 +51,7 @@ A log is suspect if its rank's mark is still there at the rollback, and the jour
 ## What it costs
 
 After a cut, a rank's first use of each existing file that the job has not changed since waits for a sync or a baseline. Up to 24 of those syncs can fall into the snapshot, where they count as pause.
-Opens did that before, and looks did not. A polled path's sync, every 10 to 60 s, can fall there too. The pause was not measured on a quiet machine, and nothing was run on a real file server.
+Opens did that before, and looks did not. A polled path's sync [is now the agent's](polls-and-the-pause.md). The pause was not measured on a quiet machine, and nothing was run on a real file server.
 
 Snapshots back to back are the worst case, since each epoch needs its own baselines. In 40 steps of `files_at_random`'s program with an interval of 30 ms, four ranks waited for 951 such syncs over
 13 snapshots, against 431 over 7 at 4b149fb3. Of those, 390 were for 195 baselines. On ext4 and XFS a baseline now takes one sync.

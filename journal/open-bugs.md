@@ -14,7 +14,7 @@ It goes strictly by what the bug's page shows:
 | [B11](bugs/bug-011-job-walks-into-its-journal.md) | not reached | Argued only: the removal could be pretended, at a price. |
 | [B18](bugs/bug-018-colleagues-lines.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A synced receipt would take a line from 0.1 ms to 3.1 ms. |
 | [B20](bugs/bug-020-settled-list-missing.md) | not reached | Argued only. The list could be kept where a slow host still finds it. |
-| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | **tried and failed** | Hashing whole messages slowed every run, so only the first KiB is hashed. Farms that share inputs are only argued. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) covers lost notes. |
+| [B21](bugs/bug-021-redone-work-reads-other-inputs.md) | **tried and failed** | Hashing whole messages slowed every run, so only the first KiB is hashed. Farms that share inputs are only argued. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) covers lost notes. On a full disk, a child's repeated note of a system file is skipped. |
 | [B44](bugs/bug-044-promises-that-cannot-be-kept.md) | **shown impossible** | For one machine with one spare: if the survivor of two could go on, both would after a cut, and would write the same files. |
 | [B44](bugs/bug-044-promises-that-cannot-be-kept.md) | not reached | For a step with no archive on other nodes. |
 | [B52](bugs/bug-052-restore-needs-more-memory.md) | not reached | Nothing was tried. |
@@ -25,7 +25,7 @@ It goes strictly by what the bug's page shows:
 | [B81](bugs/bug-081-deleted-files-fill-the-disk.md) | not reached | Many ranks that each delete little, and file systems that never overwrite in place. Nothing was built for those. |
 | [B84](bugs/bug-084-touched-large-input.md) | not reached | Argued only. Waiting for the hash would do, and delay the first commit. |
 | [B88](bugs/bug-088-rank-kills-its-group.md) | not reached | Its page has an experiment, but no fix was built. |
-| [B95](bugs/bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. Binding to cores was not tried, and the one long pause was not traced. |
+| [B95](bugs/bug-095-pause-of-large-ranks.md) | **tried and failed** | Priorities, rests and other stores all left the pace at 27 to 51%. [The ring](ring-and-doses.md) has replaced the reserve since, and still misses half the pace. |
 | [B96](bugs/bug-096-first-write-on-a-file-server.md) | **tried and failed** | Six changes were built. The tests still failed, and one change brought B664, so all were taken out. |
 | [B100](bugs/bug-100-returning-nfs-client.md) | **tried and failed** | A late creation. A hidden directory was tried by a script, and breaks `mkdir` locks, group inheritance and `rmdir`. The page argues that no design can fence it. |
 | [B102](bugs/bug-102-set-ups-that-are-not-refused.md) | **tried and failed** | The root disk and a container's are not refused. A sync before each change survived one power cut, but in a script's trial each form of it waited over 100 ms beside a snapshot's writes, at worst 1.4 s. None was merged. |
@@ -41,7 +41,7 @@ It goes strictly by what the bug's page shows:
 | [B665](bugs/bug-665-rank-waits-for-others-notes.md) | not reached | Partly fixed. Its page has the rest. |
 | [B674](bugs/bug-674-same-delivery-twice-beside-an-archiver.md) | not reached | B670 narrowed it. Sparing more names would bring B138 back, and was not built. |
 | [B675](bugs/bug-675-true-copy-that-nobody-had-read.md) | **tried and failed** | As for B600. |
-| [B722](bugs/bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | A reserve that the kernel could take back refused sound jobs, and was taken out. |
+| [B722](bugs/bug-722-killed-for-memory-beside-a-reserve.md) | **tried and failed** | A reserve that the kernel could take back refused sound jobs, and was taken out. The ring that has replaced the reserve lasts between snapshots, which widens the bug. |
 | [B765](bugs/bug-765-greedy-script-stops-the-run.md) | not reached | Seen once, and not traced. |
 | [B831](bugs/bug-831-ranks-in-turns-are-taken-for-a-farm.md) | not reached | Argued only: dropping the stop would let a task farm read the wrong input. |
 | [B833](bugs/bug-833-waiting-delivery-stops-the-run.md) | not reached | The known wrong results now stop the run. A waiting delivery can still stop it needlessly. |
@@ -55,7 +55,7 @@ It goes strictly by what the bug's page shows:
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
-| B1010 | not reached | It has no page. |
+| [B1010](polls-and-the-pause.md) | not reached | Partly fixed. Rare polls, listings and a steering file that exists are left. |
 | [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A local witness on a file server, and NFS's old checksums, narrow the rest; neither has run on NFS. |
 | [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A moved block's copy of an open input is compared only by the restore if it has no hash, or if the host cannot get its piece before. |
 | [B1130](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | Two forms of a directory for each command brought wrong results, and were taken out. |
@@ -65,7 +65,7 @@ It goes strictly by what the bug's page shows:
 | [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | **tried and failed** | Notes that a power cut has taken. Syncing them cost too many syncs. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) has the rest. |
 | [B1186](bugs/bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bugs/bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
-| [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Partly fixed. Its page has the rest. |
+| [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Ranks are now [slowed evenly](short-memory.md), but one gap was still 143 ms. |
 | [B1324](bugs/bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1343](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | **tried and failed** | Moving every call to another stack kills a collector that scans from a handler. What a call takes of the stack was not reduced. |
@@ -99,7 +99,12 @@ It goes strictly by what the bug's page shows:
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
 | [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | **tried and failed** | Logs that have also grown, and logs on a file server. Two stricter rules also stopped at a colleague's line. |
 | [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | not reached | The aborts are harmless. Why the test ended is not known. |
-| [B2561](bugs/bug-2561-linked-program-stops-redone-work.md) | not reached | The cause was found by reading. No fix has been built. |
+| [B2561](bugs/bug-2561-linked-program-stops-redone-work.md) | **tried and failed** | A fix let a program pass that had been patched with its old size and time, and was reverted. |
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | not reached | The cause was found by reading. No fix has been built. |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | not reached | Seen twice, and not traced. |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | not reached | Seen in a few runs under load, and not traced. |
+| [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | not reached | Seen once. No fix has been tried. |
+| [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | not reached | Only the message is at fault. No fix has been built. |
+| [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
+| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. Nothing counts the holds yet. |
+| [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |

@@ -117,3 +117,5 @@ Hashing whole messages was built and taken out, since every run would pay for it
 **A spare whose `/etc` is written anew** stopped a job that nobody had touched, since only the size and the time were compared. The note of a file of up to 256 KiB now has its hash, which costs a read at the first open in an epoch.
 A machine that has started since the lost open is excused for what it has written since its start, and for the time of a larger file. Excusing all of its files would miss an upgrade that is followed by a reboot.
 The tests are the table in `system_files.rs` and `a_file_of_the_operating_systems_with_a_new_time_stops_redone_work_only_if_its_bytes_differ`.
+
+**Wider on a full disk (84c976ae).** Each child notes the C library anew, so a job that wrote nothing waited for room for good. A child's repeated note of a system file is now skipped while the journal's disk is full. A change of that file just then can go unseen.

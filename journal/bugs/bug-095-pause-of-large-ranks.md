@@ -51,3 +51,5 @@ The first proves nothing on a machine that has no huge page to give. Warming, th
   That is one run each, since the machine then failed. With huge pages neither run ended in the 260 s that it was given. No change was tried.
 
 **Found by** `cutline bench cost`, at 493d1ef.
+
+**Since then,** [the ring and the doses](../ring-and-doses.md) have replaced the reserve and the pipe. That page has the later figures.

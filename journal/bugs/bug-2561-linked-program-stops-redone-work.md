@@ -7,4 +7,6 @@
 
 **Cause, by reading.** [B982](bug-982-open-input-grows.md) exempts programs from the check of the time of change, but `Read::is_same_as` (`undo/src/reads.rs`) does not know that. A large program that no commit has hashed has nothing else to go by.
 
+**A fix that was reverted.** fdb3f590 let a program without a hash pass if only its time of change was new. That also let a program pass that had been patched and given its old size and time, so d4c0a91f took it out.
+
 **A way round.** `--exclude` the program's directory.

@@ -18,3 +18,5 @@ three runs of three were killed before, and neither of two afterwards.
   has no huge pages for a reserve. No test shows the part that was done.
 
 **Found by** a tester who attacked the fix of B95.
+
+**Since then,** [the ring](../ring-and-doses.md) has replaced the reserve. It lasts between snapshots, so a rank that grows faster than its agent reacts can be killed at any time, and not only before a cut.
