@@ -144,3 +144,32 @@ fn outside_a_job_the_command_is_simply_run() {
     assert_eq!(run(&["sh", "-c", "echo now; exit 5"]).exits_with(5).stdout, "now\n");
     run(&["./absent"]).exits_with(127).says("cannot run ./absent");
 }
+
+/// It makes a file at the cue `1`, and has that removed. At the cue `2` it goes on to its next line.
+fn remover() -> Workload {
+    let model = r#"at() { until [ -e "$TEST_CUES/$1" ] || [ -e "$TEST_CUES/hurry" ]; do sleep .02; done; }
+echo begun; at 1; echo y >jan.tar
+../bin/cutline after-commit -- sh -c 'rm jan.tar; echo 1 >>../mails'
+echo 1 >>$TEST_CUES/called; echo called 1; at 2; echo later >>log; echo later; at 3"#;
+    Workload::new(1, "sh").arg("model").input("model", model)
+}
+
+#[test]
+fn a_command_may_remove_a_file_of_redone_work_although_the_archive_keeps_older_snapshots() {
+    let mut job =
+        remover().protected().options(OPTIONS).interval("off").options("--archive ../archive").start();
+    job.prints("begun");
+    job.snapshot_now();
+    call(&mut job, 1);
+    job.cue("2");
+    job.prints("later");
+    std::fs::remove_file(job.sandbox.path("cues/2")).unwrap();
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.wait_until("the call again", |job| job.sandbox.read("cues/called") == "1\n1\n");
+    job.snapshot_now();
+    job.wait_until("the command", |job| job.sandbox.read("mails") == "1\n");
+    job.snapshot_now();
+    job.finish().exits_with(0);
+    assert!(!job.sandbox.path("work/jan.tar").exists());
+}

@@ -16,6 +16,10 @@ impl Coordinator {
     pub(super) fn tend_calls(&mut self, since_last_review: Duration) {
         let done = self.call_states().filter(|(_, state)| *state == CallState::Done).map(|(id, _)| id).max();
         self.record.last_call = self.record.last_call.max(done);
+        // The command may take the files of the work before its call, so that work has to be final, as for `cutline confirm`.
+        if self.due_call().is_some_and(|id| id.after >= self.record.settled_point()) {
+            self.vouch();
+        }
         let is_saving =
             self.is_writing_snapshot() || (self.archivist.order.is_some() && !self.is_archiving_hung());
         self.last_calls_waited = match self.next_call() {

@@ -105,6 +105,10 @@ impl Coordinator {
     }
 
     /// Does what was to follow a commit, once that is there.
+    pub(super) fn vouch(&mut self) {
+        self.record.stalls.vouched = self.record.stalls.vouched.max(self.record.oldest_restore_point());
+    }
+
     pub(super) fn grant_user_requests(&mut self, now: Time) {
         let immovable = self.immovable.iter().copied();
         self.immovable =
@@ -113,10 +117,7 @@ impl Coordinator {
         for then in Vec::from_iter(ripe.map(|user_request| user_request.then.clone())) {
             match then {
                 Then::Continue | Then::Signal(_) => {}
-                Then::Vouch => {
-                    self.record.stalls.vouched =
-                        self.record.stalls.vouched.max(self.record.oldest_restore_point())
-                }
+                Then::Vouch => self.vouch(),
                 Then::Prune => {
                     self.record.stalls.fallback = None;
                     self.record.archive.iter_mut().for_each(|it| it.older.clear());
