@@ -1,0 +1,40 @@
+# The new saving path against the release 6651ccef
+
+Both were release builds, run in turn three times on a quiet virtual machine with 32 EPYC cores, Linux 6.18 and one ext4 disk. The new one was 19fb9a76.
+Both got the new benchmark and load: `cutline bench cost -n 8 --nodes 4 --state 2G --repeats 1 --snapshots 2 --cutline BUILD`. Every answer equalled stock Open MPI's, and no run is left out.
+The machine's memory had been touched beforehand. The pause is the worst rank's sum of gaps of 10 ms or more.
+
+| Build, run | Snapshot | C, s | C in memcpys | L, s | Pause, ms | Longest gap, ms | Own pause_ms_max | Own cost, s |
+|---|---|---|---|---|---|---|---|---|
+| old 1 | 1 | 20.11 | | 84.1 | 1304 | 667 | 17.8 | 24.41 |
+| old 1 | 2 | 15.23 | 48.76 | 63.9 | 760 | 468 | 22.5 | 12.51 |
+| new 1 | 1 | 14.81 | | 62.0 | 58 | 22 | 18.8 | 12.96 |
+| new 1 | 2 | 5.17 | 13.28 | 56.1 | 30 | 18 | 13.7 | 5.14 |
+| old 2 | 1 | 19.12 | | 74.1 | 1693 | 1300 | 19.8 | 22.86 |
+| old 2 | 2 | 12.30 | 36.79 | 61.6 | 781 | 445 | 11.9 | 13.50 |
+| new 2 | 1 | 10.26 | | 53.9 | 38 | 17 | 12.6 | 0.93 |
+| new 2 | 2 | 5.15 | 15.55 | 51.7 | 29 | 22 | 9.4 | 6.31 |
+| old 3 | 1 | 13.51 | | 73.2 | 1237 | 844 | 16.5 | 19.06 |
+| old 3 | 2 | 15.79 | 35.99 | 63.4 | 911 | 649 | 8.1 | 18.24 |
+| new 3 | 1 | 5.41 | | 59.1 | 24 | 16 | 9.7 | 9.18 |
+| new 3 | 2 | 3.71 | 10.24 | 49.1 | 21 | 21 | 11.7 | 6.28 |
+
+The pause meets its bar of 100 ms in six snapshots, where the bar asks for thirty. Most of the old pause was rank 0 looking for its stop file. `C` misses its bar of 8 memcpys,
+and sealing each byte once is the next step. The ring, the doses and the early sync of polled paths were timed only together, so what each gives by itself is not known here.
+The pace in the worst 200 ms, restores, short memory and other loads were not timed.
+
+## Small files have become slower
+
+This is `tools/bench/programs/files.c` as `solver --count 8000`, on four ranks with `--interval off`. Its files were not compared.
+
+| Build, run | Stock, program's clock, s | cutline, s | Ratio | Stock, whole command, s | cutline, whole command, s |
+|---|---|---|---|---|---|
+| old 1 | 2.368 | 4.662 | 1.97 | 2.75 | 7.75 |
+| new 1 | 2.353 | 4.840 | 2.06 | 2.74 | 10.61 |
+| old 2 | 2.413 | 4.718 | 1.96 | 2.79 | 7.91 |
+| new 2 | 2.362 | 4.782 | 2.02 | 2.74 | 10.43 |
+| old 3 | 2.394 | 4.548 | 1.90 | 2.80 | 7.75 |
+| new 3 | 2.390 | 5.086 | 2.13 | 2.78 | 10.81 |
+
+The cause was not traced. We suspect the links of [B984](bugs/bug-984-tidying-harms-the-journal.md), which take a disk block each where short ones took none: this disk discards each block as it is freed, and most
+of the loss lies outside the solver's own time. The two tests of power cuts at random also took 257 and 494 s among their neighbours, so `.config/nextest.toml` now starts them with no others.
