@@ -24,8 +24,12 @@ pub(crate) fn encode(key: &Secret, place: &str, value: &impl Serialize) -> Vec<u
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(key: &Secret, place: &str, bytes: &[u8]) -> io::Result<T> {
-    let authentic = bytes.split_last_chunk().filter(|(body, given)| code(key, place, body) == **given);
-    authentic.and_then(|(body, _)| postcard::from_bytes(body).ok()).ok_or_else(|| damaged(place))
+    authentic(key, place, bytes).and_then(|it| postcard::from_bytes(it).ok()).ok_or_else(|| damaged(place))
+}
+
+/// The record's body, if its code is right.
+pub(crate) fn authentic<'a>(key: &Secret, place: &str, bytes: &'a [u8]) -> Option<&'a [u8]> {
+    bytes.split_last_chunk().filter(|(body, given)| code(key, place, body) == **given).map(|(body, _)| body)
 }
 
 pub(crate) fn damaged(what: impl std::fmt::Display) -> io::Error {

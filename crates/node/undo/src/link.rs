@@ -175,16 +175,21 @@ fn spell(text: &[u8]) -> Vec<u8> {
 }
 
 fn unspell(target: &[u8]) -> Option<Vec<u8>> {
-    let mut bits = Vec::<u8>::with_capacity(target.len());
-    for step in target.strip_prefix(b"/")?.strip_suffix(END)?.split_inclusive(|it| *it == b'/') {
-        bits.extend(match step {
-            b"/" => &[0][..],
-            b"./" => &[1, 0],
-            b"../" => &[1, 1],
+    let (mut text, mut bits, mut count, mut dots) = (Vec::with_capacity(target.len() / 8), 0u32, 0, 0);
+    for byte in target.strip_prefix(b"/")?.strip_suffix(END)? {
+        match (byte, dots) {
+            (b'.', 0 | 1) => dots += 1,
+            (b'/', _) => {
+                (bits, count, dots) = (bits | ((1 << dots) - 1) << count, count + 1 + dots.min(1), 0)
+            }
             _ => return None,
-        });
+        }
+        if count >= 8 {
+            text.push(bits as u8);
+            (bits, count) = (bits >> 8, count - 8);
+        }
     }
-    Some(bits.chunks_exact(8).map(|byte| byte.iter().rev().fold(0, |sum, bit| sum << 1 | bit)).collect())
+    (dots == 0).then_some(text)
 }
 
 #[cfg(test)]

@@ -9,14 +9,18 @@ use crate::codec::{decode, encode};
 use crate::disk::{entries, make_directory, open_or_create, unless_absent};
 use crate::identity::{FileId, RawPath, Status};
 use crate::journal::Journal;
+use crate::parallel;
 use crate::record::KeyHash;
 use crate::records::Records;
+use crate::remembered::Remembered;
 use cutline_protocol::{Block, Incarnation};
 use rustix::fd::OwnedFd;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 /// Notes are padded to a multiple of this. A [`Session`] or [`Run`] takes one slot, and is rewritten in place.
 const SLOT_BYTES: usize = 128;
@@ -174,7 +178,9 @@ impl Journal {
         let directory = self.incarnation_directory(incarnation);
         unless_absent(Status::fresh(&directory))?;
         let parse = |it: &crate::disk::Entry| u64::from_str_radix(it.name().strip_prefix(SEALED)?, 16).ok();
-        Ok(entries(&directory)?.iter().filter_map(parse).collect())
+        let sealed = BTreeSet::from_iter(entries(&directory)?.iter().filter_map(parse));
+        self.remembered.iter().for_each(|it| it.handle_sealed(incarnation.0, sealed.len()));
+        Ok(sealed)
     }
 }
 
@@ -207,20 +213,20 @@ impl Records {
     /// Whether the notes of every process that has made some are still there.
     pub(crate) fn has_all_notes(&self) -> io::Result<bool> {
         let noted = entries(&self.noted_directory())?;
-        for (block, writer) in noted.iter().filter_map(|it| it.name().split_once('.')) {
+        let is_there = |(block, writer): &(&str, &str)| {
             let directory = self.directory.join(format!("notes.{block}"));
             let is_there = || unless_absent(Status::at(&directory.join(writer))).map(|it| it.is_some());
-            if !is_there()? {
-                // A network client may remember a directory from before they were made.
-                for above in [crate::disk::parent(&self.directory), &self.directory, &directory] {
-                    unless_absent(Status::fresh(above))?;
-                }
-                if !is_there()? {
-                    return Ok(false);
-                }
+            if is_there()? {
+                return Ok(true);
             }
-        }
-        Ok(true)
+            // A network client may remember a directory from before they were made.
+            for above in [crate::disk::parent(&self.directory), &self.directory, &directory] {
+                unless_absent(Status::fresh(above))?;
+            }
+            is_there()
+        };
+        let names = Vec::from_iter(noted.iter().filter_map(|it| it.name().split_once('.')));
+        Ok(!parallel::map(&names, is_there)?.contains(&false))
     }
 
     /// `length: u32 | note | padding`
@@ -233,32 +239,33 @@ impl Records {
 
     /// The notes of each process of one block, or of all blocks.
     pub(crate) fn notes(&self, block: Option<Block>) -> io::Result<Vec<(u64, Vec<Note>)>> {
-        let mut found = Vec::new();
-        let directories = match block {
-            // By name, since every block has one. A network client is to forget that it was missing.
-            Some(block) => unless_absent(Status::fresh(&self.directory))
-                .map(|_| vec![self.directory.join(format!("notes.{block}"))])?,
-            None => {
-                let all = entries(&self.directory)?.into_iter();
-                all.filter(|it| it.name().starts_with("notes.")).map(|it| it.path).collect()
-            }
-        };
-        for directory in directories {
-            for file in entries(&directory)? {
-                let Ok(writer) = u64::from_str_radix(file.name(), 16) else { continue };
-                let bytes = unless_absent(std::fs::read(&file.path))?.unwrap_or_default();
-                found.push((writer, self.parse(&bytes)));
-            }
-        }
-        Ok(found)
+        let Some(block) = block else { return self.all_notes().map(Arc::unwrap_or_clone) };
+        // By name, since every block has one. A network client is to forget that it was missing.
+        unless_absent(Status::fresh(&self.directory))?;
+        self.notes_in(&[self.notes_directory(block)])
+    }
+
+    fn all_notes(&self) -> io::Result<Arc<Vec<(u64, Vec<Note>)>>> {
+        Remembered::logs(self.remembered.as_deref(), &self.directory, || {
+            let all = entries(&self.directory)?.into_iter();
+            self.notes_in(&Vec::from_iter(all.filter(|it| it.name().starts_with("notes.")).map(|it| it.path)))
+        })
+    }
+
+    fn notes_in(&self, directories: &[PathBuf]) -> io::Result<Vec<(u64, Vec<Note>)>> {
+        let files = parallel::map(directories, |it| entries(it))?.into_iter().flatten();
+        let files = files.filter_map(|it| Some((u64::from_str_radix(it.name(), 16).ok()?, it.path)));
+        parallel::map(&Vec::from_iter(files), |(writer, path)| {
+            Ok((*writer, self.parse(&unless_absent(std::fs::read(path))?.unwrap_or_default())))
+        })
     }
 
     /// Whether every record that the notes mention is still there.
     pub(crate) fn has_all_noted(&self) -> io::Result<bool> {
         // The notes first, because a record is made before its note.
-        let mut notes = self.notes(None)?.into_iter().flat_map(|(_, notes)| notes);
+        let notes = self.all_notes()?;
         let present = BTreeSet::from_iter(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
-        Ok(notes.all(|note| match note {
+        Ok(notes.iter().flat_map(|(_, notes)| notes).all(|note| match note {
             Note::Recorded(keys) => keys.iter().all(|key| present.contains(key)),
             _ => true,
         }))

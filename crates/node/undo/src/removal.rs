@@ -6,8 +6,8 @@
 
 use crate::disk::{entries, is_first, unless_absent};
 use crate::identity::{FileId, Inode, Status, magic_link};
-use crate::journal::remove_anchored;
 use crate::search::is_placeholder;
+use crate::spent::remove_anchored;
 use rustix::fd::BorrowedFd;
 use std::path::Path;
 use std::{fs, io};
@@ -71,9 +71,8 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("", ["newest-commit"] | ["newest-commit", "new"]) => true,
         ("", ["running" | "serves", one, other]) if is_hash(one) && is_hash(other) => true,
         ("", ["floor" | "incarnation", number]) => is_number(number),
-        ("", ["epoch" | "marker" | "noted" | "receipts" | "undone", one, other]) | ("lost", [one, other]) => {
-            is_number(one) && is_number(other)
-        }
+        ("", ["epoch" | "marker" | "noted" | "receipts" | "spent" | "undone", one, other])
+        | ("lost", [one, other]) => is_number(one) && is_number(other),
         ("disk", ["new-names"] | ["new-names", "id"]) => true,
         ("times", ["lock" | "numbers"] | ["numbers", "draft"]) => true,
         ("disk", ["lock", number]) => is_number(number),

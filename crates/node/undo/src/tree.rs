@@ -6,6 +6,7 @@
 use crate::attributes::grant_to_owner;
 use crate::disk::{forget_name, unless_absent};
 use crate::identity::{FileId, Inode, Status};
+use crate::parallel;
 use crate::past::Past;
 use crate::record::{Location, Name};
 use cutline_private::Anchor;
@@ -79,11 +80,14 @@ impl Tree {
                     .for_each(|it| forget_name(&path.join(&**it)));
             }
             let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
-            for name in
-                BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten()))
+            let names =
+                BTreeSet::from_iter(changed.chain(past.subdirectories.get(&directory).into_iter().flatten()));
+            let names = Vec::from_iter(names);
+            for (name, occupant) in
+                names.iter().zip(parallel::map(&names, |it| Occupant::at(&path.join(&***it)))?)
             {
-                let Some(occupant) = Occupant::at(&path.join(&**name))? else { continue };
-                let name = Name { directory, name: name.clone() };
+                let Some(occupant) = occupant else { continue };
+                let name = Name { directory, name: (*name).clone() };
                 if past.locations.contains_key(&occupant.id) && !self.places.contains_key(&occupant.id) {
                     self.places.insert(occupant.id, Location::In(name.clone()));
                     pending.push(occupant.id);

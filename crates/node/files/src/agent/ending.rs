@@ -247,7 +247,7 @@ fn remove_temporary(places: &Places, layout: &Layout) -> io::Result<()> {
 }
 
 fn remove_journal(directory: &Path) -> io::Result<bool> {
-    cutline_undo::remove_journals_files(directory, "")
+    cutline_undo::parallel::allow(|| cutline_undo::remove_journals_files(directory, ""))
 }
 
 /// Durably. Of several nodes that do this to one directory, one does the work, and none sees it half removed.

@@ -13,14 +13,17 @@ use crate::codec::{decode, encode};
 use crate::disk::{self, entries, is_first, make_directory, open_or_create, unless_absent, write_all_at};
 use crate::identity::{FileId, Status};
 use crate::journal::{Journal, remove_tree};
+use crate::parallel;
 use crate::past::Successors;
 use crate::records::Records;
+use crate::remembered::Remembered;
 use cutline_protocol::{Block, Epoch, Incarnation, Secret};
 use rustix::fd::{AsFd, AsRawFd, OwnedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 /// Zeros after the last receipt. They hold the room in which a write is declared made or unknown on a full disk.
 const RESERVE_BYTES: usize = 128;
@@ -97,21 +100,31 @@ pub(crate) fn read_into(
     successors: &Successors,
 ) -> io::Result<()> {
     for records in if accounts.is_empty() { &[] } else { epochs } {
-        for block in fresh_entries(&records.receipts_directory())? {
-            for log in fresh_entries(&block.path)? {
-                let Ok(writer) = u64::from_str_radix(log.name(), 16) else { continue };
-                for Receipt { file, change } in read_log(records, &log.path)? {
-                    if let Some(account) = accounts.get_mut(&successors.of(file, records.incarnation))
-                        && records.epoch >= account.first_epoch
-                    {
-                        account.add_logged((writer, records.epoch), change);
-                    }
+        for (writer, receipts) in read_all(records)?.iter() {
+            for Receipt { file, change } in receipts {
+                if let Some(account) = accounts.get_mut(&successors.of(*file, records.incarnation))
+                    && records.epoch >= account.first_epoch
+                {
+                    account.add_logged((*writer, records.epoch), change.clone());
                 }
             }
         }
     }
     accounts.values_mut().for_each(Account::sort);
     Ok(())
+}
+
+/// Each process's receipts of one epoch.
+fn read_all(records: &Records) -> io::Result<Arc<Vec<(u64, Vec<Receipt>)>>> {
+    let directory = records.receipts_directory();
+    Remembered::logs(records.remembered.as_deref(), &directory, || {
+        let logs = parallel::map(&fresh_entries(&directory)?, |block| fresh_entries(&block.path))?;
+        let logs =
+            logs.iter().flatten().filter_map(|it| Some((u64::from_str_radix(it.name(), 16).ok()?, it)));
+        parallel::map(&Vec::from_iter(logs), |(writer, log)| {
+            Ok((*writer, read_log(records, &log.path)?.collect()))
+        })
+    })
 }
 
 /// The incarnation of the last rollback that was completed.
