@@ -25,7 +25,7 @@ pub(crate) struct Loan {
 pub(crate) fn take_wasteful(loans: &mut BTreeMap<PackId, Loan>) -> Vec<Loan> {
     let bytes_min = if loans.len() > PACKS_MANY { SMALL_LOAN_BYTES } else { 0 };
     let is_wasteful = |loan: &Loan| {
-        let bytes: u64 = loan.chunks.iter().map(|chunk| u64::from(chunk.place.length)).sum();
+        let bytes: u64 = loan.chunks.iter().map(|chunk| chunk.place.sealed_bytes() as u64).sum();
         bytes < bytes_min.max(loan.pack_bytes / 2)
     };
     loans.extract_if(.., |_, loan| is_wasteful(loan)).map(|(_, loan)| loan).collect()
@@ -40,9 +40,7 @@ pub(crate) fn move_in(open_piece: &Arc<OpenPiece>, loans: Vec<Loan>) -> Result<(
     let mut batcher = Batcher::new(open_piece.clone(), Age::Lasting, MOVES_AT_ONCE);
     for chunk in chunks {
         open_piece.require_wanted()?;
-        let bytes = open_piece.store.witness(chunk, reader.read(chunk))?;
-        batcher.room(bytes.len())?.copy_from_slice(bytes);
-        batcher.keep(chunk.hash, bytes.len());
+        batcher.push(chunk.hash, open_piece.store.witness(chunk, reader.read_sealed(chunk))?)?;
     }
     batcher.flush()
 }

@@ -2,9 +2,9 @@
 //!
 //! Everything goes by path, and nothing is assumed to be still there: people delete and replace folders.
 
-use crate::hash::ChunkKey;
 use crate::index::{Index, PackId};
 use crate::{Result, StoreError};
+use cutline_chunk::Keys;
 use cutline_private::{Missing, with_retries};
 use cutline_protocol::{Block, Epoch, JobId, PieceName, Secret};
 use rustix::fs::Mode;
@@ -18,17 +18,17 @@ const UNPUBLISHED_INDEX: &str = "unpublished";
 pub(crate) struct Folder {
     pub(crate) job: JobId,
     /// Needed only to read or write chunks, and set by [`Folder::with_secret`].
-    pub(crate) key: ChunkKey,
+    pub(crate) keys: Keys,
     path: PathBuf,
 }
 
 impl Folder {
     pub(crate) fn new(store: &Path, job: JobId) -> Folder {
-        Folder { job, key: ChunkKey::default(), path: store.join(job.to_string()) }
+        Folder { job, keys: Keys::default(), path: store.join(job.to_string()) }
     }
 
     pub(crate) fn with_secret(self, secret: &Secret) -> Folder {
-        Folder { key: ChunkKey::of(secret), ..self }
+        Folder { keys: Keys::of(&secret.0), ..self }
     }
 
     /// The folders of all the jobs that have used `store`.

@@ -3,6 +3,7 @@
 use crate::hash::Hash;
 use crate::patch::Item;
 use crate::{CHUNK_BYTES_MAX, Result, StoreError};
+use cutline_chunk::TRAILER_BYTES;
 use cutline_protocol::{Digest, JobId, PieceName, envelope::Format};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Packs have no header of their own: this version speaks for them too.
-const FORMAT: Format = Format { magic: *b"cutlpiec", version: 2 };
+const FORMAT: Format = Format { magic: *b"cutlpiec", version: 3 };
 
 /// Everything that a piece's digest vouches for.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -39,10 +40,15 @@ pub(crate) struct PackId(pub(crate) u64);
 pub(crate) struct Place {
     pub(crate) pack: PackId,
     pub(crate) offset: u64,
+    /// Of the chunk's text.
     pub(crate) length: u32,
 }
 
 impl Place {
+    pub(crate) fn sealed_bytes(&self) -> usize {
+        self.length as usize + TRAILER_BYTES
+    }
+
     fn is_possible(&self) -> bool {
         self.length as usize <= CHUNK_BYTES_MAX && i64::try_from(self.offset).is_ok()
     }

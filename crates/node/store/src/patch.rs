@@ -4,14 +4,13 @@
 //! *head*, which is what whole pages leave over at the start, and then some of the pages. When there are too many,
 //! the newest takes over what is still in use of the oldest. That is little by then, and its pack dies as a whole.
 
-use crate::hash::{ChunkKey, Hash, hash_of};
+use crate::hash::Hash;
+use cutline_chunk::Kin;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::slice::Chunks;
 
 const PAGE_BYTES: usize = 4096;
-/// Enough for the header that tells which stretch of memory a chunk is.
-const KIN_BYTES: usize = 32;
 const PAGES: std::ops::RangeInclusive<usize> = 8..=u64::BITS as usize;
 /// Each is one more read, at every snapshot and at a restore. With fewer, more pages are written again.
 pub(crate) const LAYERS_MAX: usize = 14;
@@ -24,8 +23,7 @@ const QUARTERS_MAX: u32 = 10;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Item {
     pub(crate) makeup: Makeup,
-    /// Shared with its earlier and later versions, most likely. Never more than a hint.
-    pub(crate) kin: Option<u32>,
+    pub(crate) kin: Option<Kin>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -43,11 +41,11 @@ pub(crate) struct Layer {
 }
 
 impl Item {
-    pub(crate) fn whole(hash: Hash, kin: Option<u32>) -> Item {
+    pub(crate) fn whole(hash: Hash, kin: Option<Kin>) -> Item {
         Item { makeup: Makeup::Whole(hash), kin }
     }
 
-    pub(crate) fn layered(layers: Vec<Layer>, kin: Option<u32>) -> Item {
+    pub(crate) fn layered(layers: Vec<Layer>, kin: Option<Kin>) -> Item {
         match layers[..] {
             [only] => Item::whole(only.hash, kin),
             _ => Item { makeup: Makeup::Layered(layers.into()), kin },
@@ -80,10 +78,8 @@ impl Item {
 }
 
 /// `None` for a chunk that cannot be patched.
-pub(crate) fn kin_of(key: ChunkKey, chunk: &[u8]) -> Option<u32> {
-    let word = |Hash([a, b, c, d, ..])| u32::from_le_bytes([a, b, c, d]);
-    let can_be_patched = PAGES.contains(&(chunk.len() / PAGE_BYTES));
-    can_be_patched.then(|| word(hash_of(key, &chunk[..KIN_BYTES])) ^ chunk.len() as u32)
+pub(crate) fn kin_for(text_bytes: usize, kin: Kin) -> Option<Kin> {
+    PAGES.contains(&(text_bytes / PAGE_BYTES)).then_some(kin)
 }
 
 /// Finds where a chunk differs from its earlier version, whose layers are shown from the newest down.

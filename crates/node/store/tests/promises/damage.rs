@@ -55,7 +55,7 @@ fn a_pack_that_is_cut_short_keeps_no_piece_from_being_repaired_or_saved() {
     peer.fetch(&node, 1, Some(digest)).0.unwrap();
     for holder in [&node, &peer] {
         let pack = fs::File::options().write(true).open(holder.files(".pack").remove(0)).unwrap();
-        pack.set_len(18 * CHUNK_BYTES as u64).unwrap();
+        pack.set_len(18 * SEALED_BYTES as u64).unwrap();
         if std::ptr::eq(holder, &node) {
             node.fetch(&peer, 1, Some(digest)).0.unwrap();
         }
@@ -73,7 +73,7 @@ fn an_index_that_cannot_be_read_keeps_its_packs() {
     flip_bit(&index, 8);
     node.restart();
     assert_eq!((node.claimed(), node.store.damaged()), (vec![], vec![name(1)]));
-    assert!(inspect(&node.path).unwrap()[0].summary().unwrap_err().to_string().contains("format version 6"));
+    assert!(inspect(&node.path).unwrap()[0].summary().unwrap_err().to_string().contains("format version 7"));
     flip_bit(&index, 8);
     node.keep_only(1);
     node.assert_holds(1, &[1, 2]);

@@ -25,7 +25,7 @@ fn save_and_copy([node, peer]: &mut [Node; 2], snapshot: u64, image: &[u8]) -> f
         holder.keep_only(snapshot);
         holder.restart();
         assert!(holder.read(snapshot, digest, "image") == image);
-        assert!(holder.chunks_on_disk() * CHUNK_BYTES <= 3 * image.len());
+        assert!(holder.chunks_on_disk() * SEALED_BYTES <= 3 * image.len());
         holder.store.summary(name(snapshot)).unwrap().written_bytes
     });
     written[0].max(written[1]) as f64 / image.len() as f64

@@ -29,7 +29,7 @@ fn a_piece_is_saved_copied_and_read_but_not_past_the_end_of_a_shortened_pack() {
 
     let (mut part, mut bytes) = (node.store.read(name(1), digest, "image").unwrap(), Vec::new());
     let pack = std::fs::File::options().write(true).open(&node.files(".pack")[0]).unwrap();
-    pack.set_len(150 * CHUNK_BYTES as u64).unwrap();
+    pack.set_len(150 * SEALED_BYTES as u64).unwrap();
     part.read_to_end(&mut bytes).unwrap_err();
     assert!(bytes == Vec::from_iter((0..150).flat_map(chunk)) && node.claimed().is_empty());
 }
