@@ -110,6 +110,12 @@ fn a_rank_at_each_symlink() {
     sweep(Victim::Rank, "symlink,symlinkat");
 }
 
+/// These change the sheets of names.
+#[test]
+fn a_rank_at_each_change_of_an_attribute() {
+    sweep(Victim::Rank, "lsetxattr");
+}
+
 #[test]
 fn an_agent_at_each_rename() {
     sweep(Victim::Agent, "rename,renameat,renameat2");

@@ -303,7 +303,10 @@ fn a_snapshot_that_meets_half_removed_records_does_not_forget_where_the_job_has_
     let script = format!("at('saved'); {own}; at('two'); say(*sorted(os.listdir('in'))); at('lost')");
     let mut job = lose_after_two_changes(&script, ["true", "rm ../cues/two ../cues/done"]);
     job.wait_until("the redone work", |job| job.sandbox.path("cues/done").exists());
-    shell(&job.sandbox, "mkdir ../half; cd .cutline-*/epoch.1.2; cp -a --parents */*.name ../../../half");
+    shell(
+        &job.sandbox,
+        "mkdir ../half; cd .cutline-*/epoch.1.2; cp -a --parents $(ls -d sheets */*.name) ../../../half",
+    );
     super::redone_uses::drop_records(&mut job);
     // An earlier commit may remove them again before the snapshot comes.
     for _ in 0..3 {

@@ -157,7 +157,15 @@ impl Labels {
     }
 
     pub(crate) fn of(fd: BorrowedFd) -> io::Result<Self> {
-        Ok(Self::new(Status::of(fd)?.mode(), xattrs(&magic_link(fd))?.as_ref()))
+        Ok(Self { xattrs: Self::xattrs_of(fd)?, ..Self::new(Status::of(fd)?.mode(), None) })
+    }
+
+    pub(crate) fn xattrs_of(fd: BorrowedFd) -> io::Result<Option<u64>> {
+        // Few files have any, and a descriptor that can say so spares a walk through `/proc`.
+        match rustix::fs::flistxattr(fd, &mut [0; 0]) {
+            Ok(0) => Ok(Some(0)),
+            _ => Ok(Self::new(0, xattrs(&magic_link(fd))?.as_ref()).xattrs),
+        }
     }
 }
 

@@ -10,17 +10,13 @@ use std::io;
 
 const CODE_BYTES: usize = 12;
 
-/// It stands for a record's bytes and its place.
-pub(crate) type Code = [u8; CODE_BYTES];
-
-pub(crate) fn code_of(encoded: &[u8]) -> Code {
-    *encoded.last_chunk().expect("an encoded record ends in its code")
+pub(crate) fn encode(key: &Secret, place: &str, value: &impl Serialize) -> Vec<u8> {
+    sign(key, place, postcard::to_stdvec(value).expect("records are plain data"))
 }
 
-pub(crate) fn encode(key: &Secret, place: &str, value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_stdvec(value).expect("records are plain data");
-    bytes.extend(code(key, place, &bytes));
-    bytes
+pub(crate) fn sign(key: &Secret, place: &str, mut body: Vec<u8>) -> Vec<u8> {
+    body.extend(code(key, place, &body));
+    body
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(key: &Secret, place: &str, bytes: &[u8]) -> io::Result<T> {
@@ -32,7 +28,7 @@ pub(crate) fn damaged(what: impl std::fmt::Display) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("{what} is not as this job wrote it"))
 }
 
-fn code(key: &Secret, place: &str, body: &[u8]) -> Code {
+fn code(key: &Secret, place: &str, body: &[u8]) -> [u8; CODE_BYTES] {
     let hash =
         blake3::Hasher::new_keyed(&key.0).update(place.as_bytes()).update(&[0]).update(body).finalize();
     *hash.as_bytes().first_chunk().expect("a hash is longer than the code")

@@ -1,13 +1,15 @@
 //! What a file is, whatever it is called at the moment.
 
 pub(crate) use cutline_private::kinds::{EXT4, OVERLAY};
-use cutline_private::kinds::{Home, Kind, Names, Numbers};
+use cutline_private::kinds::{Home, Kind, Names, Numbers, TMPFS};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
+use rustix::io::Errno;
+use rustix::path::Arg;
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 use std::cmp::Ordering;
-use std::ffi::OsString;
+use std::ffi::{CStr, OsString};
 use std::ops::Deref;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
@@ -91,7 +93,52 @@ pub struct FileSystem {
 }
 
 /// Network file systems by device and mount, since `statfs` is a round trip there. Entries are only ever added.
-static NETWORK_MOUNTS: [(AtomicU64, AtomicU64); 16] = [const { (AtomicU64::new(0), AtomicU64::new(0)) }; _];
+static NETWORK_MOUNTS: Table<16> = Table::new();
+/// Likewise the local ones that the process [holds](FileSystem::note_held).
+static HELD_MOUNTS: Table<8> = Table::new();
+/// The identities of the files on those that it has met last. Each entry has the identity second, and first its exclusive or
+/// with a hash of the mount and the handle. So one that is half written matches no file.
+static IDENTITIES: Table<128> = Table::new();
+
+struct Table<const N: usize>([(AtomicU64, AtomicU64); N]);
+
+impl<const N: usize> Table<N> {
+    const fn new() -> Self {
+        Self([const { (AtomicU64::new(0), AtomicU64::new(0)) }; _])
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0[0].0.load(SeqCst) == 0
+    }
+
+    fn clear(&self) {
+        self.0.iter().flat_map(|(key, value)| [value, key]).for_each(|it| it.store(0, SeqCst));
+    }
+
+    fn find_mount(&self, status: Status) -> Option<FileSystem> {
+        let key = status.mount_key();
+        let packed = self.0.iter().find(|(it, _)| it.load(SeqCst) == key)?.1.load(SeqCst);
+        (packed != 0).then_some(FileSystem { magic: packed as u32, salt: (packed >> 32) as u32 })
+    }
+
+    fn add_mount(&self, status: Status, found: FileSystem) {
+        let is_taken = |it: &AtomicU64| it.compare_exchange(0, status.mount_key(), SeqCst, SeqCst).is_ok();
+        if let Some((_, packed)) = self.0.iter().find(|(it, _)| is_taken(it)) {
+            packed.store(u64::from(found.salt) << 32 | u64::from(found.magic), SeqCst);
+        }
+    }
+
+    fn find_identity(&self, handle: Handle) -> Option<FileId> {
+        let (check, id) = &self.0[handle.key() as usize % N];
+        Some(FileId(id.load(SeqCst))).filter(|it| check.load(SeqCst) ^ it.0 == handle.key())
+    }
+
+    fn add_identity(&self, handle: Handle, file: FileId) {
+        let (check, id) = &self.0[handle.key() as usize % N];
+        id.store(file.0, SeqCst);
+        check.store(file.0 ^ handle.key(), SeqCst);
+    }
+}
 
 impl FileSystem {
     pub fn behind(fd: impl AsFd) -> io::Result<Self> {
@@ -100,10 +147,8 @@ impl FileSystem {
 
     fn of(fd: BorrowedFd, status: Status) -> io::Result<Self> {
         let (device, _) = status.inode();
-        let key = xxh3_64_with_seed(&device.to_le_bytes(), status.0.stx_mnt_id);
-        let known = NETWORK_MOUNTS.iter().find(|(it, _)| it.load(SeqCst) == key);
-        if let Some(packed @ 1..) = known.map(|(_, packed)| packed.load(SeqCst)) {
-            return Ok(Self { magic: packed as u32, salt: (packed >> 32) as u32 });
+        if let Some(known) = HELD_MOUNTS.find_mount(status).or_else(|| NETWORK_MOUNTS.find_mount(status)) {
+            return Ok(known);
         }
         let disk = rustix::fs::fstatfs(fd)?;
         let mut found = Self { magic: disk.f_type as u32, salt: 0 };
@@ -116,21 +161,33 @@ impl FileSystem {
             let path = kernel_name(fd)?;
             let is_on_device = |it: &&Path| Status::at(it).is_ok_and(|it| it.inode().0 == device);
             found.salt = hash_path(path.ancestors().filter(is_on_device).last().unwrap_or(&path)) as u32;
-            let free =
-                NETWORK_MOUNTS.iter().find(|(it, _)| it.compare_exchange(0, key, SeqCst, SeqCst).is_ok());
-            free.inspect(|(_, it)| it.store(u64::from(found.salt) << 32 | u64::from(found.magic), SeqCst));
+            NETWORK_MOUNTS.add_mount(status, found);
         }
         Ok(found)
     }
 
+    /// Spares this process the questions about the file system of `fd`, which it keeps open until [`forget_all`](Self::forget_all).
+    /// No other disk can get its numbers meanwhile.
+    pub fn note_held(fd: BorrowedFd) -> io::Result<()> {
+        let status = Status::glance(fd)?;
+        let found = Self::of(fd, status)?;
+        let has_mount = status.0.stx_mask & StatxFlags::MNT_ID.bits() != 0;
+        if has_mount && found.takes_sheets() && HELD_MOUNTS.find_mount(status).is_none() {
+            HELD_MOUNTS.add_mount(status, found);
+        }
+        Ok(())
+    }
+
     /// For a file that this process has identified. Unless it has met a network file system, this makes no call.
     pub(crate) fn keeps_stale_pages(fd: BorrowedFd) -> io::Result<bool> {
-        Ok(NETWORK_MOUNTS[0].0.load(SeqCst) != 0 && Self::behind(fd)?.kind().keeps_stale_pages)
+        Ok(!NETWORK_MOUNTS.is_empty() && Self::behind(fd)?.kind().keeps_stale_pages)
     }
 
     /// For a process that has been restored, perhaps on another machine. No other thread may be running.
     pub fn forget_all() {
-        NETWORK_MOUNTS.iter().flat_map(|(key, packed)| [packed, key]).for_each(|it| it.store(0, SeqCst));
+        NETWORK_MOUNTS.clear();
+        HELD_MOUNTS.clear();
+        IDENTITIES.clear();
     }
 
     pub fn kind(self) -> Kind {
@@ -166,8 +223,9 @@ impl FileSystem {
         self.is_remote() && !self.commits_at_once()
     }
 
-    pub(crate) fn is_ext4(self) -> bool {
-        self.magic == EXT4
+    /// Whether no power cut can keep a change of a name, and take an earlier one of an extended attribute.
+    pub(crate) fn takes_sheets(self) -> bool {
+        (self.orders_metadata() && !self.is_overlay()) || self.magic == TMPFS
     }
 
     pub(crate) fn is_overlay(self) -> bool {
@@ -203,6 +261,10 @@ impl Status {
     pub fn is_on_another_mount(&self, other: &Self) -> bool {
         self.0.stx_mask & other.0.stx_mask & StatxFlags::MNT_ID.bits() != 0
             && self.0.stx_mnt_id != other.0.stx_mnt_id
+    }
+
+    fn mount_key(&self) -> u64 {
+        xxh3_64_with_seed(&self.inode().0.to_le_bytes(), self.0.stx_mnt_id)
     }
 
     /// Only what never changes. Asking for more would make a network client flush its writes.
@@ -376,13 +438,16 @@ impl<F: AsFd> Inode<F> {
         let born_ns = if has_birth { nanoseconds(glance.0.stx_btime) } else { 0 };
         let handle = match file_system.magic {
             // Since Linux 6.6 it gives one that cannot be opened, and that stays when a file is copied up.
-            OVERLAY => hash_handle(fd.as_fd(), libc::AT_HANDLE_FID)?,
-            _ if file_system.kind().has_stable_handles => hash_handle(fd.as_fd(), 0)?,
-            _ => 0,
+            OVERLAY => Handle::of(fd.as_fd(), libc::AT_HANDLE_FID)?,
+            _ if file_system.kind().has_stable_handles => Handle::of(fd.as_fd(), 0)?,
+            _ => None,
         };
+        let held = handle.filter(|_| HELD_MOUNTS.find_mount(glance).is_some());
+        let handle = handle.map_or(0, |it| it.hash);
         let words =
             [glance.inode().1, glance.kind().as_raw_mode().into(), born_ns, handle, file_system.salt.into()];
         let id = FileId(xxh3_64(words.map(u64::to_le_bytes).as_flattened()));
+        held.inspect(|it| IDENTITIES.add_identity(*it, id));
         Ok(Self { fd, id, glance, file_system, has_handle: handle != 0 })
     }
 
@@ -447,36 +512,60 @@ pub(crate) fn exchanged() -> io::Error {
     io::Error::other("somebody has put another file in its place")
 }
 
-/// Zero where the file system, or a container's filter, gives no handles.
-fn hash_handle(fd: BorrowedFd, flags: i32) -> io::Result<u64> {
-    #[repr(C)]
-    struct Handle(u32, i32, [u8; 128]);
-    let (mut handle, mut mount) = (Handle(128, 0, [0; 128]), 0i32);
-    let (fd, path) = (fd.as_raw_fd(), c"".as_ptr());
-    // SAFETY: `handle` is a `struct file_handle` with room for as many bytes as it says, and `mount` is an int.
-    let result = unsafe {
-        libc::syscall(
-            libc::SYS_name_to_handle_at,
-            fd,
-            path,
-            &raw mut handle,
-            &raw mut mount,
-            libc::AT_EMPTY_PATH | flags,
-        )
-    };
-    match (result, io::Error::last_os_error()) {
-        (0, _) => Ok(xxh3_64(&handle.2[..handle.0 as usize])),
-        (_, error) if matches!(error.raw_os_error(), Some(libc::EOPNOTSUPP | libc::ENOSYS | libc::EPERM)) => {
-            Ok(0)
+/// What `name_to_handle_at` gives.
+#[derive(Clone, Copy)]
+struct Handle {
+    hash: u64,
+    mount: i32,
+}
+
+impl Handle {
+    /// None where the file system, or a container's filter, gives no handles.
+    fn of(fd: BorrowedFd, flags: i32) -> io::Result<Option<Self>> {
+        match Self::at(fd, c"", libc::AT_EMPTY_PATH | flags) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM) => Ok(None),
+            // The kernel does not know the flag.
+            Err(Errno::INVAL) if flags != 0 => Ok(None),
+            handle => Ok(Some(handle?)),
         }
-        // The kernel does not know the flag.
-        (_, error) if flags != 0 && error.raw_os_error() == Some(libc::EINVAL) => Ok(0),
-        (_, error) => Err(error),
+    }
+
+    fn at(directory: BorrowedFd, path: &CStr, flags: i32) -> rustix::io::Result<Self> {
+        #[repr(C)]
+        struct Raw(u32, i32, [u8; 128]);
+        let (mut raw, mut mount, fd) = (Raw(128, 0, [0; 128]), 0i32, directory.as_raw_fd());
+        // SAFETY: `raw` is a `struct file_handle` with room for as many bytes as it says, and `mount` is an int.
+        let result = unsafe {
+            libc::syscall(libc::SYS_name_to_handle_at, fd, path.as_ptr(), &raw mut raw, &raw mut mount, flags)
+        };
+        match result {
+            0 => Ok(Self { hash: xxh3_64(&raw.2[..raw.0 as usize]), mount }),
+            _ => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+        }
+    }
+
+    fn key(self) -> u64 {
+        xxh3_64_with_seed(&self.hash.to_le_bytes(), self.mount as u64)
     }
 }
 
 pub fn identify(fd: BorrowedFd) -> io::Result<FileId> {
     Ok(Inode::new(fd)?.id)
+}
+
+/// The identity of what [`Inode::open_in`] would open. That takes one call for a local file that the process has just met.
+pub fn identify_in(directory: impl AsFd, path: &Path) -> io::Result<Option<FileId>> {
+    if !HELD_MOUNTS.is_empty() {
+        match path
+            .into_with_c_str(|it| Handle::at(directory.as_fd(), it, 0))
+            .map(|it| IDENTITIES.find_identity(it))
+        {
+            Ok(Some(known)) => return Ok(Some(known)),
+            Err(Errno::NOENT | Errno::NOTDIR) => return Ok(None),
+            Ok(None) | Err(_) => {}
+        }
+    }
+    Ok(Inode::open_in(directory, path)?.map(|it| it.id))
 }
 
 pub fn hash_path(path: &Path) -> u64 {

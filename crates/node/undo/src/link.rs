@@ -49,16 +49,6 @@ pub fn make_at(text: impl AsRef<OsStr>, at: BorrowedFd, path: impl AsRef<Path>) 
     }
 }
 
-/// Like [`make`], but in no other form if the spelling does not fit.
-pub(crate) fn make_spelt(text: &[u8], path: &Path) -> rustix::io::Result<()> {
-    symlinkat(spell(text), CWD, path)
-}
-
-/// Makes a link that leads to the one called `name` beside it, and has that name for its text.
-pub(crate) fn make_alias(name: &str, path: &Path) -> rustix::io::Result<()> {
-    symlinkat(name, CWD, path)
-}
-
 /// Like [`make`], in a directory whose readers pass over [second names](is_second_name).
 pub(crate) fn make_long(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
     match symlinkat(spell(text.as_bytes()), CWD, path) {

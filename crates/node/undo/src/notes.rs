@@ -11,6 +11,7 @@ use crate::identity::{FileId, RawPath, Status};
 use crate::journal::Journal;
 use crate::record::KeyHash;
 use crate::records::Records;
+use crate::sheets::NAME;
 use cutline_protocol::{Block, Incarnation};
 use rustix::fd::OwnedFd;
 use serde::{Deserialize, Serialize};
@@ -257,7 +258,11 @@ impl Records {
     pub(crate) fn has_all_noted(&self) -> io::Result<bool> {
         // The notes first, because a record is made before its note.
         let mut notes = self.notes(None)?.into_iter().flat_map(|(_, notes)| notes);
-        let present = BTreeSet::from_iter(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
+        let sheets = self.sheets(&[NAME])?;
+        let on_sheets =
+            sheets.iter().flat_map(|(stem, it)| it.kinds().map(|it| KeyHash::of(&stem.key(it).name)));
+        let mut present = BTreeSet::from_iter(on_sheets);
+        present.extend(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
         Ok(notes.all(|note| match note {
             Note::Recorded(keys) => keys.iter().all(|key| present.contains(key)),
             _ => true,

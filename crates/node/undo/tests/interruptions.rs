@@ -443,6 +443,16 @@ fn a_file_that_is_taken_between_two_attempts_at_a_rollback_stops_the_second() {
     }
 }
 
+/// Records that the job's `call` puts something at a name.
+fn fill<T>(recorder: &mut Recorder, (directory, name): (&Inode, &str), call: impl FnOnce() -> T) -> T {
+    let mut turn = recorder.begin_turn((directory, name.as_ref()), cutline_undo::Intent::Fill, None).unwrap();
+    let mut lock = recorder.before_filling(directory, &mut turn).unwrap();
+    let made = call();
+    recorder.after_filling(directory, &mut turn, &mut lock).unwrap();
+    recorder.end_turn(directory, &mut turn, true).unwrap();
+    made
+}
+
 /// B4 and B101. The first attempt ends at any step. An edit has come at the step before, or a script takes the file after.
 #[test]
 fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
@@ -460,11 +470,10 @@ fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
             let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("done"));
             let directory = Inode::open(&job.work).unwrap().unwrap();
             recorder.record_name(&directory, "done".as_ref()).unwrap();
-            let done = File::create(&path).unwrap();
+            let done = fill(&mut recorder, (&directory, "done"), || File::create(&path).unwrap());
             let file = Inode::new(done.as_fd()).unwrap();
             recorder.note_created(file.id, file.fd, false).unwrap();
             recorder.begin_change(file.id, file.fd, false).unwrap();
-            recorder.after_filling(&directory, "done".as_ref(), &mut None).unwrap();
             recorder.note_unknown(file.id, &(0..11)).unwrap();
             (&done).write_all(b"the model's").unwrap();
             drop((recorder, done));
@@ -512,11 +521,10 @@ fn a_file_that_is_emptied_or_replaced_during_a_rollback_stops_the_run() {
             let (mut recorder, path) = (job.recorder(0, &Troubles::default()), job.work.join("done"));
             let directory = Inode::open(&job.work).unwrap().unwrap();
             recorder.record_name(&directory, "done".as_ref()).unwrap();
-            let done = File::create(&path).unwrap();
+            let done = fill(&mut recorder, (&directory, "done"), || File::create(&path).unwrap());
             let file = Inode::new(done.as_fd()).unwrap();
             recorder.note_created(file.id, file.fd, false).unwrap();
             recorder.begin_change(file.id, file.fd, false).unwrap();
-            recorder.after_filling(&directory, "done".as_ref(), &mut None).unwrap();
             (&done).write_all(b"the model's").unwrap();
             recorder.end_change(file.id, file.fd).unwrap();
             drop(recorder);
@@ -554,8 +562,7 @@ fn nor_does_the_interrupted_removal_of_a_directory() {
             let directory = Inode::open(&job.work).unwrap().unwrap();
             recorder.record_name(&directory, name.as_ref()).unwrap();
             (name == "log").then(|| fs::remove_file(&path).unwrap());
-            fs::create_dir(&path).unwrap();
-            recorder.after_filling(&directory, name.as_ref(), &mut None).unwrap();
+            fill(&mut recorder, (&directory, name), || fs::create_dir(&path).unwrap());
             drop(recorder);
             let steps = std::cell::Cell::new(0);
             if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {

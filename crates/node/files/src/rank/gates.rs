@@ -5,13 +5,13 @@
 use super::kernel::borrow;
 use super::known::Subject;
 use super::operation::{Stall, leased};
-use super::process::{Part, owns_memory, page, settings};
+use super::process::{Part, life, owns_memory, page, settings};
 use super::{lease, recorders};
 use crate::places::Domain;
 use cutline_guest::private::Fd;
 use cutline_protocol::Incarnation;
 use cutline_undo::gate::{Caller, Change, Gate, Role};
-use cutline_undo::identity::Status;
+use cutline_undo::identity::{FileSystem, Status};
 use rustix::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -37,6 +37,8 @@ struct Entry {
 
 struct Entered {
     count: Cell<usize>,
+    /// This thread, and the [`life`] in which it has asked who it is. That is zero at first.
+    caller: Cell<(MaybeUninit<Caller>, u64)>,
     entries: [Cell<MaybeUninit<Entry>>; ENTERED_MAX],
 }
 
@@ -89,14 +91,24 @@ pub(super) fn mark_lock_holder() -> io::Result<()> {
 }
 
 fn this_thread() -> Caller {
-    Caller::this_thread(&settings().machine, Role::Job)
+    let (known, now) = (entered().caller.get(), owns_memory().then(life));
+    if now == Some(known.1) {
+        // SAFETY: it has been set together with that number, which is not zero.
+        return unsafe { known.0.assume_init() };
+    }
+    let caller = Caller::this_thread(&settings().machine, Role::Job);
+    now.inspect(|it| entered().caller.set((MaybeUninit::new(caller), *it)));
+    caller
 }
 
 fn open(domain: Domain) -> io::Result<Gate<BorrowedFd<'static>>> {
     let (mut gates, now) = (GATES.lock(), settings().incarnation);
     if gates.get(&domain).is_none_or(|(then, _)| *then != now) {
         let Gate { fd, file_system } = recorders::journal(domain)?.gate(now)?;
-        gates.insert(domain, (now, Gate { fd: Fd::adopt(fd)?, file_system }));
+        let fd = Fd::adopt(fd)?;
+        // Without this, each look at a file only takes more calls.
+        let _ = FileSystem::note_held(borrow(fd.as_raw_fd()));
+        gates.insert(domain, (now, Gate { fd, file_system }));
     }
     let (_, Gate { fd, file_system }) = &gates[&domain];
     Ok(Gate { fd: borrow(fd.as_raw_fd()), file_system: *file_system })

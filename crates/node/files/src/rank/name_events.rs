@@ -55,16 +55,16 @@ pub(super) fn changing(
             end_awaiting(place, *domain)?;
             let refill = recorders::with(*domain, |it| {
                 moved.map_or(Ok(()), |file| it.before_arrival(&place.directory, turn, file))?;
-                it.before_filling(&place.directory, &place.name)
+                it.before_filling(&place.directory, turn)
             })?;
-            lock = Some((*place, *domain, refill));
+            lock = Some((*place, *domain, turn, refill));
         }
         drop(spare);
         let result = call()?;
-        if let Some((place, domain, mut lock)) = lock.filter(|_| result >= 0) {
+        if let Some((place, domain, turn, mut lock)) = lock.filter(|_| result >= 0) {
             record_outcome(
                 || place.path.display().to_string(),
-                || recorders::with(domain, |it| it.after_filling(&place.directory, &place.name, &mut lock)),
+                || recorders::with(domain, |it| it.after_filling(&place.directory, turn, &mut lock)),
             );
         }
         Ok(result)

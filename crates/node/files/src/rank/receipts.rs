@@ -2,6 +2,7 @@
 
 use super::known::Subject;
 use super::readers;
+use cutline_guest::detour::syscall;
 use cutline_guest::pointers::is_readable;
 use cutline_undo::Changing;
 use cutline_undo::identity::FileSystem;
@@ -33,13 +34,23 @@ pub(super) fn readable(memory: &[libc::iovec], mut len: usize) -> Option<Vec<&[u
     for vector in memory {
         let (start, part_len) = (vector.iov_base as usize, vector.iov_len.min(len));
         if part_len > 0 {
-            is_readable(start, part_len).then_some(())?;
+            (has_read_all(start, part_len) || is_readable(start, part_len)).then_some(())?;
             // SAFETY: the kernel has just read from each page, and the program keeps them for the length of its call.
             parts.push(unsafe { std::slice::from_raw_parts(start as *const u8, part_len) });
             len -= part_len;
         }
     }
     (len == 0).then_some(parts)
+}
+
+/// Asks about many pages in one call. False also if the kernel is older than Linux 5.14.
+fn has_read_all(start: usize, len: usize) -> bool {
+    const PAGE_BYTES: usize = 4096;
+    let (first, end) = (start / PAGE_BYTES * PAGE_BYTES, start.saturating_add(len));
+    // SAFETY: this advice only makes the pages present, as the write is about to.
+    let populate =
+        || unsafe { syscall(libc::SYS_madvise, [first, end - first, libc::MADV_POPULATE_READ as usize]) };
+    len > 2 * PAGE_BYTES && populate() == 0
 }
 
 /// What a copy in the kernel is about to take from `source`, if that is a file, with its time of change. None for a pipe.

@@ -23,13 +23,16 @@ const ORDERS: [&str; 12] = [
 
 fn is_shard(path: &Path) -> bool {
     let name = |path: &Path| path.file_name().unwrap().to_string_lossy().into_owned();
-    name(path).len() == 2 && name(path.parent().unwrap()).starts_with("epoch.")
+    name(path).len() == 2
+        && ["epoch.", "sheets"].iter().any(|it| name(path.parent().unwrap()).starts_with(it))
 }
 
 fn records(stage: &Stage) -> Vec<PathBuf> {
     let is_record = |path: &PathBuf| {
+        // A sheet has no kind.
         let kind = path.file_name().unwrap().to_str().unwrap().split('.').nth(1);
-        is_shard(path.parent().unwrap()) && matches!(kind, Some("name" | "location" | "inode" | "bytes"))
+        is_shard(path.parent().unwrap())
+            && matches!(kind, None | Some("name" | "location" | "inode" | "bytes"))
     };
     stage.journal_paths().into_iter().filter(is_record).collect()
 }

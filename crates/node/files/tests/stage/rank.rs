@@ -114,7 +114,9 @@ impl Rank {
             let call = register(libc::ORIG_RAX);
             let creates = call == libc::SYS_openat && register(libc::RDX) & i64::from(libc::O_EXCL) != 0;
             let changes =
-                [SYS_renameat, SYS_renameat2, SYS_symlinkat, SYS_unlink, SYS_unlinkat].contains(&call);
+                [SYS_renameat, SYS_renameat2, SYS_symlinkat, SYS_unlink, SYS_unlinkat].contains(&call)
+                    // These make and change a name's sheet.
+                    || [libc::SYS_linkat, libc::SYS_lsetxattr].contains(&call);
             stops_left -= u32::from(creates || changes);
             stops_left == 0
         })

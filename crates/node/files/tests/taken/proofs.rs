@@ -322,19 +322,14 @@ fn an_edit_of_a_log_that_is_made_again_is_found_beyond_others_lines_and_in_a_lon
 /// The first rank stands still in its call. The second has another file to lock, as if it were on another machine.
 #[test]
 fn a_call_waits_for_another_on_the_same_name_where_locks_do_not_reach() {
-    for calls in 1.. {
-        let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
-        let mut other = scene.node.start_second(Epoch(1));
-        assert!(other.stop_after_name_changes("remove out", calls));
-        let is_under_way = scene.stage.journal_files().iter().any(|it| it.ends_with(".changing"));
-        if is_under_way {
-            let locks = scene.stage.journal_paths().into_iter().find(|it| it.ends_with("name-locks"));
-            std::fs::remove_file(locks.unwrap()).unwrap();
-            scene.ranks[0].tell("remove out");
-            std::thread::sleep(Duration::from_millis(300));
-            return assert!(scene.stage.path("out").exists());
-        }
-    }
+    let mut scene = Scene::new(Stage::sharing_node, "", "append out 1");
+    let mut other = scene.node.start_second(Epoch(1));
+    other.stop_at("remove out", libc::SYS_unlinkat, false);
+    let locks = scene.stage.journal_paths().into_iter().find(|it| it.ends_with("name-locks"));
+    std::fs::remove_file(locks.unwrap()).unwrap();
+    scene.ranks[0].tell("remove out");
+    std::thread::sleep(Duration::from_millis(300));
+    assert!(scene.stage.path("out").exists());
 }
 
 #[test]

@@ -4,40 +4,53 @@
 //! program has taken that. So an excuse is recorded before its call, and a claim after it.
 
 use super::Recorder;
-use super::output::Due;
+use super::output::{Due, Output};
 use crate::disk::{self, unless_absent};
-use crate::identity::{FileId, Inode, Status, kernel_name};
+use crate::identity::{FileId, Inode, Status, identify_in, kernel_name};
 use crate::record::{Entry, Key, Name, Record};
+use crate::sheets::{Form, NAME, NameRecords};
 use crate::taken::events::{EMPTIED, Event, PLACED, RefillLock};
 use crate::taken::turns::{Intent, State, Turn};
 use cutline_protocol::Epoch;
 use rustix::fd::{AsFd, BorrowedFd};
+use serde::Serialize;
 use std::io;
 use std::path::Path;
 
 impl Recorder {
-    /// Records what `name` has led to, bundled with the records that its call is likely to make next.
+    /// Records what `name` has led to.
     pub(super) fn put_name(
         &mut self,
         directory: &Inode<impl AsFd>,
         name: &Name,
         entry: Entry,
     ) -> io::Result<()> {
-        let found = match entry {
-            Entry::Absent => None,
-            Entry::File(it) | Entry::Directory(it) => Some(it),
-        };
-        let (output, record) = (&mut self.output, Record::Name(name.clone(), entry));
-        let next = match output.bundles(directory) {
-            true => self.caller.foresee_call(&output.records, name, found)?,
-            false => Vec::new(),
-        };
-        output.check_lease()?;
-        let key = record.key();
-        self.caller.foreseen.create_holder(&output.records, (&key, "name"), &record, &next)?;
+        self.output.check_lease()?;
+        self.add_record((name, self.output.form_for(directory)), NAME, &Record::Name(name.clone(), entry))?;
         // Also if another process was first: it may not have synced yet.
-        output.rely_on(&key, output.due_for(directory));
+        self.output.rely_on(&Key::of_name(name, NAME), self.output.due_for(directory));
         Ok(())
+    }
+
+    /// Outside a turn. It fails with `Interrupted` if a call on the name is under way, and is changing its sheet.
+    fn add_record(
+        &mut self,
+        (name, form): (&Name, Form),
+        kind: &str,
+        record: &impl Serialize,
+    ) -> io::Result<()> {
+        let add = |mut all: NameRecords, output: &mut Output| {
+            all.create(kind, record).and_then(|_| all.store(Some(output)))
+        };
+        match add(NameRecords::blank(&self.output.records, name, form), &mut self.output) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted && form == Form::Sheet => {}
+            added => return added,
+        }
+        if NameRecords::open(&self.output.records, name, form)?.has(kind)? {
+            return Ok(());
+        }
+        let _lock = self.caller.locks.lock(&self.output, name)?;
+        add(NameRecords::open(&self.output.records, name, form)?, &mut self.output)
     }
 
     /// Comes first of all for a call that changes `name`. A rename passes its `first` turn when it takes the second.
@@ -49,58 +62,54 @@ impl Recorder {
     ) -> io::Result<Turn> {
         let name = Name { directory: directory.id, name: name.into() };
         self.output.mark()?;
-        let lock = Turn::lock(&self.output.journal, &self.output.records, &name)?;
-        let records = self.output.later()?.pop().unwrap_or_else(|| self.output.records.clone());
+        let lock = self.caller.locks.lock(&self.output, &name)?;
+        let (later, form) = (self.output.later()?.pop(), self.output.form_for(directory));
+        let newest = later.as_ref().unwrap_or(&self.output.records);
         if self.output.file_system.is_remote() {
-            records.refresh(&Key::of_name(&name, PLACED))?;
+            newest.refresh(&Key::of_name(&name, PLACED))?;
         }
-        let look = || {
-            let found = occupant(directory, &name)?.map(|it| it.id);
-            self.output.check_lease().map(|()| found)
+        let lagging =
+            later.as_ref().map(|_| NameRecords::open(&self.output.records, &name, form)).transpose()?;
+        let look = |output: &Output| {
+            let found = occupant(directory, &name)?;
+            output.check_lease().map(|()| found)
         };
         let call = first.map_or_else(|| self.caller.take_call(), |it| Ok(it.call()))?;
-        let likely_end = match intent {
-            Intent::Empty => Some(State::Unclaimed),
-            Intent::Fill => first.map(|it| State::Filled(it.found())),
-        };
-        let likely_end = likely_end.filter(|_| self.output.bundles(directory));
-        let is_ordered = self.is_ordered_with(directory);
         Turn::begin(
-            (lock, records),
+            (lock, NameRecords::open(newest, &name, form)?, lagging),
             (directory, name.clone(), &look),
-            (call, self.output.records.epoch, intent, likely_end),
-            (is_ordered, &mut self.caller),
+            (call, intent, self.is_ordered_with(directory)),
+            (&mut self.output, &mut self.caller),
         )
     }
 
     /// Comes after that call, whose excuses are taken back if it has not succeeded. It can be repeated if it fails.
     pub fn end_turn(&mut self, directory: &Inode, turn: &mut Turn, has_succeeded: bool) -> io::Result<()> {
         let name = turn.name().clone();
-        let look = || Ok(occupant(directory, &name)?.map(|it| it.id));
+        let look = || occupant(directory, &name);
         if has_succeeded && turn.intent() == Some(Intent::Fill) {
             // Without a lease, the look may have met a rollback's work.
-            let is_leased = || self.output.writer.is_leased();
-            return turn.end((directory, &mut self.caller), || {
-                look().map(|file| State::Filled(file.filter(|_| is_leased())))
-            });
+            let state = look().map(|file| State::Filled(file.filter(|_| self.output.writer.is_leased())));
+            return turn.end((directory, &mut self.output), || state);
         }
         // A file server that gets a request twice reports a failure for what it has done.
         let may_have_changed =
             || directory.file_system.is_remote() && !look().is_ok_and(|it: Option<_>| it == turn.found());
         if has_succeeded || may_have_changed() {
-            return turn.end((directory, &mut self.caller), || Ok(State::Unclaimed));
+            return turn.end((directory, &mut self.output), || Ok(State::Unclaimed));
         }
         // Another call that relies on it has left a record of its own.
-        if let Some((records, key)) = &turn.excuse {
-            records.remove(key)?;
-            self.name_events.remove(&key.name);
+        if let Some(excuse) = turn.excuse {
+            turn.own().remove(excuse.kind())?;
+            self.name_events.remove(&excuse.key(&name).name);
         }
         Ok(())
     }
 
-    /// Comes before a call that removes the name, or renames it to another.
+    /// Comes last before a call that removes the name, or renames it to another.
     pub fn before_emptying(&mut self, directory: &Inode, turn: &mut Turn) -> io::Result<()> {
-        self.excuse(directory, turn, [Event::Emptied, Event::EmptiedAgain])
+        self.excuse(directory, turn, [Event::Emptied, Event::EmptiedAgain])?;
+        turn.store(&mut self.output)
     }
 
     /// Comes before `file` is renamed to the name.
@@ -109,24 +118,29 @@ impl Recorder {
     }
 
     fn excuse(&mut self, directory: &Inode, turn: &mut Turn, [first, again]: [Event; 2]) -> io::Result<()> {
-        if self.add_excuse(directory, turn.name(), first)? {
-            turn.excuse = Some((self.output.records.clone(), first.key(turn.name())));
+        if self.add_excuse(directory, turn, first)? {
+            turn.excuse = Some(first);
             return Ok(());
         }
-        self.add_excuse(directory, turn.name(), again).map(drop)
+        self.add_excuse(directory, turn, again).map(drop)
     }
 
-    /// Comes before any call that makes `name` or renames something to it.
-    pub fn before_filling(&mut self, directory: &Inode, name: &Path) -> io::Result<Option<RefillLock>> {
-        let (name, records) =
-            (Name { directory: directory.id, name: name.into() }, self.output.records.clone());
-        let (key, is_remote) = (Event::Emptied.key(&name), self.output.file_system.is_remote());
-        let is_emptied = || {
-            is_remote.then(|| unless_absent(Status::fresh(&records.shard(&key)))).transpose()?;
-            records.has_event(&name, EMPTIED)
+    /// Comes last before any call that makes the name or renames something to it.
+    pub fn before_filling(&mut self, directory: &Inode, turn: &mut Turn) -> io::Result<Option<RefillLock>> {
+        let lock = self.excuse_refilling(directory, turn)?;
+        turn.store(&mut self.output).map(|()| lock)
+    }
+
+    fn excuse_refilling(&mut self, directory: &Inode, turn: &mut Turn) -> io::Result<Option<RefillLock>> {
+        let (name, records) = (turn.name().clone(), self.output.records.clone());
+        let is_remote = self.output.file_system.is_remote();
+        let is_emptied = |turn: &mut Turn| {
+            let refresh = || unless_absent(Status::fresh(&records.shard(&Event::Emptied.key(&name))));
+            is_remote.then(refresh).transpose()?;
+            turn.own().has(EMPTIED)
         };
-        let was_emptied = is_emptied()?;
-        let placed_in = if was_emptied { None } else { self.placed_in(&name)? };
+        let was_emptied = is_emptied(turn)?;
+        let placed_in = if was_emptied { None } else { self.placed_in(directory, turn)? };
         if !was_emptied && (placed_in.is_none() || occupant(directory, &name)?.is_some()) {
             return Ok(None);
         }
@@ -134,18 +148,18 @@ impl Recorder {
         let lock = RefillLock::take(&records, &name)?;
         // In this order: an empty name shows that the call behind `Emptied` is over, and the lock keeps that record.
         let lock = if occupant(directory, &name)?.is_none() { lock } else { None };
-        if was_emptied || is_emptied()? {
+        if was_emptied || is_emptied(turn)? {
             self.add_excuse(
                 directory,
-                &name,
+                turn,
                 Event::Refilled { is_ordered: self.is_ordered_with(directory) },
             )?;
             // Ranks in two epochs have two locks.
             let is_newest = self.output.writer.state().newest_prepared <= records.epoch;
-            return Ok(if is_newest && is_emptied()? { lock } else { None });
+            return Ok(if is_newest && is_emptied(turn)? { lock } else { None });
         }
         if let Some(epoch) = placed_in.filter(|_| lock.is_some()) {
-            self.add_excuse(directory, &name, Event::Missed(epoch))?;
+            self.add_excuse(directory, turn, Event::Missed(epoch))?;
         }
         Ok(None)
     }
@@ -154,26 +168,31 @@ impl Recorder {
     pub fn after_filling(
         &mut self,
         directory: &Inode,
-        name: &Path,
+        turn: &mut Turn,
         lock: &mut Option<RefillLock>,
     ) -> io::Result<()> {
-        let name = Name { directory: directory.id, name: name.into() };
-        if !self.name_events.contains(&Key::of_name(&name, PLACED).name) {
-            let file = Inode::open_in(&directory.fd, &name.name)?.map(|it| it.id);
+        let (name, own) = (turn.name().clone(), turn.own());
+        let key = Key::of_name(&name, PLACED).name;
+        if !(if own.is_sheet() { own.has(PLACED)? } else { self.name_events.contains(&key) }) {
+            let file = identify_in(&directory.fd, &name.name)?;
             if !self.is_ordered_with(directory) && !directory.file_system.commits_at_once() {
                 disk::sync(&directory.magic_link())?;
             }
-            let end = self.caller.foresee_end(&self.output.records, &name, file);
-            self.note_placed(&name, file, end.filter(|_| self.output.bundles(directory)).as_slice())?;
+            own.create(PLACED, &(&name, Event::Placed(file)))?;
+            self.name_events.extend((!own.is_sheet()).then_some(key));
         }
-        lock.take().map_or(Ok(()), RefillLock::remove_emptied)
+        let Some(_lock) = lock.take() else { return Ok(()) };
+        own.remove(EMPTIED)?;
+        // Without the lock the record has to stay, which only excuses more.
+        own.store(Some(&mut self.output)).inspect_err(|_| _ = own.create(EMPTIED, &(&name, Event::Emptied)))
     }
 
     /// For a recorded file that the process is writing. An input that is merely open for writing is not the job's.
     pub(super) fn claim_home(&mut self, file: FileId, fd: BorrowedFd) -> io::Result<()> {
         let state = self.files.get(&file).filter(|_| !self.unwritten.contains(&file));
         if let Some(home) = state.and_then(|it| it.unclaimed_home.clone()) {
-            self.note_placed(&home, Some(file), &[])?;
+            let form = self.output.form_for(&Inode::new(fd)?);
+            self.add_record((&home, form), PLACED, &(&home, Event::Placed(Some(file))))?;
             self.claim_delivery(&home, file, fd)?;
             self.files.entry(file).and_modify(|it| it.unclaimed_home = None);
         }
@@ -192,7 +211,7 @@ impl Recorder {
         let Some(directory) = directory.filter(|it| it.id == home.directory) else { return Ok(()) };
         match self.begin_turn((&directory, &home.name), Intent::Fill, None) {
             Ok(mut turn) if turn.found() == Some(file) => {
-                turn.end((&directory, &mut self.caller), || Ok(State::Filled(Some(file))))
+                turn.end((&directory, &mut self.output), || Ok(State::Filled(Some(file))))
             }
             // The call that has the turn records what it leaves.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => self.output.check_lease(),
@@ -200,31 +219,27 @@ impl Recorder {
         }
     }
 
-    fn note_placed(&mut self, name: &Name, file: Option<FileId>, next: &[Vec<u8>]) -> io::Result<()> {
-        let (key, record) = (Event::Placed(file).key(name), (name, Event::Placed(file)));
-        self.caller.foreseen.create_holder(&self.output.records, (&key, PLACED), &record, next)?;
-        self.name_events.insert(key.name);
-        Ok(())
-    }
-
-    /// The latest epoch, of this one and the one before, in which the job has left a file at `name`.
-    fn placed_in(&self, name: &Name) -> io::Result<Option<Epoch>> {
-        let own = &self.output.records;
-        if own.has_event(name, PLACED)? {
+    /// The latest epoch, of this one and the one before, in which the job has left a file at the name.
+    fn placed_in(&self, directory: &Inode, turn: &mut Turn) -> io::Result<Option<Epoch>> {
+        let (own, previous) = (&self.output.records, self.output.writer.state().previous_epoch);
+        if turn.own().has(PLACED)? {
             return Ok(Some(own.epoch));
+        } else if previous == own.epoch {
+            return Ok(None);
         }
-        let previous =
-            self.output.journal.records(own.incarnation, self.output.writer.state().previous_epoch);
-        let is_left = previous.has_event(name, PLACED)? && !previous.has_event(name, EMPTIED)?;
+        let previous = self.output.journal.records(own.incarnation, previous);
+        let then = NameRecords::open(&previous, turn.name(), self.output.form_for(directory))?;
+        let is_left = then.has(PLACED)? && !then.has(EMPTIED)?;
         Ok(is_left.then_some(previous.epoch))
     }
 
     /// True if it was the first of its kind. Only the process's first is synced, since `Refilled` stands for later ones.
-    fn add_excuse(&mut self, directory: &Inode, name: &Name, event: Event) -> io::Result<bool> {
-        let key = event.key(name);
+    fn add_excuse(&mut self, directory: &Inode, turn: &mut Turn, event: Event) -> io::Result<bool> {
+        let name = turn.name().clone();
+        let key = event.key(&name);
         self.output.mark()?;
-        let is_first = self.caller.foreseen.create(&self.output.records, &key, &(name, event))?;
-        if self.name_events.insert(key.name.clone()) {
+        let is_first = turn.own().create(event.kind(), &(&name, event))?;
+        if !turn.own().is_sheet() && self.name_events.insert(key.name.clone()) {
             self.output.sync_entry(&key, self.output.due_for(directory));
         }
         self.output.settle().map(|()| is_first)
@@ -237,9 +252,9 @@ impl Recorder {
     }
 }
 
-fn occupant(directory: &Inode, name: &Name) -> io::Result<Option<Inode>> {
+fn occupant(directory: &Inode, name: &Name) -> io::Result<Option<FileId>> {
     if directory.file_system.is_remote() {
         directory.status()?;
     }
-    Inode::open_in(&directory.fd, &name.name)
+    identify_in(&directory.fd, &name.name)
 }

@@ -35,7 +35,7 @@ const PATH_ATTRIBUTE: &str = "user.path";
 
 /// The length is the one that it has.
 pub(super) fn announce_sealed(witness: &Witness) -> io::Result<()> {
-    Ok(rustix::fs::ftruncate(&witness.0, 1)?)
+    Ok(rustix::fs::ftruncate(witness, 1)?)
 }
 
 impl InHand<'_> {
@@ -48,7 +48,7 @@ impl InHand<'_> {
     pub fn note_path(&self) -> io::Result<()> {
         let path = kernel_name(self.fd)?;
         Ok(rustix::fs::fsetxattr(
-            &self.witness.0,
+            &self.witness,
             PATH_ATTRIBUTE,
             path.as_os_str().as_bytes(),
             XattrFlags::empty(),

@@ -1,10 +1,10 @@
 //! What the job has done with a name in one epoch. There is at most one record of each kind for a name.
 
-use crate::disk::unless_absent;
-use crate::identity::{FileId, Status};
+use crate::identity::FileId;
 use crate::journal::Journal;
 use crate::record::{Entry, Key, Name};
 use crate::records::Records;
+use crate::sheets::{NameRecords, Stem};
 use cutline_protocol::{Epoch, Incarnation};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -33,24 +33,28 @@ pub(crate) enum Event {
 pub(crate) const PLACED: &str = "placed";
 pub(crate) const EMPTIED: &str = "emptied";
 pub(crate) const MISSED: &str = "missed";
-pub(super) const ARRIVING: &str = "arriving";
-pub(super) const EMPTIED_AGAIN: &str = "emptied-again";
-pub(super) const REFILLED: &str = "refilled";
+pub(crate) const ARRIVING: &str = "arriving";
+pub(crate) const ARRIVING_AGAIN: &str = "arriving-again";
+pub(crate) const EMPTIED_AGAIN: &str = "emptied-again";
+pub(crate) const REFILLED: &str = "refilled";
 /// The kinds that may explain why a placed file is not there.
-pub(super) const EXCUSES: [&str; 5] = [ARRIVING, "arriving-again", EMPTIED, EMPTIED_AGAIN, REFILLED];
+pub(super) const EXCUSES: [&str; 5] = [ARRIVING, ARRIVING_AGAIN, EMPTIED, EMPTIED_AGAIN, REFILLED];
 
 impl Event {
     pub(crate) fn key(self, name: &Name) -> Key {
-        let kind = match self {
+        Key::of_name(name, self.kind())
+    }
+
+    pub(crate) fn kind(self) -> &'static str {
+        match self {
             Self::Placed(_) | Self::Restored(_) => PLACED,
             Self::Arriving(_) => ARRIVING,
-            Self::ArrivingAgain => "arriving-again",
+            Self::ArrivingAgain => ARRIVING_AGAIN,
             Self::Emptied => EMPTIED,
             Self::EmptiedAgain => EMPTIED_AGAIN,
             Self::Refilled { .. } => REFILLED,
             Self::Missed(_) => MISSED,
-        };
-        Key::of_name(name, kind)
+        }
     }
 
     /// Whether it shows that the job may have emptied the name at some time.
@@ -70,32 +74,20 @@ impl RefillLock {
 
     /// It does not wait.
     pub(crate) fn take(records: &Records, name: &Name) -> io::Result<Option<Self>> {
-        let is_first = records.create(&Key::of_name(name, Self::KIND), &())?;
+        let is_first = records.create_with(&Key::of_name(name, Self::KIND), |it| crate::link::mark(it))?;
         Ok(is_first.then(|| Self { records: records.clone(), name: name.clone() }))
-    }
-
-    pub(crate) fn remove_emptied(self) -> io::Result<()> {
-        self.remove(EMPTIED)
-    }
-
-    fn remove(&self, kind: &str) -> io::Result<()> {
-        self.records.remove(&Key::of_name(&self.name, kind)).map(drop)
     }
 }
 
 impl Drop for RefillLock {
     fn drop(&mut self) {
-        let _ = self.remove(Self::KIND);
+        let _ = self.records.remove(&Key::of_name(&self.name, Self::KIND));
     }
 }
 
 impl Records {
     pub(crate) fn has_event(&self, name: &Name, kind: &str) -> io::Result<bool> {
-        match Status::at(&self.path(&Key::of_name(name, kind))) {
-            // Another client of the file server has just removed it.
-            Err(error) if error.kind() == io::ErrorKind::StaleNetworkFileHandle => Ok(false),
-            status => Ok(unless_absent(status)?.is_some()),
-        }
+        NameRecords::find(self, Stem::of(name))?.has(kind)
     }
 
     /// If not, a file that has come to `name` in this epoch is somebody else's.

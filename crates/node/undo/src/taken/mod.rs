@@ -15,6 +15,7 @@
 pub(crate) mod awaited;
 pub(crate) mod claims;
 pub(crate) mod events;
+pub(crate) mod name_locks;
 mod redone;
 mod requests;
 mod survey;

@@ -5,23 +5,23 @@
 //! A call that meets another's `changing` waits for it to go, since locks may not reach from one machine to another. If
 //! both calls use one kernel's locks, the other has died. Its record is then kept as `interrupted`, and replaced.
 
-use super::events::Event;
-use crate::bundles::Foreseen;
-use crate::codec::{Code, code_of};
+use super::events::{Event, PLACED};
+use super::name_locks::{NameLock, NameLocks};
 use crate::disk;
-use crate::identity::{FileId, Inode, hash_path};
-use crate::journal::{DirectoryLock, Journal};
+use crate::identity::{FileId, Inode};
 use crate::past::Past;
 use crate::record::{Key, Name};
+use crate::recorder::output::Output;
 use crate::records::Records;
+use crate::sheets::{NameRecords, Stem};
 use cutline_protocol::Epoch;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-pub(super) const LEFT: &str = "left";
-pub(super) const CHANGING: &str = "changing";
+pub(crate) const LEFT: &str = "left";
+pub(crate) const CHANGING: &str = "changing";
 pub(super) const INTERRUPTED: &str = "interrupted";
 /// In the order in which they are read while the job runs.
 const KINDS: [&str; 2] = [CHANGING, LEFT];
@@ -55,7 +55,7 @@ pub(crate) struct Step {
     /// The first epoch whose file a later call has not found.
     pub missed: Option<Epoch>,
     pub state: State,
-    /// The caller's [reach](DirectoryLock::reach). None without a lock.
+    /// The caller's [reach](NameLock::reach). None without a lock.
     pub reach: Option<u32>,
     /// Then a name that is being replaced is never empty. A file server's client first moves an open file out of the way.
     pub is_local: bool,
@@ -66,12 +66,9 @@ pub(crate) struct Step {
 pub(crate) struct Caller {
     /// The call on another machine that it is waiting for, and since when.
     awaited: Option<(u64, Instant)>,
-    boot: Option<String>,
-    pub foreseen: Foreseen,
-    /// The number of its next call, if that has been drawn.
-    next_call: Option<u64>,
-    /// How its last turn began.
-    last: Option<Step>,
+    pub locks: NameLocks,
+    /// The number of its last call. The first is drawn at random.
+    last_call: Option<u64>,
 }
 
 impl Caller {
@@ -79,41 +76,9 @@ impl Caller {
     const TIMEOUT: Duration = Duration::from_secs(60);
 
     pub(crate) fn take_call(&mut self) -> io::Result<u64> {
-        self.next_call.take().map_or_else(crate::records::random, Ok)
-    }
-
-    /// The records that are likely to follow the first of a local `name`, which leads to `found`.
-    pub(crate) fn foresee_call(
-        &mut self,
-        records: &Records,
-        name: &Name,
-        found: Option<FileId>,
-    ) -> io::Result<Vec<Vec<u8>>> {
-        // Some journals have no turns at all.
-        let Some(last) = self.last else { return Ok(Vec::new()) };
-        let (call, intent) = (self.take_call()?, if found.is_some() { Intent::Empty } else { Intent::Fill });
-        self.next_call = Some(call);
-        let state = State::Changing(intent, found);
-        let step = Step { call, epoch: records.epoch, first_found: found, missed: None, state, ..last };
-        let mut next = vec![records.sign_step(name, CHANGING, step)];
-        next.extend(found.map(|_| records.sign_step(name, LEFT, Step { state: State::Unclaimed, ..step })));
-        next.push(records.sign(&Event::Emptied.key(name), &(name, Event::Emptied)));
-        Ok(next)
-    }
-
-    /// The record that is likely to end the last turn, which has put `file` at `name`.
-    pub(crate) fn foresee_end(
-        &self,
-        records: &Records,
-        name: &Name,
-        file: Option<FileId>,
-    ) -> Option<Vec<u8>> {
-        Some(records.sign_step(name, LEFT, Step { state: State::Filled(file), ..self.last? }))
-    }
-
-    fn reach_of(&mut self, lock: &DirectoryLock) -> io::Result<u32> {
-        let boot = self.boot.take().map_or_else(crate::mounts::boot, Ok)?;
-        lock.reach(self.boot.insert(boot))
+        // The lowest bit is for the intent.
+        let call = self.last_call.map_or_else(crate::records::random, |it| Ok(it.wrapping_add(2)))?;
+        Ok(*self.last_call.insert(call))
     }
 
     fn wait_for(&mut self, call: u64) -> io::Result<()> {
@@ -141,73 +106,61 @@ impl Step {
 
 /// The right to make one call on a name. If it is dropped, the call has not been made.
 pub struct Turn {
-    records: Records,
+    /// Those of the newest epoch.
+    newest: NameRecords,
+    /// Those of the caller's, if that is another.
+    lagging: Option<NameRecords>,
     name: Name,
     step: Step,
     /// Whether `changing` is this turn's to remove.
     has_record: bool,
     /// Whether an earlier call has made a record `left`.
     has_predecessor: bool,
-    /// The record `left` that is bundled with `changing`.
-    foreseen_end: Option<Code>,
     /// What the call has left, once that is known.
     left: Option<State>,
     /// The records may be another call's by now.
     has_ended: bool,
     is_ordered: bool,
-    /// An [event](super::events) that was recorded for this call alone.
-    pub(crate) excuse: Option<(Records, Key)>,
-    _lock: Option<DirectoryLock>,
+    /// An event that was recorded for this call alone.
+    pub(crate) excuse: Option<Event>,
+    _lock: Option<NameLock>,
 }
 
 impl Turn {
-    /// It fails with `Interrupted` while another call has its turn.
-    pub(crate) fn lock(
-        journal: &Journal,
-        records: &Records,
-        name: &Name,
-    ) -> io::Result<Option<DirectoryLock>> {
-        journal.try_lock_name(records.incarnation, hash_path(&name.name) ^ name.directory.0)
-    }
-
     /// `look` tells what the name leads to. It fails with `Interrupted` while a call on another machine has its turn.
-    /// A `likely_end` is bundled with the record.
     pub(crate) fn begin(
-        (lock, records): (Option<DirectoryLock>, Records),
-        (directory, name, look): (&Inode, Name, &dyn Fn() -> io::Result<Option<FileId>>),
-        (call, epoch, intent, likely_end): (u64, Epoch, Intent, Option<State>),
-        (is_ordered, caller): (bool, &mut Caller),
+        (lock, mut newest, lagging): (Option<NameLock>, NameRecords, Option<NameRecords>),
+        (directory, name, look): (&Inode, Name, &dyn Fn(&Output) -> io::Result<Option<FileId>>),
+        (call, intent, is_ordered): (u64, Intent, bool),
+        (output, caller): (&mut Output, &mut Caller),
     ) -> io::Result<Self> {
-        let reach = lock.as_ref().map(|it| caller.reach_of(it)).transpose()?;
-        let (last, found) = (records.step(&name, LEFT)?, look()?);
+        let (epoch, reach) = (output.records.epoch, lock.as_ref().map(|it| it.reach));
+        let (last, found) = (newest.step(LEFT)?, look(output)?);
         let missed = last.and_then(|it| it.missed.or(it.lacks_its_file(found).then_some(it.epoch)));
         let first_found = last.map_or(found, |it| it.first_found);
         let (state, is_local) = (State::Changing(intent, found), !directory.file_system.is_remote());
         let step = Step { call, epoch, first_found, missed, state, reach, is_local };
-        let next = likely_end.map(|state| records.sign_step(&name, LEFT, Step { state, ..step }));
-        let key = Key::of_name(&name, CHANGING);
-        caller.last = Some(step);
-        let Some(held) = caller.foreseen.create_with_next(&records, &key, &(&name, step), next.as_slice())?
-        else {
-            match records.step(&name, CHANGING)? {
+        if !newest.create(CHANGING, &(&name, step))? {
+            match newest.step(CHANGING)? {
                 Some(dead) if reach.is_some() && dead.reach == reach => {
                     (!is_ordered && !directory.file_system.commits_at_once())
                         .then(|| disk::sync(&directory.magic_link()))
                         .transpose()?;
-                    records.end_for_the_dead(&name, dead, (last, found))?
+                    newest.end_for_the_dead(&name, dead, (last, found))?;
+                    newest.store(Some(output))?
                 }
                 Some(other) => caller.wait_for(other.call)?,
                 None => {}
             }
             return Err(io::ErrorKind::Interrupted.into());
-        };
+        }
         let turn = Self {
-            records,
+            newest,
+            lagging,
             name,
             step,
             has_record: true,
             has_predecessor: last.is_some(),
-            foreseen_end: held.first().copied(),
             left: None,
             has_ended: false,
             is_ordered,
@@ -215,10 +168,20 @@ impl Turn {
             _lock: lock,
         };
         // Without a lock that works, a whole call may have come between the look and the record.
-        if turn.records.step(&turn.name, LEFT)? != last {
+        if !turn.newest.is_sheet() && turn.newest.step(LEFT)? != last {
             return Err(io::ErrorKind::Interrupted.into());
         }
         found.map_or(Ok(()), |_| turn.sync()).map(|()| turn)
+    }
+
+    /// The name's records in the caller's epoch, which has its events.
+    pub(crate) fn own(&mut self) -> &mut NameRecords {
+        self.lagging.as_mut().unwrap_or(&mut self.newest)
+    }
+
+    /// Comes before the call, and before whatever else relies on the records so far.
+    pub(crate) fn store(&mut self, output: &mut Output) -> io::Result<()> {
+        self.lagging.iter_mut().chain([&mut self.newest]).try_for_each(|it| it.store(Some(output)))
     }
 
     pub(crate) fn name(&self) -> &Name {
@@ -240,7 +203,7 @@ impl Turn {
     /// If this fails, `changing` stays, and it can be called again. `state` counts only the first time that it is known.
     pub(crate) fn end(
         &mut self,
-        (directory, caller): (&Inode, &mut Caller),
+        (directory, output): (&Inode, &mut Output),
         state: impl FnOnce() -> io::Result<State>,
     ) -> io::Result<()> {
         self.has_record = false;
@@ -250,36 +213,27 @@ impl Turn {
             disk::sync(&directory.magic_link())?;
         }
         if !self.has_ended {
-            self.record_end(Step { state, ..self.step }, &mut caller.foreseen)?;
+            self.record_end(Step { state, ..self.step })?;
             self.has_ended = true;
         }
+        self.store(output)?;
         if state == State::Unclaimed { Ok(()) } else { self.sync() }
     }
 
-    fn record_end(&self, step: Step, foreseen: &mut Foreseen) -> io::Result<()> {
-        let (records, [changing, left]) = (&self.records, KINDS.map(|kind| Key::of_name(&self.name, kind)));
-        let is_foreseen = |code| code == code_of(&records.sign_step(&self.name, LEFT, step));
-        if self.is_ordered
-            && self.foreseen_end.is_some_and(is_foreseen)
-            && records.rename(&changing, &left).is_ok()
-        {
-            return Ok(());
-        }
-        let mut create = || foreseen.create(records, &left, &(&self.name, step));
-        if self.has_predecessor || !create()? {
-            records.remove(&left)?;
-            create()?;
+    fn record_end(&mut self, step: Step) -> io::Result<()> {
+        if self.has_predecessor || !self.newest.create(LEFT, &(&self.name, step))? {
+            self.newest.replace_step(&self.name, step)?;
         }
         self.found().map_or(Ok(()), |_| self.sync())?;
-        records.remove(&changing).map(drop)
+        self.newest.remove(CHANGING).map(drop)
     }
 
     /// The record of the name, which comes first, has had the directories above synced.
     fn sync(&self) -> io::Result<()> {
-        if self.is_ordered {
+        if self.is_ordered || self.newest.is_sheet() {
             Ok(())
         } else {
-            disk::sync(&self.records.shard(&Key::of_name(&self.name, LEFT)))
+            disk::sync(&self.newest.records.shard(&Key::of_name(&self.name, LEFT)))
         }
     }
 }
@@ -288,21 +242,26 @@ impl Drop for Turn {
     fn drop(&mut self) {
         if self.has_record {
             // If it stays, the next call takes it for that of a dead process.
-            let _ = self.records.remove(&Key::of_name(&self.name, CHANGING));
+            let _ = self.newest.remove(CHANGING);
+            self.lagging.iter_mut().chain([&mut self.newest]).for_each(|it| _ = it.store(None));
         }
     }
 }
 
-impl Records {
-    fn step(&self, name: &Name, kind: &str) -> io::Result<Option<Step>> {
-        let read = || Ok(self.read::<(Name, Step)>(&Key::of_name(name, kind))?.map(|it| it.1));
+impl NameRecords {
+    fn step(&self, kind: &str) -> io::Result<Option<Step>> {
+        let read = || Ok(self.read::<(Name, Step)>(kind)?.map(|it| it.1));
         // Another client of the file server may just have replaced it.
-        read().or_else(|_: io::Error| self.refresh(&Key::of_name(name, kind)).and_then(|()| read()))
+        read().or_else(|_: io::Error| self.refresh().and_then(|()| read()))
+    }
+
+    fn replace_step(&mut self, name: &Name, step: Step) -> io::Result<()> {
+        self.remove(LEFT).and_then(|_| self.create(LEFT, &(name, step))).map(drop)
     }
 
     /// Records the end of a call whose process has died. The name has been `found` so since, and `last` is its `left`.
     fn end_for_the_dead(
-        &self,
+        &mut self,
         name: &Name,
         dead: Step,
         (last, found): (Option<Step>, Option<FileId>),
@@ -311,19 +270,25 @@ impl Records {
             && last.is_none_or(|it| it.call != dead.call)
         {
             let key = Key::of_file(FileId(dead.call ^ intent as u64), INTERRUPTED);
-            self.create(&key, &(name, dead, found))?;
+            self.records.create(&key, &(name, dead, found))?;
             let missed = dead.missed.or(dead.lacks_its_file(found).then_some(dead.epoch));
             let state = match (intent, found) {
                 _ if found == before => last.map_or(State::Unclaimed, |it| it.state),
                 (Intent::Fill, Some(_)) => {
-                    self.create(&Event::Placed(found).key(name), &(name, Event::Placed(found)))?;
+                    self.create(PLACED, &(name, Event::Placed(found)))?;
                     State::Filled(found)
                 }
                 _ => State::Unclaimed,
             };
             self.replace_step(name, Step { missed, state, ..dead })?;
         }
-        self.remove(&Key::of_name(name, CHANGING)).map(drop)
+        self.remove(CHANGING).map(drop)
+    }
+}
+
+impl Records {
+    fn step(&self, name: &Name, kind: &str) -> io::Result<Option<Step>> {
+        NameRecords::find(self, Stem::of(name))?.step(kind)
     }
 
     /// Whether the job has put `file` at `name`, or has died in a call that was to put one there.
@@ -340,13 +305,9 @@ impl Records {
         Ok(self.step(&name, LEFT)?.is_some_and(|it| it.state == State::Filled(Some(file))))
     }
 
-    fn sign_step(&self, name: &Name, kind: &str, step: Step) -> Vec<u8> {
-        self.sign(&Key::of_name(name, kind), &(name, step))
-    }
-
     pub(super) fn replace_step(&self, name: &Name, step: Step) -> io::Result<()> {
-        self.remove(&Key::of_name(name, LEFT))?;
-        self.create(&Key::of_name(name, LEFT), &(name, step)).map(drop)
+        let mut all = NameRecords::find(self, Stem::of(name))?;
+        all.replace_step(name, step).and_then(|()| all.store(None))
     }
 }
 
