@@ -13,6 +13,7 @@ use crate::parallel;
 use crate::record::KeyHash;
 use crate::records::Records;
 use crate::remembered::Remembered;
+use crate::sheets::NAME;
 use cutline_protocol::{Block, Incarnation};
 use rustix::fd::OwnedFd;
 use serde::{Deserialize, Serialize};
@@ -246,7 +247,7 @@ impl Records {
     }
 
     fn all_notes(&self) -> io::Result<Arc<Vec<(u64, Vec<Note>)>>> {
-        Remembered::logs(self.remembered.as_deref(), &self.directory, || {
+        Remembered::whole(self.remembered.as_deref(), &self.directory, || {
             let all = entries(&self.directory)?.into_iter();
             self.notes_in(&Vec::from_iter(all.filter(|it| it.name().starts_with("notes.")).map(|it| it.path)))
         })
@@ -264,7 +265,11 @@ impl Records {
     pub(crate) fn has_all_noted(&self) -> io::Result<bool> {
         // The notes first, because a record is made before its note.
         let notes = self.all_notes()?;
-        let present = BTreeSet::from_iter(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
+        let sheets = self.sheets(&[NAME])?;
+        let on_sheets =
+            sheets.iter().flat_map(|(stem, it)| it.kinds().map(|it| KeyHash::of(&stem.key(it).name)));
+        let mut present = BTreeSet::from_iter(on_sheets);
+        present.extend(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
         Ok(notes.iter().flat_map(|(_, notes)| notes).all(|note| match note {
             Note::Recorded(keys) => keys.iter().all(|key| present.contains(key)),
             _ => true,

@@ -19,7 +19,7 @@ pub(crate) struct Remembered {
     /// By the directory that has their shards.
     records: Mutex<HashMap<PathBuf, Kinds>>,
     /// By the directory that has them.
-    logs: Mutex<HashMap<PathBuf, Arc<dyn Any + Send + Sync>>>,
+    wholes: Mutex<HashMap<PathBuf, Arc<dyn Any + Send + Sync>>>,
     /// How many processes' notes were known to be complete, by incarnation.
     sealed: Mutex<BTreeMap<u64, usize>>,
 }
@@ -78,22 +78,27 @@ impl Remembered {
         }
     }
 
-    /// What `read` makes of the processes' logs in `directory`.
-    pub(crate) fn logs<T: Any + Send + Sync>(
+    /// What `read` makes of all the logs or sheets in `directory`.
+    pub(crate) fn whole<T: Any + Send + Sync>(
         this: Option<&Self>,
         directory: &Path,
         read: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<Arc<T>> {
-        let known = this.and_then(|it| lock(&it.logs).get(directory)?.clone().downcast().ok());
+        let known = this.and_then(|it| lock(&it.wholes).get(directory)?.clone().downcast().ok());
         let logs = known.map_or_else(|| read().map(Arc::new), Ok)?;
-        this.inspect(|it| _ = lock(&it.logs).insert(directory.into(), logs.clone()));
+        this.inspect(|it| _ = lock(&it.wholes).insert(directory.into(), logs.clone()));
         Ok(logs)
+    }
+
+    /// For a change in `directory`, during which no thread asks for the [`whole`](Self::whole).
+    pub(crate) fn forget_whole(&self, directory: &Path) {
+        lock(&self.wholes).remove(directory);
     }
 
     /// Notes that were read before their machine had sealed them may have been short.
     pub(crate) fn handle_sealed(&self, incarnation: u64, count: usize) {
         if lock(&self.sealed).insert(incarnation, count).unwrap_or(0) != count {
-            lock(&self.logs).clear();
+            lock(&self.wholes).clear();
         }
     }
 }

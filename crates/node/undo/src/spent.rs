@@ -39,9 +39,9 @@ impl Journal {
                 let path =
                     |kind| self.entrance().join(format!("{kind}.{}.{}", records.epoch, records.incarnation));
                 // If this fails, the pins go with the rest.
-                let is_large =
-                    kind == "epoch" && self.unpin_all(&records).is_ok_and(|it| it >= LATER_RECORDS_MIN);
-                let may_wait = is_large && leaving == Leaving::LargeEpochs && self.has_room();
+                let links = (kind == "epoch").then(|| self.unpin_all(&records).ok()).flatten();
+                let is_large = |links| links + count_sheets(&records) >= LATER_RECORDS_MIN;
+                let may_wait = leaving == Leaving::LargeEpochs && links.is_some_and(is_large) && self.has_room();
                 spent.push((path(kind), may_wait.then(|| path("spent"))));
             }
         }
@@ -72,7 +72,7 @@ impl Journal {
         self.numbered("spent")?.iter().map(|(_, path)| remove_tree(path)).fold(Ok(()), Result::and)
     }
 
-    /// One by one, for the sake of the files' [times](crate::shown). Returns how many entries the epoch had.
+    /// One by one, for the sake of the files' [times](crate::shown). Returns how many links the epoch had.
     fn unpin_all(&self, records: &Records) -> io::Result<usize> {
         let all = records.listing()?;
         let pins = Vec::from_iter(all.iter().filter(|it| it.name().ends_with(".pin")));
@@ -84,6 +84,11 @@ impl Journal {
             it.f_bavail >= it.f_blocks / FREE_SHARE_MIN && it.f_favail >= it.f_files / FREE_SHARE_MIN
         })
     }
+}
+
+/// Judging by one shard of the 32.
+fn count_sheets(records: &Records) -> usize {
+    entries(&records.sheets_directory().join("00")).map_or(0, |it| it.len() * 32)
 }
 
 fn rename(from: &Path, to: &Path) -> io::Result<()> {

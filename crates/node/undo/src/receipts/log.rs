@@ -117,7 +117,7 @@ pub(crate) fn read_into(
 /// Each process's receipts of one epoch.
 fn read_all(records: &Records) -> io::Result<Arc<Vec<(u64, Vec<Receipt>)>>> {
     let directory = records.receipts_directory();
-    Remembered::logs(records.remembered.as_deref(), &directory, || {
+    Remembered::whole(records.remembered.as_deref(), &directory, || {
         let logs = parallel::map(&fresh_entries(&directory)?, |block| fresh_entries(&block.path))?;
         let logs =
             logs.iter().flatten().filter_map(|it| Some((u64::from_str_radix(it.name(), 16).ok()?, it)));
