@@ -41,7 +41,8 @@ impl Journal {
                 // If this fails, the pins go with the rest.
                 let links = (kind == "epoch").then(|| self.unpin_all(&records).ok()).flatten();
                 let is_large = |links| links + count_sheets(&records) >= LATER_RECORDS_MIN;
-                let may_wait = leaving == Leaving::LargeEpochs && links.is_some_and(is_large) && self.has_room();
+                let may_wait =
+                    leaving == Leaving::LargeEpochs && links.is_some_and(is_large) && self.has_room();
                 spent.push((path(kind), may_wait.then(|| path("spent"))));
             }
         }

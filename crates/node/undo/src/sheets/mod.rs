@@ -196,7 +196,10 @@ impl Records {
             io::Result::Ok(all)
         };
         Remembered::whole(self.remembered.as_deref(), &self.sheets_directory(), || {
-            Ok(parallel::map(&entries(&self.sheets_directory())?, read_shard)?.into_iter().flatten().collect())
+            Ok(parallel::map(&entries(&self.sheets_directory())?, read_shard)?
+                .into_iter()
+                .flatten()
+                .collect())
         })
     }
 
