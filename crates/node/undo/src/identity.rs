@@ -476,14 +476,6 @@ impl<F: AsFd> Inode<F> {
         Status::of(&self.fd)
     }
 
-    /// For a directory. Makes a network client ask its server when `name` is next looked up.
-    pub(crate) fn forget_cached(&self, name: &Path) -> io::Result<()> {
-        if !self.file_system.has_fresh_status() {
-            crate::disk::forget_name(&self.magic_link().join(name));
-        }
-        if self.file_system.is_remote() { self.status().map(drop) } else { Ok(()) }
-    }
-
     pub fn magic_link(&self) -> PathBuf {
         magic_link(self.fd.as_fd())
     }

@@ -10,16 +10,17 @@ use crate::disk::{
 };
 use crate::identity::{Inode, RawPath, Status, hash_path};
 use crate::journal::Journal;
+use crate::parallel::lock;
 use crate::receipts::{Account, Bytes, log};
 use cutline_private::Anchor;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -54,9 +55,9 @@ struct Entry {
 pub(crate) struct Copier {
     journal: Journal,
     directory: PathBuf,
-    pub made: RefCell<BTreeSet<PathBuf>>,
-    unsynced: RefCell<BTreeSet<PathBuf>>,
-    has_hung: Cell<bool>,
+    pub made: Mutex<BTreeSet<PathBuf>>,
+    unsynced: Mutex<BTreeSet<PathBuf>>,
+    has_hung: AtomicBool,
 }
 
 impl Copier {
@@ -69,9 +70,9 @@ impl Copier {
         Some(Self {
             journal: journal.clone(),
             directory,
-            made: RefCell::default(),
-            unsynced: RefCell::default(),
-            has_hung: Cell::default(),
+            made: Mutex::default(),
+            unsynced: Mutex::default(),
+            has_hung: false.into(),
         })
     }
 
@@ -115,18 +116,18 @@ impl Copier {
                 write_all_at(open_or_create(&at)?, &encode(&self.journal.key, "doubtful", &entry), 0)
             });
         }
-        self.unsynced.borrow_mut().extend(copy.ancestors().take(4).map(PathBuf::from));
-        self.made.borrow_mut().insert(copy);
+        lock(&self.unsynced).extend(copy.ancestors().take(4).map(PathBuf::from));
+        lock(&self.made).insert(copy);
         Ok(())
     }
 
     pub(crate) fn remove_all_but(&self, staying: BTreeSet<PathBuf>) -> io::Result<()> {
-        let made = self.made.replace(staying);
-        made.difference(&self.made.borrow()).cloned().try_for_each(|copy| {
+        let made = std::mem::replace(&mut *lock(&self.made), staying.clone());
+        made.difference(&staying).cloned().try_for_each(|copy| {
             let entry = self.entry_path(&copy);
             // After a hang, a needless copy stays.
             self.there(move || remove(&[&copy, &entry]))
-                .or_else(|it| if self.has_hung.get() { Ok(()) } else { Err(it) })
+                .or_else(|it| if self.has_hung.load(SeqCst) { Ok(()) } else { Err(it) })
         })
     }
 
@@ -135,11 +136,13 @@ impl Copier {
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
-        let paths = self.unsynced.take();
-        if paths.is_empty() {
+        // Held meanwhile, since another thread must not take its own copy for synced.
+        let mut unsynced = lock(&self.unsynced);
+        if unsynced.is_empty() {
             return Ok(());
         }
-        self.there(move || disk::sync_all(&paths, &mut Default::default()))
+        let paths = unsynced.clone();
+        self.there(move || disk::sync_all(&paths, &mut Default::default())).map(|()| unsynced.clear())
     }
 
     /// Does one step in the directory of the copies.
@@ -148,11 +151,11 @@ impl Copier {
         step: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let outcome = match self.journal.keeping {
-            _ if self.has_hung.get() => None,
+            _ if self.has_hung.load(SeqCst) => None,
             Keeping::UnlessItHangs(_, patience) => within(patience, step),
             _ => Some(step()),
         };
-        self.has_hung.set(outcome.is_none());
+        self.has_hung.fetch_or(outcome.is_none(), SeqCst);
         let is_full =
             |it: &io::Error| matches!(it.raw_os_error(), Some(libc::ENOSPC | libc::EDQUOT | libc::EFBIG));
         let no_room = || Err(io::Error::other(RollbackError::NoRoom(self.directory.clone())));

@@ -16,6 +16,7 @@ use std::ffi::{c_int, c_long};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread::ScopedJoinHandle;
 
 /// How long the handler waits for a late renewal. The thread may hold a lock that the renewal needs, such as the
 /// allocator's, so this is well below the silence after which a node is given up.
@@ -77,6 +78,20 @@ pub(super) fn run_inside<T: Send>(
         }
     }
     Err(failure(Unleased::NoTimer))
+}
+
+/// For a thread inside [`run`]: has `each` called on up to `count` new threads, and waits for them. It does nothing
+/// meanwhile, so it needs neither its timer nor its gates. It has to call [`enter_gates`] afterwards.
+pub(super) fn wait_for_threads(count: usize, each: impl Fn() -> io::Result<()> + Sync) -> io::Result<()> {
+    check(|| {
+        leave_gates();
+        std::thread::scope(|scope| {
+            let start = |_| std::thread::Builder::new().spawn_scoped(scope, &each).ok();
+            let join =
+                |it: ScopedJoinHandle<_>| it.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            Vec::from_iter((0..count).filter_map(start)).into_iter().map(join).fold(Ok(()), Result::and)
+        })
+    })
 }
 
 /// `is_leased` succeeds when the node has a lease, and may wait for one. From then on the thread is under its timer.

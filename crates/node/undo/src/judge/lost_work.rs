@@ -47,17 +47,19 @@ impl<'a> LostWork<'a> {
     ) -> io::Result<Self> {
         // A rollback has overtaken the seals of earlier incarnations.
         let (incarnation, target) = (journal.last_restored()?, past.epochs[0].epoch);
-        let (observed, is_remote, mut files) = (observed(past)?, journal.is_remote()?, BTreeMap::new());
+        let (observed, is_remote) = (observed(past)?, journal.is_remote()?);
         let named = tree.occupants.iter().filter(|it| it.1.status.is_regular());
         let named = named.map(|(name, it)| (it.id, tree.path_of(name)));
         let used =
             observed.iter().flat_map(|(file, all)| all.iter().map(|it| (*file, it.real.to_path_buf())));
-        for (file, path) in
-            BTreeSet::from_iter(named.chain(used)).into_iter().filter(|it| !journal.excludes(&it.1))
-        {
-            let seal = if is_remote { None } else { seals::read(journal, incarnation, file)? };
-            files.insert((file, path), seal.filter(|it| it.epoch >= target));
-        }
+        let all = Vec::from_iter(
+            BTreeSet::from_iter(named.chain(used)).into_iter().filter(|it| !journal.excludes(&it.1)),
+        );
+        let seals = crate::parallel::map(&all, |it| {
+            if is_remote { Ok(None) } else { seals::read(journal, incarnation, it.0) }
+        })?;
+        let files =
+            all.into_iter().zip(seals.into_iter().map(|seal| seal.filter(|it| it.epoch >= target))).collect();
         Ok(Self { journal, past, tree, ownership, target, observed, files })
     }
 
@@ -125,10 +127,13 @@ impl<'a> LostWork<'a> {
             }
         }
         let device = Status::at(&self.journal.directory.join("."))?.inode().0;
-        for ((file, path), seal) in
-            self.files.iter().filter(|(it, seal)| seal.is_some() || found.contains_key(&it.0))
-        {
-            let (mut changes, has_lost_power) = self.changes((*file, path), *seal, (&found, device))?;
+        let due = Vec::from_iter(
+            self.files.iter().filter(|(it, seal)| seal.is_some() || found.contains_key(&it.0)),
+        );
+        let all = crate::parallel::map(&due, |((file, path), seal)| {
+            self.changes((*file, path), **seal, (&found, device))
+        })?;
+        for (((file, path), seal), (mut changes, has_lost_power)) in due.into_iter().zip(all) {
             // An input to which the job has given a mode. The rollback leaves its bytes, and earlier reads are replayed.
             let is_replayed = |it: &Read| !(it.is_own && it.is_file()) && it.kept != Kept::ReadBack;
             let is_relabelled = seal.is_some_and(|it| !it.is_written && it.changed_before > self.target);

@@ -58,7 +58,7 @@ pub(super) fn check(
     let mut doubted = is_needed.then(lost_work).transpose().map_err(&failed)?.unwrap_or_default();
     doubted.retain(|_, it| ownership.has_lost_power() || !it.is_log);
 
-    for plan in plans {
+    let spoilt = crate::parallel::map(&Vec::from_iter(plans), |&plan| {
         let path = plan.path(names);
         let failed = RollbackError::at::<io::Error>(&path);
         let subject = Subject {
@@ -69,22 +69,26 @@ pub(super) fn check(
             is_doubted: doubted.contains_key(&plan.id),
             is_doubted_log: doubted.get(&plan.id).is_some_and(|it| it.is_log),
         };
-        if verdicts.get(&plan.id) != Some(&Verdict::Foreign) {
-            if !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)? {
-                continue;
-            }
-            verdicts.insert(plan.id, Verdict::Foreign);
+        if verdicts.get(&plan.id) != Some(&Verdict::Foreign)
+            && !subject.is_spoilt(&lost[&plan.id], ownership).map_err(&failed)?
+        {
+            return Ok(None);
         }
         // The job may have closed the file, and so copied it, or have saved some of its bytes, after the edit.
         let copy = plan.open_copy(names).map_err(&failed)?;
         let copy = copy.as_ref().map(|(file, len_bytes)| (file, *len_bytes));
-        if subject.disagrees(copy, true).map_err(&failed)? {
+        let needs_copy = subject.disagrees(copy, true).map_err(&failed)?;
+        if needs_copy {
             let is_provable = subject.checked.is_some() && subject.account.is_exact();
             if !is_provable || subject.disagrees(copy, false).map_err(&failed)? {
                 return Err(RollbackError::Edited(path.clone()));
             }
-            from_copy.insert(plan.id);
         }
+        Ok(Some((plan.id, needs_copy)))
+    });
+    for (file, needs_copy) in spoilt?.into_iter().flatten() {
+        verdicts.insert(file, Verdict::Foreign);
+        from_copy.extend(needs_copy.then_some(file));
     }
     Ok(from_copy)
 }

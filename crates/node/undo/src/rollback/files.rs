@@ -14,6 +14,7 @@ use crate::attributes::{Attributes, grant_to_owner};
 use crate::disk::{self, unless_absent};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
+use crate::parallel;
 use crate::past::{Past, Successors};
 use crate::record::{Entry, Name, Original};
 use crate::recorder::pins::{self, open_copy};
@@ -41,6 +42,14 @@ pub(super) struct Plan {
     /// The copy that was made when the job closed it is the base, and not the inode.
     uses_copy: bool,
     notice: Option<Notice>,
+}
+
+/// How far [`Plan::bring_back`] has come.
+pub(super) enum Repair {
+    /// The file has this path and this identity.
+    Done(PathBuf, FileId),
+    /// It is left to [`keep_theirs`].
+    OfSharedLog(PathBuf, Verdict),
 }
 
 #[derive(Clone)]
@@ -75,11 +84,10 @@ impl Plan {
                 _ => {}
             }
         }
-        for name in wanted.values().flatten() {
-            if names.tree.has(name.directory) && !names.tree.occupants.contains_key(name) {
-                let occupant = names.occupant(name)?;
-                names.tree.occupants.extend(occupant.map(|it| (name.clone(), it)));
-            }
+        let is_unseen = |it: &&Name| names.tree.has(it.directory) && !names.tree.occupants.contains_key(it);
+        let unseen = Vec::from_iter(wanted.values().flatten().filter(is_unseen));
+        for (name, occupant) in unseen.iter().zip(parallel::map(&unseen, |it| names.occupant(it))?) {
+            names.tree.occupants.extend(occupant.map(|it| ((*name).clone(), it)));
         }
         let plan = |(id, wanted)| {
             let original = names.past.original(id).cloned();
@@ -315,54 +323,69 @@ impl Plan {
         Ok(())
     }
 
-    /// Restores the file and gives it its names, once the directories are in place. Returns a path to it.
-    pub(super) fn carry_out(
-        &mut self,
-        names: &mut Names,
-        verdict: &Verdict,
-        is_own: impl Fn(Occupant) -> bool,
-    ) -> Result<PathBuf, RollbackError> {
+    /// Where the file is made anew, if it is.
+    pub(super) fn temporary(&self, names: &Names) -> Option<Name> {
+        let name = self.wanted.first().filter(|_| self.is_rebuilt)?;
+        Some(names.temporary_name(name.directory, "new", self.id))
+    }
+
+    /// Gives the file its bytes and attributes, once the directories are in place and its [`temporary`](Self::temporary) is recorded.
+    pub(super) fn bring_back(&self, names: &Names, verdict: &Verdict) -> Result<Repair, RollbackError> {
         (names.permit)()?;
         let path = self.path(names);
-        names.claims.begin_repair(self.id).map_err(RollbackError::at(&path))?;
-        let (source, id) = match self.wanted.first().filter(|_| self.is_rebuilt) {
-            Some(name) => {
-                let temporary = names.temporary(name.directory, "new", self.id)?;
-                let built = names.tree.path_of(&temporary);
-                (built.clone(), self.build(names, &temporary).map_err(RollbackError::at(&path))?)
-            }
-            None => {
-                let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
-                let grown = self.grown_log(&source, verdict).map_err(RollbackError::at(&path))?;
-                match grown.as_ref().unwrap_or(verdict) {
-                    verdict @ Verdict::Shared { .. } => {
-                        keep_theirs(names, self.id, &source, self.wanted.first(), verdict)?
-                    }
-                    _ => Inode::expect(&source, self.id)
-                        .and_then(|it| self.restore(names, &it))
-                        .map_err(RollbackError::at(&path))?,
-                }
-                (source, self.id)
-            }
-        };
-        let notices_before = names.notices.len();
-        for name in &self.wanted {
-            let has_reader = matches!(self.notice, Some(Notice::InUse(_)));
-            let adopted = names.watch.adopt(&names.tree.path_of(name), (&source, id), has_reader);
-            adopted.map_err(RollbackError::at(&path))?;
-            if names.occupant(name)?.is_none_or(|it| it.id != id) {
-                names.clear(name, &is_own)?;
-                names.open_up(name.directory)?;
-                names.claims.withdraw(name).map_err(RollbackError::at(&path))?;
-                link((&source, id), names, name).map_err(RollbackError::at(&path))?;
-            }
-            let renewed = names.claims.renew(&names.past, (name, &names.tree.path_of(name)), id);
-            renewed.map_err(RollbackError::at(&path))?;
+        let failed = RollbackError::at::<io::Error>(&path);
+        names.claims.begin_repair(self.id).map_err(&failed)?;
+        if let Some(temporary) = self.temporary(names) {
+            let id = self.build(names, &temporary).map_err(&failed)?;
+            return Ok(Repair::Done(names.tree.path_of(&temporary), id));
         }
-        if names.notices.len() == notices_before {
-            names.notices.extend(self.notice.take());
+        let source = self.source_path(names).ok_or_else(|| RollbackError::Missing(path.clone()))?;
+        match self.grown_log(&source, verdict).map_err(&failed)?.as_ref().unwrap_or(verdict) {
+            verdict @ Verdict::Shared { .. } => return Ok(Repair::OfSharedLog(source, verdict.clone())),
+            _ => Inode::expect(&source, self.id).and_then(|it| self.restore(names, &it)).map_err(&failed)?,
         }
-        Ok(self.wanted.first().map_or(source, |name| names.tree.path_of(name)))
+        Ok(Repair::Done(source, self.id))
+    }
+
+    /// Comes before `file` is given `name`.
+    pub(super) fn announce(
+        &self,
+        names: &Names,
+        name: &Name,
+        file: (&Path, FileId),
+    ) -> Result<(), RollbackError> {
+        let has_reader = matches!(self.notice, Some(Notice::InUse(_)));
+        let adopted = names.watch.adopt(&names.tree.path_of(name), file, has_reader);
+        adopted.map_err(RollbackError::at(&self.path(names)))
+    }
+
+    /// Gives `file` the name, if it has that already or the name `is_free`.
+    pub(super) fn give_name(
+        &self,
+        names: &Names,
+        (name, is_free): (&Name, bool),
+        file: (&Path, FileId),
+    ) -> Result<(), RollbackError> {
+        let path = self.path(names);
+        let failed = RollbackError::at::<io::Error>(&path);
+        if is_free {
+            (names.permit)()?;
+            names.claims.withdraw(name).and_then(|()| link(file, names, name)).map_err(&failed)?;
+        }
+        names.claims.renew(&names.past, (name, &names.tree.path_of(name)), file.1).map_err(&failed)
+    }
+
+    pub(super) fn notice(&self) -> Option<Notice> {
+        self.notice.clone()
+    }
+
+    /// Whether it comes from one of its own names, or from the journal.
+    pub(super) fn has_steady_source(&self, names: &Names) -> bool {
+        match &self.source {
+            Some(Source::Name(name)) => self.wanted.contains(name),
+            Some(Source::Path(path)) => path.starts_with(disk::parent(&names.own.directory)),
+            None => true,
+        }
     }
 
     /// The verdict on a log that was all the job's own, if somebody has appended to it since it was judged.

@@ -7,6 +7,7 @@ use crate::attributes::{Attributes, create_private, grant_to_owner};
 use crate::disk;
 use crate::identity::FileId;
 use crate::numbers::Renumbering;
+use crate::parallel;
 use crate::past::{Past, Successors};
 use crate::record::{Entry, Location, Name, Original, Record};
 use crate::records::Records;
@@ -18,8 +19,9 @@ use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
-pub(super) type Permit<'a> = &'a dyn Fn() -> Result<(), RollbackError>;
+pub(super) type Permit<'a> = &'a (dyn Fn() -> Result<(), RollbackError> + Sync);
 
 /// The job's directories, on their way from how they are to how they were.
 pub(super) struct Names<'a> {
@@ -182,19 +184,20 @@ impl<'a> Names<'a> {
                 name_count: 1,
                 home: None,
             });
-            self.add_record(&Record::Inode(directory, original.clone()))?;
+            self.add_records(&[Record::Inode(directory, original.clone())])?;
             self.past.originals.insert(directory, original);
             grant_to_owner(&inode).map_err(RollbackError::at(&path))?;
         }
         Ok(())
     }
 
-    /// As if the job had made it, so that it is undone with the rest.
-    fn add_record(&self, record: &Record) -> Result<(), RollbackError> {
+    /// As if the job had made them, so that they are undone with the rest.
+    fn add_records(&self, all: &[Record]) -> Result<(), RollbackError> {
         let records = self.past.epochs.last().expect("there is something to undo");
         let add = || {
-            records.create(&record.key(), record)?;
-            disk::sync(&records.shard(&record.key())).and_then(|()| disk::sync(&records.directory))
+            parallel::change(all, |record| records.create(&record.key(), record))?;
+            let shards = BTreeSet::from_iter(all.iter().map(|it| records.shard(&it.key())));
+            disk::sync_all(&shards, &mut Default::default()).and_then(|()| disk::sync(&records.directory))
         };
         add().map_err(RollbackError::at(&records.directory))
     }
@@ -206,15 +209,24 @@ impl<'a> Names<'a> {
         purpose: &str,
         file: FileId,
     ) -> Result<Name, RollbackError> {
-        self.open_up(directory)?;
-        let name =
-            Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() };
-        self.add_temporary(&name).map(|()| name)
+        let name = self.temporary_name(directory, purpose, file);
+        self.add_temporaries(std::slice::from_ref(&name)).map(|()| name)
     }
 
-    fn add_temporary(&mut self, name: &Name) -> Result<(), RollbackError> {
-        self.add_record(&Record::Name(name.clone(), Entry::Absent))?;
-        self.past.names.entry(name.directory).or_default().insert(name.name.clone(), Entry::Absent);
+    pub(super) fn temporary_name(&self, directory: FileId, purpose: &str, file: FileId) -> Name {
+        Name { directory, name: (&format!(".cutline.{purpose}.{}.{file}", self.own.incarnation)).into() }
+    }
+
+    /// Comes before those names are used.
+    pub(super) fn add_temporaries(&mut self, all: &[Name]) -> Result<(), RollbackError> {
+        if all.is_empty() {
+            return Ok(());
+        }
+        all.iter().try_for_each(|name| self.open_up(name.directory))?;
+        self.add_records(&Vec::from_iter(all.iter().map(|it| Record::Name(it.clone(), Entry::Absent))))?;
+        for name in all {
+            self.past.names.entry(name.directory).or_default().insert(name.name.clone(), Entry::Absent);
+        }
         Ok(())
     }
 
@@ -259,15 +271,28 @@ impl<'a> Names<'a> {
             let temporary = self.temporary(name.directory, "moved", occupant.id)?;
             return self.rename(name, &temporary);
         }
-        // The job has changed nothing at a name that has no record, so a link or a pipe there is somebody else's.
-        if (is_recorded || occupant.status.is_regular()) && is_own(occupant) {
-            return self.delete(name, occupant.id);
+        if self.is_deleted(name, occupant, is_own) {
+            return self.open_up(name.directory).and_then(|()| self.delete(name, occupant.id));
         }
         self.set_aside(name)
     }
 
-    fn delete(&mut self, name: &Name, file: FileId) -> Result<(), RollbackError> {
-        self.open_up(name.directory)?;
+    /// Whether to [`clear`](Self::clear) the name is only to [`delete`](Self::delete) what is there.
+    pub(super) fn is_deleted(
+        &self,
+        name: &Name,
+        occupant: Occupant,
+        is_own: impl Fn(Occupant) -> bool,
+    ) -> bool {
+        // The job has changed nothing at a name that has no record, so a link or a pipe there is somebody else's.
+        !occupant.status.is_directory()
+            && (self.past.entry(name).is_some() || occupant.status.is_regular())
+            && is_own(occupant)
+    }
+
+    /// In a directory that has been [opened up](Self::open_up).
+    pub(super) fn delete(&self, name: &Name, file: FileId) -> Result<(), RollbackError> {
+        (self.permit)()?;
         let path = self.tree.path_of(name);
         super::deletion::delete(self, name, file).map(drop).map_err(RollbackError::at(&path))
     }
@@ -337,29 +362,39 @@ impl<'a> Names<'a> {
     /// Removes the directories that were not in the snapshot, the deepest first. One with somebody else's files stays.
     pub(super) fn remove_new_directories(
         &mut self,
-        mut names: Vec<Name>,
+        names: Vec<Name>,
         is_last: bool,
     ) -> Result<(), RollbackError> {
-        names.sort_by_cached_key(|name| std::cmp::Reverse(self.tree.path_of(name).components().count()));
+        let depth = |name: &Name| self.tree.path_of(name).components().count();
+        let mut names = Vec::from_iter(names.into_iter().map(|it| (std::cmp::Reverse(depth(&it)), it)));
+        names.sort_by_key(|it| it.0);
         let mut kept = Vec::<PathBuf>::new();
-        for name in names {
-            self.open_up(name.directory)?;
-            let path = self.tree.path_of(&name);
-            let id = self.occupant(&name)?.map(|it| it.id);
-            let removed = super::deletion::remove_directory(self, &name, id);
-            if removed.map_err(RollbackError::at(&path))? {
-                id.inspect(|id| drop(self.tree.places.remove(id)));
-            } else if !is_last {
-                continue;
-            } else if is_temporary(&name) {
-                self.set_aside(&name)?;
-            } else {
-                let mark = |id| disk::is_first(crate::link::mark(self.own.kept_directory_mark(id)));
-                id.map(mark).transpose().map_err(RollbackError::at(&path))?;
-                self.notices.extend(
-                    kept.iter().all(|it| !it.starts_with(&path)).then(|| Notice::DirectoryKept(path.clone())),
-                );
-                kept.push(path);
+        for level in names.chunk_by(|one, other| one.0 == other.0) {
+            level.iter().try_for_each(|(_, name)| self.open_up(name.directory))?;
+            let outcomes = parallel::change(level, |(_, name)| {
+                let (id, path) = (self.occupant(name)?.map(|it| it.id), self.tree.path_of(name));
+                (self.permit)()?;
+                let is_removed =
+                    super::deletion::remove_directory(self, name, id).map_err(RollbackError::at(&path))?;
+                Ok::<_, RollbackError>((id, path, is_removed))
+            })?;
+            for ((_, name), (id, path, is_removed)) in level.iter().zip(outcomes) {
+                if is_removed {
+                    id.inspect(|id| drop(self.tree.places.remove(id)));
+                } else if !is_last {
+                    continue;
+                } else if is_temporary(name) {
+                    self.set_aside(name)?;
+                } else {
+                    let mark = |id| disk::is_first(crate::link::mark(self.own.kept_directory_mark(id)));
+                    id.map(mark).transpose().map_err(RollbackError::at(&path))?;
+                    self.notices.extend(
+                        kept.iter()
+                            .all(|it| !it.starts_with(&path))
+                            .then(|| Notice::DirectoryKept(path.clone())),
+                    );
+                    kept.push(path);
+                }
             }
         }
         Ok(())
@@ -368,7 +403,7 @@ impl<'a> Names<'a> {
     /// The deepest first, since a directory's mode may close it.
     pub(super) fn restore_directory_attributes(
         &self,
-        numbers: &mut Renumbering,
+        numbers: &Mutex<Renumbering>,
     ) -> Result<(), RollbackError> {
         let found = self
             .tree

@@ -16,21 +16,23 @@ use crate::bytes::ranges;
 use crate::disk::{self, read_or_zeros};
 use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
+use crate::parallel::{self, lock};
 use crate::past::Past;
 use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
-use crate::tree::Tree;
+use crate::tree::{Occupant, Tree};
 use crate::unproved::Copier;
 pub(super) use alone::set_lease;
 use alone::{Alone, Patience};
 use rangemap::RangeSet;
 use rustix::fs::{Mode, OFlags};
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// Unproved bytes that lie closer together than this go into one copy, with what is between them.
 const GAP_BYTES: u64 = 64 << 10;
@@ -58,8 +60,8 @@ struct Examined {
     restored_bytes: u64,
     /// Its size when it was looked at.
     end: u64,
-    seen: RefCell<Seen>,
-    is_edited: Cell<bool>,
+    seen: Mutex<Seen>,
+    is_edited: AtomicBool,
 }
 
 impl Examined {
@@ -78,7 +80,7 @@ impl Examined {
         past: &Past,
         copier: &Copier,
     ) -> io::Result<()> {
-        let (mut saved, seen) = (contents::Saved::of(past, self.id), self.seen.borrow());
+        let (mut saved, seen) = (contents::Saved::of(past, self.id), lock(&self.seen));
         let read = |buffer: &mut [u8], offset| seen.read(file, buffer, offset);
         let at_cut = Bytes::new(self.restored_bytes, |offset, buffer| {
             match base {
@@ -121,7 +123,7 @@ impl Tails {
 
     /// Whether other lines have been found in the place of those that a log had. No append does that.
     pub(super) fn has_other_lines(&self, file: FileId) -> bool {
-        self.files.get(&file).is_some_and(|it| it.is_log && it.is_edited.get())
+        self.files.get(&file).is_some_and(|it| it.is_log && it.is_edited.load(Relaxed))
     }
 
     /// Copies all of a file that has been at `path`, unless [`keep`] has seen it.
@@ -144,7 +146,7 @@ impl Tails {
     ) -> io::Result<()> {
         let Some(mut rest) = Rest::open(tails, file)? else { return rewrite().and_then(|()| log.sync_all()) };
         rest.keep_edits(&(0..rest.end), true)?;
-        let earlier = rest.copier.made.borrow().clone();
+        let earlier = lock(&rest.copier.made).clone();
         let alone = rest.catch_up_alone(log)?;
         rewrite()?;
         drop(alone);
@@ -154,7 +156,7 @@ impl Tails {
     /// Comes before the first `len_bytes` of a file are copied to its successor, which will lack any later edit.
     pub(super) fn watch(tails: Option<&Self>, (id, file): (FileId, &File), len_bytes: u64) -> io::Result<()> {
         let examined = tails.and_then(|it| it.files.get(&id));
-        examined.map_or(Ok(()), |it| it.seen.borrow_mut().watch(file, &ranges(0..len_bytes)))
+        examined.map_or(Ok(()), |it| lock(&it.seen).watch(file, &ranges(0..len_bytes)))
     }
 
     /// Comes after that.
@@ -163,7 +165,7 @@ impl Tails {
         (id, file): (FileId, &File),
         copy: &File,
     ) -> io::Result<()> {
-        tails.and_then(|it| it.files.get(&id)).map_or(Ok(()), |it| it.seen.borrow().check_copy(file, copy))
+        tails.and_then(|it| it.files.get(&id)).map_or(Ok(()), |it| lock(&it.seen).check_copy(file, copy))
     }
 
     /// Reads bytes that are to outlast the rollback.
@@ -174,7 +176,7 @@ impl Tails {
         offset: u64,
     ) -> io::Result<()> {
         match tails.and_then(|it| it.files.get(&id)) {
-            Some(examined) => examined.seen.borrow().read(file, buffer, offset),
+            Some(examined) => lock(&examined.seen).read(file, buffer, offset),
             None => read_or_zeros(file, buffer, offset),
         }
     }
@@ -213,8 +215,8 @@ impl<'a> Rest<'a> {
 
     /// Comes right before `range` is destroyed.
     pub(super) fn keep_edits(&self, range: &Range<u64>, is_destroyed: bool) -> io::Result<()> {
-        self.file.seen.borrow_mut().keep_edits(&self.log, (range, is_destroyed), |seen, parts| {
-            self.file.is_edited.set(true);
+        lock(&self.file.seen).keep_edits(&self.log, (range, is_destroyed), |seen, parts| {
+            self.file.is_edited.store(true, Relaxed);
             let read = |buffer: &mut [u8], offset| seen.read(&self.log, buffer, offset);
             let copy =
                 |it: &Range<u64>| self.copier.copy((&self.file.path, &read), std::slice::from_ref(it), false);
@@ -227,7 +229,7 @@ impl<'a> Rest<'a> {
     pub(super) fn shorten(&mut self, target: &File, size_bytes: u64) -> io::Result<()> {
         let mut data = match self.file.is_log {
             true => RangeSet::new(),
-            false => &self.file.seen.borrow().watched & &disk::data_ranges(&self.log, self.end)?,
+            false => &lock(&self.file.seen).watched & &disk::data_ranges(&self.log, self.end)?,
         };
         loop {
             let cut = size_bytes.max(data.last().map_or(0, |it| (it.end - 1) / STEP_BYTES * STEP_BYTES));
@@ -301,20 +303,23 @@ pub(super) fn keep(
     log::read_into(&mut accounts, &log::epochs(journal)?, &past.successors)?;
     let replaced =
         Vec::from_iter(files.clone().filter_map(|(_, it)| Some(latest(it.id)).filter(|new| *new != it.id)));
-    for (name, it) in files {
-        let (path, id) = (names.tree.path_of(name), latest(it.id));
-        if tails.files.contains_key(&it.id) || names.watch.is_stand_in(&path, *it)? {
-            continue;
+    let mut paths = BTreeMap::<_, Vec<_>>::new();
+    files.for_each(|(name, it)| paths.entry(it.id).or_default().push((names.tree.path_of(name), *it)));
+    let accounts = Mutex::new(accounts);
+    let examine = |(path, it): (PathBuf, Occupant)| {
+        let id = latest(it.id);
+        if names.watch.is_stand_in(&path, it)? {
+            return Ok(None);
         }
         (names.permit)().map_err(io::Error::other)?;
-        let Some(inode) = Inode::open(&path)?.filter(|now| now.id == it.id) else { continue };
+        let Some(inode) = Inode::open(&path)?.filter(|now| now.id == it.id) else { return Ok(None) };
         let original = past.original(id).filter(|_| !ownership.is_created(id));
         let (size_at_cut, now) = (original.map_or(0, |it| it.attributes.size_bytes), inode.status()?);
         let mut file = Examined {
             path,
             id,
             // A successor has nothing of the lost work's.
-            account: accounts
+            account: lock(&accounts)
                 .get_mut(&id)
                 .filter(|_| it.id != id || !replaced.contains(&id))
                 .map(std::mem::take)
@@ -325,13 +330,13 @@ pub(super) fn keep(
             destroyed: ranges(size_at_cut..now.size_bytes()),
             restored_bytes: size_at_cut,
             end: now.size_bytes().max(size_at_cut),
-            seen: RefCell::default(),
-            is_edited: Cell::default(),
+            seen: Mutex::default(),
+            is_edited: false.into(),
         };
         if let Verdict::Shared { theirs, doubtful, judged } = verdict(it.id) {
             let saved = super::files::theirs_path(past, id);
             if saved.with_added_extension("done").exists() {
-                continue;
+                return Ok(None);
             }
             file = Examined { destroyed: ranges(judged.clone()), restored_bytes: 0, end: judged.end, ..file };
             // An interrupted attempt may have cut the log back, and other lines may be at those offsets now.
@@ -346,11 +351,15 @@ pub(super) fn keep(
             // First, so that whatever comes later than the judgement differs from what has been seen.
             let rewritten =
                 if let Verdict::Shared { judged, .. } = verdict(it.id) { judged.clone() } else { 0..0 };
-            file.seen.get_mut().watch(&opened, &(&file.destroyed | &ranges(rewritten)))?;
+            lock(&file.seen).watch(&opened, &(&file.destroyed | &ranges(rewritten)))?;
             file.copy_unproved((&opened, None), past, &tails.copier)?;
         }
-        tails.files.insert(it.id, file);
-    }
+        io::Result::Ok(Some((it.id, file)))
+    };
+    let under_any_name =
+        |all: &Vec<_>| all.iter().cloned().find_map(|it| examine(it).transpose()).transpose();
+    let examined = parallel::change(&Vec::from_iter(paths.into_values()), under_any_name)?;
+    tails.files.extend(examined.into_iter().flatten());
     tails.copier.sync().map(|()| Some(tails))
 }
 
@@ -380,15 +389,15 @@ pub(super) fn keep_from_hidden(
         destroyed: ranges(if id == inode.id { size_at_cut } else { 0 }..now.size_bytes()),
         restored_bytes: if id == inode.id || base.is_some() { size_at_cut } else { 0 },
         end: now.size_bytes().max(size_at_cut),
-        seen: RefCell::default(),
-        is_edited: Cell::default(),
+        seen: Mutex::default(),
+        is_edited: false.into(),
     };
     file.destroyed.extend(past.extents.get(&id).into_iter().flatten().map(|(_, it)| it.range.clone()));
     if file.destroyed.is_empty() {
         return Ok(());
     }
     let opened = file.open(&inode).inspect(|it| _ = disk::hide_reads(it))?;
-    file.seen.get_mut().watch(&opened, &file.destroyed)?;
+    lock(&file.seen).watch(&opened, &file.destroyed)?;
     file.copy_unproved((&opened, base.as_ref()), past, &copier).and_then(|()| copier.sync())
 }
 

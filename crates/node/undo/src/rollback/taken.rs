@@ -4,14 +4,15 @@ use super::names::Names;
 use super::notice::Notice;
 use super::ownership::Ownership;
 use crate::RollbackError;
-use crate::identity::Inode;
+use crate::identity::{Inode, hash_path};
 use crate::journal::Journal;
+use crate::parallel;
 use crate::past::Past;
 use crate::receipts::{Account, log};
-use crate::record::Entry;
+use crate::record::{Entry, Name};
 use crate::records::Records;
 use crate::taken::claims::Claims;
-use crate::taken::{Redone, Survey, TakenFiles, awaited};
+use crate::taken::{Output, Redone, Survey, TakenFiles, awaited};
 use crate::tree::Tree;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{
@@ -46,18 +47,19 @@ fn drained(
     let files = survey.0.values().filter_map(|it| it.occupant);
     let mut receipts = BTreeMap::from_iter(files.map(|it| (it, Account::default())));
     log::read_into(&mut receipts, &past.epochs, &past.successors)?;
-    let mut paths = BTreeSet::new();
     let (repaired, synced) = (Claims::being_repaired(past)?, crate::synced::notes(journal, past)?);
-    for (name, output) in survey.0.iter().filter(|it| !it.1.is_restored) {
+    let is_drained = |&(name, output): &(&Name, &Output)| {
         let path = tree.hidden.get(name).map_or(&output.path, |it| &it.0);
         if output.occupant.is_some_and(|it| repaired.contains(&it)) {
-            continue;
+            return Ok(false);
         }
         for file in output.files.iter().chain(output.occupant.iter().filter(|it| !output.files.contains(it)))
         {
-            paths.extend(ownership.was_drained(*file, path)?.then(|| output.path.clone()));
+            if ownership.was_drained(*file, path)? {
+                return Ok(true);
+            }
         }
-        let Some(file) = output.occupant else { continue };
+        let Some(file) = output.occupant else { return Ok(false) };
         let is_short = || {
             let lacks_synced = match (synced.get(&file), Inode::open(path)) {
                 (Some(note), Ok(Some(inode))) if inode.id == file => {
@@ -70,11 +72,15 @@ fn drained(
         };
         match is_short() {
             // The job has made it unreadable, or it has just gone, which the rollback will find.
-            Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {}
-            is_short => paths.extend(is_short?.then(|| output.path.clone())),
+            Err(error) if matches!(error.kind(), PermissionDenied | NotFound | StaleNetworkFileHandle) => {
+                Ok(false)
+            }
+            is_short => is_short,
         }
-    }
-    Ok(paths)
+    };
+    let outputs = Vec::from_iter(survey.0.iter().filter(|it| !it.1.is_restored));
+    let all = outputs.iter().zip(parallel::map(&outputs, is_drained)?);
+    Ok(all.filter(|(_, is_drained)| *is_drained).map(|((_, it), _)| it.path.clone()).collect())
 }
 
 /// Fails if a taken file has been `found` or noted earlier, unless the user has accepted that.
@@ -96,7 +102,7 @@ pub(super) fn list_lost_work(
     let failed = RollbackError::at::<io::Error>(&journal.directory);
     let survey = Survey::of_lost_work(journal, &names.past, &names.tree).map_err(&failed)?;
     let before = journal.read_redone().map_err(&failed)?;
-    let mut list = before.clone();
+    let (mut list, marked) = (before.clone(), names.watch.marked().map_err(&failed)?);
     for output in survey.0.values().filter(|it| it.occupant.is_some() || !it.is_emptied) {
         let is_written = |file| ownership.has_written(file);
         let needs_copy =
@@ -104,7 +110,7 @@ pub(super) fn list_lost_work(
         for path in BTreeSet::from([&output.path, &output.first_path]) {
             // A watch ends when the job first removes or replaces the file.
             let changes = ownership.count_name_changes(path);
-            let unwatched = if changes <= 1 && names.watch.has_mark(path) { 0 } else { changes + 1 };
+            let unwatched = if changes <= 1 && marked.contains(&hash_path(path)) { 0 } else { changes + 1 };
             let redone = list.entry(path.into()).or_default();
             *redone = Redone {
                 needs_copy: redone.needs_copy || needs_copy,

@@ -7,13 +7,14 @@ use super::Survey;
 use crate::disk;
 use crate::identity::{FileId, Inode, RawPath, hash_path};
 use crate::journal::Journal;
+use crate::parallel;
 use crate::past::Successors;
 use crate::record::{Key, Name};
 use crate::records::Records;
 use cutline_protocol::Incarnation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
@@ -63,19 +64,20 @@ fn any_key() -> Key {
 }
 
 fn add(own: &Records, all: impl Iterator<Item = Awaited>) -> io::Result<()> {
-    let mut changed = BTreeSet::new();
-    for it in all {
-        // An attempt that has run out of room has not synced what it had made.
-        own.create(&it.0.key(), &it)?;
-        changed.extend([own.shard(&it.0.key()), own.directory.clone()]);
-        if let Spot::Path(path) = &it.0 {
-            let anywhere = Spot::Anywhere(last_part(path));
-            changed.extend([own.shard(&anywhere.key()), own.shard(&any_key())]);
-            own.create(&anywhere.key(), &(anywhere, None::<FileId>))?;
-            own.create(&any_key(), &())?;
-        }
-    }
-    disk::sync_all(&changed, &mut Default::default())
+    let (mut all, mut anywhere) = (Vec::from_iter(all), BTreeSet::new());
+    anywhere.extend(
+        all.iter().filter_map(|it| if let Spot::Path(path) = &it.0 { Some(last_part(path)) } else { None }),
+    );
+    let is_any = !anywhere.is_empty();
+    all.extend(anywhere.into_iter().map(|it| (Spot::Anywhere(it), None)));
+    parallel::change(&all, |it| own.create(&it.0.key(), it))?;
+    is_any.then(|| own.create(&any_key(), &())).transpose()?;
+    // An attempt that has run out of room has not synced what it had made.
+    let shards = BTreeMap::from_iter(
+        all.iter().map(|it| it.0.key()).chain(is_any.then(any_key)).map(|it| (it.shard, it)),
+    );
+    let changed = shards.values().flat_map(|it| [own.shard(it), own.directory.clone()]);
+    disk::sync_all(&changed.collect(), &mut Default::default())
 }
 
 /// `own` are the rollback's records. `is_old` tells the snapshot's directories.

@@ -1,7 +1,7 @@
 //! Keeps the job's claims to names true while a rollback is under way, so that another attempt can rely on them.
 
 use super::events::{Event, MISSED, PLACED};
-use super::survey::{Look, look};
+use super::survey::{Look, look, look_all};
 use super::turns::{CHANGING, INTERRUPTED, Intent, Interrupted, LEFT, State, Step, Story};
 use crate::disk;
 use crate::identity::{FileId, Inode};
@@ -127,8 +127,8 @@ impl Claims {
         }
         this.records.retain(|name, _| all_claimed.contains(name));
         let journal = Inode::open(&past.epochs[0].directory)?.ok_or(io::ErrorKind::NotFound)?;
-        for name in this.records.keys() {
-            let Look::In(directory, file) = look(past, tree, name)? else { continue };
+        for (name, look) in this.records.keys().zip(look_all(past, tree, this.records.keys())?) {
+            let Look::In(directory, file) = look else { continue };
             file.inspect(|it| this.names.entry(*it).or_default().push(name.clone()));
             let is_beside = directory.inode().0 == journal.glance.inode().0;
             if is_beside && (journal.file_system.orders_metadata() || journal.file_system.commits_at_once()) {

@@ -3,19 +3,19 @@
 //! No call shortens a file only if it has not grown. But under a write lease their `open` waits.
 
 use rustix::fd::AsRawFd;
-use std::cell::Cell;
 use std::fs::File;
 use std::io;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 const PAUSE: Duration = Duration::from_micros(500);
 
 /// How often a rollback may still wait for a lease. One is never granted while a viewer or a writer keeps the log open.
-pub(super) struct Patience(Cell<u32>);
+pub(super) struct Patience(AtomicU32);
 
 impl Default for Patience {
     fn default() -> Self {
-        Self(Cell::new(400))
+        Self(400.into())
     }
 }
 
@@ -27,8 +27,8 @@ impl Alone {
     pub(super) fn with(log: &File, patience: &Patience) -> Option<Self> {
         let log = log.try_clone().ok()?;
         while let Err(error) = set_lease(&log, libc::F_WRLCK) {
-            let left = patience.0.get().checked_sub(1).filter(|_| error.kind() == io::ErrorKind::WouldBlock);
-            patience.0.set(left?);
+            let is_held = error.kind() == io::ErrorKind::WouldBlock;
+            patience.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1).filter(|_| is_held)).ok()?;
             std::thread::sleep(PAUSE);
         }
         Some(Self(log))
