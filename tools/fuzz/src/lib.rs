@@ -76,3 +76,24 @@ mod tests {
         check("planted", &[vec![1, 0, 0, 0]], |bytes| bytes.first_chunk().map(reserve).is_some());
     }
 }
+
+/// Like [`std::cell::Cell`], for a test's callback that has to be `Sync`.
+pub struct SyncCell<T>(std::sync::Mutex<T>);
+
+impl<T: Copy> SyncCell<T> {
+    pub fn new(value: T) -> Self {
+        Self(value.into())
+    }
+
+    pub fn get(&self) -> T {
+        *self.0.lock().expect("nothing panics under it")
+    }
+
+    pub fn replace(&self, value: T) -> T {
+        std::mem::replace(&mut self.0.lock().expect("nothing panics under it"), value)
+    }
+
+    pub fn set(&self, value: T) {
+        self.replace(value);
+    }
+}

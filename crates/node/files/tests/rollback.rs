@@ -4,6 +4,7 @@
 
 mod disks;
 mod lost_records;
+mod many_files;
 mod other_users;
 mod outputs;
 mod power_cuts;

@@ -16,6 +16,9 @@ const THREADS_MAX: usize = 32;
 const WORK_PER_THREAD: Duration = Duration::from_millis(2);
 /// To start a thread that may change files takes about as many calls as a few items.
 const CHANGES_PER_THREAD_MIN: usize = 16;
+/// If it is set, two changes get two threads. It gains nothing, and lets tests with few files reach the threads; see
+/// journal/where-a-restore-goes.md.
+const EAGER_VARIABLE: &str = "CUTLINE_EAGER_THREADS";
 
 /// Runs some work on up to so many further threads, each of which is fenced as the calling one is, and waits for them.
 /// After an error they may have done any part, and may have taken a refused call for something else.
@@ -109,7 +112,8 @@ pub(crate) fn change_in_shares<I: Sync, E: Failure>(
 
 /// How many threads so many changes get.
 pub(crate) fn thread_count(changes: usize) -> usize {
-    FENCED.get().map_or(1, |_| (changes / CHANGES_PER_THREAD_MIN).clamp(1, THREADS_MAX))
+    let each = || if std::env::var_os(EAGER_VARIABLE).is_some() { 1 } else { CHANGES_PER_THREAD_MIN };
+    FENCED.get().map_or(1, |_| (changes / each()).clamp(1, THREADS_MAX))
 }
 
 fn change_on<I: Sync, T: Send, E: Failure>(

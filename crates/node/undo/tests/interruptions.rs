@@ -1,5 +1,6 @@
 //! A recorder or a rollback that is held up at the worst moment goes on from there.
 
+use cutline_fuzz::SyncCell;
 use cutline_protocol::{Block, Epoch, Incarnation, Rank, Secret};
 use cutline_undo::identity::Inode;
 use cutline_undo::{
@@ -101,7 +102,7 @@ impl Job {
         trouble.inspect(|it| it.store(false, SeqCst));
     }
 
-    fn roll_back(&self, incarnation: u64, may_go_on: impl Fn() -> bool) -> Result<(), RollbackError> {
+    fn roll_back(&self, incarnation: u64, may_go_on: impl Fn() -> bool + Sync) -> Result<(), RollbackError> {
         let permit = || if may_go_on() { Ok(()) } else { Err(RollbackError::Superseded) };
         roll_back(
             &self.journal,
@@ -284,7 +285,7 @@ fn lines_that_another_writer_adds_at_every_step_of_a_rollback_are_in_the_log_or_
                 .and_then(|()| std::os::unix::fs::symlink("an earlier boot", &cache))
                 .unwrap();
         }
-        let lines = std::cell::Cell::new(0);
+        let lines = SyncCell::new(0);
         let colleague = || {
             let mut log = File::options().append(true).create(true).open(&log).unwrap();
             writeln!(log, "theirs {}.", lines.replace(lines.get() + 1)).is_ok()
@@ -306,7 +307,7 @@ fn what_another_writer_adds_or_overwrites_after_the_verdict_is_copied_before_the
     for offset in [4, 24] {
         let job = Job::new();
         job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
-        let (kept, has_come) = (job.journal.doubtful_directory(), std::cell::Cell::new(false));
+        let (kept, has_come) = (job.journal.doubtful_directory(), SyncCell::new(false));
         let colleague = || {
             if job.journal.directory.join("watched").exists() && !has_come.replace(true) {
                 let log = File::options().write(true).open(job.work.join("log")).unwrap();
@@ -354,7 +355,7 @@ fn a_script_may_remove_a_file_at_any_step_of_a_rollback() {
                     .args(["-name", "*copy", "-exec", "truncate", "-s0", "{}", "+"]);
                 assert!(find.status().unwrap().success());
             }
-            let steps = std::cell::Cell::new(0);
+            let steps = SyncCell::new(0);
             let script = || {
                 // Without any copy, nothing keeps the file until the rollback has looked at it.
                 let has_begun = !has_lost_copy || job.journal.directory.join("watched").exists();
@@ -396,7 +397,7 @@ fn an_edit_that_comes_at_any_step_of_a_rollback_stays_or_is_kept() {
             data.write_all_at(&ours, 0).unwrap();
             drop((recorder, data));
 
-            let (count, is_edited) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let (count, is_edited) = (SyncCell::new(0), SyncCell::new(false));
             let edit = || {
                 let file = File::options().write(true).open(&path).unwrap();
                 let modified = file.metadata().unwrap().modified().unwrap();
@@ -429,7 +430,7 @@ fn a_file_that_is_taken_between_two_attempts_at_a_rollback_stops_the_second() {
             let mut job = Job::new();
             job.journal = job.journal.stopping_if_taken(true);
             job.append(&mut job.recorder(0, &Troubles::default()), "a step of the model\n", None);
-            let steps = std::cell::Cell::new(0);
+            let steps = SyncCell::new(0);
             if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {
                 break;
             }
@@ -478,7 +479,7 @@ fn an_interrupted_deletion_hides_neither_an_edit_nor_a_taking() {
             (&done).write_all(b"the model's").unwrap();
             drop((recorder, done));
 
-            let (count, is_edited) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let (count, is_edited) = (SyncCell::new(0), SyncCell::new(false));
             let first = job.roll_back(2, || {
                 count.set(count.get() + 1);
                 if outsider == "edit"
@@ -529,7 +530,7 @@ fn a_file_that_is_emptied_or_replaced_during_a_rollback_stops_the_run() {
             recorder.end_change(file.id, file.fd).unwrap();
             drop(recorder);
 
-            let (count, is_taken) = (std::cell::Cell::new(0), std::cell::Cell::new(false));
+            let (count, is_taken) = (SyncCell::new(0), SyncCell::new(false));
             let first = job.roll_back(2, || {
                 if count.replace(count.get() + 1) == step && path.exists() {
                     is_replaced.then(|| fs::remove_file(&path).unwrap());
@@ -564,7 +565,7 @@ fn nor_does_the_interrupted_removal_of_a_directory() {
             (name == "log").then(|| fs::remove_file(&path).unwrap());
             fill(&mut recorder, (&directory, name), || fs::create_dir(&path).unwrap());
             drop(recorder);
-            let steps = std::cell::Cell::new(0);
+            let steps = SyncCell::new(0);
             if job.roll_back(2, || steps.replace(steps.get() + 1) < step).is_ok() {
                 break;
             }

@@ -215,6 +215,33 @@ mod tests {
     }
 
     #[test]
+    fn further_threads_are_fenced_and_fail_the_work_even_if_they_hide_that() {
+        let place = tempfile::tempdir().unwrap();
+        let (node, late) = (leased_node(place.path()), place.path().join("late"));
+        let journal = node.layout.journal(crate::places::Domain::Shared).unwrap();
+        let (lease, inside) = (node.roster().lease.clone(), std::sync::Barrier::new(3));
+        let work = || {
+            inside.wait();
+            inside.wait();
+            lease_timer::check(|| io::Result::Ok(())).unwrap();
+            while std::fs::metadata(".").is_ok() {}
+            let _ = std::fs::create_dir(&late);
+        };
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                inside.wait();
+                lease.end_ns.store(1, SeqCst);
+                inside.wait();
+            });
+            node.under_lease(Incarnation(1), [journal.clone()], || {
+                node.permit(Incarnation(1))?;
+                node.on_fenced_threads((Incarnation(1), &journal), 2, &work)
+            })
+        });
+        assert!(lease_timer::is_fencing(&outcome.and_then(|it| it).unwrap_err()) && !late.exists());
+    }
+
+    #[test]
     fn work_that_a_lapse_has_fenced_is_done_again_unless_a_disk_has_failed() {
         for fails in [false, true] {
             let place = tempfile::tempdir().unwrap();

@@ -2,10 +2,10 @@
 
 use crate::stage::{self, Stage};
 use cutline_files::{DiskError, FileManager, Places};
+use cutline_fuzz::SyncCell;
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Precedent, RunFailure, Secret};
 use cutline_undo::{Journal, Missing};
 use rustix::fs::{CWD, RenameFlags, XattrFlags, renameat_with};
-use std::cell::Cell;
 use std::fs::{self, Permissions};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown, symlink};
@@ -151,7 +151,7 @@ fn a_rollback_changes_nothing_through_a_link_that_takes_a_name_at_any_of_its_ste
             }
             drop(ranks);
 
-            let steps = Cell::new(0);
+            let steps = SyncCell::new(0);
             let exchange = || {
                 if steps.replace(steps.get() + 1) == step {
                     let [link, name] = ["link", name].map(|it| stage.path(it));
@@ -354,7 +354,7 @@ fn a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the
         let mut ranks = node.start(1, Epoch(0));
         ["patch a 0 text", "append new line", "remove x/a"].iter().for_each(|it| _ = ranks[0].ask(it));
         drop(ranks);
-        let (name, steps) = (journal_of(&stage), Cell::new(0));
+        let (name, steps) = (journal_of(&stage), SyncCell::new(0));
         let (journal, aside) = (Journal::at(&name, Secret::default()), name.with_extension("aside"));
         cutline_private::directory(&aside, cutline_private::Missing::Create).unwrap();
         let exchange = || renameat_with(CWD, &name, CWD, &aside, RenameFlags::EXCHANGE).unwrap();
@@ -362,7 +362,7 @@ fn a_journal_that_is_out_of_the_way_for_any_step_of_a_rollback_is_undone_all_the
             [step, step + 1].contains(&steps.replace(steps.get() + 1)).then(exchange);
             Ok(())
         };
-        let roll_back = |permit: &dyn Fn() -> _| {
+        let roll_back = |permit: &(dyn Fn() -> _ + Sync)| {
             cutline_undo::roll_back(&journal, Epoch(0), Incarnation(2), (Missing::IsAnError, None), permit)
         };
         let outcome = roll_back(&permit);
