@@ -15,9 +15,11 @@
 mod name_records;
 
 use crate::codec::{damaged, decode, encode};
-use crate::disk::{entries, unless_absent};
+use crate::disk::{Entry, entries, unless_absent};
+use crate::parallel;
 use crate::record::{Key, Name};
 use crate::records::Records;
+use crate::remembered::Remembered;
 use crate::taken::events::{ARRIVING, ARRIVING_AGAIN, EMPTIED, EMPTIED_AGAIN, MISSED, PLACED, REFILLED};
 use crate::taken::turns::{CHANGING, LEFT};
 pub(crate) use name_records::{Form, NameRecords};
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 /// The record of what the name had led to.
 pub(crate) const NAME: &str = "name";
@@ -176,19 +179,28 @@ impl Records {
     }
 
     /// Every sheet that may have one of these `kinds`. Read them before the links, to which a sheet's records may be moving.
-    pub(crate) fn sheets(&self, kinds: &[&str]) -> io::Result<Vec<(Stem, Sheet)>> {
-        let is_wanted = kinds.iter().any(|it| has_kind(it));
-        let mut all = Vec::new();
-        for shard in if is_wanted { entries(&self.directory.join("sheets"))? } else { Vec::new() } {
-            let Ok(number) = u8::from_str_radix(shard.name(), 16) else { continue };
-            for link in entries(&shard.path)? {
-                let stem = Stem { shard: number, text: link.name().into() };
-                if let Found::Sheet(sheet, _) | Found::Links(Some(sheet)) = self.sheet(&stem)? {
-                    all.push((stem, sheet));
-                }
-            }
+    pub(crate) fn sheets(&self, kinds: &[&str]) -> io::Result<Arc<Vec<(Stem, Sheet)>>> {
+        if !kinds.iter().any(|it| has_kind(it)) {
+            return Ok(Arc::default());
         }
-        Ok(all)
+        let read = |stem: &Stem| match self.sheet(stem)? {
+            Found::Sheet(sheet, _) | Found::Links(Some(sheet)) => io::Result::Ok(Some((stem.clone(), sheet))),
+            Found::Nothing | Found::Links(None) => Ok(None),
+        };
+        Remembered::logs(self.remembered.as_deref(), &self.directory.join("sheets"), || {
+            Ok(parallel::map(&self.stems()?, read)?.into_iter().flatten().collect())
+        })
+    }
+
+    pub(crate) fn stems(&self) -> io::Result<Vec<Stem>> {
+        let list = |shard: &Entry| {
+            let Ok(number) = u8::from_str_radix(shard.name(), 16) else { return io::Result::Ok(Vec::new()) };
+            Ok(entries(&shard.path)?
+                .iter()
+                .map(|it| Stem { shard: number, text: it.name().into() })
+                .collect())
+        };
+        Ok(parallel::map(&entries(&self.directory.join("sheets"))?, list)?.concat())
     }
 }
 

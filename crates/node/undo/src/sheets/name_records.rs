@@ -144,7 +144,9 @@ impl NameRecords {
 
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
         let (path, attribute) = (self.records.sheet_path(&self.stem), self.stem.attribute());
-        Ok(rustix::fs::lsetxattr(path, attribute, bytes, XattrFlags::REPLACE)?)
+        let replaced = rustix::fs::lsetxattr(path, attribute, bytes, XattrFlags::REPLACE);
+        self.records.remembered.iter().for_each(|it| it.forget_logs(&self.records.directory.join("sheets")));
+        Ok(replaced?)
     }
 
     /// Links need no block of a full disk.
