@@ -11,7 +11,7 @@ int main(int count, char **arguments) {
     char first[32], second[32];
     MPI_Init(&count, &arguments);
     int log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0644), failures = 0;
-    for (int round = 0; round < 41; round++) {
+    for (int round = 0; round < 300; round++) {
         sprintf(first, "first.%d", round), sprintf(second, "second.%d", round);
         fsync(-CREATE);
         int fd = open(first, O_WRONLY | O_CREAT | O_TRUNC, 0644);

@@ -2,36 +2,51 @@
 
 use cutline_tests::{Workload, program};
 
-/// Each call with its mark in the program, the most calls that it may make, and the most disk blocks that its records may take.
+const ROUNDS: usize = 300;
+/// Each call with its mark in the program, the most system calls that it may make, and the most inodes that its records may take.
 const BOUNDS: [(&str, i32, usize, usize); 5] = [
-    ("create", 101, 98, 2),
-    ("rename", 102, 135, 4),
-    ("unlink", 103, 70, 1),
-    ("append", 104, 10, 0),
-    ("mkdir", 105, 49, 2),
+    ("create", 101, 122, 1),
+    ("rename", 102, 113, 0),
+    ("unlink", 103, 73, 0),
+    ("append", 104, 24, 0),
+    ("mkdir", 105, 38, 0),
 ];
 
+/// A debug build checks each descriptor before it closes that.
+fn is_counted(call: &str) -> bool {
+    !call.contains("F_GETFD")
+}
+
+fn may_make_inode(call: &str) -> bool {
+    call.starts_with("symlink") || (call.contains("O_CREAT") && call.contains("/seals/"))
+}
+
 #[test]
-fn a_call_on_a_new_file_makes_few_others_and_takes_few_blocks() {
+fn a_call_on_a_new_file_makes_few_others_however_many_files_there_have_been() {
     let plan = Workload::new(1, program("files/marked_calls")).protected().nodes(2).spares(0);
-    let mut job = plan.interval("off").counting_file_calls().start();
+    let mut job = plan.interval("off").counting_all_calls().start();
     job.finish().exits_with(0);
-    // Only there does each link take a block, and only there are records bundled.
-    let is_ext4 = rustix::fs::statfs(job.sandbox.path("work")).unwrap().f_type == libc::EXT4_SUPER_MAGIC;
-    let counts = BOUNDS.map(|(name, mark, ..)| {
+    // Elsewhere each record is a link.
+    let magic = rustix::fs::statfs(job.sandbox.path("work")).unwrap().f_type;
+    let has_sheets = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&magic);
+    for (name, mark, most_calls, most_inodes) in BOUNDS {
         let rounds = job.calls_after_mark(mark);
-        assert_eq!(rounds.len(), 41);
+        assert_eq!(rounds.len(), ROUNDS);
         // The first rounds make the journal's directories, and some work is done by the clock.
-        let least = |beginning| {
-            rounds.iter().map(|it| it.iter().filter(|it| it.starts_with(beginning)).count()).min()
-        };
-        (name, least("").unwrap(), least("symlinkat(\"/").unwrap())
-    });
-    for ((_, calls, blocks), (name, _, most_calls, most_blocks)) in counts.into_iter().zip(BOUNDS) {
-        let most_calls = if is_ext4 { most_calls } else { 2 * most_calls };
-        assert!(
-            calls > 0 && calls <= most_calls && (blocks <= most_blocks || !is_ext4),
-            "{name}: {counts:?}"
-        );
+        for part in [&rounds[..ROUNDS / 6], &rounds[ROUNDS * 5 / 6..]] {
+            let least = |is_it: fn(&str) -> bool| {
+                part.iter().map(|calls| calls.iter().filter(|it| is_it(it)).count()).min().unwrap()
+            };
+            let (calls, inodes) = (least(is_counted), least(may_make_inode));
+            assert!(
+                calls > 0 && calls <= most_calls * if has_sheets { 1 } else { 3 },
+                "{name}: {calls} calls"
+            );
+            // A rename opens its file's witness in the same way as it would make one.
+            assert!(
+                inodes <= most_inodes + usize::from(name == "rename") || !has_sheets,
+                "{name}: {inodes} inodes"
+            );
+        }
     }
 }

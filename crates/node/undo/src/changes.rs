@@ -166,7 +166,7 @@ impl Changes {
             if !is_one_by_one && sync_whole()? {
                 continue;
             }
-            let pins = self.later.iter().chain(&self.epochs).map(|records| records.pin_path(*file));
+            let pins = self.later.iter().chain(&self.epochs).flat_map(|records| records.pins(*file));
             // Through the descriptor, because the job runs on and may give the name to another file at any moment.
             match names.iter().cloned().chain(pins).find_map(|path| open_if_it_is(&path, *file)) {
                 Some(opened) if Status::glance(&opened)?.is_directory() => sync_open(&opened)?,

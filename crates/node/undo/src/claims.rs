@@ -9,8 +9,12 @@ use crate::identity::{FileId, Status};
 use crate::record::{Key, Name};
 use crate::records::Records;
 use cutline_protocol::Rank;
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+
+/// The first claim to write all of a file from some offset on.
+const END: &str = "end";
 
 /// What a rank does with a range of a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,10 +37,16 @@ impl Records {
         range: &Range<u64>,
         rank: Rank,
     ) -> io::Result<()> {
+        let name = format!("{}.{}.{}", range.start, range.end, rank.0);
+        // Each log is claimed so after each cut, and few have a second writer.
+        if (access, range.end) == (Access::Write, u64::MAX)
+            && self.create_with(&Key::of_file(file, END), |path| crate::link::make(&name, path))?
+        {
+            return Ok(());
+        }
         let key = Key::of_file(file, format_args!("{access:?}"));
         self.create_with(&key, |path| rustix::fs::mkdir(path, rustix::fs::Mode::RWXU))?;
         make_directory(&self.path(&key))?;
-        let name = format!("{}.{}.{}", range.start, range.end, rank.0);
         is_first(crate::link::mark(self.path(&key).join(name))).map(drop)
     }
 
@@ -74,7 +84,10 @@ impl Records {
             let (start, end, rank) = (numbers.next()??, numbers.next()??, Rank(numbers.next()?? as u32));
             (rank != own && start < range.end && range.start < end).then_some(rank)
         };
-        Ok(entries(&self.path(&key))?.iter().find_map(|entry| overlapping(entry.name())))
+        let end = (access == Access::Write)
+            .then(|| unless_absent(crate::link::read(self.path(&Key::of_file(file, END)))));
+        let first = end.transpose()?.flatten().and_then(|it| overlapping(it.to_str()?));
+        Ok(first.or(entries(&self.path(&key))?.iter().find_map(|entry| overlapping(entry.name()))))
     }
 
     /// None until the file has been recorded. One that the job has made since the cut had no bytes.
@@ -89,7 +102,11 @@ impl Records {
 
     /// The files in which anybody has claimed bytes to write.
     pub fn files_claimed_for_writing(&self) -> io::Result<Vec<FileId>> {
-        let file = |name: &str| u64::from_str_radix(name.strip_suffix(".Write")?, 16).ok().map(FileId);
-        Ok(self.listing()?.iter().filter_map(|entry| file(entry.name())).collect())
+        let file = |name: &str| {
+            let (file, _) = name.split_once('.').filter(|(_, kind)| ["Write", END].contains(kind))?;
+            u64::from_str_radix(file, 16).ok().map(FileId)
+        };
+        let files = BTreeSet::from_iter(self.listing()?.iter().filter_map(|entry| file(entry.name())));
+        Ok(files.into_iter().collect())
     }
 }

@@ -42,7 +42,8 @@ pub(crate) fn find_preferring(
     for records in journal.epochs_from(Epoch(0))?.iter().rev() {
         let Some(original) = records.original(file)?.flatten() else { continue };
         let home = original.home.map(|name| path_of(records, &name)).transpose()?.flatten();
-        let mut paths = [Some(records.pin_path(file)), home];
+        let [own, standing] = records.pins(file).map(Some);
+        let mut paths = [own, standing, home];
         prefers_home.then(|| paths.reverse());
         for path in paths.into_iter().flatten() {
             if let Some(found) = open(&path)? {

@@ -269,6 +269,7 @@ impl Records {
         let on_sheets =
             sheets.iter().flat_map(|(stem, it)| it.kinds().map(|it| KeyHash::of(&stem.key(it).name)));
         let mut present = BTreeSet::from_iter(on_sheets);
+        present.extend(self.stems()?.iter().map(|it| KeyHash::of(&it.text)));
         present.extend(self.listing()?.iter().map(|entry| KeyHash::of(entry.name())));
         Ok(notes.iter().flat_map(|(_, notes)| notes).all(|note| match note {
             Note::Recorded(keys) => keys.iter().all(|key| present.contains(key)),

@@ -128,8 +128,8 @@ fn clear(directory: &Path, part: &str, proved: &mut Option<FileId>) -> io::Resul
             _ if is_whole => remove_anchored(&entry.path)?,
             (
                 "",
-                "asides" | "disk" | "doubtful" | "hashes" | "inputs" | "linked" | "lost" | "redone" | "times"
-                | "watched",
+                "asides" | "disk" | "doubtful" | "hashes" | "held" | "inputs" | "linked" | "lost" | "redone"
+                | "times" | "watched",
             )
             | ("disk", "originals") => {
                 clear(&entry.path, entry.name(), &mut None)?;

@@ -187,6 +187,10 @@ pub fn changed_ns(
 
 impl Journal {
     pub(crate) fn shown_changed_ns(&self, file: &Inode<impl AsFd>, now: Status) -> u64 {
+        // Its last change has been a write.
+        if now.is_regular() && now.changed_ns() == now.modified_ns() {
+            return now.changed_ns();
+        }
         let real = (now.inode().1, now.changed_ns());
         changed_ns((&self.entrance(), file.file_system.is_remote()), real, || Some(now)).unwrap_or(real.1)
     }

@@ -58,7 +58,7 @@ impl Journal {
             Some(aside) if rename(path, aside).is_ok() => Ok(()),
             _ => remove_tree(path),
         };
-        let removed = spent.iter().map(remove).fold(Ok(()), Result::and);
+        let removed = spent.iter().map(remove).fold(Ok(()), Result::and).and(self.remove_spent_pins());
         if leaving == Leaving::Nothing { removed.and(self.remove_set_aside()) } else { removed }
     }
 

@@ -215,7 +215,9 @@ impl View {
         const SEARCHES: usize = 3;
         let open = |path: &Path| Ok::<_, io::Error>(Inode::open(path)?.filter(|it| it.id == id));
         for _ in 0..SEARCHES {
-            if let Some(pinned) = self.earliest(|records| open(&records.pin_path(id)))? {
+            if let Some(pinned) = self
+                .earliest(|records| records.pins(id).iter().find_map(|it| open(it).transpose()).transpose())?
+            {
                 return Ok(Some(pinned));
             }
             let tree = Tree::find(&self.read_past()?, false)?;

@@ -184,7 +184,9 @@ fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_a
     let backed_up = stage.own_journal_paths();
     ranks[0].ask("append later values");
     drop(ranks);
-    let later = stage.own_journal_paths().into_iter().filter(|it| it.is_symlink() && !backed_up.contains(it));
+    let is_record =
+        |it: &std::path::PathBuf| it.is_symlink() || (it.is_file() && it.iter().any(|it| it == "sheets"));
+    let later = stage.own_journal_paths().into_iter().filter(|it| is_record(it) && !backed_up.contains(it));
     later.chain([stage.path("later")]).for_each(|path| fs::remove_file(path).unwrap());
 
     let said = node.restart().file_manager.remove_journal(&[]).unwrap_err().to_string();

@@ -5,6 +5,7 @@ mod logs;
 mod own_disks;
 mod proofs;
 mod seals;
+mod standing;
 mod unasked;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};

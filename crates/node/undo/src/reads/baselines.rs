@@ -137,6 +137,7 @@ impl Records {
                 earlier.listing()?.iter().filter(|it| it.name().ends_with(".pin")).map(|it| it.inode_number),
             );
         }
+        pinned.extend(journal.standing_pins()?.iter().map(|it| it.inode_number));
         let file = Inode::new(open_or_create(draft)?)?;
         let baseline = match Baseline::take(directory, &file, &pinned) {
             Err(error) if is_out_of_reach(&error) => return Ok(false),

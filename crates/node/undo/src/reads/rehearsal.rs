@@ -56,7 +56,7 @@ impl Journal {
         let own = Own::of(self, &past, false)?;
         let unwritten = past.originals.keys().filter(|file| !own.has_written(**file));
         Ok(unwritten
-            .flat_map(|file| past.epochs.iter().map(|it| it.pin_path(*file)))
+            .flat_map(|file| past.epochs.iter().flat_map(|it| it.pins(*file)))
             .filter(|it| it.exists())
             .collect())
     }

@@ -7,8 +7,8 @@ use super::Recorder;
 use super::output::{Due, Output};
 use crate::disk::{self, unless_absent};
 use crate::identity::{FileId, Inode, Status, identify_in, kernel_name};
-use crate::record::{Entry, Key, Name, Record};
-use crate::sheets::{Form, NAME, NameRecords};
+use crate::record::{Entry, Key, KeyHash, Name, Record};
+use crate::sheets::{Form, NAME, NameRecords, Stem};
 use crate::taken::events::{EMPTIED, Event, PLACED, RefillLock};
 use crate::taken::turns::{Intent, State, Turn};
 use cutline_protocol::Epoch;
@@ -193,18 +193,26 @@ impl Recorder {
         if let Some(home) = state.and_then(|it| it.unclaimed_home.clone()) {
             let form = self.output.form_for(&Inode::new(fd)?);
             self.add_record((&home, form), PLACED, &(&home, Event::Placed(Some(file))))?;
-            self.claim_delivery(&home, file, fd)?;
+            // A rollback removes that record, but never the sheet.
+            self.output.unnoted.extend((form == Form::Sheet).then(|| KeyHash::of(&Stem::of(&home).text)));
+            self.claim_delivery((&home, form), file, fd)?;
             self.files.entry(file).and_modify(|it| it.unclaimed_home = None);
         }
         Ok(())
     }
 
     /// The job may have emptied the name before another program brought this file there, and that excuse is spent.
-    fn claim_delivery(&mut self, home: &Name, file: FileId, fd: BorrowedFd) -> io::Result<()> {
+    fn claim_delivery(
+        &mut self,
+        (home, form): (&Name, Form),
+        file: FileId,
+        fd: BorrowedFd,
+    ) -> io::Result<()> {
         let own = &self.output.records;
         let previous =
             self.output.journal.records(own.incarnation, self.output.writer.state().previous_epoch);
-        if !own.has_event(home, EMPTIED)? && !previous.has_event(home, EMPTIED)? {
+        let was_emptied = |records| NameRecords::open(records, home, form)?.has(EMPTIED);
+        if !was_emptied(own)? && !was_emptied(&previous)? {
             return Ok(());
         }
         let directory = Inode::open(disk::parent(&kernel_name(fd)?))?;

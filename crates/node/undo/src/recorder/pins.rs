@@ -92,8 +92,13 @@ impl Pinned {
 
     /// Removes each pin that has a copy beside it.
     pub(crate) fn unpin(&self) -> io::Result<()> {
-        let mut copied = self.epochs.iter().filter(|records| records.copy_path(self.file).exists());
-        copied.try_for_each(|records| times::unpin(parent(&records.directory), &records.pin_path(self.file)))
+        let copied = Vec::from_iter(self.epochs.iter().filter(|it| it.copy_path(self.file).exists()));
+        let standing = copied
+            .first()
+            .filter(|_| copied.len() == self.epochs.len())
+            .map(|it| (it, it.standing_pin(self.file)));
+        let mut pins = copied.iter().map(|it| (it, it.pin_path(self.file))).chain(standing);
+        pins.try_for_each(|(records, pin)| times::unpin(parent(&records.directory), &pin))
     }
 }
 

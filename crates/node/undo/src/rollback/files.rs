@@ -69,7 +69,9 @@ impl Plan {
                     wanted.entry(*id).or_default().push(home.clone());
                 }
                 // One that had been deleted by then, but was still open, is kept right for an earlier snapshot.
-                None if original.name_count > 0 || earlier.iter().any(|it| it.pin_path(*id).exists()) => {
+                None if original.name_count > 0
+                    || earlier.iter().flat_map(|it| it.pins(*id)).any(|it| it.exists()) =>
+                {
                     wanted.entry(*id).or_default();
                 }
                 _ => {}
@@ -145,7 +147,7 @@ impl Plan {
                 .epochs
                 .iter()
                 .chain(earlier)
-                .map(|it| it.pin_path(self.id))
+                .flat_map(|it| it.pins(self.id))
                 .chain(names.is_rehearsal.then(|| names.watch.pin_path(self.id)))
                 .find(|it| is_it(it))
                 .map(Source::Path)
@@ -165,12 +167,12 @@ impl Plan {
 
     pub(super) fn open_copy(&self, names: &Names) -> io::Result<Option<(File, u64)>> {
         let aliases = names.past.aliases.get(&self.id).into_iter().flatten();
-        let mut places = names.past.epochs.iter().flat_map(|it| aliases.clone().map(move |id| (it, *id)));
+        let places = names.past.epochs.iter().flat_map(|it| aliases.clone().map(move |id| (it, *id)));
         let copy = places.clone().find_map(|(records, id)| open_copy(records, id).transpose()).transpose()?;
         if copy.is_some() || crate::NewNames::of(&names.watch.journal).copied_ns()?.is_none() {
             return Ok(copy);
         }
-        Ok(places.find_map(|(records, id)| self.open_copied_pin(names, &records.pin_path(id))))
+        Ok(places.flat_map(|(records, id)| records.pins(id)).find_map(|it| self.open_copied_pin(names, &it)))
     }
 
     /// In a copy of the whole directory, the pin is a copy of a file that the job has only named. It is compared

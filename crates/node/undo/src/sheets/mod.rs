@@ -13,6 +13,8 @@
 //! server. An empty attribute says so, or a symbolic link in the pad's place.
 
 mod name_records;
+#[cfg(test)]
+mod tests;
 
 use crate::codec::{damaged, decode, encode};
 use crate::disk::{Entry, entries, unless_absent};
