@@ -40,7 +40,7 @@ impl Journal {
                     |kind| self.entrance().join(format!("{kind}.{}.{}", records.epoch, records.incarnation));
                 // If this fails, the pins go with the rest.
                 let links = (kind == "epoch").then(|| self.unpin_all(&records).ok()).flatten();
-                let is_large = |links| links + count_sheets(&records) >= LATER_RECORDS_MIN;
+                let is_large = |links| links >= LATER_RECORDS_MIN;
                 let may_wait =
                     leaving == Leaving::LargeEpochs && links.is_some_and(is_large) && self.has_room();
                 spent.push((path(kind), may_wait.then(|| path("spent"))));
@@ -59,7 +59,7 @@ impl Journal {
             Some(aside) if rename(path, aside).is_ok() => Ok(()),
             _ => remove_tree(path),
         };
-        let removed = spent.iter().map(remove).fold(Ok(()), Result::and);
+        let removed = spent.iter().map(remove).fold(Ok(()), Result::and).and(self.remove_spent_pins());
         if leaving == Leaving::Nothing { removed.and(self.remove_set_aside()) } else { removed }
     }
 
@@ -77,7 +77,8 @@ impl Journal {
     fn unpin_all(&self, records: &Records) -> io::Result<usize> {
         let all = records.listing()?;
         let pins = Vec::from_iter(all.iter().filter(|it| it.name().ends_with(".pin")));
-        parallel::map(&pins, |it| crate::times::unpin(&self.entrance(), &it.path)).map(|_| all.len())
+        parallel::map(&pins, |it| crate::times::unpin(&self.entrance(), &it.path))?;
+        Ok(all.len() + records.stems()?.len())
     }
 
     fn has_room(&self) -> bool {
@@ -85,11 +86,6 @@ impl Journal {
             it.f_bavail >= it.f_blocks / FREE_SHARE_MIN && it.f_favail >= it.f_files / FREE_SHARE_MIN
         })
     }
-}
-
-/// Judging by one shard of the 32.
-fn count_sheets(records: &Records) -> usize {
-    entries(&records.sheets_directory().join("00")).map_or(0, |it| it.len() * 32)
 }
 
 fn rename(from: &Path, to: &Path) -> io::Result<()> {

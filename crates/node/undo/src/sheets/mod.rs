@@ -13,6 +13,8 @@
 //! server. An empty attribute says so, or a symbolic link in the pad's place.
 
 mod name_records;
+#[cfg(test)]
+mod tests;
 
 use crate::codec::{damaged, decode, encode};
 use crate::disk::{Entry, entries, unless_absent};
@@ -183,28 +185,28 @@ impl Records {
         if !kinds.iter().any(|it| has_kind(it)) {
             return Ok(Arc::default());
         }
-        let read_shard = |shard: &Entry| {
-            let (Ok(number), mut all) = (u8::from_str_radix(shard.name(), 16), Vec::new()) else {
-                return Ok(Vec::new());
-            };
-            for link in entries(&shard.path)? {
-                let stem = Stem { shard: number, text: link.name().into() };
-                if let Found::Sheet(sheet, _) | Found::Links(Some(sheet)) = self.sheet(&stem)? {
-                    all.push((stem, sheet));
-                }
-            }
-            io::Result::Ok(all)
+        let read = |stem: &Stem| match self.sheet(stem)? {
+            Found::Sheet(sheet, _) | Found::Links(Some(sheet)) => io::Result::Ok(Some((stem.clone(), sheet))),
+            Found::Nothing | Found::Links(None) => Ok(None),
         };
         Remembered::whole(self.remembered.as_deref(), &self.sheets_directory(), || {
-            Ok(parallel::map(&entries(&self.sheets_directory())?, read_shard)?
-                .into_iter()
-                .flatten()
-                .collect())
+            Ok(parallel::map(&self.stems()?, read)?.into_iter().flatten().collect())
         })
     }
 
     pub(crate) fn sheets_directory(&self) -> PathBuf {
         self.directory.join("sheets")
+    }
+
+    pub(crate) fn stems(&self) -> io::Result<Vec<Stem>> {
+        let list = |shard: &Entry| {
+            let Ok(number) = u8::from_str_radix(shard.name(), 16) else { return io::Result::Ok(Vec::new()) };
+            Ok(entries(&shard.path)?
+                .iter()
+                .map(|it| Stem { shard: number, text: it.name().into() })
+                .collect())
+        };
+        Ok(parallel::map(&entries(&self.sheets_directory())?, list)?.concat())
     }
 }
 

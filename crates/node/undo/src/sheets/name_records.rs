@@ -110,7 +110,6 @@ impl NameRecords {
         let stored = self.stored.as_ref();
         let is_changed = |it: &&Sheet| stored.map_or(!it.parts.is_empty(), |(stored, _)| stored != *it);
         let Some(sheet) = self.sheet.as_ref().filter(is_changed) else { return Ok(()) };
-        self.records.remembered.iter().for_each(|it| it.forget_whole(&self.records.sheets_directory()));
         let mut bytes = self.records.frame_sheet(&self.stem, sheet);
         let copy = sheet.has(NAME).then(|| bytes.clone()).unwrap_or_default();
         if let Some((_, len)) = stored.filter(|(stored, _)| stored.has(NAME) == sheet.has(NAME)) {
@@ -145,7 +144,9 @@ impl NameRecords {
 
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
         let (path, attribute) = (self.records.sheet_path(&self.stem), self.stem.attribute());
-        Ok(rustix::fs::lsetxattr(path, attribute, bytes, XattrFlags::REPLACE)?)
+        let replaced = rustix::fs::lsetxattr(path, attribute, bytes, XattrFlags::REPLACE);
+        self.records.remembered.iter().for_each(|it| it.forget_whole(&self.records.sheets_directory()));
+        Ok(replaced?)
     }
 
     /// Links need no block of a full disk.
