@@ -20,8 +20,6 @@ pub(super) const SPENT: FileId = FileId(0);
 #[derive(Default)]
 pub struct Waiting {
     files: BTreeSet<(KeyHash, FileId)>,
-    /// Those of the first, which cannot answer any of the redone work.
-    oldest: BTreeSet<FileId>,
     /// Those that later lost work has removed.
     used: BTreeSet<FileId>,
 }
@@ -41,14 +39,12 @@ fn asides(
 }
 
 impl Waiting {
-    /// The oldest loss comes first.
     pub fn of(all: &[Own]) -> Self {
         let mut waiting = Self::default();
         for (name, files) in all.iter().flat_map(|it| &it.emptied) {
             waiting.files.extend(files.iter().map(|it| (*name, *it)));
             waiting.used.extend(files.iter().filter(|file| all.iter().any(|it| it.has_recorded(**file))));
         }
-        waiting.oldest.extend(all.iter().take(1).flat_map(|it| it.emptied.values()).flatten());
         waiting
     }
 
@@ -63,10 +59,6 @@ impl Waiting {
 
     pub fn has_file(&self, file: FileId) -> bool {
         self.files.iter().any(|it| it.1 == file)
-    }
-
-    pub fn has_come_before_redoing(&self, file: FileId) -> bool {
-        self.oldest.contains(&file)
     }
 
     pub fn add(&mut self, earlier: Self) {

@@ -9,14 +9,14 @@
 //! - `survey` compares both with the directories.
 //! - `claims` keeps them true during a rollback.
 //! - `awaited` lists the paths that the job has to create again.
-//! - `requests` tells whether work may have set a script off for the second time.
+//! - `fillings` says what the running job has put under a name.
 //! - `redone` lists the paths of lost work for as long as the job runs.
 
 pub(crate) mod awaited;
 pub(crate) mod claims;
 pub(crate) mod events;
+mod fillings;
 mod redone;
-mod requests;
 mod survey;
 pub(crate) mod turns;
 

@@ -62,6 +62,12 @@ impl Journal {
         Ok(list)
     }
 
+    /// Whether lost work has written or placed any file that the snapshot `since` did not have again yet.
+    pub fn has_redone_output_since(&self, since: Epoch) -> io::Result<bool> {
+        Ok(self.read_redone()?.values().any(|it| it.done_at.is_none_or(|done| done > since))
+            || self.has_lost_writes()?)
+    }
+
     /// Durably.
     pub fn write_redone(&self, list: &RedoneList) -> io::Result<()> {
         use io::ErrorKind::{QuotaExceeded, StorageFull};

@@ -12,8 +12,8 @@ use super::super::operation;
 use super::super::process::{page, settings};
 use super::owners::{Owner, Owners, of_names};
 use super::{
-    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, second_answers, spans,
-    stamp, stop, syncing, with,
+    Answer, InputReplay, domain_of_input, edits, growth, is_input, may_have_lost, spans, stamp, stop,
+    syncing, with,
 };
 use crate::places::Domain;
 use crate::read_counts::ENDS;
@@ -98,11 +98,6 @@ pub(in super::super) fn read_within(
             (count, is_at_end) = (count - excess, true);
         }
         let reached = position(count)?;
-        let is_redone_in_vain = count == 0 && it.next_sighting(fd, file.file)?.is_some();
-        let last = std::mem::replace(&mut it.vain_read, is_redone_in_vain.then_some(file.file));
-        if count == 0 && (last == Some(file.file) || it.is_waiting_at(file.file, reached)) {
-            spans::handle_waiting(file.file, reached);
-        }
         if count > 0 && it.former_end(fd, file)?.is_some_and(|end| reached > end.size_bytes) {
             return Err(has_grown(fd));
         }
@@ -136,10 +131,6 @@ pub(in super::super) fn handle_size(
         }
         if let Some(end) = it.former_name(fd, file)?.filter(|it| it.size_bytes <= told_bytes) {
             mended = mend(end).unwrap_or(mended);
-        }
-        let shown_bytes = it.former_end(fd, file)?.map_or(told_bytes, |end| end.size_bytes.min(told_bytes));
-        if it.is_waiting_at(file.file, shown_bytes) {
-            spans::handle_waiting(file.file, shown_bytes);
         }
         it.note_end(fd, file, told_bytes)
     };
@@ -190,11 +181,6 @@ pub(super) fn with_input(
 }
 
 impl InputReplay {
-    /// The rank has found the end of `file` there. Returns whether it is waiting for the answer to a repeated request.
-    fn is_waiting_at(&mut self, file: FileId, end_bytes: u64) -> bool {
-        second_answers::may_have_repeated_a_request() && self.end_streak.handle_answer(file, end_bytes)
-    }
-
     /// The lost work's next sighting of `file`. Its identity counts first, since a script may have renamed it.
     fn next_sighting(&mut self, fd: RawFd, file: FileId) -> io::Result<Option<Arc<Lost>>> {
         if !may_have_lost() {

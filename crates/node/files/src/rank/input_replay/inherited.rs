@@ -37,7 +37,7 @@ pub(super) fn has_older_descriptor(
     status: Status,
     has_had_another: bool,
 ) -> io::Result<bool> {
-    let has_changed = versions(fd)?.has_changed(subject.file, status.modified_ns()).1;
+    let has_changed = versions(fd)?.has_had_another(subject.file.0 ^ status.modified_ns());
     let may_be_shared = has_changed && page().tree.has_branched.load(SeqCst);
     if !(has_had_another || may_be_shared) || is_known_as_written(fd, subject)? {
         return Ok(false);

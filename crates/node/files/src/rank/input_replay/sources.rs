@@ -11,7 +11,7 @@ use super::names::{RETRIES_MAX, check_delivery, resolve};
 use super::owners::{Owner, Owners, end_of, has_outputs_in, is_output};
 use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::places::Domain;
-use crate::read_counts::SOURCES;
+use crate::read_counts::{LOOKS, SOURCES};
 use cutline_undo::identity::{Inode, Status, real_path};
 use cutline_undo::reads::{Kept, Lost, Own, Read, directory_of};
 use rustix::fd::{AsFd, RawFd};
@@ -92,6 +92,12 @@ impl InputReplay {
 
     fn take(&mut self, name: &Path, found: Option<(Inode, Status)>, purpose: Purpose) -> io::Result<isize> {
         let key = name.join(SOURCES);
+        if !matches!(purpose, Purpose::LinkRead) {
+            self.note_finding(name, &key, found.as_ref())?;
+        }
+        if matches!(purpose, Purpose::Removal | Purpose::Naming { moves: true, .. }) {
+            super::answers::handle_finding((name, &name.join(LOOKS)), None, false)?;
+        }
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
             let file = found.as_ref().map(|it| it.0.id);
             let result = match lost.entry.read.kept == Kept::Absence

@@ -11,18 +11,18 @@ use super::super::readers;
 use super::edits::WATCH;
 use super::noting::COPY_BYTES_MAX;
 use super::owners::{Owner, Owners, is_known_as_written};
-use super::second_answers::Appended;
-use super::{InputReplay, ends, gaps, inherited, syncing, what_is_at};
+use super::{InputReplay, answers, ends, gaps, inherited, syncing, what_is_at};
 use crate::read_counts::ENDS;
 use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
 use cutline_protocol::Epoch;
-use cutline_undo::identity::{FileId, Status, identify};
+use cutline_undo::identity::{FileId, Status, identify, kernel_name};
 use cutline_undo::reads::{Change, Kept, Limit, Lost, Own, Read, Version};
 use rangemap::RangeSet;
 use rustix::fd::{BorrowedFd, RawFd};
 use std::io;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// A span is widened to such bounds, so that short reads need few notes.
@@ -39,9 +39,6 @@ pub(super) struct Proof {
     /// The job is known to write it in this epoch, in which it therefore needs no proof.
     written_in: Option<Epoch>,
     mapped_in: Option<Epoch>,
-    /// Its size when it was opened or restored.
-    found_bytes: u64,
-    appended: Option<Appended>,
     /// The last version of which a span has been synced.
     synced: Option<(u64, u64)>,
 }
@@ -54,13 +51,7 @@ impl Proof {
     /// Of the first `size_bytes` of a file that has this `status`.
     fn new(status: Status, size_bytes: u64, opened_ns: u64) -> Self {
         let bytes = Some(0..size_bytes).into_iter().filter(|it| !it.is_empty()).collect();
-        Self {
-            version: version(status),
-            bytes,
-            opened_ns,
-            found_bytes: status.size_bytes(),
-            ..Self::default()
-        }
+        Self { version: version(status), bytes, opened_ns, ..Self::default() }
     }
 
     /// Forgets what may be outdated. A large file that has grown is taken to have been appended to.
@@ -93,10 +84,18 @@ fn set_proof(file: FileId, proof: Proof) {
     }
 }
 
+/// An open file has bytes that the rank had not got, which may be an answer.
+fn note_new_bytes(real: &Path, file: FileId, status: Status) -> io::Result<()> {
+    answers::handle_finding((real, &real.join(ENDS)), Some(Version::of(file, status)), false)
+}
+
 /// Comes after an open that has found `status`. Its note is that of the `lost` work, or else a new one.
 pub(super) fn handle_open(fd: RawFd, status: Status, lost: Option<&Read>) -> io::Result<()> {
     let Some(subject) = known::subject(fd)? else { return Ok(()) };
     let (size_bytes, opened_ns) = lost.map_or(version(status), |it| (it.size_bytes, it.modified_ns));
+    if status.size_bytes() > size_bytes {
+        note_new_bytes(&kernel_name(borrow(fd))?, subject.file, status)?;
+    }
     let last_ns =
         owns_memory().then(|| WATCH.lock().proofs.get(&subject.file).map(|it| it.opened_ns)).flatten();
     // Redone work would not get this version through an older descriptor.
@@ -124,15 +123,6 @@ pub(super) fn may_need_note(fd: RawFd) -> bool {
                 && (proved.is_none() || proved != Status::cached(borrow(fd)).ok().map(version))
         })
     })
-}
-
-/// The rank waits for `file` to grow beyond `end_bytes`.
-pub(super) fn handle_waiting(file: FileId, end_bytes: u64) {
-    if let Some(proof) =
-        WATCH.lock().proofs.get_mut(&file).filter(|it| !matches!(it.appended, Some(Appended::Answered(_))))
-    {
-        proof.appended = Appended::at_wait(end_bytes, proof.found_bytes);
-    }
 }
 
 /// Comes before a file is mapped.
@@ -170,9 +160,7 @@ impl InputReplay {
             notes.push(note(Kept::ReadBack));
             proof = Proof { written_in: epoch, ..Proof::new(status, status.size_bytes(), opened_ns) };
         } else if let Some(spans) = spans {
-            if let Some((appended, range)) = proof.appended.zip(range) {
-                proof.appended = appended.follow(domain, &note(Kept::No), range.end)?;
-            }
+            note_new_bytes(&real, file, status)?;
             for span in spans {
                 let mut read =
                     Read { size_bytes: span.end, ..note(Kept::Span { start: span.start, opened_ns }) };
@@ -212,9 +200,11 @@ impl InputReplay {
         (then, cut_bytes): (Option<FileId>, u64),
     ) -> io::Result<()> {
         let (file, status) = (identify(fd)?, Status::cached(fd)?);
-        let known = WATCH.lock().proofs.get(&file).map(|it| (it.opened_ns, it.appended));
-        let (opened_ns, appended) = known.unwrap_or((status.modified_ns(), None));
-        set_proof(file, Proof { appended, ..Proof::new(status, cut_bytes, opened_ns) });
+        let opened_ns = WATCH.lock().proofs.get(&file).map_or(status.modified_ns(), |it| it.opened_ns);
+        set_proof(file, Proof::new(status, cut_bytes, opened_ns));
+        if status.size_bytes() > cut_bytes {
+            note_new_bytes(&kernel_name(fd)?, file, status)?;
+        }
         if let Some(then) = then.filter(|it| *it != file) {
             let opened_ns = WATCH.lock().proofs.get(&then).map_or(opened_ns, |it| it.opened_ns);
             self.check_spans(fd, (then, opened_ns), page().epoch())?;
