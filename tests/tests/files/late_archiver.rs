@@ -1,4 +1,5 @@
-//! A script began on finished files before a loss, and deletes or replaces them while the job is writing them again.
+//! A script began on finished files before a loss, and deletes or replaces them while the job is writing them again. Under
+//! `--if-taken redo` that is one more loss.
 
 use cutline_tests::*;
 use std::fs;
@@ -63,6 +64,21 @@ impl Model {
         self.step(step);
     }
 
+    /// Lets the job come to the files that have been taken, which brings a restore to the last commit.
+    fn miss_them_at(&mut self, step: u32) {
+        self.job.cue(&step.to_string());
+        self.job.next("restore_finished");
+        self.step(step);
+    }
+
+    /// No snapshot commits without them.
+    fn miss_them_at_a_snapshot(&mut self) {
+        let commits = self.job.all("snapshot_committed").len();
+        self.job.cutline("snapshot");
+        self.job.next("restore_finished");
+        assert_eq!(self.job.all("snapshot_committed").len(), commits);
+    }
+
     #[track_caller]
     fn ends_with_whole_files(&mut self, restores: usize) -> Outcome {
         (3..=4).for_each(|step| self.step(step));
@@ -76,22 +92,40 @@ impl Model {
 }
 
 #[test]
-fn files_that_are_deleted_while_open_or_between_two_records_come_back_without_a_restore() {
+fn files_that_are_deleted_while_open_or_between_two_records_come_back_with_a_restore() {
     let mut model = Model::after_a_loss();
     remove_all(&model.output);
-    model.step(3);
+    model.miss_them_at(3);
     fs::remove_file(model.output.join("sub/late")).unwrap();
     fs::remove_file(model.output.join("sized")).unwrap();
-    model.ends_with_whole_files(1).says("held has been put back");
+    model.miss_them_at(4);
+    model.ends_with_whole_files(3).says("held was moved, compressed or removed");
+}
+
+#[test]
+fn by_default_that_stops_the_run_until_the_user_accepts_it() {
+    let workload = Workload::new(1, program("files/four_steps"));
+    let mut model = Model::before_a_loss(workload.protected(), workload.sandbox(), None);
+    model.lose_and_go_back_to(2);
+    model.job.snapshot_now();
+    remove_all(&model.output);
+    model.job.cue("3");
+    model.job.wait().exits_with(65).says("work/appended").says("--if-taken redo").says("--beside");
+    model.job.run_instead(&workload.protected().interval("off").spares(3).options("--if-taken redo"));
+    (3..=4).for_each(|step| model.step(step));
+    model.job.finish().exits_with(0);
+    assert_whole(&model.output);
 }
 
 #[test]
 fn they_come_back_after_a_commit_and_after_a_further_loss() {
     let mut model = Model::after_a_loss();
     remove_all(&model.output);
+    model.miss_them_at_a_snapshot();
+    model.step(2);
     model.job.snapshot_now();
     model.lose_and_go_back_to(2);
-    model.ends_with_whole_files(2);
+    model.ends_with_whole_files(3);
 }
 
 #[test]
@@ -102,7 +136,8 @@ fn the_script_may_outlast_commits_and_further_losses() {
     model.lose_and_go_back_to(3);
     model.job.snapshot_now();
     remove_all(&model.output);
-    model.ends_with_whole_files(2);
+    model.miss_them_at(4);
+    model.ends_with_whole_files(3);
 }
 
 #[test]
@@ -111,7 +146,8 @@ fn it_may_also_outlast_the_files_being_finished_and_rolled_back_once_more() {
     (3..=4).for_each(|step| model.step(step));
     model.lose_and_go_back_to(3);
     remove_all(&model.output);
-    model.ends_with_whole_files(2);
+    model.miss_them_at(4);
+    model.ends_with_whole_files(3);
 }
 
 #[test]
@@ -121,7 +157,8 @@ fn a_converted_file_that_takes_the_name_is_set_aside() {
         fs::write(model.output.join("draft"), "converted").unwrap();
         fs::rename(model.output.join("draft"), model.output.join(name)).unwrap();
     }
-    model.ends_with_whole_files(1).says("set-aside");
+    model.miss_them_at(3);
+    model.ends_with_whole_files(2).says("set-aside");
     let files = ["", "sub"].into_iter().flat_map(|it| fs::read_dir(model.output.join(it)).unwrap());
     let is_converted = |path: &PathBuf| fs::read(path).is_ok_and(|it| it == b"converted");
     assert_eq!(files.map(|it| it.unwrap().path()).filter(is_converted).count(), 4);
@@ -133,11 +170,11 @@ fn files_that_are_moved_away_half_written_are_finished_under_their_names() {
     for (index, (name, _)) in WHOLE.iter().enumerate() {
         fs::rename(model.output.join(name), model.output.join(format!("tape.{index}"))).unwrap();
     }
-    model.step(3);
+    model.miss_them_at(3);
     model.job.snapshot_now();
     model.step(4);
     model.lose_and_go_back_to(3);
-    model.ends_with_whole_files(2);
+    model.ends_with_whole_files(3);
 }
 
 #[test]
@@ -168,9 +205,9 @@ fn the_files_may_be_on_another_file_system_than_the_journal() {
     model.step(2);
     model.job.snapshot_now();
     ["appended", "sized"].iter().for_each(|name| fs::remove_file(model.output.join(name)).unwrap());
-    model.step(3);
+    model.miss_them_at(3);
     model.lose_and_go_back_to(2);
-    model.ends_with_whole_files(3);
+    model.ends_with_whole_files(4);
     assert!(WHOLE.iter().all(|(name, _)| fs::metadata(model.output.join(name)).unwrap().nlink() == 1));
 }
 
@@ -179,7 +216,8 @@ fn the_closes_of_a_program_count_while_another_of_its_threads_is_writing() {
     let workload = Workload::new(1, program("files/four_steps")).env("BUSY", "1");
     let mut model = Model::after_a_loss_of(workload.protected(), workload.sandbox(), None);
     remove_all(&model.output);
-    (3..=4).for_each(|step| model.step(step));
+    model.miss_them_at(3);
+    model.step(4);
     assert_whole(&model.output);
     remove_all(&model.output);
     model.job.cue("end");
@@ -201,7 +239,8 @@ fn a_file_that_is_deleted_in_the_instant_of_its_creation_is_created_again() {
     model.job.next("restore_finished");
     model.job.cue("2");
     model.job.wait_until("the file", |_| fs::remove_file(model.output.join("sub/late")).is_ok());
-    model.ends_with_whole_files(1);
+    model.miss_them_at(3);
+    model.ends_with_whole_files(2);
 }
 
 /// The files are on one disk and their journal on another. Each disk loses all that was not synced, or nothing.
@@ -226,9 +265,7 @@ fn either_disk_may_lose_its_power_after_the_script_has_deleted_them() {
         model.job.next("restore_finished");
         model.step(2);
         remove_all(&model.output);
-        // Only copies can come back to another disk, and a rollback has to put the real files in their place.
-        model.job.cue("3");
-        model.job.next("restore_finished");
+        model.miss_them_at(3);
         model.ends_with_whole_files(3);
         assert!(WHOLE.iter().all(|(name, _)| fs::metadata(model.output.join(name)).unwrap().nlink() == 1));
     }
@@ -236,18 +273,18 @@ fn either_disk_may_lose_its_power_after_the_script_has_deleted_them() {
 
 /// It may have only a short copy, which nothing can tell. Their own names could set it off again.
 #[test]
-fn if_the_script_deletes_them_once_they_are_finished_again_they_come_back_under_other_names() {
+fn if_the_script_deletes_them_once_they_are_finished_again_they_are_named_and_kept() {
     let mut model = Model::after_a_loss();
     (3..=4).for_each(|step| model.step(step));
     remove_all(&model.output);
     fs::remove_dir(model.output.join("sub")).unwrap();
     model.job.snapshot_now();
     model.job.cue("end");
-    model.job.finish().exits_with(0).says("held.made-again-2 is the job's own version");
+    let said = model.job.finish().exits_with(0).stderr;
     for (name, whole) in WHOLE {
         assert!(!model.output.join(name).exists() && !model.output.join("sub").exists());
-        let beside = format!("{}.made-again-2", name.replace("sub/", "sub.made-again/"));
-        assert_eq!(fs::read_to_string(model.output.join(beside)).unwrap(), whole);
+        let warning = said.lines().find(|it| it.contains(&format!("work/{name} was removed"))).expect(name);
+        assert_eq!(fs::read_to_string(warning.split_once("compare it with ").unwrap().1).unwrap(), whole);
     }
 }
 
@@ -258,7 +295,8 @@ fn a_file_is_settled_only_when_it_is_finished_again_and_does_not_come_back_then(
     let settled = model.job.cutline("files --settled").stdout;
     assert!(!settled.contains("appended") && !settled.contains("late"), "{settled}");
     fs::remove_file(model.output.join("sized")).unwrap();
-    (3..=4).for_each(|step| model.step(step));
+    model.miss_them_at(3);
+    model.step(4);
     assert_whole(&model.output);
     model.job.snapshot_now();
     assert_eq!(model.job.cutline("files --settled").stdout.lines().count(), WHOLE.len());
@@ -277,9 +315,10 @@ fn a_child_that_exits_without_closing_has_finished_its_file_all_the_same() {
     model.lose_and_go_back_to(2);
     assert_eq!(std::io::read_to_string(reader).unwrap(), "#1234");
     remove_all(&model.output);
-    (3..=4).for_each(|step| model.step(step));
+    model.miss_them_at(3);
+    model.step(4);
     assert_eq!(fs::metadata(model.output.join("appended")).unwrap().nlink(), 1);
-    model.ends_with_whole_files(1);
+    model.ends_with_whole_files(2);
 }
 
 #[test]
@@ -362,6 +401,10 @@ fn on_a_machines_own_disk_they_come_back_and_go_on_to_the_spare() {
     remove_all(&output(&cluster));
     step(&mut cluster, 3);
     ["appended", "sub/late"].iter().for_each(|name| fs::remove_file(output(&cluster).join(name)).unwrap());
+    let restores = cluster.all("restore_finished").len();
+    cluster.cutline(cluster.machine_of(0), "snapshot");
+    cluster.wait_until("a restore", |cluster| cluster.all("restore_finished").len() > restores);
+    step(&mut cluster, 3);
     cluster.cutline(cluster.machine_of(0), "snapshot").exits_with(0);
     lose(&mut cluster, 0);
     step(&mut cluster, 4);

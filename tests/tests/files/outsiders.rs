@@ -170,7 +170,7 @@ fn at_last_stage(arguments: &str) -> Job {
 }
 
 #[test]
-fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_only_has_it_put_back() {
+fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_only_costs_another_restore() {
     for (name, begun, whole) in [("work/old", "12", "123"), ("work/new", "2", "23")] {
         let mut job = at_last_stage("");
         let reader = fs::File::open(job.sandbox.path(name)).unwrap();
@@ -185,8 +185,8 @@ fn a_slow_gzip_that_deletes_the_file_which_is_being_made_again_only_has_it_put_b
         );
         fs::remove_file(job.sandbox.path(name)).unwrap();
         ["third", "end"].iter().for_each(|cue| job.cue(cue));
-        job.finish().exits_with(0).says("has been put back");
-        assert_eq!(job.sandbox.read(name), whole);
+        job.finish().exits_with(0);
+        assert_eq!((job.sandbox.read(name), job.all("restore_finished").len()), (whole.into(), 2));
     }
 }
 
@@ -200,7 +200,7 @@ fn so_does_a_script_that_had_copied_and_closed_the_file_before_the_loss() {
     });
     fs::remove_file(job.sandbox.path("work/old")).unwrap();
     ["third", "end"].iter().for_each(|cue| job.cue(cue));
-    job.finish().exits_with(0).says("has been put back");
+    job.finish().exits_with(0).says("old was moved, compressed or removed");
     assert_eq!(job.sandbox.read("work/old"), "123");
 }
 
@@ -216,9 +216,9 @@ fn and_so_does_one_that_deletes_it_after_a_second_loss_and_before_a_commit() {
         });
     }
     fs::remove_file(job.sandbox.path("work/old")).unwrap();
-    job.snapshot_now();
+    job.cutline("snapshot");
     ["third", "end"].iter().for_each(|cue| job.cue(cue));
-    job.finish().exits_with(0).says("old has been put back");
+    job.finish().exits_with(0).says("old was moved, compressed or removed");
     assert_eq!(job.sandbox.read("work/old"), "123");
 }
 

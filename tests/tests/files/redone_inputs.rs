@@ -51,7 +51,7 @@ fn result(mut job: Job) -> String {
 fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_and_a_commit_in_between() {
     for stage in ["echo $n >next; mv next forcing", "echo $n >forcing", "echo $n >m$n; ln -sf m$n forcing"] {
         let months = model("for n in 1 2 3 4; do at m$n; cat forcing >&5; done; at lost");
-        let mut job = plan(&months).start();
+        let mut job = redoing(&months).start();
         for month in 1..=3 {
             shell(&job, &format!("n={month}; {stage}"));
             job.cue(&format!("m{month}"));

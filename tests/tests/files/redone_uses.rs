@@ -609,7 +609,10 @@ fn a_delivery_that_was_waiting_at_the_loss_comes_after_those_that_had_been_taken
     let take = "say(read('in/a')); os.remove('in/a'); say(exists('in/a'), os.listdir('in'))";
     let done = "open(os.environ['TEST_CUES'] + '/done', 'w').close()";
     let model = model(&format!("at('saved'); {take}; at('two'); {take}; {done}; at('lost'); {take}"));
-    let mut job = save(&model, model.sandbox());
+    let mut job = plan(&model).options("--if-taken redo").start();
+    shell(&job.sandbox, INPUTS);
+    job.prints("at saved");
+    job.snapshot_now();
     for (cue, place, item) in [("saved", "two", 2), ("two", "lost", 3)] {
         job.cue(cue);
         job.prints(&format!("at {place}"));

@@ -191,14 +191,53 @@ fn nor_does_an_aborted_snapshot_end_the_watch_for_one() {
     job.wait().exits_with(65).says("work/answer");
 }
 
+/// B138. A slow script's second answer looks like any later delivery, unless the script has waited for that commit.
 #[test]
-fn a_delivery_that_follows_a_commit_is_no_second_answer() {
-    let mut job = answered_once(1, LATE, true);
-    job.snapshot_now();
-    deliver(&job, "2");
-    job.cue("next");
+fn a_delivery_that_follows_a_commit_is_taken_only_if_a_script_has_asked_or_the_user_allows_it() {
+    for has_asked in [true, false] {
+        let mut job = answered_once(1, LATE, true);
+        job.snapshot_now();
+        has_asked.then(|| job.cutline("files --settled").exits_with(0));
+        deliver(&job, "2");
+        job.cue("next");
+        if !has_asked {
+            job.wait().exits_with(65).says("work/answer").says("--if-taken redo").says("--beside");
+            job.run_instead(&plan(&format!("{TAKE}; {LATE}")).options("--if-taken redo"));
+        }
+        job.wait().exits_with(0);
+        assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
+    }
+}
+
+/// B138. The model makes files while it waits, and a commit comes between the two answers.
+#[test]
+fn a_second_answer_stops_a_model_that_works_while_it_waits_and_beside_it_there_is_none() {
+    let wait = "until [ -e answer ]; do : >out.$1.$((++n)); echo $n >>$TEST_CUES/waits.$1; sleep 0.02; done";
+    let script = format!(
+        "ask() {{ n=0; echo $1 >request.$1; {wait}; cat answer >>result; rm answer; }}
+        at saved; ask 1; at lost; ask 2"
+    );
+    let answers =
+        "for n in 1 2; do until [ -e request.$n ]; do sleep 0.02; done; echo $n >next; mv next answer; done";
+    let mut job = start(&plan(&script).beside(answers));
+    job.prints("at lost");
+    job.kill_rank(0);
+    job.next("restore_finished");
+    job.cue("lost");
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/result"), "1\n2\n");
+
+    let mut job = start(&plan(&script));
+    job.wait_until("the wait", |job| job.sandbox.path("cues/waits.1").exists());
+    job.kill_rank(0);
+    job.next("restore_finished");
+    shell(&job, "rm ../cues/waits.*; touch ../cues/lost");
+    for n in 1..=2 {
+        job.wait_until("the wait", |job| job.sandbox.read(format!("cues/waits.{n}")).contains('5'));
+        (n == 2).then(|| job.snapshot_now());
+        deliver(&job, "1");
+    }
+    job.wait().exits_with(65).says("second answer").says("work/answer");
 }
 
 /// The model makes its next request before it takes an answer, and looks once for a stale one.
@@ -344,9 +383,9 @@ fn room_for_a_file_that_comes_back_beside_its_name_at_the_end_is_waited_for() {
     job.wait().exits_with(0);
 }
 
-/// B1173. The watch ends after some snapshots, so the agent's regular look hears of the file before the job ends.
+/// B1173. The watch ends at a snapshot, long before the job does.
 #[test]
-fn room_for_a_file_that_has_come_back_beside_its_name_earlier_is_waited_for() {
+fn room_for_a_file_that_a_snapshot_has_found_taken_is_waited_for() {
     let options = "--kept-files ../far/kept --if-taken redo";
     let Some((_disk, mut job, ())) = half_made_beside(options, |_, _| ()) else { return };
     shell(&job, "rm ../cues/at.lost");
@@ -355,15 +394,14 @@ fn room_for_a_file_that_has_come_back_beside_its_name_earlier_is_waited_for() {
     job.snapshot_now();
     fill_far_disk(&job);
     shell(&job, "rm hist");
-    while !job.sandbox.path("work/hist.made-again-2").exists() {
-        job.snapshot_now();
-    }
-    job.wait_until("its news", |job| job.stderr().contains("hist.made-again-2"));
+    let mut asking = job.sandbox.spawn(job.sandbox.cutline().args(["snapshot", "--dir", "../state"]));
+    job.next("snapshot_aborted");
+    asking.kill().and_then(|()| asking.wait()).unwrap();
     job.cue("lost");
     job.wait_until("a warning", |job| job.stderr().contains("until you make room"));
     shell(&job, "rm ../far/hog.*");
-    job.wait().exits_with(0);
-    shell(&job, "grep -qx 2 ../far/kept/*/made-again/*/hist.made-again-2");
+    job.wait().exits_with(0).says("hist was removed, replaced or edited");
+    shell(&job, "grep -qx 2 ../far/kept/*/made-again/*/hist.*");
 }
 
 #[test]

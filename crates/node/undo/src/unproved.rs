@@ -120,6 +120,14 @@ impl Copier {
         Ok(())
     }
 
+    /// The user is not warned of the copies that `work` makes. The job's last message names the place of any that stay.
+    pub(crate) fn quietly(&self, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let earlier = self.made.take();
+        let result = work();
+        self.made.replace(earlier).iter().for_each(|copy| mark_as_told(&self.entry_path(copy)));
+        result
+    }
+
     pub(crate) fn remove_all_but(&self, staying: BTreeSet<PathBuf>) -> io::Result<()> {
         let made = self.made.replace(staying);
         made.difference(&self.made.borrow()).cloned().try_for_each(|copy| {
@@ -215,12 +223,16 @@ fn read_entries(journal: &Journal) -> io::Result<Vec<(PathBuf, Entry)>> {
         .collect())
 }
 
+/// If this fails, the next rollback names the copy once more.
+fn mark_as_told(entry: &Path) {
+    let _ = fs::rename(entry, entry.with_extension("told"));
+}
+
 /// The copies of which the user has not been told, since the attempt that made them may have been interrupted.
 pub(crate) fn take_new(journal: &Journal) -> io::Result<Vec<PathBuf>> {
     let mut new = read_entries(journal)?;
     new.retain(|(path, _)| path.extension().is_some_and(|it| it == "new"));
-    // If this fails, the next rollback names the copy once more.
-    new.iter().for_each(|(path, _)| drop(fs::rename(path, path.with_extension("told"))));
+    new.iter().for_each(|(path, _)| mark_as_told(path));
     Ok(new.into_iter().map(|(_, it)| it.copy.to_path_buf()).collect())
 }
 

@@ -202,7 +202,7 @@ mod tests {
         let (node, hour_ns) = (leased_node(place.path()), now_ns(ClockId::Boottime) + 3_600_000_000_000);
         for (first_ns, granted_ns) in [(hour_ns, hour_ns + 1), (1, 1)] {
             // The answer cannot be acted on while the roster is held.
-            let (shared, mut roster) = (node.shared_with_patrols().0, node.roster());
+            let (shared, mut roster) = (node.weak_roster(), node.roster());
             for end_ns in [first_ns, hour_ns + 1] {
                 renew_after_lapse(&mut roster, shared.clone(), node.machine.clone(), end_ns);
             }

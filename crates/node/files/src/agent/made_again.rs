@@ -9,10 +9,13 @@ use super::undo_log::{Journal, parent, sync_path, unless_absent};
 use crate::places::Places;
 use cutline_private::Anchor;
 use cutline_protocol::{Epoch, Incarnation};
-use cutline_undo::identity::{FileId, Inode, hash_path};
-use cutline_undo::{Notice, Output, Redone, RedoneList, RollbackError, Survey, Watch, Watched, disk};
+use cutline_undo::identity::{FileId, Inode, RawPath, hash_path};
+use cutline_undo::{
+    Notice, Output, Redone, RedoneList, RollbackError, Survey, Watch, Watched, disk, parallel,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -31,9 +34,9 @@ impl FileManager {
         (incarnation, cut): (Incarnation, Epoch),
         survey: &Survey,
     ) -> io::Result<()> {
-        let mut copied = BTreeSet::new();
+        let copied = Mutex::default();
         self.awaiting_room((incarnation, cut), || {
-            self.try_to_keep_made_again(journal, (incarnation, cut), survey, &mut copied)
+            self.try_to_keep_made_again(journal, (incarnation, cut), survey, &copied)
         })
     }
 
@@ -69,7 +72,7 @@ impl FileManager {
         journal: &Journal,
         (incarnation, cut): (Incarnation, Epoch),
         survey: &Survey,
-        copied: &mut BTreeSet<PathBuf>,
+        copied: &Mutex<BTreeSet<PathBuf>>,
     ) -> io::Result<()> {
         if journal.read_redone()?.is_empty() {
             return Ok(());
@@ -86,21 +89,27 @@ impl FileManager {
         }
         let place = |kept_files: PathBuf| Inode::open(parent(&kept_files)).ok().flatten().map(|it| it.id);
         let removed = follow_renames(&mut list, &outputs);
-        for (path, redone) in list.iter_mut().filter(|(path, _)| !removed.contains(&***path)) {
-            let (output, watched) = (outputs.get(&**path).copied(), watch.state_of(path)?);
-            let path = output.map_or(&**path, |it| &it.path);
+        let last_place = (cut == THE_END).then(|| place(self.places.choose_kept_files()));
+        let copied = || copied.lock().unwrap_or_else(PoisonError::into_inner);
+        let keep = |&(listed, redone): &(&RawPath, &Redone)| {
+            let (output, watched, mut redone) =
+                (outputs.get(&**listed).copied(), watch.state_of(listed)?, redone.clone());
+            let path = output.map_or(&**listed, |it| &it.path);
             let last_change = (output.and_then(|it| it.epochs.last()))
                 .max(redone.file.and_then(|it| last_changes.get(&it)))
                 .copied();
-            redone.has_changed |= cut == THE_END
-                && redone.place.is_some_and(|it| Some(it) != place(self.places.choose_kept_files()));
-            if let Some(source) = advance(redone, (path, output), &watched, (last_change, cut))?
-                && !copied.contains(path)
+            redone.has_changed |= redone.place.is_some() && last_place.is_some_and(|it| it != redone.place);
+            if let Some(source) = advance(&mut redone, (path, output), &watched, (last_change, cut))?
+                && !copied().contains(path)
             {
                 redone.place = place(keep_copy(&self.places, path, &source, &|| self.permit(incarnation))?);
-                copied.insert(path.into());
+                copied().insert(path.into());
             }
-        }
+            io::Result::Ok((listed.clone(), redone))
+        };
+        // Each copy waits for two syncs, and a disk makes many of those at once in the time of one.
+        let staying = Vec::from_iter(list.iter().filter(|(path, _)| !removed.contains(&***path)));
+        list.extend(parallel::allow(|| parallel::map(&staying, keep))?);
         self.permit(incarnation)?;
         for path in &removed {
             let places = [self.places.choose_kept_files()].into_iter().chain(self.places.second_kept_files());

@@ -7,7 +7,7 @@ use super::outputs;
 use crate::places::Domain;
 use cutline_private::Missing;
 use cutline_protocol::{Block, Epoch, Incarnation};
-use cutline_undo::{Notice, disk, receipts, unproved};
+use cutline_undo::{Notice, disk, parallel, receipts, unproved};
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -27,7 +27,7 @@ impl FileManager {
             match cut {
                 None => receipts::check_at_end(&journal, incarnation, (block, &all), &lease)?,
                 Some(_) if domain == Domain::Shared && block != Block(0) => continue,
-                Some(cut) => receipts::check_at_cut(&journal, incarnation, cut, &lease)?,
+                Some(cut) => parallel::allow(|| receipts::check_at_cut(&journal, incarnation, cut, &lease))?,
             }
             // If this fails, needless copies stay.
             let _ = unproved::remove_redone(&journal, |copy| !self.places.is_in_hung_archive(copy));

@@ -5,7 +5,7 @@
 //! server whether a name still holds: that is asked just before it, and checked again at the seal.
 
 use super::process::{Part, settings};
-use super::{known, recorders, watched};
+use super::{known, recorders};
 use cutline_undo::identity::{FileId, Inode, kernel_name};
 use cutline_undo::search;
 use rustix::fd::AsFd;
@@ -17,19 +17,12 @@ pub(super) static ALIASES: Part<BTreeMap<FileId, PathBuf>> = Part::new(BTreeMap:
 /// The kernel's names that a file server has confirmed for the coming cut. Only the checkpointer uses these.
 pub(super) static CONFIRMED: Part<BTreeSet<(FileId, PathBuf)>> = Part::new(BTreeSet::new());
 
-/// The job's own names of the watched files. The kernel's may be what a script has made of them. Likewise the checkpointer's.
-pub(super) static WATCHED: Part<BTreeMap<FileId, PathBuf>> = Part::new(BTreeMap::new());
-
 pub(super) fn forget_confirmed() {
     CONFIRMED.lock().clear();
-    WATCHED.lock().clear();
 }
 
 /// None if it has lost every name that this process knows.
 pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
-    if let Some(name) = WATCHED.lock().get(&inode.id) {
-        return Ok(Some(name.clone()));
-    }
     let known = (inode.id, kernel_name(inode.fd.as_fd())?);
     if CONFIRMED.lock().contains(&known) {
         return Ok(Some(known.1));
@@ -46,10 +39,6 @@ pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
     let Some(subject) = known::classify(inode)? else { return Ok(()) };
     let is_restored_nameless = settings().layout.owner(&kernel_name(inode.fd.as_fd())?).is_some();
     if is_restored_nameless {
-        return Ok(());
-    }
-    if let Some(name) = watched::name_of(inode)? {
-        WATCHED.lock().insert(inode.id, name);
         return Ok(());
     }
     if let Some(name) = name_of(inode)? {

@@ -31,7 +31,7 @@ pub(super) static READERS: Part<BTreeMap<FileId, Reader>> = Part::new(BTreeMap::
 
 fn open(fd: BorrowedFd) -> io::Result<OwnedFd> {
     let reader = rustix::fs::open(magic_link(fd), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
-    super::watched::hide_reads(reader.as_fd());
+    cutline_undo::disk::hide_reads(&reader);
     Ok(reader)
 }
 

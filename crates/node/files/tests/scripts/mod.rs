@@ -55,11 +55,14 @@ impl Scene {
         work(self)
     }
 
-    /// The names that the job's end has added.
+    /// The files of which the job's end warns that they were taken or edited, each as its kept copy has it.
     fn end(&self) -> Vec<String> {
         self.node.file_manager.finish(Block(0)).unwrap();
-        let names = fs::read_dir(self.stage.path("")).unwrap().map(|it| it.unwrap().file_name());
-        names.map(|it| it.into_string().unwrap()).filter(|it| it.contains("made-again")).collect()
+        let notices = self.node.file_manager.take_notices();
+        notices
+            .iter()
+            .filter_map(|it| fs::read_to_string(it.split_once("compare it with ")?.1).ok())
+            .collect()
     }
 }
 
@@ -93,7 +96,7 @@ pub(crate) const FUSE: &str = "bindfs $0 $0";
 const RECORDS: [&str; 3] = ["patch hist 0 1", "patch hist 1 2", "patch hist 2 3"];
 
 #[test]
-fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() {
+fn a_file_that_a_script_has_read_half_made_is_among_the_kept_files_when_the_job_ends() {
     for has_second_loss in [false, true] {
         let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
         scene.obey(&RECORDS[1..2]);
@@ -103,20 +106,6 @@ fn a_file_that_a_script_has_read_half_made_has_a_spare_copy_when_the_job_ends() 
             scene.obey(&RECORDS[1..2]);
         }
         scene.obey(&RECORDS[2..]);
-        let spare = format!("hist.made-again-{}", 2 + u8::from(has_second_loss));
-        assert_eq!(scene.end(), [&*spare]);
-        fs::remove_file(scene.stage.path("hist")).unwrap();
-        assert_eq!(scene.read(&spare), "123");
-        assert!(scene.node.file_manager.take_notices().concat().contains(&spare));
-        assert_eq!(scene.node.made_again(), ["hist 123"]);
-    }
-}
-
-#[test]
-fn so_it_has_where_no_reader_can_be_seen() {
-    for mounted in ["mount -t tmpfs -o noatime none $0", FUSE].into_iter().filter_map(Mounted::by) {
-        let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &RECORDS[..1], &RECORDS[1..]);
-        scene.obey(&RECORDS[1..]);
         assert_eq!(scene.end(), [""; 0]);
         fs::remove_file(scene.stage.path("hist")).unwrap();
         assert_eq!(scene.node.made_again(), ["hist 123"]);
@@ -124,19 +113,14 @@ fn so_it_has_where_no_reader_can_be_seen() {
 }
 
 #[test]
-fn it_has_none_beside_it_for_the_jobs_own_reads_or_a_later_one_or_if_the_job_goes_on_with_it() {
-    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
-    scene.script(|_| ());
-    scene.obey(&["consult hist", "read", "patch hist 0 1"]);
-    scene.commit(Epoch(2));
-    scene.obey(&["read", "patch hist 0 123"]);
-    scene.script(|it| it.read("hist"));
-    assert_eq!(scene.end(), [""; 0]);
-
-    let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
-    scene.script(|it| it.read("hist"));
-    scene.obey(&[RECORDS[1], RECORDS[2], "patch hist 0 4"]);
-    assert_eq!(scene.end(), [""; 0]);
+fn so_it_is_where_no_reader_can_be_seen() {
+    for mounted in ["mount -t tmpfs -o noatime none $0", FUSE].into_iter().filter_map(Mounted::by) {
+        let mut scene = Scene::on(Stage::within(mounted.0.path(), 0), &RECORDS[..1], &RECORDS[1..]);
+        scene.obey(&RECORDS[1..]);
+        assert_eq!(scene.end(), [""; 0]);
+        fs::remove_file(scene.stage.path("hist")).unwrap();
+        assert_eq!(scene.node.made_again(), ["hist 123"]);
+    }
 }
 
 /// B1051. The user's own file has a name of the same kind.
@@ -148,31 +132,20 @@ fn the_job_does_not_meet_the_copies_that_a_restore_leaves_for_the_user() {
     scene.obey(&["patch x/read 1 2", "patch x/touched 0 1"]);
     scene.script(|it| fs::write(it.stage.path("x/touched"), "theirs").unwrap());
     scene.restore(Epoch(1));
-    scene.script(|it| it.read("x/read"));
     scene.obey(&["patch x/read 1 2", "patch x/touched 0 1"]);
     (2..22).for_each(|epoch| scene.commit(Epoch(epoch)));
-    assert_eq!([scene.read("x/read.made-again-3"), scene.read("x/touched.set-aside-3")], ["12", "theirs"]);
+    assert_eq!(scene.read("x/touched.set-aside-3"), "theirs");
     assert_eq!(scene.ranks[0].ask("list x"), "a notes.set-aside-2 read touched");
 
     scene.obey(&["remove x"]);
     assert_eq!(scene.ranks[0].ask("list ."), "a b");
     let names = scene.stage.tree().into_keys().map(|it| it.to_string_lossy().into_owned());
     let copies = Vec::from_iter(names.filter(|it| it.starts_with("x.")).map(|it| scene.read(&it)));
-    assert_eq!(copies, ["12", "theirs"]);
-}
-
-/// B1050.
-#[test]
-fn nor_for_the_jobs_read_only_open_that_empties_it() {
-    let work = ["empty read-only hist", "append hist line"];
-    let mut scene = Scene::after_a_loss(&RECORDS[..1], &work);
-    scene.script(|_| ());
-    scene.obey(&work);
-    assert_eq!(scene.end(), [""; 0]);
+    assert_eq!(copies, ["theirs"]);
 }
 
 #[test]
-fn a_file_that_the_job_renames_and_goes_on_writing_is_put_back() {
+fn a_file_that_the_job_renames_and_goes_on_writing_is_made_again_if_it_is_taken() {
     // It has its full length from the start, so only the closes under its last name tell when it is finished.
     let work = ["patch draft 0 ...", "patch draft 0 1", "rename draft hist", RECORDS[1], RECORDS[2]];
     for (older, saved, taken_after) in [("other", 0, 3), ("other", 0, 4), ("other", 1, 4), ("hist", 0, 4)] {
@@ -180,7 +153,9 @@ fn a_file_that_the_job_renames_and_goes_on_writing_is_put_back() {
         let mut scene = Scene::after_a_loss(&[&[&*older], &work[..saved]].concat(), &work[saved..]);
         scene.obey(&work[saved..taken_after]);
         fs::remove_file(scene.stage.path("hist")).unwrap();
-        scene.obey(&work[taken_after..]);
+        assert!(!scene.ranks[0].survives(work[taken_after]));
+        scene.restore(Epoch(1));
+        scene.obey(&work[saved..]);
         assert_eq!(scene.read("hist"), "123");
         assert_eq!(std::os::unix::fs::MetadataExt::nlink(&scene.stage.path("hist").metadata().unwrap()), 1);
     }
@@ -268,12 +243,11 @@ fn a_write_by_another_of_the_jobs_processes_is_no_such_edit() {
 }
 
 #[test]
-fn a_file_that_is_edited_once_it_is_finished_again_comes_back_beside_its_name() {
+fn a_file_that_is_edited_once_it_is_finished_again_is_named_and_kept() {
     let mut scene = Scene::after_a_loss(&RECORDS[..1], &RECORDS[1..]);
     scene.obey(&RECORDS[1..]);
     fs::write(scene.stage.path("hist"), "a short conversion").unwrap();
-    assert_eq!(scene.end(), ["hist.made-again-2"]);
-    assert_eq!(scene.read("hist.made-again-2"), "123");
+    assert_eq!(scene.end(), ["123"]);
 }
 
 #[test]

@@ -203,15 +203,18 @@ fn a_file_that_is_taken_while_it_is_made_again_lets_no_snapshot_commit_and_no_jo
 }
 
 #[test]
-fn a_half_made_file_that_is_taken_after_a_commit_stops_the_job_although_it_has_been_put_back() {
+fn a_half_made_file_that_is_taken_after_a_commit_stops_the_job_and_comes_back_when_the_user_accepts_that() {
     let mut scene = Scene::new(Stage::sharing_node, "", "append out 1; append out 2");
     scene.restore();
     scene.obey("append out 1");
     scene.commit();
     scene.script("rm out");
+    assert!(!scene.ranks[0].survives("append out 2"));
+    scene.refuses_for("out");
+    scene.node = scene.node.redoing();
+    scene.restore();
     scene.obey("append out 2");
-    scene.node.file_manager.finish(Block(0)).unwrap_err();
-    scene.stops_at("out");
+    assert_eq!(std::fs::read(scene.stage.path("out")).unwrap(), b"12");
 }
 
 #[test]

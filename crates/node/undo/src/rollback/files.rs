@@ -347,8 +347,7 @@ impl Plan {
         };
         let notices_before = names.notices.len();
         for name in &self.wanted {
-            let has_reader = matches!(self.notice, Some(Notice::InUse(_)));
-            let adopted = names.watch.adopt(&names.tree.path_of(name), (&source, id), has_reader);
+            let adopted = names.watch.adopt(&names.tree.path_of(name), (&source, id));
             adopted.map_err(RollbackError::at(&path))?;
             if names.occupant(name)?.is_none_or(|it| it.id != id) {
                 names.clear(name, &is_own)?;

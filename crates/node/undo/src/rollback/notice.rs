@@ -14,12 +14,11 @@ pub enum Notice {
     MadeAgain(PathBuf),
     /// Another process has the file open or locked, and keeps the old one.
     InUse(PathBuf),
-    /// It was taken from outside the job after a rollback had cut it back or removed it.
-    PutBack(PathBuf),
-    /// The job's version of a file that it had made again, and whose name was then taken.
-    Beside(PathBuf),
-    /// A copy of a file that the job has made again, and that another program has read meanwhile.
-    Spare(PathBuf),
+    /// Another program has taken or edited a file that the job had made again. The job's version is at `copy`.
+    TakenWhenFinished {
+        path: PathBuf,
+        copy: PathBuf,
+    },
     /// Another program has taken this file and so many more, before a commit had them.
     TakenUnsettled(PathBuf, usize),
     /// Likewise for files that a commit has, while no script has asked which those are.
@@ -29,8 +28,6 @@ pub enum Notice {
         path: PathBuf,
         now: PathBuf,
     },
-    /// Somebody else had put it where the job was making a file again.
-    Displaced(PathBuf),
     /// The lost work had finished this file and so many more, or may have before a power cut. Nobody can see who reads them
     /// while they are made again.
     Unfinished(PathBuf, usize),
@@ -68,10 +65,7 @@ impl fmt::Display for Notice {
         let (Self::SetAside { path, .. }
         | Self::MadeAgain(path)
         | Self::InUse(path)
-        | Self::PutBack(path)
-        | Self::Displaced(path)
-        | Self::Beside(path)
-        | Self::Spare(path)
+        | Self::TakenWhenFinished { path, .. }
         | Self::TakenUnsettled(path, _)
         | Self::TakenUnasked(path, _)
         | Self::DirectoryMoved { path, .. }
@@ -104,17 +98,11 @@ impl fmt::Display for Notice {
             Self::InUse(_) => f.write_str(
                 "is open or locked in another process, which keeps the version that it has; the job goes on in a new one",
             ),
-            Self::PutBack(_) => f.write_str(
-                "has been put back: the job had to make it again, and another program removed or replaced it before it \
-                 was whole; take it again once the job has finished it",
-            ),
-            Self::Beside(_) => f.write_str(
-                "is the job's own version of a file that it had to make again, and that another program has then removed, \
-                 replaced or edited; that program's copy is short if it was begun too early, so compare the two",
-            ),
-            Self::Spare(_) => f.write_str(
-                "is a spare copy of a file that the job had to make again, and that another program has read before it \
-                 was whole; if that was an archiver, its copy is short, and otherwise delete this one",
+            Self::TakenWhenFinished { copy, .. } => write!(
+                f,
+                "was removed, replaced or edited by another program after the job had made it again; that program's copy is \
+                 short if it was begun too early, so compare it with {}",
+                copy.display()
             ),
             Self::TakenUnsettled(_, more) | Self::TakenUnasked(_, more) => write!(
                 f,
@@ -133,9 +121,6 @@ impl fmt::Display for Notice {
                  replace the others",
                 now.display()
             ),
-            Self::Displaced(_) => {
-                f.write_str("is another program's version of a file that the job had to make again, and may be short")
-            }
             Self::Unfinished(_, more) => write!(
                 f,
                 "{}will be made again after this failure, so a copy that is made now may be incomplete; let scripts copy \

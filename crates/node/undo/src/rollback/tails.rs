@@ -19,6 +19,7 @@ use crate::journal::Journal;
 use crate::past::Past;
 use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
+use crate::seals;
 use crate::tree::Tree;
 use crate::unproved::Copier;
 pub(super) use alone::set_lease;
@@ -303,7 +304,7 @@ pub(super) fn keep(
         Vec::from_iter(files.clone().filter_map(|(_, it)| Some(latest(it.id)).filter(|new| *new != it.id)));
     for (name, it) in files {
         let (path, id) = (names.tree.path_of(name), latest(it.id));
-        if tails.files.contains_key(&it.id) || names.watch.is_stand_in(&path, *it)? {
+        if tails.files.contains_key(&it.id) {
             continue;
         }
         (names.permit)().map_err(io::Error::other)?;
@@ -347,7 +348,13 @@ pub(super) fn keep(
             let rewritten =
                 if let Verdict::Shared { judged, .. } = verdict(it.id) { judged.clone() } else { 0..0 };
             file.seen.get_mut().watch(&opened, &(&file.destroyed | &ranges(rewritten)))?;
-            file.copy_unproved((&opened, None), past, &tails.copier)?;
+            let copy = || file.copy_unproved((&opened, None), past, &tails.copier);
+            // A power cut takes the receipts of every file that was being written.
+            let has_lost_power = ownership.power_cut_ns_of(&file.path, now)?.is_some();
+            match has_lost_power && seals::has_lasted_unbroken(journal, &inode, past.epochs[0].epoch)? {
+                true => tails.copier.quietly(copy)?,
+                false => copy()?,
+            }
         }
         tails.files.insert(it.id, file);
     }

@@ -1,27 +1,19 @@
 //! What an agent does for the watched files while no process of the job asks for them.
 
-use super::giving::{News, Use, gone_directory};
 use super::marks::{By, Kept, Mark, Stage, State, remove};
+use super::missing::{Use, gone_directory};
 use super::{Lease, Watch, Watched};
-use crate::disk::{self, entries, parent, unless_absent};
-use crate::identity::{Inode, Status, hash_path};
-use crate::rollback::Notice;
+use crate::disk::{self, entries};
+use crate::identity::{Inode, hash_path};
+use crate::parallel;
 use cutline_protocol::Epoch;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::io;
 use std::path::Path;
-use std::time::Duration;
-use std::{fs, io};
 
-/// A path is watched for so many snapshots after the job has caught up there. That only decides whether a file which is
-/// taken also comes back beside its name, since the agent has kept a copy by then.
+/// A path is watched for so many snapshots after the job has caught up there. That only decides whether the user hears of a file
+/// which is taken, since the agent has kept a copy by then.
 pub(crate) const LINGER_SNAPSHOTS: u64 = 16;
-
-/// How long a script is given to clear a directory, before a file is put there. Its `rm -r` would fail.
-pub(super) const CLEARING_S: u64 = 60;
-
-/// At the job's end, the script is taken to be done when the directory has been left alone for so long, or after so
-/// many such waits.
-const QUIET: (Duration, usize) = (Duration::from_millis(500), 20);
 
 impl Watch {
     /// Runs `work` on each mark that `is_due`, under its lock. It goes on after an error, and returns the first.
@@ -41,22 +33,8 @@ impl Watch {
         self.peek_all().map(visit).fold(Ok(()), Result::and)
     }
 
-    /// Brings back the finished files that have been taken, and makes the copies that are due.
-    pub fn tend(&self, now_unix_s: u64, lease: Lease) -> io::Result<()> {
-        let is_due = |kept: Kept| {
-            (kept.stage, kept.by == By::Nothing) == (Stage::Finished, false)
-                && kept.missed_s.is_none_or(|it| now_unix_s >= it + CLEARING_S)
-        };
-        let brought = self.each(
-            lease,
-            |mark| Ok(mark.missing()?.is_some_and(is_due)),
-            |mark| match mark.state.kept {
-                Some(kept @ Kept { missed_s: None, .. }) => {
-                    self.keep(mark, Kept { missed_s: Some(now_unix_s), ..kept })
-                }
-                _ => self.end_at(mark, lease),
-            },
-        );
+    /// Makes the copies that are due.
+    pub fn tend(&self, lease: Lease) -> io::Result<()> {
         let copy = |mark: io::Result<Mark>| {
             let mark = mark?;
             let Some(kept) = mark.state.kept.filter(|it| it.needs_copy()) else { return Ok(()) };
@@ -66,7 +44,7 @@ impl Watch {
                 .map_or_else(|| Inode::open(&self.journal.watch_pin_path(kept.file)), |it| Ok(Some(it)))?;
             file.map_or(Ok(()), |file| self.replace_pin(&mark, &file, true, lease))
         };
-        self.peek_all().map(copy).fold(brought, Result::and)
+        self.peek_all().map(copy).fold(Ok(()), Result::and)
     }
 
     /// Comes before a snapshot is saved. A block that `may_move` leaves the watch behind, so it needs every name.
@@ -76,12 +54,14 @@ impl Watch {
             |mark| Ok(mark.missing()?.is_some()),
             |mark| {
                 let kept = mark.state.kept.expect("it is missing");
-                let Some(source) = self.source(kept) else { return self.end_at(mark, lease) };
+                let Some(source) = self.source(kept).filter(|_| kept.stage != Stage::Finished) else {
+                    return self.end_at(mark);
+                };
                 let size_bytes = source.metadata().map_or(0, |it| it.len());
                 let is_needed =
                     size_bytes < mark.state.size_bytes || may_move || gone_directory(&mark.path).is_some();
                 match kept.stage == Stage::Unfinished && is_needed {
-                    true => self.put_back(mark, Use::HasOpen, lease).map(drop),
+                    true => self.check_name(mark, Use::HasOpen, lease).map(drop),
                     false => Ok(()),
                 }
             },
@@ -94,6 +74,13 @@ impl Watch {
         };
         self.each(lease, is_spoilt, |mark| Err(self.give_up(mark)))?;
         let unsynced = |mark: &Mark| mark.state.kept.filter(|it| it.by == By::Copy { is_synced: false });
+        let mut copies = BTreeSet::new();
+        for mark in self.peek_all() {
+            copies.extend(unsynced(&mark?).map(|it| self.copy_path(it)));
+        }
+        // The syncs below then find nothing to wait for, unless the job has made another copy meanwhile.
+        let sync = |it: &&std::path::PathBuf| disk::unless_absent(disk::sync(it));
+        parallel::allow(|| parallel::map(&Vec::from_iter(&copies), sync))?;
         self.each(
             lease,
             |mark| Ok(unsynced(mark).is_some()),
@@ -107,29 +94,13 @@ impl Watch {
         disk::sync(&self.journal.watch_directory())
     }
 
-    /// Comes when a block has ended. Others may still be at work.
+    /// Comes when a block has ended. Others may still be at work, so only the watch on a finished file ends.
     pub fn before_ending(&self, lease: Lease) -> io::Result<()> {
-        let mut before = BTreeMap::new();
-        for _ in 0..QUIET.1 {
-            let mut now = BTreeMap::new();
-            for mark in self.peek_all() {
-                let mark = mark?;
-                if mark.missing()?.is_some() {
-                    now.insert(mark.hash, Status::at(parent(&mark.path)).ok().map(|it| it.modified_ns()));
-                }
-            }
-            if now == before {
-                break;
-            }
-            before = now;
-            std::thread::sleep(QUIET.0);
-        }
-        // Another block may still be at work on it.
-        let is_done = |mark: &Mark| {
-            Ok(mark.state.closes_left == 0 && (self.was_read(mark)? || self.has_left_its_copy(mark)?))
-        };
-        self.each(lease, is_done, |mark| self.leave_copy(mark, lease))?;
-        self.each(lease, |mark| Ok(mark.missing()?.is_some()), |mark| self.put_beside(mark, lease))
+        let is_due = |mark: &Mark| Ok(mark.missing()?.is_some() || self.has_left_its_copy(mark)?);
+        self.each(lease, is_due, |mark| match mark.state.kept.is_some_and(|it| it.stage == Stage::Finished) {
+            true => self.end_at(mark),
+            false => self.leave_to_agent(mark),
+        })
     }
 
     /// How far the job has got with the file at `path`.
@@ -153,60 +124,33 @@ impl Watch {
             None => Ok(mark.has_caught_up()),
         };
         self.each(lease, is_due, |mark| match mark.state.caught_up_at {
-            Some(_) => self.leave_copy(mark, lease).and_then(|()| self.end_at(mark, lease)),
+            Some(_) => self.end_at(mark),
             None => self.save(mark, State { caught_up_at: Some(cut), ..mark.state }),
         })
     }
 
     /// Ends the watch on the finished files that a commit has, and of which the agent has therefore kept a copy. A script
-    /// that has waited for that commit takes them, and they must not come back.
+    /// that has waited for that commit takes them whole.
     pub fn end_where_committed(&self, lease: Lease) -> io::Result<()> {
         let floor = self.journal.floor()?;
         let is_due = |mark: &Mark| match (mark.state.kept, mark.state.caught_up_at) {
             (Some(kept @ Kept { stage: Stage::Finished, .. }), Some(since)) if since <= floor => {
-                Ok(!mark.state.was_read && self.journal.recorded_from(floor, &[kept.file].into())?.is_empty())
+                Ok(self.journal.recorded_from(floor, &[kept.file].into())?.is_empty())
             }
             _ => Ok(false),
         };
-        self.each(lease, is_due, |mark| self.leave_copy(mark, lease).and_then(|()| self.forget(mark)))
+        self.each(lease, is_due, |mark| self.forget(mark))
     }
 
     /// For a file that no rollback can touch. False if the job has still to bring it to where the lost work had it.
-    /// Whoever takes a finished one from the list of settled files has it whole, so it need not come back.
+    /// Whoever takes a finished one from the list of settled files has it whole.
     pub fn settle(&self, path: &Path) -> io::Result<bool> {
         let Some(mut mark) = self.lock(hash_path(path), &|| Ok(()))? else { return Ok(true) };
         let Some(kept) = mark.state.kept else { return Ok(true) };
         if kept.stage != Stage::Unfinished && mark.state.closes_left == 0 {
-            self.leave_copy(&mut mark, &|| Ok(()))?;
-            return self.end_at(&mut mark, &|| Ok(())).map(|()| true);
+            return self.end_at(&mut mark).map(|()| true);
         }
         Ok(mark.occupant()?.is_some_and(|it| it.status.size_bytes() >= mark.state.size_bytes))
-    }
-
-    /// What the user has not been told yet.
-    pub fn take_news(&self) -> io::Result<Vec<Notice>> {
-        self.take_news_if(|_| true)
-    }
-
-    /// The rest is left for a later call.
-    pub fn take_news_if(&self, mut is_dealt_with: impl FnMut(&Notice) -> bool) -> io::Result<Vec<Notice>> {
-        let mut notices = Vec::new();
-        for entry in
-            entries(&self.journal.watch_directory())?.iter().filter(|it| it.name().contains(".news."))
-        {
-            let Some(news) = self.get(&entry.path)? else { continue };
-            let notice = match news {
-                News::PutBack(path) => Notice::PutBack(path.to_path_buf()),
-                News::Displaced(path) => Notice::Displaced(path.to_path_buf()),
-                News::Spare(path) => Notice::Spare(path.to_path_buf()),
-                News::Beside(path) => Notice::Beside(path.to_path_buf()),
-            };
-            if is_dealt_with(&notice) {
-                let removed = crate::link::supersede(&entry.path, || fs::remove_file(&entry.path));
-                notices.extend(unless_absent(removed)?.map(|()| notice));
-            }
-        }
-        Ok(notices)
     }
 
     /// Removes what interrupted processes have left. It is for a time when no mark can change.
@@ -227,7 +171,8 @@ impl Watch {
         // After the listing, so that a node that thaws does not take the next rollback's marks for leavings.
         lease()?;
         let own = all.iter().filter(|it| cutline_private::is_numbered(&it.path));
-        let mut spent = own.filter(|it| !needed.contains(&it.path) && !it.name().contains(".news."));
+        let is_left = |it: &disk::Entry| [".left", ".whole"].iter().any(|kind| it.name().ends_with(kind));
+        let mut spent = own.filter(|it| !needed.contains(&it.path) && !is_left(it));
         spent.try_for_each(|it| remove(&it.path))
     }
 }

@@ -1,4 +1,4 @@
-//! The files that cutline puts beside the job's own: `NAME.set-aside-N` and `NAME.made-again-N`.
+//! The files that cutline puts beside the job's own, as `NAME.set-aside-N`.
 //!
 //! They are for the user, and a plain run has none, so the job must not meet them. Each such name is listed in the
 //! journal's `asides/` before it is given. A file of the user's that only has a name like that is not.
@@ -17,7 +17,7 @@ impl Journal {
     /// Spares most names the look into the journal.
     pub fn may_have_aside(name: &OsStr) -> bool {
         let name = name.to_string_lossy();
-        name.contains(".set-aside-") || name.contains(".made-again") || name.starts_with(DRAFT_PREFIX)
+        name.contains(".set-aside-") || name.starts_with(DRAFT_PREFIX)
     }
 
     /// What the rollback for `incarnation` calls the file that it finds in the way at `name`.

@@ -1,4 +1,4 @@
-use super::agent::{CLEARING_S, LINGER_SNAPSHOTS};
+use super::agent::LINGER_SNAPSHOTS;
 use super::job::CLOSES_BEYOND_MAX;
 use super::*;
 use crate::identity::Inode;
@@ -51,8 +51,19 @@ impl Scene {
         file.status().unwrap().links()
     }
 
+    /// The bytes of the files that were left for the agent.
+    fn hand_over(&self) -> Vec<String> {
+        let all = std::cell::RefCell::new(Vec::new());
+        let keep = |path: &Path, file: &Inode| {
+            all.borrow_mut().push(fs::read_to_string(file.magic_link())?);
+            Ok(path.into())
+        };
+        self.watch(2).hand_over(keep, drop).unwrap();
+        all.into_inner()
+    }
+
     fn is_clean(&self) -> bool {
-        self.watch(2).take_news().unwrap();
+        self.hand_over();
         entries(&self.journal.watch_directory()).unwrap().is_empty()
     }
 }
@@ -67,16 +78,13 @@ fn a_rollback_that_is_repeated_counts_the_lost_closes_once_and_a_further_loss_ad
 }
 
 #[test]
-fn a_finished_file_comes_back_beside_its_name_once_the_script_has_had_time_to_clear_the_directory() {
+fn a_finished_file_that_is_taken_is_left_for_the_agent_before_the_next_commit() {
     let scene = Scene::after_a_loss();
     assert_eq!([scene.write("12"), scene.write("1234")], [2, 1]);
     fs::remove_file(scene.path("hist")).unwrap();
-    for now_s in [1000, 1000 + CLEARING_S] {
-        scene.watch(2).mend(&scene.path("hist"), LEASE).unwrap();
-        assert!(!scene.path("hist.made-again-2").exists());
-        scene.watch(2).tend(now_s, LEASE).unwrap();
-    }
-    assert_eq!(fs::read(scene.path("hist.made-again-2")).unwrap(), b"1234");
+    scene.watch(2).check(&scene.path("hist"), LEASE).unwrap();
+    scene.watch(2).before_saving(false, LEASE).and_then(|()| scene.watch(2).sweep(LEASE)).unwrap();
+    assert_eq!(scene.hand_over(), ["1234"]);
     assert!(!scene.path("hist").exists() && scene.is_clean());
 }
 
@@ -93,20 +101,30 @@ fn a_mark_expires_only_once_the_job_has_caught_up_however_often_it_is_restored_a
     scene.write("1234");
     fs::remove_file(scene.path("hist")).unwrap();
     assert!(!is_clean_after(3, 101) && !is_clean_after(4, 100 + LINGER_SNAPSHOTS));
-    assert!(is_clean_after(5, 101 + LINGER_SNAPSHOTS));
-    assert_eq!(fs::read(scene.path("hist.made-again-5")).unwrap(), b"1234");
+    let last = Epoch(101 + LINGER_SNAPSHOTS);
+    scene.journal.forget_before(last).and_then(|()| scene.watch(5).expire(last, LEASE)).unwrap();
+    assert_eq!(scene.hand_over(), ["1234"]);
+    assert!(scene.is_clean());
 }
 
+/// The file has come out shorter this time, so it does not count as finished.
 #[test]
-fn a_job_that_waits_for_a_name_to_go_is_not_kept_waiting() {
+fn a_job_that_waits_for_a_name_to_go_is_restored_only_once() {
     let scene = Scene::after_a_loss();
-    scene.write("12");
-    let is_back = |_: &u32| {
+    let file = || Inode::open(&scene.path("hist")).unwrap().unwrap();
+    fs::write(scene.path("hist"), "").unwrap();
+    scene.watch(2).adopt(&scene.path("hist"), (&scene.path("hist"), file().id)).unwrap();
+    for _ in 0..2 {
+        scene.watch(2).begin_writing(&file(), LEASE).unwrap();
+        scene.write("12");
+    }
+    let asks_for_a_restore = |_: &u32| {
         fs::remove_file(scene.path("hist")).unwrap();
-        scene.watch(2).mend(&scene.path("hist"), LEASE).unwrap();
-        scene.path("hist").exists()
+        let is_taken =
+            scene.watch(2).check(&scene.path("hist"), LEASE).is_err_and(|it| Taken::is_behind(&it));
+        is_taken && scene.watch(2).review(&mut Vec::new(), LEASE).unwrap().is_empty()
     };
-    assert!((1..100).contains(&(0..100).take_while(is_back).count()));
+    assert_eq!((0..100).take_while(asks_for_a_restore).count(), 1);
 }
 
 #[test]
@@ -191,7 +209,7 @@ fn a_scripts_edit_is_never_recorded_as_the_snapshots_whenever_it_comes() {
         let (path, questions_left) = (scene.path("hist"), Arc::new(AtomicI32::new(0)));
         fs::write(&path, "12").unwrap();
         let file = Inode::new(fs::File::open(&path).unwrap()).unwrap();
-        scene.watch(2).adopt(&path, (&path, file.id), false).unwrap();
+        scene.watch(2).adopt(&path, (&path, file.id)).unwrap();
         let meddler = Box::new(Meddler { path, questions_left: questions_left.clone() });
         let who = (Incarnation(2), Rank(0), Block(0));
         let mut recorder = Recorder::new(scene.journal.clone(), who, meddler).unwrap();

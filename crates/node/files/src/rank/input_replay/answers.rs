@@ -4,8 +4,8 @@
 //! Any file may be a request, and so may a line in one. So nothing is guessed: each new version of another program's file counts,
 //! whether the rank finds it by a look, an open, a rename or a read.
 //!
-//! A script that has heard of a commit between the two has waited for it. A name is forgotten once the doubt is over, and
-//! the rank has gone on without a delivery there, as it does past a steering file.
+//! A script that has heard of a commit between the two has waited for it. A name is forgotten if the rank still goes
+//! on without a delivery there a whole interval later, as it does past a steering file.
 
 use super::super::process::{page, settings};
 use super::super::readers;
@@ -49,6 +49,8 @@ struct Seen {
     version: u32,
     /// The rank has found the name empty since, or has emptied it, after so many puts.
     gone_at: Option<u8>,
+    /// How often it has put a file in place between two such looks.
+    vain_rounds: u8,
 }
 
 /// A delivery that may have answered a repeated request.
@@ -61,19 +63,32 @@ struct First {
     puts: u8,
     /// The rank has waited for it after a request of which no script had heard that it was committed.
     is_unconfirmed: bool,
-    /// Since the doubt has ended, the rank has looked in vain after so many different puts.
+    /// Since the second cut after it, the rank has looked in vain after so many different puts.
     vain_rounds: u8,
 }
 
 impl Seen {
     fn unpack(word: u64) -> Self {
         let gone_at = (word & 1 != 0).then_some((word >> 8) as u8);
-        Self { version: (word >> 32) as u32, file: (word >> 16) as u16, gone_at }
+        Self {
+            version: (word >> 32) as u32,
+            file: (word >> 16) as u16,
+            gone_at,
+            vain_rounds: word as u8 >> 1,
+        }
     }
 
     fn pack(self) -> u64 {
         let gone_at = self.gone_at.map_or(0, |it| u64::from(it) << 8 | 1);
-        u64::from(self.version) << 32 | u64::from(self.file) << 16 | gone_at
+        u64::from(self.version) << 32
+            | u64::from(self.file) << 16
+            | u64::from(self.vain_rounds) << 1
+            | gone_at
+    }
+
+    fn after_vain_look(self, puts: u8) -> Self {
+        let has_gone_on = self.gone_at.is_some_and(|it| it != puts) && self.vain_rounds < VAIN_ROUNDS_MAX;
+        Self { gone_at: Some(puts), vain_rounds: self.vain_rounds + u8::from(has_gone_on), ..self }
     }
 
     /// A rollback may rebuild a file, so another identity counts only if the name has been empty.
@@ -100,7 +115,12 @@ impl First {
         [self.entry, self.bytes, self.epoch, last].into_iter().fold(0, |all, it| all << 16 | u64::from(it))
     }
 
-    /// For a look that has found nothing new, once the doubt is over. None if the name can be forgotten.
+    fn epoch(self) -> Epoch {
+        let now = page().epoch().0;
+        Epoch(now.saturating_sub((now as u16).wrapping_sub(self.epoch).into()))
+    }
+
+    /// For a look that has found nothing new, after that cut. None if the name can be forgotten.
     fn after_vain_look(self, puts: u8) -> Option<Self> {
         let vain_rounds = self.vain_rounds + u8::from(self.vain_rounds == 0 || puts != self.puts);
         (vain_rounds <= VAIN_ROUNDS_MAX).then_some(Self { vain_rounds, puts, ..self })
@@ -168,12 +188,27 @@ pub(super) fn handle_putting(name: &Path) {
     }
 }
 
-/// The program is shown this `version` at `name`, or no file. `key` is that of the counter which remembers it, and
-/// `is_redone` says whether lost work has looked there too.
+/// What lost work has done at a name.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lost {
+    Nothing,
+    HasLooked,
+    /// It has had this very answer, which was judged then.
+    HasFoundThis,
+}
+
+/// Whether the last look at the name that `key` counts has found a file.
+pub(super) fn has_just_found(key: &Path) -> bool {
+    let seen =
+        page().reads.has_counter(key).then(|| Seen::unpack(page().reads.counter(key).seen.load(SeqCst)));
+    seen.is_some_and(|it| it.version != 0 && it.gone_at.is_none())
+}
+
+/// The program is shown this `version` at `name`, or no file. `key` is that of the counter which remembers it.
 pub(super) fn handle_finding(
     (name, key): (&Path, &Path),
     version: Option<Version>,
-    is_redone: bool,
+    lost: Lost,
 ) -> io::Result<()> {
     if !page().reads.has_counter(key) && version.is_none() {
         return Ok(());
@@ -183,10 +218,11 @@ pub(super) fn handle_finding(
         return Ok(());
     }
     let last = Seen::unpack(counter.seen.load(SeqCst));
-    let now = version.map_or(Seen { gone_at: Some(puts), ..last }, |it| Seen {
+    let now = version.map_or(last.after_vain_look(puts), |it| Seen {
         file: xxh3_64(&it.file.0.to_le_bytes()) as u16,
         version: xxh3_64_with_seed(&it.modified_ns.to_le_bytes(), it.size_bytes) as u32 | 1,
         gone_at: None,
+        vain_rounds: 0,
     });
     // Another of the rank's processes may be dealing with the same finding.
     let is_ours = counter.seen.swap(now.pack(), SeqCst) == last.pack();
@@ -196,13 +232,12 @@ pub(super) fn handle_finding(
         first.is_some_and(|it| it.vain_rounds == 0 && it.puts == puts && last.file == now.file);
     match (version.filter(|_| is_ours && last.is_followed_by(now) && !is_same_delivery), first) {
         (Some(version), _) if first.is_some() || is_in_doubt() => {
-            let has_waited = is_redone && last.gone_at == Some(puts);
-            meet((name, counter), (version, first), has_waited).inspect_err(|_| {
+            meet((name, counter), version, (last, first), lost).inspect_err(|_| {
                 // The call is made again.
                 counter.seen.store(last.pack(), SeqCst);
             })?;
         }
-        (None, Some(first)) if !is_in_doubt() => {
+        (None, Some(first)) if page().epoch().0 >= first.epoch().0 + 2 => {
             counter.first.store(first.after_vain_look(puts).map_or(0, First::pack), SeqCst);
         }
         _ => {}
@@ -213,26 +248,28 @@ pub(super) fn handle_finding(
 /// For a new `version` at `name`.
 fn meet(
     (name, counter): (&Path, &Counter),
-    (version, first): (Version, Option<First>),
-    has_waited: bool,
+    version: Version,
+    (last, first): (Seen, Option<First>),
+    lost: Lost,
 ) -> io::Result<()> {
     let (Some(found), epoch) = (Found::at(name, version)?, page().epoch().0) else { return Ok(()) };
-    if let Some(first) = first
+    if let Some(first) = first.filter(|_| lost != Lost::HasFoundThis)
         && found.is_another_programs(name, first)?
     {
-        let then = Epoch(epoch - u64::from((epoch as u16).wrapping_sub(first.epoch)));
-        let has_heard = newest_told()?.map(|it| it > then);
+        let has_heard = newest_told()?.map(|it| it > first.epoch());
         if first.may_be_repeated_by(found.bytes()?, has_heard, settings().stops_if_taken) {
             stop(name);
         }
     }
     let put_at = value(PUT_AT);
-    let is_unconfirmed = has_waited
+    let is_unconfirmed = lost != Lost::Nothing
+        && last.gone_at == Some(value(PUTS) as u8)
         && put_at >> 32 == settings().incarnation.0
         && newest_told()?.is_none_or(|it| moment(it.0) <= put_at);
+    let is_steering = last.vain_rounds == VAIN_ROUNDS_MAX;
     let next = First {
         entry: found.entry,
-        bytes: if is_in_doubt() && found.is_worth_a_hash()? { found.bytes()? } else { 0 },
+        bytes: if is_in_doubt() && !is_steering && found.is_worth_a_hash()? { found.bytes()? } else { 0 },
         epoch: epoch as u16,
         puts: value(PUTS) as u8,
         is_unconfirmed,

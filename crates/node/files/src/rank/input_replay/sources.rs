@@ -9,7 +9,7 @@ use super::super::process::{page, settings};
 use super::super::readers;
 use super::names::{RETRIES_MAX, check_delivery, resolve};
 use super::owners::{Owner, Owners, end_of, has_outputs_in, is_output};
-use super::{InputReplay, Stamp, has_same_bytes, is_due, may_hash, name_of, stamp, with};
+use super::{InputReplay, Stamp, answers, has_same_bytes, is_due, may_hash, name_of, stamp, with};
 use crate::places::Domain;
 use crate::read_counts::{LOOKS, SOURCES};
 use cutline_undo::identity::{Inode, Status, real_path};
@@ -92,11 +92,13 @@ impl InputReplay {
 
     fn take(&mut self, name: &Path, found: Option<(Inode, Status)>, purpose: Purpose) -> io::Result<isize> {
         let key = name.join(SOURCES);
-        if !matches!(purpose, Purpose::LinkRead) {
+        // A delivery that has gone with the lost work may have come again, and the look has counted that.
+        let is_counted = is_due(&key) && answers::has_just_found(&name.join(LOOKS));
+        if !is_counted && !matches!(purpose, Purpose::LinkRead) {
             self.note_finding(name, &key, found.as_ref())?;
         }
         if matches!(purpose, Purpose::Removal | Purpose::Naming { moves: true, .. }) {
-            super::answers::handle_finding((name, &name.join(LOOKS)), None, false)?;
+            answers::handle_finding((name, &name.join(LOOKS)), None, answers::Lost::Nothing)?;
         }
         if let Some(lost) = is_due(&key).then(|| self.covering(&key)).transpose()?.flatten() {
             let file = found.as_ref().map(|it| it.0.id);

@@ -86,7 +86,7 @@ fn set_proof(file: FileId, proof: Proof) {
 
 /// An open file has bytes that the rank had not got, which may be an answer.
 fn note_new_bytes(real: &Path, file: FileId, status: Status) -> io::Result<()> {
-    answers::handle_finding((real, &real.join(ENDS)), Some(Version::of(file, status)), false)
+    answers::handle_finding((real, &real.join(ENDS)), Some(Version::of(file, status)), answers::Lost::Nothing)
 }
 
 /// Comes after an open that has found `status`. Its note is that of the `lost` work, or else a new one.
