@@ -84,6 +84,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
+| [pruning](pruning.md) | Which repairs and guesses about scripts could go once there were seals and `--beside`, and why the rest has to stay |
 | [seals](seals.md) | One rule for a script that changes the job's files, and what leaves no evidence |
 | [own-disks](own-disks.md) | The same rule on a machine's own disk, and on a spare |
 | [versions-of-inputs](versions-of-inputs.md) | One description of an input's version |

@@ -80,7 +80,6 @@ It goes strictly by what the bug's page shows:
 | [B1614](bugs/bug-1614-clients-remember-absent-names.md) | not reached | No fix has been built. |
 | [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | On a file server, another client's edit of mapped bytes, and an append after a log's first race. [Two histories](seals.md#two-histories) has the argument. |
 | [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A sync for each receipt would take a small write from 19 µs to 638 µs. |
-| [B1731](bugs/bug-1731-confirmed-answers-stop-the-run.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
 | [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | **tried and failed** | Files that are only read are fixed. The first fix gave wrong results on NFS 4 with others, and was taken out. |
 | [B1789](bugs/bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
@@ -97,14 +96,12 @@ It goes strictly by what the bug's page shows:
 | [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reproduced | Cutline's own reads are mended. Twelve protected runs of XIOS and two of a small program on NFS were right, which proves no cure. |
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |
 | [B2522](bugs/bug-2522-many-restores-beside-two-half-cut-machines.md) | not reached | Found by the simulator. No fix has been tried. |
-| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | **tried and failed** | Logs that have also grown, and logs on a file server. Two stricter rules also stopped at a colleague's line. |
 | [B2560](bugs/bug-2560-no-node-takes-a-copy-after-a-power-cut.md) | not reached | The aborts are harmless. Why the test ended is not known. |
 | [B2561](bugs/bug-2561-linked-program-stops-redone-work.md) | **tried and failed** | A fix let a program pass that had been patched with its old size and time, and was reverted. |
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | not reached | The cause was found by reading. No fix has been built. |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | not reached | Seen twice, and not traced. |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | not reached | Seen in a few runs under load, and not traced. |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | not reached | Seen once. No fix has been tried. |
-| [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | not reached | Only the message is at fault. No fix has been built. |
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. Nothing counts the holds yet. |
 | [B2570](bugs/bug-2570-after-commit-and-the-files.md) | not reached | The call would have to wait until the kept commits before it have gone. |

@@ -21,7 +21,7 @@ There were 18 findings. These gave a wrong result with exit code 0.
 
 The first fix of the last row watched only files whose readers could be seen, and only until the next commit. That left out NFS, which is
 where a lab would meet it. The second still missed a script that copies a file, closes it and deletes it later, on a local disk. Now every
-finished file is watched, unless it travels. Two narrow windows remain, and [docs/reference/files.md](../docs/reference/files.md#an-archiver-that-is-at-work-during-a-loss) names them.
+finished file is watched, unless it travels. Two narrow windows remain, and [docs/reference/files.md](../docs/reference/files.md#other-people-and-their-scripts) names them.
 
 Plain `gzip` refuses a file with a second hard link, so a pin by itself breaks the commonest archiver. We first replaced pins by copies
 only up to 32 MiB, which passed our tests and would have failed on nearly every real history file.

@@ -74,3 +74,5 @@ The price is a stop at a steering file that is changed twice after a loss, if th
 
 In each row, history 1 is: the script answers the lost request and then the repeated one. History 2 is: it makes two deliveries at the same two moments, for reasons of its own. The files, their times, the job's calls and the calls of `confirm` are the same, since
 no call says which script has asked, or which request a file answers. No sync or note would part them. Only a script that is inside the snapshot does, because its first answer is then rolled back with the request.
+
+**Since then,** [one rule](../pruning.md) has replaced these guesses. It closes the third row, and leaves of the second only an answer that comes two cuts late.

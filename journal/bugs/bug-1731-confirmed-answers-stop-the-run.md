@@ -1,4 +1,4 @@
-# B1731: Answers that a script has confirmed stop the run (partly fixed)
+# B1731: Answers that a script has confirmed stop the run (fixed)
 
 **Who found it.** Independent testing of the fixes to the replay of reads.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Appended answers are not watched once any script has asked. The cost is that a second script, which does not ask, then goes unnoticed.
 
-**Left open.** Answers under one name stop as they did before; give the case the argument `name`. No fix was tried.
+**Answers under one name** went on stopping the run until [one rule](../pruning.md) replaced the guesses. It asks whether a script has heard of a commit between the two answers.
 
 **Test.** `fixed/b1731_confirmed_answers_stop_the_run.py`.

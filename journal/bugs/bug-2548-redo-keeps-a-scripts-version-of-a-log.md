@@ -1,4 +1,4 @@
-# B2548: After a power cut, `--if-taken redo` keeps the start of a script's version of a log (partly fixed)
+# B2548: After a power cut, `--if-taken redo` keeps the start of a script's version of a log (fixed)
 
 **Found by** independent testing of the cures that stops offer.
 
@@ -19,6 +19,7 @@ A file server keeps no seals, so there the audit of receipts and the watch on ma
 `lines_that_another_writer_has_added_to_a_log_just_before_a_power_cut_…` and `a_private_mapping_shows_a_colleagues_line_…`. Exempting only logs whose committed bytes all have receipts failed both too.
 Take a log that is older than the job, so that its start has no receipt and no copy. One program appends a line, and another changes the first byte and appends the same line. Both leave the same size, time, seal and journal, and the first run must go on.
 
-**Left open.** Those logs, and every log on a file server, whose edit only the receipts can find. The second stop comes only for an edit that would stop a run without `--if-taken redo`. A file server hides some ([B1030](../seals.md#what-leaves-no-evidence)), and those stay, as they do under `mpirun`.
+**The rule now** is whether the job reads the log. If it does, any change counts as an edit, also a colleague's line, for which `--beside` is the cure. If it does not, an edit that stays is what `mpirun` leaves too.
+ The second stop comes only for an edit that would stop a run without `--if-taken redo`. A file server hides some ([B1030](../seals.md#what-leaves-no-evidence)), and those stay, as they do under `mpirun`.
 
 **Tests.** `redoing_after_a_power_cut_does_not_keep_a_scripts_start_of_a_log` and `redoing_after_a_power_cut_does_not_keep_a_scripts_edit_of_another_file`. The rest are `redoing_waits_until_an_edit_that_it_cannot_undo_has_been_undone_or_accepted` and `fixed/b2548_redo_keeps_an_edit_of_an_open_file.py`.

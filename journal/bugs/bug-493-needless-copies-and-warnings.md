@@ -13,3 +13,5 @@ One way to a needless spare copy has been traced, and needs no power cut: two of
 new time of access for a reader's. To overlook a time of access that equals the time of modification would hide a real reader who comes within a clock's tick of a write, so that was not done.
 
 **Found by** the check of the promises.
+
+**Since then,** the spare copies beside the job's files [have gone](../pruning.md), and with them the look at times of access. The copy after a power cut stays, without a warning if the seal has lasted.

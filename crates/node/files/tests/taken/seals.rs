@@ -181,7 +181,15 @@ fn a_write_to_mapped_bytes_is_told_from_the_jobs_stores_and_calls() {
 fn a_private_mapping_shows_a_colleagues_line_as_a_shared_one_does() {
     let scene = Scene::new(Stage::sharing_node, "open out; write 1; map privately; shut", "append out 2");
     scene.script("printf X >>out");
-    scene.stops_at("out");
+    scene.stops_twice_at("out");
+}
+
+/// B2548.
+#[test]
+fn redoing_waits_for_an_edit_of_a_log_that_has_also_grown_if_the_job_reads_it() {
+    let scene = Scene::new(Stage::sharing_node, "", "append a 1; consult a; read; shut");
+    scene.script("printf X 1<>a; printf Y >>a");
+    scene.stops_twice_at("a");
 }
 
 /// B4. The packer has seen the marker of the lost work, and is slow.

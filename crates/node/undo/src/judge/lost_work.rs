@@ -65,6 +65,11 @@ impl<'a> LostWork<'a> {
         self.observed.get(&file).map_or(&[], |it| it)
     }
 
+    /// Whether it has read or mapped the log `file`.
+    pub(crate) fn has_read_back(&self, file: FileId) -> bool {
+        is_observed(self.reads(file), true)
+    }
+
     /// Where the file was at the snapshot.
     fn home_of(&self, file: FileId) -> Option<PathBuf> {
         let home = self.past.original(file)?.home.as_ref().filter(|it| self.tree.has(it.directory));

@@ -37,9 +37,10 @@ pub(super) fn find(
     }
     let newest = names.past.epochs.last().expect("there is something to undo");
     for plan in plans.iter().filter(|it| verdicts.get(&it.id) != Some(&Verdict::Foreign)) {
-        // What makes a log longer may be a colleague's line.
-        let edit = edits.get(&plan.id).filter(|it| !(it.is_log && it.has_only_grown));
-        let is_on_server = ownership.is_remote && !ownership.is_log(plan.id);
+        // What makes a log longer may be a colleague's line. An edit beside it does no harm unless the job reads the log.
+        let is_read = lost.has_read_back(plan.id);
+        let edit = edits.get(&plan.id).filter(|it| is_read || !(it.is_log && it.has_only_grown));
+        let is_on_server = ownership.is_remote && (is_read || !ownership.is_log(plan.id));
         let is_written_over = edit.map(|it| it.is_written_over).or(is_on_server.then_some(true));
         let Some((is_written_over, path)) =
             is_written_over.zip(plan.source_path(names).filter(|it| stopping.contains(it)))
