@@ -121,6 +121,17 @@ impl Copier {
         Ok(())
     }
 
+    /// The user is not warned of the copies that `work` makes. The job's last message names the place of any that stay.
+    pub(crate) fn quietly(&self, work: impl FnOnce(&Self) -> io::Result<()>) -> io::Result<()> {
+        let quiet = Self::of(&self.journal).expect("this one was made so");
+        quiet.has_hung.store(self.has_hung.load(SeqCst), SeqCst);
+        let result = work(&quiet);
+        self.has_hung.fetch_or(quiet.has_hung.load(SeqCst), SeqCst);
+        lock(&self.unsynced).append(&mut lock(&quiet.unsynced));
+        lock(&quiet.made).iter().for_each(|copy| mark_as_told(&self.entry_path(copy)));
+        result
+    }
+
     pub(crate) fn remove_all_but(&self, staying: BTreeSet<PathBuf>) -> io::Result<()> {
         let made = std::mem::replace(&mut *lock(&self.made), staying.clone());
         made.difference(&staying).cloned().try_for_each(|copy| {
@@ -218,12 +229,16 @@ fn read_entries(journal: &Journal) -> io::Result<Vec<(PathBuf, Entry)>> {
         .collect())
 }
 
+/// If this fails, the next rollback names the copy once more.
+fn mark_as_told(entry: &Path) {
+    let _ = fs::rename(entry, entry.with_extension("told"));
+}
+
 /// The copies of which the user has not been told, since the attempt that made them may have been interrupted.
 pub(crate) fn take_new(journal: &Journal) -> io::Result<Vec<PathBuf>> {
     let mut new = read_entries(journal)?;
     new.retain(|(path, _)| path.extension().is_some_and(|it| it == "new"));
-    // If this fails, the next rollback names the copy once more.
-    new.iter().for_each(|(path, _)| drop(fs::rename(path, path.with_extension("told"))));
+    new.iter().for_each(|(path, _)| mark_as_told(path));
     Ok(new.into_iter().map(|(_, it)| it.copy.to_path_buf()).collect())
 }
 

@@ -356,8 +356,7 @@ impl Plan {
         name: &Name,
         file: (&Path, FileId),
     ) -> Result<(), RollbackError> {
-        let has_reader = matches!(self.notice, Some(Notice::InUse(_)));
-        let adopted = names.watch.adopt(&names.tree.path_of(name), file, has_reader);
+        let adopted = names.watch.adopt(&names.tree.path_of(name), file);
         adopted.map_err(RollbackError::at(&self.path(names)))
     }
 

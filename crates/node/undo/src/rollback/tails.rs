@@ -20,6 +20,7 @@ use crate::parallel::{self, lock};
 use crate::past::Past;
 use crate::receipts::checksum::shares;
 use crate::receipts::{Account, Bytes, log};
+use crate::seals;
 use crate::tree::{Occupant, Tree};
 use crate::unproved::Copier;
 pub(super) use alone::set_lease;
@@ -308,9 +309,6 @@ pub(super) fn keep(
     let accounts = Mutex::new(accounts);
     let examine = |(path, it): (PathBuf, Occupant)| {
         let id = latest(it.id);
-        if names.watch.is_stand_in(&path, it)? {
-            return Ok(None);
-        }
         (names.permit)().map_err(io::Error::other)?;
         let Some(inode) = Inode::open(&path)?.filter(|now| now.id == it.id) else { return Ok(None) };
         let original = past.original(id).filter(|_| !ownership.is_created(id));
@@ -352,7 +350,13 @@ pub(super) fn keep(
             let rewritten =
                 if let Verdict::Shared { judged, .. } = verdict(it.id) { judged.clone() } else { 0..0 };
             lock(&file.seen).watch(&opened, &(&file.destroyed | &ranges(rewritten)))?;
-            file.copy_unproved((&opened, None), past, &tails.copier)?;
+            let copy = |copier: &Copier| file.copy_unproved((&opened, None), past, copier);
+            // A power cut takes the receipts of every file that was being written.
+            let has_lost_power = ownership.power_cut_ns_of(&file.path, now)?.is_some();
+            match has_lost_power && seals::has_lasted_unbroken(journal, &inode, past.epochs[0].epoch)? {
+                true => tails.copier.quietly(copy)?,
+                false => copy(&tails.copier)?,
+            }
         }
         io::Result::Ok(Some((it.id, file)))
     };
