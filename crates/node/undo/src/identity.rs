@@ -42,7 +42,12 @@ impl Deref for RawPath {
 /// As paths are ordered, so what is in a directory comes right after it.
 impl Ord for RawPath {
     fn cmp(&self, other: &Self) -> Ordering {
-        (**self).cmp(other)
+        // Most are single names, which need not be taken apart.
+        let is_name = |it: &[u8]| !it.contains(&b'/') && !matches!(it, b"" | b"." | b"..");
+        match [self, other].map(|it| it.0.as_bytes()) {
+            [one, other] if is_name(one) && is_name(other) => one.cmp(other),
+            _ => (**self).cmp(other),
+        }
     }
 }
 

@@ -84,6 +84,12 @@ pub fn map<I: Sync, T: Send, E: Send>(
     Ok(results)
 }
 
+/// As [`map`], for work that cannot fail.
+pub(crate) fn look<I: Sync, T: Send>(items: &[I], work: impl Fn(&I) -> T + Sync) -> Vec<T> {
+    let Ok(results) = map(items, |item| Ok::<_, std::convert::Infallible>(work(item)));
+    results
+}
+
 /// As [`map`], for work that changes files or asks for the lease.
 pub(crate) fn change<I: Sync, T: Send, E: Failure>(
     items: &[I],

@@ -7,6 +7,7 @@ use crate::disk::Entry;
 use crate::parallel::lock;
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -19,7 +20,7 @@ pub(crate) struct Remembered {
     /// By the directory that has their shards.
     records: Mutex<HashMap<PathBuf, Kinds>>,
     /// By the directory that has them.
-    wholes: Mutex<HashMap<PathBuf, Arc<dyn Any + Send + Sync>>>,
+    wholes: Mutex<HashMap<OsString, Arc<dyn Any + Send + Sync>>>,
     /// How many processes' notes were known to be complete, by incarnation.
     sealed: Mutex<BTreeMap<u64, usize>>,
 }
@@ -78,21 +79,29 @@ impl Remembered {
         }
     }
 
-    /// What `read` makes of all the logs or sheets in `directory`.
+    /// What `read` makes of all the logs or sheets in `directory`, or of one mark of the watch.
     pub(crate) fn whole<T: Any + Send + Sync>(
         this: Option<&Self>,
         directory: &Path,
         read: impl FnOnce() -> io::Result<T>,
     ) -> io::Result<Arc<T>> {
-        let known = this.and_then(|it| lock(&it.wholes).get(directory)?.clone().downcast().ok());
-        let logs = known.map_or_else(|| read().map(Arc::new), Ok)?;
-        this.inspect(|it| _ = lock(&it.wholes).insert(directory.into(), logs.clone()));
-        Ok(logs)
+        if let Some(known) =
+            this.and_then(|it| lock(&it.wholes).get(directory.as_os_str())?.clone().downcast().ok())
+        {
+            return Ok(known);
+        }
+        read()
+            .map(Arc::new)
+            .inspect(|whole| this.iter().for_each(|it| it.put_whole(directory, whole.clone())))
+    }
+
+    pub(crate) fn put_whole(&self, directory: &Path, whole: Arc<dyn Any + Send + Sync>) {
+        lock(&self.wholes).insert(directory.into(), whole);
     }
 
     /// For a change in `directory`, during which no thread asks for the [`whole`](Self::whole).
     pub(crate) fn forget_whole(&self, directory: &Path) {
-        lock(&self.wholes).remove(directory);
+        lock(&self.wholes).remove(directory.as_os_str());
     }
 
     /// Notes that were read before their machine had sealed them may have been short.

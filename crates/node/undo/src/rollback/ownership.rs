@@ -8,6 +8,7 @@ use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::mounts::Mounts;
 use crate::notes::{Note, Run, Session, Stamp};
+use crate::parallel;
 use crate::past::Past;
 use crate::reads::Read;
 use crate::receipts::{Account as Receipts, Bytes};
@@ -15,9 +16,10 @@ use crate::record::{Entry, Key, Original, Write};
 use crate::tree::Occupant;
 use crate::watch::LostWork;
 use cutline_protocol::Incarnation;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 /// A power cut loses the notes of the last half minute or so, and the heartbeats of as long.
 const POWER_CUT_MARGIN_NS: u64 = 120_000_000_000;
@@ -60,7 +62,7 @@ pub(crate) struct Ownership {
     /// By file and by process.
     accounts: BTreeMap<FileId, BTreeMap<u64, Account>>,
     /// Each path at which the job has changed anything.
-    pub(super) touched: BTreeSet<PathBuf>,
+    pub(super) touched: HashSet<PathBuf>,
     /// The paths at which it has written each file, with the processes that have, and the files that it has renamed,
     /// linked or deleted.
     written: BTreeMap<(FileId, PathBuf), BTreeSet<u64>>,
@@ -70,11 +72,13 @@ pub(crate) struct Ownership {
     /// The names that it has given to files that had another: by which process, and after how many of its sessions.
     arrivals: BTreeMap<(FileId, PathBuf), (u64, usize)>,
     /// How often it has made, removed or renamed each name.
-    name_changes: BTreeMap<PathBuf, u32>,
+    name_changes: HashMap<PathBuf, u32>,
     /// When the power was cut, if notes may have been lost by that.
     power_cut_ns: Option<u64>,
     /// What was mounted when each incarnation began, and when the job was last known to run.
     mounts: BTreeMap<Incarnation, (Mounts, Option<u64>)>,
+    /// Whether a device has been mounted ever since an incarnation began, for those that have been asked about.
+    still_mounted: Mutex<BTreeMap<(Incarnation, u64), bool>>,
     /// Some process has lost all its notes of an epoch, so it may have written to any file.
     has_lost_notes: bool,
     /// A lost machine takes with it the runs of the files that it had open.
@@ -86,14 +90,15 @@ impl Ownership {
         let mut this = Self {
             relabellings: BTreeMap::new(),
             accounts: BTreeMap::new(),
-            touched: BTreeSet::new(),
+            touched: HashSet::new(),
             written: BTreeMap::new(),
             moved: BTreeSet::new(),
             durably_unwritten: BTreeSet::new(),
             arrivals: BTreeMap::new(),
-            name_changes: BTreeMap::new(),
+            name_changes: HashMap::new(),
             power_cut_ns: None,
             mounts: BTreeMap::new(),
+            still_mounted: Mutex::default(),
             has_lost_notes: false,
             is_remote: journal.is_remote()?,
         };
@@ -167,9 +172,12 @@ impl Ownership {
 
     /// The files that the job has written and left under that name, wherever they are now.
     pub(super) fn outputs(&self) -> impl Iterator<Item = (FileId, &Path, LostWork)> {
-        self.written.iter().filter_map(|(key, writers)| {
+        let occupants = parallel::look(&Vec::from_iter(self.written.keys()), |(_, path)| {
+            Occupant::at(path).ok().flatten()
+        });
+        self.written.iter().zip(occupants).filter_map(|((key, writers), occupant)| {
             let (file, path, arrival) = (key.0, &key.1, self.arrivals.get(key));
-            let now = Occupant::at(path).ok().flatten().filter(|it| it.id == file).map(|it| it.status);
+            let now = occupant.filter(|it| it.id == file).map(|it| it.status);
             // A file is watched under one name.
             let is_there =
                 |path: &Path| Occupant::at(path).is_ok_and(|it| it.is_some_and(|it| it.id == file));
@@ -265,7 +273,11 @@ impl Ownership {
 
     /// A path at which the job has written the file.
     pub(super) fn path_of(&self, file: FileId) -> Option<&Path> {
-        self.written.keys().find(|it| it.0 == file).map(|it| it.1.as_path())
+        self.written
+            .range((file, PathBuf::new())..)
+            .next()
+            .filter(|it| it.0.0 == file)
+            .map(|it| it.0.1.as_path())
     }
 
     /// How often the job has made, removed or renamed `path`.
@@ -451,8 +463,14 @@ impl Ownership {
 
     /// When the power was cut, if the journal's disk or that of the file at `path` may have lost something by that.
     pub(crate) fn power_cut_ns_of(&self, path: &Path, file: Status) -> io::Result<Option<u64>> {
-        for (mounts, last_alive_ns) in self.mounts.values().filter(|_| self.power_cut_ns.is_none()) {
-            if !mounts.still_have(file)? && Inode::open(path)?.is_some_and(|it| !it.file_system.is_remote()) {
+        for (incarnation, (mounts, last_alive_ns)) in
+            self.mounts.iter().filter(|_| self.power_cut_ns.is_none())
+        {
+            let key = (*incarnation, file.inode().0);
+            let known = parallel::lock(&self.still_mounted).get(&key).copied();
+            let is_mounted = known.map_or_else(|| mounts.still_have(file), Ok)?;
+            parallel::lock(&self.still_mounted).insert(key, is_mounted);
+            if !is_mounted && Inode::open(path)?.is_some_and(|it| !it.file_system.is_remote()) {
                 return Ok(*last_alive_ns);
             }
         }
