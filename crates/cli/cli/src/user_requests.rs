@@ -13,8 +13,9 @@ use cutline_protocol::{DesiredState, Epoch, Record, Stage, Then, UserRequest};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+const LOOK_GAP_LATE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A look at a large job is a long answer, which a node's event loop has to write.
 const LOOK_GAP_PER_NODE: Duration = Duration::from_micros(500);
@@ -105,6 +106,7 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
         (then == Then::Prune).then_some(UserRequest { after: Epoch(0), then: Then::Prune });
     let (first, mut last, mut is_deadlocked) = (job.record.clone(), job.record.clone(), false);
     let archive = job.layout.read_config().ok().and_then(|it| it.archive);
+    let began = Instant::now();
     // A request dies with the node that holds it, so it is made again at the next.
     let record = 'granted: loop {
         if let Some(mut visit) = job.nodes.visit().ok().filter(|visit| addressee.is_behind(&job, visit)) {
@@ -133,7 +135,8 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
                     last.restore_point()
                 );
                 progress.set(activity(user_request, desired_state));
-                sleep(look_gap(desired_state));
+                // Each look takes a rank's core at an odd time, and a large snapshot lasts a minute.
+                sleep(look_gap(desired_state).max((began.elapsed() / 20).min(LOOK_GAP_LATE)));
             }
         }
         // A Slurm step removes its directory once the archive has the job.

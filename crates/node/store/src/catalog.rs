@@ -60,8 +60,9 @@ impl Catalog {
 
     /// From `block`'s own pieces by choice, so that what it has once moved into a pack of its own stays there.
     pub(crate) fn offer(&self, hash: Hash, block: Block) -> Option<Offer> {
-        let newest_first = || self.pieces.iter().rev();
-        newest_first().filter(|(name, _)| name.block == block).chain(newest_first()).find_map(|(_, piece)| {
+        let newest_first =
+            |is_own| self.pieces.iter().rev().filter(move |it| (it.0.block == block) == is_own);
+        newest_first(true).chain(newest_first(false)).find_map(|(_, piece)| {
             let chunk = piece.index.chunk(hash).filter(|chunk| !self.bad_chunks.contains(chunk))?;
             let pack = &chunk.place.pack;
             Some(Offer { chunk, pin: piece.pins[pack].clone(), pack_bytes: piece.index.pack_bytes[pack] })
