@@ -13,6 +13,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [tending-etcd](tending-etcd.md) | Keeping an etcd alive with nobody attending |
 | [being-away](being-away.md) | How a machine learns what it has missed |
 | [restoring-sooner](restoring-sooner.md) | Using the seconds in which a dead node is waited for |
+| [where-a-restore-goes](where-a-restore-goes.md) | Profiles of a restore: memory from rings, and a rollback on many threads |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
 | [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
