@@ -12,7 +12,7 @@ use crate::journal::Journal;
 use crate::parallel;
 use crate::record::KeyHash;
 use crate::records::Records;
-use crate::remembered::Remembered;
+use crate::remembered::{Logs, Remembered};
 use crate::sheets::NAME;
 use cutline_protocol::{Block, Incarnation};
 use rustix::fd::OwnedFd;
@@ -246,7 +246,7 @@ impl Records {
         self.notes_in(&[self.notes_directory(block)])
     }
 
-    fn all_notes(&self) -> io::Result<Arc<Vec<(u64, Vec<Note>)>>> {
+    fn all_notes(&self) -> io::Result<Logs<u64, Note>> {
         Remembered::whole(self.remembered.as_deref(), &self.directory, || {
             let all = entries(&self.directory)?.into_iter();
             self.notes_in(&Vec::from_iter(all.filter(|it| it.name().starts_with("notes.")).map(|it| it.path)))

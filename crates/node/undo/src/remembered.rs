@@ -15,6 +15,9 @@ use std::sync::{Arc, Mutex};
 /// The checked bodies of records, by their names.
 pub(crate) type Bodies = BTreeMap<String, Vec<u8>>;
 
+/// The entries of each log of an epoch, with whose that is.
+pub(crate) type Logs<Writer, Entry> = Arc<Vec<(Writer, Vec<Entry>)>>;
+
 #[derive(Debug, Default)]
 pub(crate) struct Remembered {
     /// By the directory that has their shards.

@@ -298,7 +298,7 @@ mod tests {
         // Opening it waits for a writer.
         let pipe = top.path().join("copy");
         rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
-        copier.unsynced.borrow_mut().insert(pipe);
+        lock(&copier.unsynced).insert(pipe);
         let error = RollbackError::at::<io::Error>(top.path())(copier.sync().unwrap_err());
         assert!(matches!(error, RollbackError::NoRoom(_)) && is_stuck());
     }

@@ -16,14 +16,13 @@ use crate::journal::{Journal, remove_tree};
 use crate::parallel;
 use crate::past::Successors;
 use crate::records::Records;
-use crate::remembered::Remembered;
+use crate::remembered::{Logs, Remembered};
 use cutline_protocol::{Block, Epoch, Incarnation, Secret};
 use rustix::fd::{AsFd, AsRawFd, OwnedFd};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 /// Zeros after the last receipt. They hold the room in which a write is declared made or unknown on a full disk.
 const RESERVE_BYTES: usize = 128;
@@ -115,7 +114,7 @@ pub(crate) fn read_into(
 }
 
 /// Each process's receipts of one epoch.
-fn read_all(records: &Records) -> io::Result<Arc<Vec<(u64, Vec<Receipt>)>>> {
+fn read_all(records: &Records) -> io::Result<Logs<u64, Receipt>> {
     let directory = records.receipts_directory();
     Remembered::whole(records.remembered.as_deref(), &directory, || {
         let logs = parallel::map(&fresh_entries(&directory)?, |block| fresh_entries(&block.path))?;

@@ -29,7 +29,7 @@ impl Scene {
     fn lose(&self, incarnation: u64) {
         let incarnation = Incarnation(incarnation);
         let lost = LostWork { size_bytes: 4, closes: 2, is_closed: true, incarnation, ..LostWork::default() };
-        self.watch(2).add(&self.path("hist"), Epoch(0), &lost).unwrap();
+        self.watch(2).add_all(Epoch(0), &[(self.path("hist"), lost)].into()).unwrap();
     }
 
     fn path(&self, name: &str) -> PathBuf {
