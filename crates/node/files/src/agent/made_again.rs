@@ -195,7 +195,7 @@ fn advance(
 }
 
 /// `made-again/DIRECTORY.HASH/NAME`, which is short however long `path` is.
-fn copy_path(kept_files: &Path, path: &Path) -> PathBuf {
+pub(super) fn copy_path(kept_files: &Path, path: &Path) -> PathBuf {
     let directory = parent(path).file_name().unwrap_or_default().to_string_lossy();
     let directory =
         format!("{}.{:016x}", &directory[..directory.floor_char_boundary(100)], hash_path(parent(path)));

@@ -6,7 +6,7 @@ use super::undo_log::Journal;
 use crate::places::{Domain, Layout, Places};
 use cutline_protocol::{Epoch, Incarnation};
 use cutline_undo::identity::RawPath;
-use cutline_undo::{Lease, Notice, Output, RedoneList, RollbackError, Survey, TakenFiles};
+use cutline_undo::{Lease, Notice, Output, RedoneList, RollbackError, Survey, TakenFiles, parallel};
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
@@ -14,6 +14,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 /// Each taken file that is noted costs a sync, and the message names no more.
 const NOTED_MAX: usize = 20;
+/// For the sake of a warning alone, a snapshot looks at so many names on average.
+const WARNING_NAMES_MAX: usize = 100;
 
 impl Places {
     /// Comes before a script hears of `commit`, and so may answer the requests that it has.
@@ -29,9 +31,12 @@ impl FileManager {
     pub(super) fn survey(&self, journal: &Journal, incarnation: Incarnation) -> io::Result<Survey> {
         let (list, stops) = (journal.read_redone()?, self.places.stops_if_taken);
         let may_warn = stops && !self.has_warned_of_taking.load(SeqCst);
-        let is_needed = may_warn || !list.is_empty();
-        let survey =
-            if is_needed { Survey::of_running_job(journal, incarnation)? } else { Survey::default() };
+        let count_down = |it: usize| it.checked_sub(1);
+        let is_needed = !list.is_empty()
+            || (may_warn && self.surveys_to_skip.fetch_update(SeqCst, SeqCst, count_down).is_err());
+        let take = || parallel::allow(|| Survey::of_running_job(journal, incarnation));
+        let survey = if is_needed { take()? } else { Survey::default() };
+        self.surveys_to_skip.fetch_max(survey.0.len() / WARNING_NAMES_MAX, SeqCst);
         let taken = TakenFiles(survey.taken());
         // Without a lease, it may have seen the work of the next rollback.
         taken.0.first().map_or(Ok(()), |_| self.permit(incarnation))?;

@@ -187,9 +187,10 @@ fn a_private_mapping_shows_a_colleagues_line_as_a_shared_one_does() {
 /// B2548.
 #[test]
 fn redoing_waits_for_an_edit_of_a_log_that_has_also_grown_if_the_job_reads_it() {
-    let scene = Scene::new(Stage::sharing_node, "", "append a 1; consult a; read; shut");
-    scene.script("printf X 1<>a; printf Y >>a");
-    scene.stops_twice_at("a");
+    let saved = "patch out 199999 1; open out; write 1; map privately; shut";
+    let scene = Scene::new(Stage::sharing_node, saved, "open out; write 2");
+    scene.script("printf X 1<>out; printf Y >>out");
+    scene.stops_twice_at("out");
 }
 
 /// B4. The packer has seen the marker of the lost work, and is slow.
