@@ -3,13 +3,13 @@
 use cutline_tests::{Workload, program};
 
 const ROUNDS: usize = 300;
-/// Each call with its mark in the program, the most system calls that it may make, and the most inodes that its records may take.
-const BOUNDS: [(&str, i32, usize, usize); 5] = [
-    ("create", 101, 122, 1),
-    ("rename", 102, 113, 0),
-    ("unlink", 103, 73, 0),
-    ("append", 104, 24, 0),
-    ("mkdir", 105, 38, 0),
+/// Each call with its mark in the program, and the most system calls that it may make.
+const BOUNDS: [(&str, i32, usize); 5] = [
+    ("create", 101, 124),
+    ("rename", 102, 113),
+    ("unlink", 103, 73),
+    ("append", 104, 24),
+    ("mkdir", 105, 38),
 ];
 
 /// A debug build checks each descriptor before it closes that.
@@ -17,8 +17,9 @@ fn is_counted(call: &str) -> bool {
     !call.contains("F_GETFD")
 }
 
-fn may_make_inode(call: &str) -> bool {
-    call.starts_with("symlink") || (call.contains("O_CREAT") && call.contains("/seals/"))
+fn makes_inode(call: &str) -> bool {
+    // A new witness is given a length.
+    call.starts_with("symlink") || call.starts_with("ftruncate")
 }
 
 #[test]
@@ -29,7 +30,7 @@ fn a_call_on_a_new_file_makes_few_others_however_many_files_there_have_been() {
     // Elsewhere each record is a link.
     let magic = rustix::fs::statfs(job.sandbox.path("work")).unwrap().f_type;
     let has_sheets = [libc::EXT4_SUPER_MAGIC, libc::XFS_SUPER_MAGIC].contains(&magic);
-    for (name, mark, most_calls, most_inodes) in BOUNDS {
+    for (name, mark, most_calls) in BOUNDS {
         let rounds = job.calls_after_mark(mark);
         assert_eq!(rounds.len(), ROUNDS);
         // The first rounds make the journal's directories, and some work is done by the clock.
@@ -37,16 +38,12 @@ fn a_call_on_a_new_file_makes_few_others_however_many_files_there_have_been() {
             let least = |is_it: fn(&str) -> bool| {
                 part.iter().map(|calls| calls.iter().filter(|it| is_it(it)).count()).min().unwrap()
             };
-            let (calls, inodes) = (least(is_counted), least(may_make_inode));
+            let (calls, inodes) = (least(is_counted), least(makes_inode));
             assert!(
                 calls > 0 && calls <= most_calls * if has_sheets { 1 } else { 3 },
                 "{name}: {calls} calls"
             );
-            // A rename opens its file's witness in the same way as it would make one.
-            assert!(
-                inodes <= most_inodes + usize::from(name == "rename") || !has_sheets,
-                "{name}: {inodes} inodes"
-            );
+            assert!(inodes == 0 || !has_sheets, "{name}: {inodes} inodes");
         }
     }
 }

@@ -96,12 +96,23 @@ fn a_record_that_the_job_has_not_written_stops_the_rollback() {
     job.wait().exits_with(65).says("damaged or forged");
 }
 
-/// The record of where the working directory is: its path, and its bytes.
-fn location_record(job: &Job) -> (PathBuf, PathBuf) {
+/// The record of where the working directory is: its path, its length, and a copy of it called `name`. It may be a symbolic
+/// link, or a file with the record in an attribute.
+fn location_record(job: &Job, name: &str) -> (PathBuf, usize, PathBuf) {
     let find = "find $PWD/.cutline-* -path '*/epoch.0.1/*.location'";
     let found = job.sandbox.run(job.sandbox.command("sh").args(["-ec", find])).exits_with(0).stdout;
     let [path] = Vec::from_iter(found.lines())[..] else { panic!("{found}") };
-    (path.into(), fs::read_link(path).unwrap())
+    let copy = job.sandbox.path(name);
+    job.sandbox.run(job.sandbox.command("cp").args(["-a", path]).arg(&copy)).exits_with(0);
+    let attribute = format!("user.{}", path.rsplit('/').next().unwrap());
+    // A step of a link's target spells one bit if it is empty, and otherwise two.
+    let spelt = |it: PathBuf| {
+        let steps = it.to_str().unwrap()[1..].strip_suffix("proc/self/auxv").unwrap().split_terminator('/');
+        steps.map(|it| 1 + usize::from(!it.is_empty())).sum::<usize>() / 8
+    };
+    let len = fs::read_link(&copy)
+        .map_or_else(|_| rustix::fs::getxattr(&copy, attribute, &mut [0; 0]).unwrap(), spelt);
+    (path.into(), len, copy)
 }
 
 #[test]
@@ -110,27 +121,16 @@ fn a_well_formed_record_of_another_job_stops_the_rollback() {
     let mut job = plan.start();
     job.prints("step 3 ");
     job.kill_everything();
-    let (their_path, theirs) = location_record(&job);
+    let (their_path, their_len, theirs) = location_record(&job, "theirs");
 
     job.sandbox.run(job.sandbox.command("sh").args(["-ec", "rm -r -- *"])).exits_with(0);
     job.run_instead(&plan.clone().options("--fresh"));
     job.wait_until("the second job's steps", |job| job.stdout().matches("step 3 ").count() == 2);
     job.kill_everything();
-    let (path, ours) = location_record(&job);
+    let (path, len, _) = location_record(&job, "ours");
     // It says the same in the same place, so only the key can tell them apart.
-    assert_eq!(path.file_name(), their_path.file_name());
-    // A step of a link's target spells one bit if it is empty, and otherwise two.
-    let bytes = |it: &PathBuf| {
-        it.to_str().unwrap()[1..]
-            .strip_suffix("proc/self/auxv")
-            .unwrap()
-            .split_terminator('/')
-            .map(|it| 1 + usize::from(!it.is_empty()))
-            .sum::<usize>()
-            / 8
-    };
-    assert_eq!(bytes(&ours), bytes(&theirs));
-    fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(theirs, &path)).unwrap();
+    assert_eq!((path.file_name(), len), (their_path.file_name(), their_len));
+    fs::rename(theirs, &path).unwrap();
     job.run_instead(&plan);
     job.wait().exits_with(65).says("damaged or forged");
 }

@@ -26,8 +26,9 @@ pub enum Access {
 }
 
 impl Records {
-    pub(crate) fn claim(&self, key: &Key) -> io::Result<()> {
-        self.create_with(key, |path| crate::link::mark(path)).map(drop)
+    /// False if it was there already.
+    pub(crate) fn put_mark(&self, key: &Key) -> io::Result<bool> {
+        self.create_with(key, |path| crate::link::mark(path))
     }
 
     pub(crate) fn claim_range(

@@ -46,7 +46,12 @@ fn has_only_ours(directory: &Inode, name: &str, owner: u32) -> io::Result<bool> 
         let is_pin = status.is_regular() && (entry.name().ends_with(".pin") || name == "inputs");
         let is_copy = [".copy", ".draft"].iter().any(|it| entry.name().ends_with(it));
         // Nothing writes to what has been kept of lost work.
+        // Through a link to a pad, only an attribute that is there already is ever changed.
+        let is_on_pad = ["pads", "seals"].contains(&name)
+            || (name.len() == 2 && entry.name().len() == 32)
+            || [".claim", ".refilling", ".inode", ".location"].iter().any(|it| entry.name().ends_with(it));
         let is_kept = is_copy
+            || is_on_pad
             || name == "baselines"
             || (entry.name().starts_with("reads.") && !name.starts_with("epoch."));
         if !is_pin && (status.owner() != owner || (status.links() > 1 && !status.is_directory() && !is_kept))

@@ -9,6 +9,7 @@ use crate::disk::{entries, read_or_zeros};
 use crate::identity::{FileId, Inode, magic_link};
 use crate::journal::Journal;
 use crate::notes::Note;
+use crate::parallel::lock;
 use crate::past::Past;
 use crate::record::{Entry, Key, Name, Original};
 use crate::recorder::pins::open_copy;
@@ -22,7 +23,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 /// How long an agent searches for directories that are neither found nor noted as deleted, before it gives the snapshot up.
@@ -40,6 +41,16 @@ pub struct View {
     is_saving: bool,
     first_miss: OnceLock<Instant>,
     numbers: OnceLock<crate::numbers::Table>,
+    searched: Mutex<Searched>,
+}
+
+/// What the last search has shown. Each reads all records, so it serves for all that the job had moved or deleted by then.
+#[derive(Default)]
+struct Searched {
+    found: BTreeMap<FileId, PathBuf>,
+    missed: BTreeSet<FileId>,
+    /// By the notes, which have been read apart from that.
+    deleted: BTreeSet<FileId>,
 }
 
 /// What was at a path.
@@ -69,6 +80,7 @@ impl View {
             is_saving: false,
             first_miss: OnceLock::new(),
             numbers: OnceLock::new(),
+            searched: Mutex::default(),
         }
     }
 
@@ -202,6 +214,7 @@ impl View {
             if found.is_some() || !self.may_have_missed(id)? {
                 return Ok(found);
             }
+            lock(&self.searched).missed.remove(&id);
             // A rank notes a deletion only after its call. On a file server that note may stay in its cache, so a mere look does not wait.
             if !self.is_saving || self.first_miss.get_or_init(Instant::now).elapsed() > SEARCH_TIMEOUT {
                 return Err(io::Error::other("a directory was moved while it was being saved"));
@@ -214,18 +227,26 @@ impl View {
         /// The job may move it on while we search. What so many searches miss is taken to be gone.
         const SEARCHES: usize = 3;
         let open = |path: &Path| Ok::<_, io::Error>(Inode::open(path)?.filter(|it| it.id == id));
-        for _ in 0..SEARCHES {
-            if let Some(pinned) = self
-                .earliest(|records| records.pins(id).iter().find_map(|it| open(it).transpose()).transpose())?
-            {
-                return Ok(Some(pinned));
-            }
-            let tree = Tree::find(&self.read_past()?, false)?;
-            let name = tree.occupants.iter().find(|(_, it)| it.id == id).map(|(name, _)| name);
-            if let Some(found) = name.map(|name| open(&tree.path_of(name))).transpose()?.flatten() {
+        let pinned =
+            |records: &Records| records.pins(id).iter().find_map(|it| open(it).transpose()).transpose();
+        let (searched, mut missed) = (&mut *lock(&self.searched), None::<BTreeSet<_>>);
+        for searches in 0.. {
+            let found = searched.found.get(&id).map(|path| open(path)).transpose()?.flatten();
+            if let Some(found) = self.earliest(pinned)?.or(found) {
                 return Ok(Some(found));
+            } else if searches == SEARCHES || searched.missed.contains(&id) {
+                break;
             }
+            let past = self.read_past()?;
+            let tree = Tree::find(&past, false)?;
+            searched.found = tree.occupants.iter().map(|(name, it)| (it.id, tree.path_of(name))).collect();
+            let former = past.all_names().filter_map(|(_, entry)| match entry {
+                Entry::File(it) | Entry::Directory(it) => Some(it),
+                Entry::Absent => None,
+            });
+            missed.get_or_insert_with(|| former.collect()).retain(|it| !searched.found.contains_key(it));
         }
+        searched.missed.extend(missed.into_iter().flatten());
         Ok(None)
     }
 
@@ -235,13 +256,16 @@ impl View {
             .earliest(|it| it.original(id))?
             .flatten()
             .is_some_and(|it| it.attributes.kind() == FileType::Directory);
-        for records in self.epochs()?.iter().filter(|_| is_directory) {
-            let is_deletion = |note: &Note| matches!(note, Note::Deleted(it) if *it == id);
-            if records.notes(None)?.iter().any(|(_, notes)| notes.iter().any(is_deletion)) {
-                return Ok(false);
+        let deleted = &mut lock(&self.searched).deleted;
+        if is_directory && !deleted.contains(&id) {
+            for records in self.epochs()? {
+                let notes = records.notes(None)?.into_iter().flat_map(|(_, notes)| notes);
+                deleted.extend(
+                    notes.filter_map(|note| if let Note::Deleted(it) = note { Some(it) } else { None }),
+                );
             }
         }
-        Ok(is_directory)
+        Ok(is_directory && !deleted.contains(&id))
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {

@@ -9,7 +9,7 @@ fn status(scene: &Scene) -> std::fs::Metadata {
 }
 
 fn has_pin(scene: &Scene) -> bool {
-    scene.stage.journal_files().iter().any(|it| it.ends_with(".pin"))
+    scene.stage.journal_paths().iter().any(|it| it.parent().unwrap().ends_with("held"))
 }
 
 /// The job has held `out` open through three commits.

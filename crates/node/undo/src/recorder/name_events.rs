@@ -145,7 +145,7 @@ impl Recorder {
             return Ok(None);
         }
         self.output.mark()?;
-        let lock = RefillLock::take(&records, &name)?;
+        let lock = RefillLock::take_by(&records, &name, |key| self.output.put_mark(key))?;
         // In this order: an empty name shows that the call behind `Emptied` is over, and the lock keeps that record.
         let lock = if occupant(directory, &name)?.is_none() { lock } else { None };
         if was_emptied || is_emptied(turn)? {

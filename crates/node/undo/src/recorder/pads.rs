@@ -1,10 +1,10 @@
-//! Puts a process's new [sheets](crate::sheets) on its pads.
+//! Puts a process's new [sheets](crate::sheets) on its pads, and some other records and marks too.
 
 use super::output::{Kept, Output};
 use crate::disk::{is_first, make_directory, parent, write_all_at};
 use crate::identity::Status;
 use crate::records::{Records, random};
-use crate::sheets::Stem;
+use crate::sheets::Spot;
 use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
 use rustix::fs::{AtFlags, Mode, OFlags, XattrFlags};
@@ -22,7 +22,7 @@ pub(super) struct Pad {
     /// From the journal's directory.
     path: PathBuf,
     epoch: Epoch,
-    stems: BTreeSet<String>,
+    attributes: BTreeSet<String>,
     attribute_bytes: usize,
     len_bytes: u64,
 }
@@ -33,18 +33,18 @@ fn path_in(records: &Records, path: &str) -> PathBuf {
 }
 
 impl Output {
-    /// `copy` goes into the pad's bytes. False if the name has a sheet already, unless this one `replaces` that.
+    /// `copy` goes into the pad's bytes. An empty `sheet` is only a link. False if the spot is taken, unless this `replaces` that.
     pub(crate) fn put_on_pad(
         &mut self,
-        at @ (records, stem): (&Records, &Stem),
+        at @ (records, spot): (&Records, &Spot),
         (sheet, copy): (&[u8], &[u8]),
         replaces: bool,
     ) -> io::Result<bool> {
         let has_room = |it: &Pad| it.attribute_bytes + ENTRY_BYTES + sheet.len() <= PAD_BYTES;
         let mut pad = self.pad.take().filter(|it| it.epoch == records.epoch && has_room(it));
         // That attribute may be the name's sheet.
-        if !replaces && pad.as_ref().is_some_and(|it| it.stems.contains(&stem.text)) {
-            self.pad = pad.take().filter(|_| Status::at(&records.directory.join(stem.path())).is_ok());
+        if !replaces && pad.as_ref().is_some_and(|it| it.attributes.contains(&spot.attribute)) {
+            self.pad = pad.take().filter(|_| Status::at(&records.directory.join(&spot.path)).is_ok());
             if self.pad.is_some() {
                 return Ok(false);
             }
@@ -65,20 +65,22 @@ impl Output {
     fn put_on(
         &self,
         pad: &mut Pad,
-        (records, stem): (&Records, &Stem),
+        (records, spot): (&Records, &Spot),
         (sheet, copy): (&[u8], &[u8]),
         replaces: bool,
     ) -> io::Result<bool> {
         // First, since the attribute may be the sheet already.
         write_all_at(pad.file.as_fd(), copy, pad.len_bytes)?;
         pad.len_bytes += copy.len() as u64;
-        rustix::fs::fsetxattr(pad.file.as_fd(), stem.attribute(), sheet, XattrFlags::empty())?;
-        pad.stems.insert(stem.text.clone());
-        pad.attribute_bytes += ENTRY_BYTES + sheet.len();
-        let (home, path) = (self.home()?, path_in(records, &stem.path()));
+        if !sheet.is_empty() {
+            rustix::fs::fsetxattr(pad.file.as_fd(), &spot.attribute, sheet, XattrFlags::empty())?;
+            pad.attributes.insert(spot.attribute.clone());
+            pad.attribute_bytes += ENTRY_BYTES + sheet.len();
+        }
+        let (home, path) = (self.home()?, path_in(records, &spot.path));
         let link = |to: &Path| rustix::fs::linkat(home, &pad.path, home, to, AtFlags::empty());
         if !replaces {
-            return is_first(in_directories(records, &stem.path(), || link(&path))?);
+            return is_first(in_directories(records, &spot.path, || link(&path))?);
         }
         let draft = pad.path.with_extension(format!("{:x}", random()?));
         Ok(link(&draft).and_then(|()| rustix::fs::renameat(home, &draft, home, &path)).map(|()| true)?)
@@ -91,14 +93,14 @@ impl Output {
         let file = in_directories(records, &name, || rustix::fs::openat(home, &path, flags, mode))??;
         // The umask is the program's, and `find -empty -delete` is to pass it over.
         rustix::fs::fchmod(&file, mode).and_then(|()| rustix::fs::ftruncate(&file, 1))?;
-        let (file, stems) = (self.writer.keep(file)?, BTreeSet::new());
-        Ok(Pad { file, path, epoch: records.epoch, stems, attribute_bytes: 0, len_bytes: 0 })
+        let (file, attributes) = (self.writer.keep(file)?, BTreeSet::new());
+        Ok(Pad { file, path, epoch: records.epoch, attributes, attribute_bytes: 0, len_bytes: 0 })
     }
 
     /// Says that the name's records are links. False if somebody has said that already, or has made a sheet.
-    pub(crate) fn mark_as_links(&self, (records, stem): (&Records, &Stem)) -> io::Result<bool> {
-        let (home, path) = (self.home()?, path_in(records, &stem.path()));
-        is_first(in_directories(records, &stem.path(), || crate::link::make_at("", home, &path))?)
+    pub(crate) fn mark_as_links(&self, (records, spot): (&Records, &Spot)) -> io::Result<bool> {
+        let (home, path) = (self.home()?, path_in(records, &spot.path));
+        is_first(in_directories(records, &spot.path, || crate::link::make_at("", home, &path))?)
     }
 }
 

@@ -7,6 +7,7 @@
 //! ```text
 //! epoch.7.3/sheets/pads/NUMBER   a pad. Its bytes repeat what each name had led to, for a copy of the journal without attributes
 //! epoch.7.3/sheets/1f/STEM       a link to the pad whose attribute `user.STEM` is the sheet
+//! epoch.7.3/1f/KEY               such a link too, for a directory's record or for a claim
 //! ```
 //!
 //! A name that has a sheet has no other records of these [`KINDS`]. One for whose sheet there is no room has links, as on a file
@@ -16,8 +17,8 @@ mod name_records;
 #[cfg(test)]
 mod tests;
 
-use crate::codec::{damaged, decode, encode};
-use crate::disk::{Entry, entries, unless_absent};
+use crate::codec::{authentic, damaged, decode, encode};
+use crate::disk::{Entry, entries};
 use crate::parallel;
 use crate::record::{Key, Name};
 use crate::records::Records;
@@ -31,7 +32,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{self, Read};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The record of what the name had led to.
@@ -42,7 +43,9 @@ const KINDS: [&str; 10] =
 /// A new sheet has so much room for the records of later calls.
 const SPARE_BYTES: usize = 96;
 /// No sheet is longer, with the longest name and one record of each kind.
-const BYTES_MAX: usize = 1024;
+const BYTES_MAX: usize = 2048;
+/// A pad's bytes are never so many.
+const PAD_BYTES_MAX: u64 = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Sheet {
@@ -131,53 +134,89 @@ impl Stem {
         Key { shard: self.shard, name: format!("{}.{kind}", self.text) }
     }
 
-    pub(crate) fn attribute(&self) -> String {
-        format!("user.{}", self.text)
-    }
-
-    /// From the epoch's directory.
-    pub(crate) fn path(&self) -> String {
-        format!("sheets/{:02x}/{}", self.shard, self.text)
+    fn spot(&self) -> Spot {
+        Spot { path: format!("sheets/{:02x}/{}", self.shard, self.text), attribute: attribute(&self.text) }
     }
 }
 
+/// A link to a pad, from the epoch's directory, and the attribute that it stands for.
+pub(crate) struct Spot {
+    pub path: String,
+    pub attribute: String,
+}
+
+impl Spot {
+    pub(crate) fn of(key: &Key) -> Self {
+        Self { path: format!("{:02x}/{}", key.shard, key.name), attribute: attribute(&key.name) }
+    }
+}
+
+fn attribute(name: &str) -> String {
+    format!("user.{name}")
+}
+
+/// What a link leads to that may be one to a pad.
+pub(crate) enum OnPad {
+    NoLink,
+    /// The signed bytes, which may be none, and the length of the attribute.
+    Attribute(Vec<u8>, usize),
+    /// It has no such attribute, but perhaps this in its bytes. `rsync -a` and `tar` leave attributes out.
+    Copied(Option<Vec<u8>>),
+}
+
 impl Records {
-    /// `length: u16 | sheet`
-    fn frame_sheet(&self, stem: &Stem, sheet: &Sheet) -> Vec<u8> {
-        let signed = encode(&self.key, &self.place(&stem.text), sheet);
-        [&(signed.len() as u16).to_le_bytes()[..], &signed].concat()
+    /// `length: u16 | value`, for the link called `name`. None if that is too long.
+    pub(crate) fn frame_for_pad(&self, name: &str, value: &impl Serialize) -> Option<Vec<u8>> {
+        let signed = encode(&self.key, &self.place(name), value);
+        (signed.len() < BYTES_MAX - 2 * SPARE_BYTES)
+            .then(|| [&(signed.len() as u16).to_le_bytes()[..], &signed].concat())
     }
 
     fn sheet_path(&self, stem: &Stem) -> PathBuf {
-        self.directory.join(stem.path())
+        self.directory.join(stem.spot().path)
+    }
+
+    /// For the link called `name` at `path`.
+    pub(crate) fn on_pad(&self, path: &Path, name: &str) -> io::Result<OnPad> {
+        let mut bytes = Vec::with_capacity(BYTES_MAX);
+        match rustix::fs::lgetxattr(path, attribute(name), rustix::buffer::spare_capacity(&mut bytes)) {
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => return Ok(OnPad::NoLink),
+            Err(Errno::NODATA | Errno::OPNOTSUPP) => {}
+            read => {
+                return Ok(
+                    read.map(|len| OnPad::Attribute(frames(&bytes).next().unwrap_or_default().into(), len))?
+                );
+            }
+        }
+        let pad = match rustix::fs::open(
+            path,
+            OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC,
+            Mode::empty(),
+        ) {
+            Err(Errno::NOENT) => return Ok(OnPad::NoLink),
+            Err(Errno::LOOP) => return Ok(OnPad::Copied(None)),
+            opened => std::fs::File::from(opened?),
+        };
+        pad.take(PAD_BYTES_MAX).read_to_end(&mut bytes)?;
+        let place = self.place(name);
+        Ok(OnPad::Copied(
+            frames(&bytes).filter(|it| authentic(&self.key, &place, it).is_some()).last().map(Vec::from),
+        ))
     }
 
     pub(crate) fn sheet(&self, stem: &Stem) -> io::Result<Found> {
-        let mut bytes = vec![0; BYTES_MAX];
-        match rustix::fs::lgetxattr(self.sheet_path(stem), stem.attribute(), &mut bytes[..]) {
-            Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => Ok(Found::Nothing),
-            Err(Errno::NODATA | Errno::OPNOTSUPP) => self.copied_sheet(stem).map(Found::Links),
-            Err(errno) => Err(errno.into()),
-            Ok(0) => Ok(Found::Links(None)),
-            Ok(len) => {
-                let signed = frames(&bytes).next().unwrap_or_default();
-                Ok(Found::Sheet(decode(&self.key, &self.place(&stem.text), signed)?, len))
+        let decode = |signed: &[u8]| decode::<Sheet>(&self.key, &self.place(&stem.text), signed);
+        match self.on_pad(&self.sheet_path(stem), &stem.text)? {
+            OnPad::NoLink => Ok(Found::Nothing),
+            OnPad::Attribute(_, 0) | OnPad::Copied(None) => Ok(Found::Links(None)),
+            OnPad::Attribute(signed, len) => Ok(Found::Sheet(decode(&signed)?, len)),
+            OnPad::Copied(Some(signed)) => {
+                // The other records are about files that no copy has.
+                let mut sheet = decode(&signed)?;
+                sheet.parts.retain(|kind, _| Some(*kind) == number_of(NAME));
+                Ok(Found::Links(Some(sheet)))
             }
         }
-    }
-
-    /// `rsync -a` and `tar` leave attributes out. The other records are about files that no copy has.
-    fn copied_sheet(&self, stem: &Stem) -> io::Result<Option<Sheet>> {
-        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let pad = match rustix::fs::open(self.sheet_path(stem), flags, Mode::empty()) {
-            Err(Errno::LOOP) => None,
-            opened => unless_absent(opened)?,
-        };
-        let (mut bytes, place) = (Vec::new(), self.place(&stem.text));
-        pad.map(|it| std::fs::File::from(it).read_to_end(&mut bytes)).transpose()?;
-        let mut sheet = frames(&bytes).filter_map(|it| decode::<Sheet>(&self.key, &place, it).ok()).last();
-        sheet.iter_mut().for_each(|it| it.parts.retain(|kind, _| Some(*kind) == number_of(NAME)));
-        Ok(sheet)
     }
 
     /// Every sheet that may have one of these `kinds`. Read them before the links, to which a sheet's records may be moving.

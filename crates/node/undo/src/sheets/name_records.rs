@@ -110,7 +110,7 @@ impl NameRecords {
         let stored = self.stored.as_ref();
         let is_changed = |it: &&Sheet| stored.map_or(!it.parts.is_empty(), |(stored, _)| stored != *it);
         let Some(sheet) = self.sheet.as_ref().filter(is_changed) else { return Ok(()) };
-        let mut bytes = self.records.frame_sheet(&self.stem, sheet);
+        let mut bytes = self.records.frame_for_pad(&self.stem.text, sheet).expect("a name is short");
         let copy = sheet.has(NAME).then(|| bytes.clone()).unwrap_or_default();
         if let Some((_, len)) = stored.filter(|(stored, _)| stored.has(NAME) == sheet.has(NAME)) {
             bytes.resize(bytes.len().max(*len), 0);
@@ -120,7 +120,8 @@ impl NameRecords {
             }
         }
         bytes.resize(bytes.len() + SPARE_BYTES, 0);
-        let (place, replaces) = ((&self.records, &self.stem), stored.is_some());
+        let spot = self.stem.spot();
+        let (place, replaces) = ((&self.records, &spot), stored.is_some());
         let is_first = match output {
             None if !replaces => return Err(io::ErrorKind::Interrupted.into()),
             None => None,
@@ -143,7 +144,7 @@ impl NameRecords {
     }
 
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
-        let (path, attribute) = (self.records.sheet_path(&self.stem), self.stem.attribute());
+        let (path, attribute) = (self.records.sheet_path(&self.stem), self.stem.spot().attribute);
         let replaced = rustix::fs::lsetxattr(path, attribute, bytes, XattrFlags::REPLACE);
         self.records.remembered.iter().for_each(|it| it.forget_logs(&self.records.directory.join("sheets")));
         Ok(replaced?)

@@ -74,7 +74,15 @@ impl RefillLock {
 
     /// It does not wait.
     pub(crate) fn take(records: &Records, name: &Name) -> io::Result<Option<Self>> {
-        let is_first = records.create_with(&Key::of_name(name, Self::KIND), |it| crate::link::mark(it))?;
+        Self::take_by(records, name, |key| records.put_mark(key))
+    }
+
+    pub(crate) fn take_by(
+        records: &Records,
+        name: &Name,
+        put_mark: impl FnOnce(&Key) -> io::Result<bool>,
+    ) -> io::Result<Option<Self>> {
+        let is_first = put_mark(&Key::of_name(name, Self::KIND))?;
         Ok(is_first.then(|| Self { records: records.clone(), name: name.clone() }))
     }
 }
