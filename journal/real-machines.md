@@ -151,3 +151,14 @@ Both wrong answers came from deciding whose bytes a file holds. The rollback ren
 gone, so after two minutes the job's own writes looked like somebody else's. And logs were judged by their contents before the power cut was
 considered, although a cut keeps any part of the notes and any part of the log. The second is rare, and a build without its fix also passed
 that round, so the evidence for the fix is a test that builds the state by hand. No test on one machine had waited two minutes, or torn a file.
+
+## 9. The brief's 4,000 ranks
+
+**The questions,** written before any machine was borrowed. One machine cannot answer them, since its nodes share a disk and have no network between them.
+
+1. Do 500 machines with eight ranks each, all writing files, end right through a machine destroyed in mid-snapshot, the coordinator's death, a partition,
+   3 s of marker skew, a slow disk and a power cut of all? Is any machine wrongly given up?
+2. Where does the time of a start, a snapshot and a restore go at that size, and how do they grow from 16 machines, beside a plain copy of the same bytes?
+3. How long are the pauses on separate machines that have a core for each rank?
+
+Sixteen machines come first, to try the scripts and as the yardstick.

@@ -1,6 +1,7 @@
 //! What a long-running command sets up for itself: its event loop, and a node's log.
 
 use cutline_agent::Layout;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 /// Does not wait for threads that are stuck on a disk or a full pipe.
 pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
@@ -24,6 +25,9 @@ pub(crate) fn keep_log(layout: &Layout, node: &str) {
             .with_writer(file)
             .with_max_level(level)
             .log_internal_errors(false)
+            .finish()
+            // At `debug` the libraries would log every frame that goes to etcd, and bury cutline's own lines.
+            .with(Targets::new().with_default(level.min(tracing::Level::INFO)).with_target("cutline", level))
             .init();
     }
 }
