@@ -86,7 +86,9 @@ def carry(cluster):
     host = next(it["node"] for it in reversed(cluster.events("rank_started")) if it["node"] != cluster.coordinator())
     frozen = [cluster.agent(host), cluster.agent(cluster.coordinator())]
     for what, agent in zip(["host", "coordinator"], frozen):
-        cluster.report(what, "restore_finished", lambda: cluster.signal([agent], signal.SIGSTOP))
+        # A spare that coordinates has no ranks, so its loss costs only an election.
+        has_ranks = any(cluster.agent(it["node"]) is agent for it in cluster.events("rank_started"))
+        cluster.report(what, "restore_finished" if has_ranks else "coordinator_elected", lambda: cluster.signal([agent], signal.SIGSTOP))
         cluster.report("commit", "snapshot_committed")
     cluster.signal(frozen, signal.SIGCONT)
     cluster.report("end", "job_finished", (cluster.folder / "stop").touch)

@@ -1,6 +1,6 @@
 //! A thousand small machines, on which a call costs time and a first call takes seconds: P9 and P14.
 
-use cutline_protocol::{Event, Interval};
+use cutline_protocol::{Block, Event, Interval};
 use cutline_sim::{Group, Machine, Setup, millis, secs};
 
 fn thousand() -> Setup {
@@ -114,4 +114,25 @@ fn with_slack_a_starved_coordinator_keeps_its_office_and_a_death_that_is_seen_ta
     let victim = group.worker();
     group.kill(victim);
     assert!(group.until_lost(victim) < secs(1));
+}
+
+#[test]
+fn the_coordinator_is_the_last_to_get_ranks_or_copies_and_a_voter_the_last_but_one() {
+    let mut group = Setup { is_traced: false, ranks: 100, pace: secs(1), ..Setup::of(100, 3) }.running();
+    group.next_commit();
+    let coordinator = group.coordinator();
+    assert!((0..100).all(|block| !group.holders(Block(block)).contains(&coordinator)));
+
+    let is_free = |it: &Machine| *it != coordinator && !group.hosts().contains(it);
+    let mut heirs = Vec::from_iter(group.machines().filter(is_free));
+    assert_eq!(heirs.len(), 2);
+    group.set_vote(heirs[0], true);
+    group.pass(secs(1));
+    heirs.reverse();
+    for (heir, block) in heirs.into_iter().chain([coordinator]).zip([20, 30, 40]) {
+        group.destroy(group.hosts()[block]);
+        group.next_restore();
+        assert_eq!(group.hosts()[block], heir);
+        group.next_commit();
+    }
 }

@@ -115,6 +115,16 @@ impl Members {
         self.entries.get(&life).is_some_and(|entry| !entry.is_given_up)
     }
 
+    /// The nodes that have much to do for a large group, busiest first: the coordinator, and then the ledger's voters.
+    /// That takes several percent of a core, and all ranks would wait for one that had to share it.
+    pub(super) fn busy_with_group(&self) -> Vec<AgentInstance> {
+        if Crowd::among(self.roster.len()).is_empty() {
+            return Vec::new();
+        }
+        let voters = self.facts().filter(|it| it.has_vote).map(|it| it.member.life);
+        [self.me].into_iter().chain(voters.filter(|&it| it != self.me)).collect()
+    }
+
     pub(super) fn has_name(&self, name: &str) -> bool {
         self.roster.iter().any(|member| member.name == name)
     }

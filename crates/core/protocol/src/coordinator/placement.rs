@@ -127,6 +127,12 @@ pub(super) fn plan_avoiding(
         || !(record.hosts.is_empty() || members.is_new() || members.facts().any(|it| it.has_own_directories));
     let may_pack = settings.pack && (record.commit.is_some() || may_pack_unsaved());
     let missing_piece = check_pieces(record, members, &holders);
+    // As many of the busiest nodes stay spares as the blocks can do without.
+    let is_usable = |member: &&Member| !is_avoided(member) && !members.is_impaired(member.life);
+    let usable = BTreeSet::from_iter(free.values().copied().filter(is_usable).map(|it| it.life));
+    let surplus = usable.len().saturating_sub(hosts.iter().filter(|it| it.is_none()).count());
+    let spared =
+        Vec::from_iter(members.busy_with_group().into_iter().filter(|it| usable.contains(it)).take(surplus));
     // A block that was packed can be packed again, so it takes no machine that another needs, nor one that is avoided.
     let mut taken = BTreeSet::new();
     let was_packed =
@@ -144,6 +150,7 @@ pub(super) fn plan_avoiding(
         let holders =
             record.committed_piece(block).map_or(&[][..], |piece| holders.of(piece)).iter().copied();
         let spare = (holders.filter(|holder| free.contains_key(&natural_order(&holder.name))).find(is_fit))
+            .or_else(|| free.values().copied().filter(|it| !spared.contains(&it.life)).find(is_fit))
             .or_else(|| free.values().copied().find(is_fit))
             .or_else(|| {
                 free.values()

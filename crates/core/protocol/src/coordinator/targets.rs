@@ -98,6 +98,8 @@ pub(super) struct Targets<'m> {
     ring: Vec<&'m Member>,
     /// How many pieces of other nodes' blocks each node holds or has been given, by snapshot.
     burdens: BTreeMap<(Epoch, AgentInstance), usize>,
+    /// A large group's coordinator. Taking a copy can delay its heartbeat for so long that it is deposed.
+    busiest: Option<AgentInstance>,
 }
 
 impl<'m> Targets<'m> {
@@ -114,7 +116,7 @@ impl<'m> Targets<'m> {
                 *burdens.entry((piece.snapshot, life)).or_default() += 1;
             }
         }
-        Self { now, members, ring, burdens }
+        Self { now, members, ring, burdens, busiest: members.busy_with_group().first().copied() }
     }
 
     /// A partner by choice, and otherwise the first node from the far side of the ring on that gives no trouble, is
@@ -146,13 +148,14 @@ impl<'m> Targets<'m> {
                 self.members.is_avoided(self.now, target.life) || self.members.is_impaired(target.life),
                 is_neighbour(target),
                 shares,
+                Some(target.life) == self.busiest,
             )
         };
         let stride = (length * expected.len().max(1) / copies_wanted).max(1);
         let (before, after) = self.ring.split_at((self.place_of(&source.name)? + stride) % length);
         let partners = partners.iter().filter_map(|name| self.ring.get(self.place_of(name)?));
         let candidates = || partners.clone().chain(after).chain(before).copied().filter(is_possible);
-        let flawless = candidates().find(|target| drawbacks(target) == (None, false, false, 0));
+        let flawless = candidates().find(|target| drawbacks(target) == (None, false, false, 0, false));
         flawless.or_else(|| candidates().min_by_key(|target| drawbacks(target)))
     }
 
