@@ -15,6 +15,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [restoring-sooner](restoring-sooner.md) | Using the seconds in which a dead node is waited for |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
+| [busy-coordinator](busy-coordinator.md) | Why the coordinator of 500 machines was deposed, and why it now runs no ranks |
 | [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
 | [far-copies](far-copies.md) | Keeping copies, and etcd's members, away from their neighbours |
 | [choosing-the-interval](choosing-the-interval.md) | What `--interval auto` knows of a snapshot's cost |
@@ -140,6 +141,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | | |
 |---|---|
 | [real-machines](real-machines.md) | Every run on separate machines, the failed ones too |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a start, a snapshot and a restore at 4,000 ranks, beside the limit |
 | [outside-check](outside-check.md) | A check that was written from the documents alone |
 | [outside-check-afresh](outside-check-afresh.md) | A second such check, with new programs, promise by promise |
 | [outside-check-ordinary-week](outside-check-ordinary-week.md) | A third: chains, archivers, shared logs and other users; and why the code for files did not shrink |

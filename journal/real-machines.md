@@ -162,3 +162,8 @@ that round, so the evidence for the fix is a test that builds the state by hand.
 3. How long are the pauses on separate machines that have a core for each rank?
 
 Sixteen machines come first, to try the scripts and as the yardstick.
+
+**Sixteen machines and four spares (40a6da01),** with 128 ranks of 32 MB. A host and then the coordinator were destroyed, and then all lost their power. A stop flag that we made 40 s later stopped the run with 65,
+which was a known issue, and the cure that the message named worked. The checksum was right. The files went unchecked, because we gave the checker the last step that had been printed, which was of lost work.
+
+**Five hundred (40a6da01).** [The coordinator was starved](busy-coordinator.md), so the faults had to wait for a fix. [The tables](where-the-time-goes.md) have the times.

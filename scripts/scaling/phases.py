@@ -22,6 +22,7 @@ from statistics import median
 from typing import Any
 
 Json = dict[str, Any]
+CLOCKS_APART_S = 0.2
 SNAPSHOT_PHASES = {
     "prepared": r"Saving\(Epoch\({n}\), Prepared",
     "cut": r"Saving\(Epoch\({n}\), Counted",
@@ -105,7 +106,7 @@ def shares(machines: list[Machine], since: float, until: float) -> list[str]:
 def phase_rows(title: str, phases: dict[str, str], machines: list[Machine], since: float, until: float) -> None:
     before = since
     for phase, pattern in phases.items():
-        found = {it.name: [time for time, text in it.log if since <= time <= until + 0.2 and re.search(pattern, text)] for it in machines}
+        found = {it.name: [time for time, text in it.log if since - CLOCKS_APART_S <= time <= until + CLOCKS_APART_S and re.search(pattern, text)] for it in machines}
         ends = {name: times[-1] for name, times in found.items() if times}
         if ends:
             most, last = at(list(ends.values()), 0.9), max(machines, key=lambda it: ends.get(it.name, 0))
