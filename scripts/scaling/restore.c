@@ -1,6 +1,7 @@
-/* restore LOAD AMOUNT: a job that waits for ../go, works on files, and waits for ../end. It fails after a wrong restore.
+/* restore LOAD AMOUNT MIB: each rank holds so much memory, waits for ../go, works on files, and waits for ../end.
+ * The job fails after a wrong restore.
  *
- *   memory       each rank holds AMOUNT MiB, and writes no file
+ *   none         no rank writes a file
  *   logs         each rank appends AMOUNT lines to a log that it had open at the snapshot
  *   temporaries  the ranks make and delete AMOUNT files
  *   files        the ranks make AMOUNT files, ten to a directory
@@ -45,7 +46,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
     const char *load = argv[1];
-    long amount = atol(argv[2]), words = strcmp(load, "memory") ? 0 : amount << 17;
+    long amount = atol(argv[2]), words = atol(argv[3]) << 17;
     uint64_t *state = malloc(words * 8 + 1);
     int log = -1, fd;
     for (long at = 0; at < words; at++) state[at] = word(at);

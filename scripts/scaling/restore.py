@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""restore.py CUTLINE LOAD:NODES:RANKS:SIZE...
+"""restore.py CUTLINE LOAD:NODES:RANKS:AMOUNT:MIB...
 
 Times restores on local nodes, in $TMPDIR, and prints a line for each size. The loads are those of restore.c.
 A job takes a snapshot, does its work on files, and loses a host. It must then end with the right answer.
@@ -22,13 +22,13 @@ PATIENCE_S = 300
 
 class Job:
     def __init__(self, cutline: str, folder: Path, size: str) -> None:
-        load, nodes, ranks, amount = size.split(":")
+        load, nodes, ranks, amount, mib = size.split(":")
         self.cutline, self.folder = cutline, folder
         options = f"run --allow-memory-store --local-nodes {nodes} --spares 1 --interval off -n {ranks}"
         places = ["--dir", str(folder / "state"), "--events", str(folder / "events")]
         (folder / "work").mkdir()
         with open(folder / "stdout", "w") as out, open(folder / "stderr", "w") as err:
-            command = [cutline, *options.split(), *places, "../restore", load, amount]
+            command = [cutline, *options.split(), *places, "../restore", load, amount, mib]
             work = folder / "work"
             self.process = subprocess.Popen(command, cwd=work, stdin=subprocess.DEVNULL, stdout=out, stderr=err)
 

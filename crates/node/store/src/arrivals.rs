@@ -1,17 +1,22 @@
-//! The text of fetched chunks that ranks are about to load, so that a spare need not read back what it has just written.
+//! The text of chunks that ranks are about to load.
 //!
-//! A fetch has to open each chunk to check it, and here it opens it into memory that lasts. A chunk is given out once, so this
-//! shrinks as the ranks grow. Whatever is not here is read from the disk.
+//! A spare keeps here what it fetches, and so need not read it back. Any other host reads ahead while the job's files are rolled
+//! back. A chunk is given out once, so this shrinks as the ranks grow. Whatever is not here is read from the disk.
 
 use crate::buffer::is_memory_short;
 use crate::hash::Hash;
+use crate::index::Chunk;
+use crate::patch::Item;
+use crate::read::READS_AHEAD;
+use crate::reader::PackReader;
 use crate::{Store, lock};
 use cutline_chunk::{Keys, TRAILER_BYTES};
-use cutline_protocol::PieceName;
+use cutline_protocol::{Digest, PieceName};
 use memmap2::{Advice, MmapMut};
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::{Duration, Instant};
 
 const SLAB_BYTES: usize = 8 << 20;
@@ -19,6 +24,7 @@ const SLAB_BYTES: usize = 8 << 20;
 const UNKEPT_BYTES: usize = 64 << 20;
 /// The ranks are loaded within a few seconds, unless the node that they were to leave has answered after all.
 const PATIENCE: Duration = Duration::from_secs(10);
+const READERS_MAX: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Arrivals(Mutex<Option<Kept>>);
@@ -50,6 +56,57 @@ impl Store {
             let (texts, slabs, bytes_max) = (HashMap::new(), Arc::new(()), bytes_max as usize);
             *kept = Some(Kept { piece, bytes_max, arrived_bytes: 0, texts, slabs, used_at });
         }
+    }
+
+    /// Reads the images of a piece that is about to be loaded, and keeps up to so much of them. It returns when that `is_wanted`
+    /// no more and its thread is unparked, and until then nothing of the piece expires. Any error is left for the loading to find.
+    pub fn read_ahead(
+        &self,
+        (name, digest): (PieceName, Digest),
+        (is_image, bytes_max): (fn(&str) -> bool, u64),
+        is_wanted: impl Fn() -> bool + Sync,
+    ) {
+        self.expect_to_load(name, bytes_max);
+        let piece = self.piece(name, Some(digest)).ok();
+        let is_on_disk =
+            |hash: &Hash| !self.arrivals().has(*hash) && self.recalls().place(*hash, false).is_none();
+        let parts = piece.iter().flat_map(|piece| {
+            let chunks = |items: &Vec<Item>| {
+                let hashes = items.iter().filter_map(Item::as_whole).filter(is_on_disk);
+                Vec::from_iter(hashes.filter_map(|hash| piece.index.chunk(hash)))
+            };
+            Vec::from_iter(
+                piece.index.contents.parts.iter().filter(|(name, _)| is_image(name)).map(|it| chunks(it.1)),
+            )
+        });
+        let is_large = |chunks: &Vec<Chunk>| {
+            chunks.iter().map(|it| it.place.length as usize).sum::<usize>() > UNKEPT_BYTES
+        };
+        let (parts, is_wanted) = (Vec::from_iter(parts.filter(is_large)), &is_wanted);
+        lock(&self.arrivals().0)
+            .iter_mut()
+            .filter(|_| !parts.is_empty())
+            .for_each(|it| it.arrived_bytes = UNKEPT_BYTES);
+        thread::scope(|scope| {
+            for share in parts.chunks(parts.len().div_ceil(READERS_MAX).max(1)) {
+                let read = move || share.iter().try_for_each(|chunks| self.keep_all(name, chunks, is_wanted));
+                // Without the thread, they are read later.
+                let _ = thread::Builder::new().name("read-ahead".into()).spawn_scoped(scope, read);
+            }
+            while is_wanted() {
+                lock(&self.arrivals().0).iter_mut().for_each(|it| it.used_at = Instant::now());
+                thread::park_timeout(Duration::from_secs(1));
+            }
+        });
+    }
+
+    fn keep_all(&self, piece: PieceName, chunks: &[Chunk], is_wanted: impl Fn() -> bool) -> Option<()> {
+        let (mut reader, mut slab) = (PackReader::new(self.folder()), OpenSlab::default());
+        reader.expect(chunks.iter().map(|it| it.place), READS_AHEAD);
+        chunks.iter().try_for_each(|&chunk| {
+            let sealed = is_wanted().then(|| reader.read_sealed(chunk).ok())??;
+            self.arrivals().open((piece, &self.folder().keys), (chunk.hash, sealed), &mut slab).map(drop)
+        })
     }
 
     /// For when the ranks have been loaded.
