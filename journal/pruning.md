@@ -4,7 +4,7 @@
 The terms were that no case becomes wrong, that no job stops which is alone, that every stop leaves the commit usable, and that a habit turns into a stop only
 where `--beside` serves it better. Viewers, deliveries under new names, a stop flag and scripts that ask have to go on.
 
-**The finding.** Under those terms about a tenth of it could go. The survey's own column "what users lose" has wrong results in it, and most of what it called
+**The finding.** Under those terms about 1,850 lines could go, and 1,000 took their place. The survey's own column "what users lose" has wrong results in it, and most of what it called
 guesses and repairs is *detection*: the code that tells another program's change from the job's own. A stop needs that as much as a repair does.
 
 ## What has gone
@@ -41,6 +41,11 @@ The first plan was a stop under `redo` too. But then the same archiver would sto
 ### Two more rules
 - **`redo` waits for any change of a log that the job reads** ([B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md)). That was refused earlier because it stops for a colleague's line, which `--beside` now serves.
 - **A power cut brings no warning for a file whose seal has lasted.** On 16 machines there had been one for each history file. The copy is still made, since a seal does not show an edit during the job's own write.
+
+### Slow snapshots after a loss of many files (B2740)
+After a restore that had lost 760 small files, the next snapshot stayed open for over 142 s on a busy disk. Each kept file waited for three syncs, one after another. Those, and the
+comparison with receipts, now run on many threads. A second part remains: each snapshot after a loss reads all records of names since the last commit, to follow the job's renames. A job that
+has had no loss did that only for a warning, and now does it for 100 names a snapshot on average. None of this was timed.
 
 ## What has to stay
 These were decided by reading the code and its tests, and no deletion was built.

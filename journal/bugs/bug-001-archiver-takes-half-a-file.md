@@ -77,3 +77,5 @@ It also hands a script the lost work's version for good, which is not the run's 
 **What was left open, since.** Every file that is made again is now copied out, whatever its time of access, and the hour and the limits are gone: see [kept-files.md](../kept-files.md).
 
 **Found by** the review of the rollback beside other programs, at 493d1ef.
+
+**Since then,** the repairs while the job runs, and the copies beside its files, [have gone](../pruning.md).

@@ -71,12 +71,11 @@ impl Model {
         self.step(step);
     }
 
-    /// No snapshot commits without them.
+    /// The snapshot that finds them gone gives way to a restore.
     fn miss_them_at_a_snapshot(&mut self) {
-        let commits = self.job.all("snapshot_committed").len();
         self.job.cutline("snapshot");
+        self.job.next("snapshot_aborted");
         self.job.next("restore_finished");
-        assert_eq!(self.job.all("snapshot_committed").len(), commits);
     }
 
     #[track_caller]
