@@ -162,7 +162,7 @@ impl Labels {
 
     pub(crate) fn xattrs_of(fd: BorrowedFd) -> io::Result<Option<u64>> {
         // Few files have any, and a descriptor that can say so spares a walk through `/proc`.
-        match rustix::fs::flistxattr(fd, &mut [0; 0]) {
+        match rustix::fs::flistxattr_query(fd) {
             Ok(0) => Ok(Some(0)),
             _ => Ok(Self::new(0, xattrs(&magic_link(fd))?.as_ref()).xattrs),
         }
