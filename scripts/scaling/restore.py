@@ -3,6 +3,7 @@
 
 Times restores on local nodes, in $TMPDIR, and prints a line for each size. The loads are those of restore.c.
 A job takes a snapshot, does its work on files, and loses a host. It must then end with the right answer.
+KEEP=1 leaves its folder, where the nodes' logs have the time of each stage of the rollback.
 """
 
 import json
@@ -81,8 +82,6 @@ def run(cutline: str, size: str) -> None:
     finally:
         job.process.send_signal(signal.SIGINT)
         job.process.wait()
-        # `KEEP` leaves the folder with the nodes' logs; there is no gain to measure. Off because it takes up room.
-        # Set it to see the stages, as for journal/where-a-restore-goes.md.
         if not os.environ.get("KEEP"):
             shutil.rmtree(folder)
 
