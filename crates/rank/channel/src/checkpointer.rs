@@ -52,6 +52,8 @@ impl Endpoint {
         if let Some(link_broker) = &link_broker {
             fds[2] = PollFd::new(link_broker, PollFlags::IN);
         }
+        let gap =
+            if gap >= crate::rounds::GAP_TRUSTING { cutline_guest::background::until_look(gap) } else { gap };
         let _ = poll(&mut fds, Timespec::try_from(gap.min(timeout)).ok().as_ref());
         if !fds[0].revents().is_empty() {
             let _ = rustix::io::read(self.checkpointer_event(), &mut [0; 8]);

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 const GAP_WORKING: Duration = Duration::from_micros(20);
 const GAP_ALERT: Duration = Duration::from_millis(10);
 /// While the program keeps finishing its work itself. Each round takes a core from some rank for a moment.
-const GAP_TRUSTING: Duration = Duration::from_millis(50);
+pub(crate) const GAP_TRUSTING: Duration = Duration::from_millis(50);
 /// Also how long a broken connection can go unnoticed by a rank that computes.
 const GAP_RESTING: Duration = Duration::from_millis(500);
 /// A program that has left work lying will do so again, and should not have to wake the checkpointer each time.
@@ -68,7 +68,7 @@ impl Rounds {
         exchange.transport.expect_news();
         exchange.progress();
         let peers = &mut exchange.peers;
-        if now.duration_since(self.tidied) >= GAP_RESTING {
+        if now.duration_since(self.tidied) >= GAP_RESTING * 9 / 10 {
             self.tidied = now;
             peers.tidy();
         }

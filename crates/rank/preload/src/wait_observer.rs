@@ -13,8 +13,8 @@ use std::ffi::c_long;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// A waiting thread polls many times in this long, even on a busy machine.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A waiting thread polls many times in this long, even on a busy machine. It is a little under one of the checkpointer's rests.
+const LOOK_EVERY: Duration = Duration::from_millis(450);
 /// By then an MPI has started what it had queued, except for Open MPI's nonblocking collectives behind a blocking send.
 /// A thread gets this far without sleeping, and an error costs only one snapshot.
 const POLLS_TO_REFUSE_A_CUT: u32 = 16;

@@ -199,7 +199,7 @@ pub async fn read(spool: &Path, offset: u64) -> Vec<u8> {
                 bytes.truncate(len);
                 return bytes;
             }
-            _ => tokio::time::sleep(LOOK_EVERY).await,
+            _ => tokio::time::sleep(crate::clock::until_look(LOOK_EVERY)).await,
         }
     }
 }

@@ -217,7 +217,7 @@ fn tick(shared: &Weak<Shared>) {
             shared.console.lock().unwrap().0.handle_tick();
         }
         drop(shared);
-        std::thread::sleep(TICK);
+        std::thread::sleep(clock::until_look(TICK));
     }
 }
 

@@ -10,13 +10,14 @@ pub(crate) use link::echo;
 
 use crate::inputs::Inputs;
 use crate::{Config, UNWATCHED_THREAD};
+use cutline_guest::background::until_next;
 use cutline_net::Network;
 use cutline_protocol::{Load, Member, Rate, Rates, Report};
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::Hash;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// From one probe to the next, unless the last found its device saturated.
@@ -89,13 +90,6 @@ fn report_for_ever(shared: &Weak<Shared>, inputs: &Inputs) {
         tracing::trace!("{rates:?}");
         inputs.report(Report::Rates(rates));
     }
-}
-
-/// All machines probe at the same time of day. Ranks that wait for each other then lose that moment once, and not
-/// once for each machine.
-fn until_next(period: Duration) -> Duration {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    period - Duration::from_nanos((now.as_nanos() % period.as_nanos()) as u64)
 }
 
 /// The last few probes of one device, newest first.

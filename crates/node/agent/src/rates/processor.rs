@@ -2,6 +2,7 @@
 //! when it wants one. Neither depends on how much work the program gives it.
 
 use super::{identify, numbers, read};
+use crate::proc_files::ProcFiles;
 use cutline_protocol::{Load, Rate};
 use std::collections::{BTreeMap, VecDeque};
 use std::hint::black_box;
@@ -17,6 +18,7 @@ const ROUNDS: usize = 2;
 pub(super) struct Meter {
     /// Oldest first.
     samples: VecDeque<Sample>,
+    files: ProcFiles,
 }
 
 struct Sample {
@@ -38,7 +40,8 @@ struct Usage {
 impl Meter {
     pub(super) fn read(&mut self, loads: &BTreeMap<u32, Load>) -> (Option<Rate>, Option<Load>) {
         let pids = loads.keys().copied().chain([std::process::id()]);
-        let usage = pids.filter_map(|pid| Some((pid, Usage::of(pid)?))).collect();
+        let usage = pids.filter_map(|pid| Some((pid, Usage::of(pid, &mut self.files)?))).collect();
+        self.files.end_round();
         self.samples.drain(..self.samples.len().saturating_sub(ROUNDS));
         self.samples.push_back(Sample { at: Instant::now(), steps_per_second: calculate(), usage });
         let busiest = loads.iter().max_by_key(|(_, load)| load.busy_percent);
@@ -71,13 +74,18 @@ fn share_of(pid: u32, first: &Sample, last: &Sample, cores: u32) -> Option<f64> 
 }
 
 impl Usage {
-    fn of(pid: u32) -> Option<Self> {
-        let times = numbers(&read(&format!("/proc/{pid}/schedstat")));
-        let ticks = crate::proc_stat::of(pid).map(|it| it.utime + it.stime)?;
+    fn of(pid: u32, files: &mut ProcFiles) -> Option<Self> {
+        let times = numbers(&files.read(format!("/proc/{pid}/schedstat")));
+        let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+        // SAFETY: each call fills in its last argument.
+        let has_clock = unsafe {
+            libc::clock_getcpuclockid(pid as i32, &mut clock) == 0
+                && libc::clock_gettime(clock, &mut time) == 0
+        };
         Some(Self {
             ran: *times.first()? as f64 / 1e9,
             delayed: *times.get(1)? as f64 / 1e9,
-            all_threads_ran: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
+            all_threads_ran: has_clock.then_some(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)?,
         })
     }
 }

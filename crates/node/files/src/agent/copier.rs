@@ -41,11 +41,17 @@ pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
     super::start_thread(move || {
         let mut last = Instant::now();
         while copier.take_requests().is_some() {
+            let is_idle = copier.files.values().all(|it| it.due.is_none());
             let earned =
                 std::mem::replace(&mut last, Instant::now()).elapsed().as_secs_f64() * ALLOWANCE_BYTES_PER_S;
             copier.allowance_bytes = (copier.allowance_bytes + earned as u64).min(ALLOWANCE_BYTES_MAX);
             copier.serve();
-            std::thread::sleep(POLL);
+            match is_idle {
+                true => {
+                    super::waiting::for_files(&copier.roster, |it| [&it.open_outputs, &it.closed_outputs])
+                }
+                false => std::thread::sleep(POLL),
+            }
         }
     });
 }

@@ -68,6 +68,7 @@ mod tree;
 mod unasked;
 mod undo_log;
 mod unfinished;
+mod waiting;
 mod watch_poller;
 
 pub use chunks::{ChunkHash, Sink};

@@ -19,7 +19,7 @@ pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
         };
         let (mut pause, mut incarnation) = (PAUSE_MIN, Default::default());
         loop {
-            std::thread::sleep(pause);
+            std::thread::sleep(pause - PAUSE_MIN + cutline_guest::background::until_look(PAUSE_MIN));
             let began = Instant::now();
             let mut look = |it: &mut Roster| {
                 incarnation = it.incarnation;

@@ -24,7 +24,7 @@ impl ReadLogs {
         let (watched, journals) = (Arc::downgrade(&this), Vec::from_iter(layout.journals()));
         super::start_thread(move || {
             while watched.upgrade().map(|it| it.catch_up(&journals)).is_some() {
-                std::thread::sleep(ROUND);
+                std::thread::sleep(cutline_guest::background::until_look(ROUND));
             }
         });
         this

@@ -66,6 +66,7 @@ impl Roster {
         Page::within(&attached.page).lease_end_ns.store(self.lease.end_ns.load(SeqCst), SeqCst);
         Page::within(&attached.page).has_notice.store(self.has_notice, SeqCst);
         self.ranks.insert(rank, attached);
+        super::waiting::handle_new_rank();
         // Every block is loaded before any rank runs, so the ranks that came earlier learn of it in time.
         let lists_uses = self.lists_uses || self.blocks.len() > 1;
         self.ranks.values().for_each(|rank| Page::within(&rank.page).lists_uses.store(lists_uses, SeqCst));
