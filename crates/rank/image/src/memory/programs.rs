@@ -83,6 +83,10 @@ pub fn note_mapping(number: libc::c_long, arguments: &Arguments, result: isize) 
     };
     if let Ok(start) = usize::try_from(result) {
         copies_in(start..start.saturating_add(length)).for_each(|it| it.is_gone.store(true, SeqCst));
+        let [_, _, access, flags, ..] = arguments.map(|it| it as i32);
+        if number == libc::SYS_mmap && access & libc::PROT_WRITE != 0 && flags & libc::MAP_ANONYMOUS != 0 {
+            super::dense::note_allocation(length);
+        }
     }
 }
 

@@ -24,6 +24,7 @@ pub unsafe fn madvise(number: libc::c_long, arguments: Arguments) -> isize {
     let [start, length, advice, ..] = arguments;
     match advice as i32 {
         MADV_DONTFORK | MADV_WIPEONFORK => SUSPECTED.store(true, SeqCst),
+        libc::MADV_NOHUGEPAGE => super::dense::IS_UNWANTED.store(true, SeqCst),
         MADV_DONTNEED | MADV_DONTNEED_LOCKED => {
             // No restore may come between the look at the pages and the call.
             let _shield = CriticalSection::raise();

@@ -10,7 +10,7 @@ use cutline_guest::background::sleep;
 use libc::siginfo_t;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Tells the signals of these timers from those of a lease's.
 const MARK: usize = 1;
@@ -23,7 +23,7 @@ impl Breaths {
     /// Returns once the threads have run for `time`, and are frozen again. Without timers they do not run at all.
     pub fn allow(
         &mut self,
-        frozen: Frozen,
+        mut frozen: Frozen,
         time: Duration,
         patience: Duration,
     ) -> Result<Frozen, FreezeError> {
@@ -37,7 +37,9 @@ impl Breaths {
         }
         let end_ns = boot_time_ns() + time.as_nanos() as u64;
         self.0.values().for_each(|timer| timer.set(end_ns));
+        cutline_guest::gaps::note_stop(frozen.since);
         park::thaw_until(end_ns);
+        frozen.since = Instant::now() + time;
         while let Some(left_ns) = end_ns.checked_sub(boot_time_ns()) {
             sleep(Duration::from_nanos(left_ns));
         }
