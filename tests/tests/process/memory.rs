@@ -53,3 +53,26 @@ fn a_snapshot_that_cannot_fit_is_given_up_and_nothing_is_killed() {
     job.ends_as_a_plain_run();
     assert_eq!((limit.kills(), job.all("restore_started").len()), (0, 0));
 }
+
+#[test]
+fn an_array_that_is_being_filled_gets_huge_pages_as_a_whole_and_a_sparse_one_none() {
+    let mode = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or_default();
+    let workload = Workload::new(1, program("process/dense_and_sparse"));
+    let mut job = workload.protected().interval("off").start();
+    job.next("rank_started");
+    job.cue("begin");
+    job.prints("filled\n");
+    let smaps = format!("/proc/{}/smaps", job.pid_of(0));
+    let is_advised = |region: &str| {
+        let smaps = std::fs::read_to_string(&smaps).unwrap();
+        let mut lines = smaps.lines().skip_while(|line| !line.starts_with(region));
+        lines.find(|line| line.starts_with("VmFlags:")).expect("the region is in one piece").contains(" hg")
+    };
+    job.wait_until("the advice", |_| is_advised("210000000000-210006000000") == mode.contains("[madvise]"));
+    assert!(!is_advised("200000000000-200006000000"));
+    job.cue("grow");
+    job.snapshot_now();
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+}

@@ -23,7 +23,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(8);
 const WATCH: Duration = Duration::from_millis(500);
 /// A program that allocates and frees in each step is not watched more often.
 const FRUITLESS_WATCHES_MAX: u32 = 4;
-const FREEZE_PATIENCE: Duration = Duration::from_millis(5);
+const FREEZE_PATIENCE: Duration = Duration::from_millis(20);
+/// So often it tries again, if a thread would not stop.
+const RETRIES: u32 = 8;
 
 /// Since the checkpointer last looked.
 static ALLOCATED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -53,6 +55,7 @@ pub struct DenseWatch {
     looked_at: Instant,
     until: Instant,
     fruitless_watches: u32,
+    retries_left: u32,
 }
 
 impl DenseWatch {
@@ -72,6 +75,7 @@ impl DenseWatch {
             looked_at: now,
             until: now,
             fruitless_watches: 0,
+            retries_left: RETRIES,
         }
     }
 
@@ -133,7 +137,12 @@ impl DenseWatch {
             return is_any_left;
         }
         // Advice for a part of a region would split it, and the program's `mremap` would then fail. So none may change now.
-        let Ok(_frozen) = crate::freeze(FREEZE_PATIENCE) else { return true };
+        let Ok(_frozen) = crate::freeze(FREEZE_PATIENCE) else {
+            if let Some(left) = self.retries_left.checked_sub(1) {
+                (self.retries_left, self.due_bytes, self.faults) = (left, 0, 0);
+            }
+            return true;
+        };
         for region in allocated().into_iter().filter(|it| dense.contains(it) && !IS_UNWANTED.load(SeqCst)) {
             // SAFETY: the advice changes no byte.
             let _ = unsafe {

@@ -1,6 +1,7 @@
 //! Where a thread is bound once its rank has moved. The program goes on naming the processors that it had.
 
 use crate::continuity::addressed::about_thread;
+use crate::kernel;
 use cutline_guest::CriticalSection;
 use cutline_guest::detour::Arguments;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity};
@@ -64,6 +65,20 @@ pub(super) fn bind_again(thread: Option<Pid>, own: CpuSet, before: CpuSet, now: 
     let bind = |set| rustix::thread::sched_setaffinity(thread, &set).and_then(|()| sched_getaffinity(thread));
     if lies_in(own, before) || bind(own) != Ok(own) {
         let _ = bind(after_move(own, before, now));
+    }
+}
+
+/// Moves the checkpointer to the core that the main thread last ran on, and leaves it free to move again. Left to the kernel,
+/// those of several ranks would make their cuts on one core in turn, while the cores of their parked programs are idle.
+pub fn join_main_thread() {
+    let stat = kernel::read_about(rustix::process::getpid(), "stat").unwrap_or_default();
+    let core =
+        kernel::stat_field(&stat, 39).and_then(|it| it.parse().ok()).filter(|&it| it < CpuSet::MAX_CPU);
+    if let (Some(core), Ok(own)) = (core, sched_getaffinity(None))
+        && own.is_set(core)
+        && rustix::thread::sched_setaffinity(None, &set_of([core].into_iter())).is_ok()
+    {
+        let _ = rustix::thread::sched_setaffinity(None, &own);
     }
 }
 
