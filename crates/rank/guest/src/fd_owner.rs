@@ -4,12 +4,16 @@
 //! A descriptor is the program's if the program was given it, if it outlasts `exec`, or if it is open while our threads rest.
 
 use crate::syscall::bare;
-use rustix::fd::RawFd;
+use rustix::fd::{BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use rustix::fs::{Mode, OFlags, RawDir, fcntl_getfl, fstatfs};
+use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 /// Most of our descriptors are gone by then.
 const LOOK_EVERY: Duration = Duration::from_micros(200);
+/// These mean nothing for a file that is only read, so the kernel keeps them as a mark that no program sets.
+const BRIEF: OFlags = OFlags::SYNC.union(OFlags::ASYNC);
 /// Long enough for several looks.
 const REST_MIN: Duration = Duration::from_millis(1);
 
@@ -47,8 +51,54 @@ impl OurThread {
     }
 }
 
+/// Opens a file of `/proc` or `/sys` for reading. A child that is forked meanwhile does not keep it.
+pub fn open_briefly(path: impl rustix::path::Arg) -> rustix::io::Result<OwnedFd> {
+    rustix::fs::open(path, BRIEF | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// What our threads were doing just before a `fork`.
+pub struct Turns([u64; 2]);
+
+impl Turns {
+    pub fn now() -> Self {
+        Self(TURNS.each_ref().map(|turn| turn.load(SeqCst)))
+    }
+
+    fn have_rested_since(&self) -> bool {
+        self.0.iter().all(|turn| turn.is_multiple_of(2)) && self.0 == Self::now().0
+    }
+}
+
+/// B2741. A child that kept one could never be saved.
+fn close_brief_ones() {
+    const KERNELS_OWN: [i64; 4] =
+        [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP_SUPER_MAGIC, libc::CGROUP2_SUPER_MAGIC];
+    let Ok(list) = rustix::fs::open(c"/proc/self/fd", OFlags::CLOEXEC, Mode::empty()) else { return };
+    let mut room = [MaybeUninit::uninit(); 512];
+    let mut entries = RawDir::new(&list, &mut room);
+    while let Some(Ok(entry)) = entries.next() {
+        let Some(number) = entry.file_name().to_str().ok().and_then(|name| name.parse().ok()) else {
+            continue;
+        };
+        // SAFETY: it is open, and the thread that owns a brief one is not in this process.
+        unsafe {
+            let fd = BorrowedFd::borrow_raw(number);
+            if fcntl_getfl(fd).is_ok_and(|flags| flags.contains(BRIEF))
+                && fstatfs(fd).is_ok_and(|it| KERNELS_OWN.contains(&it.f_type))
+            {
+                rustix::io::close(number);
+            }
+        }
+    }
+    // SAFETY: it is ours. The C library's `close` may be intercepted.
+    unsafe { rustix::io::close(list.into_raw_fd()) };
+}
+
 /// A forked child has none of our threads, nor one that is borrowing numbers.
-pub fn begin_in_child() {
+pub fn begin_in_child(before: Turns) {
+    if !before.have_rested_since() {
+        close_brief_ones();
+    }
     PROCESS.store(0, SeqCst);
     TURNS.iter().chain([&LOANS_BEGUN, &LOANS_ENDED]).for_each(|it| it.store(0, SeqCst));
 }
@@ -117,6 +167,26 @@ pub fn is_unclaimed(fd: RawFd) -> bool {
 mod tests {
     use super::*;
     use rustix::fd::AsRawFd;
+
+    #[test]
+    fn a_child_closes_what_our_threads_had_open_and_keeps_the_same_file_of_the_programs() {
+        let (ours, programs) =
+            (open_briefly("/proc/meminfo").unwrap(), std::fs::File::open("/proc/meminfo").unwrap());
+        // SAFETY: the child makes only system calls.
+        let status = unsafe {
+            let (child, mut status) = (libc::fork(), 0);
+            if child == 0 {
+                let before = Turns::now();
+                OurThread::Checkpointer.work();
+                OurThread::Checkpointer.rest();
+                begin_in_child(before);
+                libc::_exit(i32::from(fcntl_getfl(&ours).is_ok() || fcntl_getfl(&programs).is_err()));
+            }
+            libc::waitpid(child, &mut status, 0);
+            status
+        };
+        assert_eq!(status, 0);
+    }
 
     #[test]
     fn a_descriptor_is_proved_once_and_a_childs_close_does_not_undo_that() {

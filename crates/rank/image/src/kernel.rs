@@ -40,7 +40,7 @@ impl Drop for File {
 }
 
 pub(crate) fn open(path: &CStr) -> io::Result<File> {
-    open_as(path, OFlags::RDONLY)
+    cutline_guest::fd_owner::open_briefly(path).map(own)
 }
 
 pub(crate) fn open_as(path: &CStr, flags: OFlags) -> io::Result<File> {

@@ -1,6 +1,6 @@
 //! Whether a thread outside MPI could still bring a waiting rank on, by the kernel's account in `/proc`.
 
-use rustix::fs::{Dir, Mode, OFlags};
+use rustix::fs::Dir;
 use std::os::fd::OwnedFd;
 
 #[derive(PartialEq)]
@@ -82,7 +82,7 @@ fn is_private_memory(address: usize) -> bool {
 }
 
 fn open(path: &str) -> Option<OwnedFd> {
-    rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()
+    cutline_guest::fd_owner::open_briefly(path).ok()
 }
 
 pub(crate) fn read(path: &str) -> Option<String> {

@@ -8,6 +8,7 @@ use cutline_guest::detour::syscall;
 use cutline_guest::{AGENT_FD, JOURNAL_FD};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::collections::BTreeSet;
+use std::io::Read;
 use std::ops::Range;
 use std::{fs, io};
 
@@ -98,7 +99,13 @@ fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 fn read(path: String) -> io::Result<String> {
-    Ok(String::from_utf8_lossy(&unless_gone(fs::read(path))?.unwrap_or_default()).into())
+    let mut bytes = Vec::new();
+    let count = unless_gone(open(path).and_then(|mut file| file.read_to_end(&mut bytes)))?;
+    Ok(String::from_utf8_lossy(&bytes[..count.unwrap_or(0)]).into())
+}
+
+fn open(path: String) -> io::Result<fs::File> {
+    Ok(cutline_guest::fd_owner::open_briefly(path)?.into())
 }
 
 /// `None` if it is gone.
@@ -131,7 +138,7 @@ pub(super) fn children_of_thread(pid: i32, thread: impl std::fmt::Display) -> io
 /// The list is only sure to be whole while the process is frozen.
 pub(super) fn children(pid: i32) -> io::Result<Vec<i32>> {
     // The C library's listing would take the program's `malloc`.
-    let Some(threads) = unless_gone(fs::File::open(format!("/proc/{pid}/task")))? else {
+    let Some(threads) = unless_gone(open(format!("/proc/{pid}/task")))? else {
         return Ok(Vec::new());
     };
     let mut all = Vec::new();
