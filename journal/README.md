@@ -113,6 +113,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [archive](archive.md) | Outliving an allocation, and going back |
 | [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
 | [short-memory](short-memory.md) | Slowing ranks evenly when memory is short, and the cap on the ring |
+| [idle-cost](idle-cost.md) | What cutline takes between snapshots |
+| [unchanged-memory](unchanged-memory.md) | Proofs that memory has not changed, and why none is used |
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
 | [login-node](login-node.md) | Reaching a job from another machine, with a derived key |

@@ -144,10 +144,7 @@ pub(super) fn other_cores(tasks: File, first: Option<usize>) -> ([usize; LANES_M
     let most_ticks = threads.iter().flatten().map(|it| it.0).max().unwrap_or(0);
     let (mut cores, mut count) = ([0; LANES_MAX], 0);
     for &(_, core) in threads.iter().flatten().filter(|it| it.0 * BUSY_SHARE >= most_ticks) {
-        if count < LANES_MAX
-            && first != Some(core as usize)
-            && !cores[..count].iter().any(|&it| it == core as usize)
-        {
+        if count < LANES_MAX && first != Some(core as usize) && !cores[..count].contains(&(core as usize)) {
             (cores[count], count) = (core as usize, count + 1);
         }
     }
