@@ -151,3 +151,19 @@ Both wrong answers came from deciding whose bytes a file holds. The rollback ren
 gone, so after two minutes the job's own writes looked like somebody else's. And logs were judged by their contents before the power cut was
 considered, although a cut keeps any part of the notes and any part of the log. The second is rare, and a build without its fix also passed
 that round, so the evidence for the fix is a test that builds the state by hand. No test on one machine had waited two minutes, or torn a file.
+
+## 9. The brief's 4,000 ranks
+
+**The questions,** written before any machine was borrowed. One machine cannot answer them, since its nodes share a disk and have no network between them.
+
+1. Do 500 machines with eight ranks each, all writing files, end right through a machine destroyed in mid-snapshot, the coordinator's death, a partition,
+   3 s of marker skew, a slow disk and a power cut of all? Is any machine wrongly given up?
+2. Where does the time of a start, a snapshot and a restore go at that size, and how do they grow from 16 machines, beside a plain copy of the same bytes?
+3. How long are the pauses on separate machines that have a core for each rank?
+
+Sixteen machines come first, to try the scripts and as the yardstick.
+
+**Sixteen machines and four spares (40a6da01),** with 128 ranks of 32 MB. A host and then the coordinator were destroyed, and then all lost their power. A stop flag that we made 40 s later stopped the run with 65,
+which was a known issue, and the cure that the message named worked. The checksum was right. The files went unchecked, because we gave the checker the last step that had been printed, which was of lost work.
+
+**Five hundred (40a6da01).** [The coordinator was starved](busy-coordinator.md), so the faults had to wait for a fix. [The tables](where-the-time-goes.md) have the times.

@@ -42,7 +42,12 @@ impl Deref for RawPath {
 /// As paths are ordered, so what is in a directory comes right after it.
 impl Ord for RawPath {
     fn cmp(&self, other: &Self) -> Ordering {
-        (**self).cmp(other)
+        // Most are single names, which need not be taken apart.
+        let is_name = |it: &[u8]| !it.contains(&b'/') && !matches!(it, b"" | b"." | b"..");
+        match [self, other].map(|it| it.0.as_bytes()) {
+            [one, other] if is_name(one) && is_name(other) => one.cmp(other),
+            _ => (**self).cmp(other),
+        }
     }
 }
 
@@ -474,14 +479,6 @@ impl<F: AsFd> Inode<F> {
 
     pub fn status(&self) -> io::Result<Status> {
         Status::of(&self.fd)
-    }
-
-    /// For a directory. Makes a network client ask its server when `name` is next looked up.
-    pub(crate) fn forget_cached(&self, name: &Path) -> io::Result<()> {
-        if !self.file_system.has_fresh_status() {
-            crate::disk::forget_name(&self.magic_link().join(name));
-        }
-        if self.file_system.is_remote() { self.status().map(drop) } else { Ok(()) }
     }
 
     pub fn magic_link(&self) -> PathBuf {

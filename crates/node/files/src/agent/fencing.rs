@@ -202,7 +202,7 @@ mod tests {
         let (node, hour_ns) = (leased_node(place.path()), now_ns(ClockId::Boottime) + 3_600_000_000_000);
         for (first_ns, granted_ns) in [(hour_ns, hour_ns + 1), (1, 1)] {
             // The answer cannot be acted on while the roster is held.
-            let (shared, mut roster) = (node.shared_with_patrols().0, node.roster());
+            let (shared, mut roster) = (node.weak_roster(), node.roster());
             for end_ns in [first_ns, hour_ns + 1] {
                 renew_after_lapse(&mut roster, shared.clone(), node.machine.clone(), end_ns);
             }
@@ -212,6 +212,33 @@ mod tests {
             }
             assert_eq!(node.roster().lease.end_ns.load(SeqCst), granted_ns);
         }
+    }
+
+    #[test]
+    fn further_threads_are_fenced_and_fail_the_work_even_if_they_hide_that() {
+        let place = tempfile::tempdir().unwrap();
+        let (node, late) = (leased_node(place.path()), place.path().join("late"));
+        let journal = node.layout.journal(crate::places::Domain::Shared).unwrap();
+        let (lease, inside) = (node.roster().lease.clone(), std::sync::Barrier::new(3));
+        let work = || {
+            inside.wait();
+            inside.wait();
+            lease_timer::check(|| io::Result::Ok(())).unwrap();
+            while std::fs::metadata(".").is_ok() {}
+            let _ = std::fs::create_dir(&late);
+        };
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                inside.wait();
+                lease.end_ns.store(1, SeqCst);
+                inside.wait();
+            });
+            node.under_lease(Incarnation(1), [journal.clone()], || {
+                node.permit(Incarnation(1))?;
+                node.on_fenced_threads((Incarnation(1), &journal), 2, &work)
+            })
+        });
+        assert!(lease_timer::is_fencing(&outcome.and_then(|it| it).unwrap_err()) && !late.exists());
     }
 
     #[test]

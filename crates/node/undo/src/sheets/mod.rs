@@ -228,9 +228,13 @@ impl Records {
             Found::Sheet(sheet, _) | Found::Links(Some(sheet)) => io::Result::Ok(Some((stem.clone(), sheet))),
             Found::Nothing | Found::Links(None) => Ok(None),
         };
-        Remembered::logs(self.remembered.as_deref(), &self.directory.join("sheets"), || {
+        Remembered::whole(self.remembered.as_deref(), &self.sheets_directory(), || {
             Ok(parallel::map(&self.stems()?, read)?.into_iter().flatten().collect())
         })
+    }
+
+    pub(crate) fn sheets_directory(&self) -> PathBuf {
+        self.directory.join("sheets")
     }
 
     pub(crate) fn stems(&self) -> io::Result<Vec<Stem>> {
@@ -241,7 +245,7 @@ impl Records {
                 .map(|it| Stem { shard: number, text: it.name().into() })
                 .collect())
         };
-        Ok(parallel::map(&entries(&self.directory.join("sheets"))?, list)?.concat())
+        Ok(parallel::map(&entries(&self.sheets_directory())?, list)?.concat())
     }
 }
 

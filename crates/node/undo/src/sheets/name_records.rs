@@ -146,7 +146,7 @@ impl NameRecords {
     fn replace(&self, bytes: &[u8]) -> io::Result<()> {
         let (path, attribute) = (self.records.sheet_path(&self.stem), self.stem.spot().attribute);
         let replaced = rustix::fs::lsetxattr(path, attribute, bytes, XattrFlags::REPLACE);
-        self.records.remembered.iter().for_each(|it| it.forget_logs(&self.records.directory.join("sheets")));
+        self.records.remembered.iter().for_each(|it| it.forget_whole(&self.records.sheets_directory()));
         Ok(replaced?)
     }
 
