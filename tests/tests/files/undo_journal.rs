@@ -111,7 +111,7 @@ fn location_record(job: &Job, name: &str) -> (PathBuf, usize, PathBuf) {
         steps.map(|it| 1 + usize::from(!it.is_empty())).sum::<usize>() / 8
     };
     let len = fs::read_link(&copy)
-        .map_or_else(|_| rustix::fs::getxattr(&copy, attribute, &mut [0; 0]).unwrap(), spelt);
+        .map_or_else(|_| rustix::fs::getxattr(&copy, attribute, &mut [0; 4096]).unwrap(), spelt);
     (path.into(), len, copy)
 }
 

@@ -77,7 +77,8 @@ impl Recorder {
         let call = first.map_or_else(|| self.caller.take_call(), |it| Ok(it.call()))?;
         Turn::begin(
             (lock, NameRecords::open(newest, &name, form)?, lagging),
-            (directory, name.clone(), &look),
+            (directory, name.clone()),
+            look,
             (call, intent, self.is_ordered_with(directory)),
             (&mut self.output, &mut self.caller),
         )

@@ -111,7 +111,7 @@ impl NameRecords {
         let is_changed = |it: &&Sheet| stored.map_or(!it.parts.is_empty(), |(stored, _)| stored != *it);
         let Some(sheet) = self.sheet.as_ref().filter(is_changed) else { return Ok(()) };
         let mut bytes = self.records.frame_for_pad(&self.stem.text, sheet).expect("a name is short");
-        let copy = sheet.has(NAME).then(|| bytes.clone()).unwrap_or_default();
+        let copy = if sheet.has(NAME) { bytes.clone() } else { Vec::new() };
         if let Some((_, len)) = stored.filter(|(stored, _)| stored.has(NAME) == sheet.has(NAME)) {
             bytes.resize(bytes.len().max(*len), 0);
             if self.replace(&bytes).is_ok() {

@@ -130,7 +130,8 @@ impl Turn {
     /// `look` tells what the name leads to. It fails with `Interrupted` while a call on another machine has its turn.
     pub(crate) fn begin(
         (lock, mut newest, lagging): (Option<NameLock>, NameRecords, Option<NameRecords>),
-        (directory, name, look): (&Inode, Name, &dyn Fn(&Output) -> io::Result<Option<FileId>>),
+        (directory, name): (&Inode, Name),
+        look: impl FnOnce(&Output) -> io::Result<Option<FileId>>,
         (call, intent, is_ordered): (u64, Intent, bool),
         (output, caller): (&mut Output, &mut Caller),
     ) -> io::Result<Self> {
