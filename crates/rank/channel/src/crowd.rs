@@ -33,6 +33,7 @@ pub(crate) struct Crowd {
 }
 
 impl Crowd {
+    #[inline]
     pub(crate) fn company(&self) -> Company {
         match (self.waits_among_hogs.load(Relaxed), self.shared.load(Relaxed) & 0b1111) {
             (1.., _) => Company::Hogs,

@@ -5,15 +5,17 @@ use crate::exchange::Exchange;
 use crate::frame::Label;
 use crate::idle::Idlers;
 use crate::inbox::Receive;
-use crate::lock::Lock;
+use crate::last_poll::LastPoll;
+use crate::lock::{Guard, Lock};
 use crate::matching::Pattern;
-use crate::message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome};
+use crate::message::{Arrival, Claim, Completion, Full, INJECT_BYTES_MAX, LANES, Lane, Outcome, Patience};
 use crate::outbox::Parcel;
 use crate::rounds::{Rounds, Vigil};
 use crate::transport::Transport;
 use cutline_guest::CriticalSection;
 use cutline_guest::private::Fd;
-use cutline_guest::stack::with_room_if_needed;
+use cutline_guest::signal_stack::may_lack_room;
+use cutline_guest::stack::with_room;
 use cutline_protocol::{Epoch, Rank};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -26,6 +28,7 @@ use std::sync::atomic::AtomicI32;
 pub struct Endpoint {
     state: Lock<State>,
     pub(crate) idlers: Idlers,
+    last_polls: [LastPoll; LANES],
     /// The number of the plug's, for threads that must not take the lock.
     pub(crate) checkpointer_event: AtomicI32,
     pub(crate) vigil: Mutex<Vigil>,
@@ -44,7 +47,13 @@ impl Endpoint {
         let checkpointer_event = transport.checkpointer_event.as_raw_fd().into();
         let state = State { exchange: Exchange::new(rank, size, epoch, transport), rounds: Rounds::new() };
         let vigil = Mutex::new(Vigil::over(&state.exchange, &state.rounds));
-        Ok(Self { state: Lock::new(state), idlers: Idlers::default(), checkpointer_event, vigil })
+        Ok(Self {
+            state: Lock::new(state),
+            idlers: Idlers::default(),
+            last_polls: Default::default(),
+            checkpointer_event,
+            vigil,
+        })
     }
 
     /// Completes with `context` when the buffer is free again. Without a context it is free on return.
@@ -52,6 +61,7 @@ impl Endpoint {
     /// # Safety
     /// `len` bytes at `buffer` stay readable and unchanged until then.
     #[expect(clippy::too_many_arguments, reason = "libfabric's own list")]
+    #[inline]
     pub unsafe fn send(
         &self,
         lane: Lane,
@@ -62,13 +72,37 @@ impl Endpoint {
         len: usize,
         context: Option<usize>,
     ) {
-        // SAFETY: the caller's promise, or else the bytes are copied before we return.
-        self.enter(|exchange| unsafe { post(exchange, to, (lane, tag, data), buffer, len, context) });
+        self.with_shortcut(
+            #[inline(always)]
+            |State { exchange, .. }| {
+                // SAFETY: the caller's promise. An empty buffer may be null.
+                let bytes = if len == 0 { &[] } else { unsafe { std::slice::from_raw_parts(buffer, len) } };
+                exchange.send_to_neighbour(to, (lane, tag, data), bytes, context)
+            },
+            // SAFETY: the caller's promise, or else the bytes are copied before we return.
+            move |state| unsafe { post(&mut state.exchange, to, (lane, tag, data), buffer, len, context) },
+        );
+    }
+
+    /// Sends a message, with no completion, if it can go straight into the ring of a rank on this node.
+    pub fn send_if_near(&self, lane: Lane, to: Rank, tag: u64, data: u64, bytes: &[u8]) -> bool {
+        let _shield = CriticalSection::raise();
+        !may_lack_room() && {
+            let mut guard = self.state.take();
+            let exchange = &mut guard.value().exchange;
+            let is_sent = exchange.send_to_neighbour(to, (lane, tag, data), bytes, None).is_some();
+            self.idlers.take_note_of_news(exchange);
+            is_sent
+        }
     }
 
     /// Sends a short message, with no completion.
+    #[inline]
     pub fn inject(&self, lane: Lane, to: Rank, tag: u64, data: u64, bytes: &[u8]) -> Result<(), Full> {
         assert!(bytes.len() <= INJECT_BYTES_MAX, "too long to inject");
+        if self.send_if_near(lane, to, tag, data, bytes) {
+            return Ok(());
+        }
         self.enter(|exchange| {
             let peer = exchange.peers.number(to);
             if exchange.peers.list[peer].outbox.is_crowded() {
@@ -85,6 +119,7 @@ impl Endpoint {
     /// # Safety
     /// `capacity` bytes at `buffer` are the endpoint's to write until the completion has been polled.
     #[expect(clippy::too_many_arguments, reason = "libfabric's own list")]
+    #[inline]
     pub unsafe fn receive(
         &self,
         lane: Lane,
@@ -96,9 +131,12 @@ impl Endpoint {
         context: usize,
     ) {
         // SAFETY: the caller's promise; the value is dropped when the completion is queued.
-        let receive = unsafe { Receive::new(buffer, capacity, context) };
-        let pattern = Pattern::new(from, tag, ignore);
-        self.enter(|Exchange { peers, .. }| {
+        let receive = move || unsafe { Receive::new(buffer, capacity, context) };
+        let pattern = move || Pattern::new(from, tag, ignore);
+        let shortcut =
+            |state: &mut State| state.exchange.post_receive_if_none_is_early(lane, pattern(), receive());
+        self.with_shortcut(shortcut, move |State { exchange: Exchange { peers, .. }, .. }| {
+            let (pattern, receive) = (pattern(), receive());
             peers.common.news = true;
             activity::note();
             let queues = peers.common.receive_queues.lane(lane);
@@ -180,42 +218,81 @@ impl Endpoint {
     /// The lane's next completion. Makes progress, on all lanes, if there is none yet; but not right after one,
     /// since callers poll until they find none, and only then get on with what they have found.
     pub fn poll(&self, lane: Lane) -> Option<Completion> {
-        self.with_state(|State { exchange, rounds }| {
-            rounds.program_has_polled = true;
-            exchange.peers.burst.end();
-            let queues = exchange.peers.common.receive_queues.lane(lane);
-            if queues.completions.is_empty() && !queues.is_being_emptied {
-                exchange.progress();
-            }
-            let common = &mut exchange.peers.common;
-            let queues = common.receive_queues.lane(lane);
-            let completion = queues.completions.pop_front();
-            queues.is_being_emptied = completion.is_some();
-            // It may be another thread's.
-            common.news |= completion.is_some();
-            exchange.peers.note_miss(completion).inspect(|_| activity::note())
-        })
+        self.poll_with(lane, || Patience::None)
     }
 
-    #[inline]
-    pub(crate) fn enter<T>(&self, work: impl FnOnce(&mut Exchange) -> T) -> T {
-        self.with_state(|state| work(&mut state.exchange))
-    }
-
-    /// The way in for the program's threads.
-    #[inline]
-    fn with_state<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
-        let _shield = CriticalSection::raise();
-        let (result, needs_checkpointer) = with_room_if_needed(|| {
-            self.state.with(|state| {
-                if !state.exchange.is_open {
-                    state.exchange.open();
+    /// Like [`poll`](Self::poll), for a caller that may have time to wait a little.
+    #[inline(always)]
+    pub fn poll_with(&self, lane: Lane, patience: impl FnOnce() -> Patience) -> Option<Completion> {
+        let last_poll = &self.last_polls[usize::from(lane.0)];
+        if last_poll.has_left_nothing() {
+            last_poll.note_miss();
+            return None;
+        }
+        self.with_shortcut(
+            #[inline(always)]
+            |State { exchange, rounds }| {
+                rounds.program_has_polled = true;
+                exchange.is_ordinary().then_some(())?;
+                exchange.peers.burst.end();
+                if exchange.peers.has_no_completion(lane) {
+                    (!last_poll.has_found()).then_some(())?;
+                    exchange.await_neighbours(lane, patience(), self.idlers.has_core_to_itself())?;
                 }
-                let result = work(state);
-                self.settle(&mut state.exchange);
-                (result, state.rounds.should_summon(&state.exchange.peers))
-            })
-        });
+                exchange.peers.take_completion(lane, last_poll).map(Some)
+            },
+            move |State { exchange, rounds }| {
+                rounds.program_has_polled = true;
+                exchange.peers.burst.end();
+                if exchange.peers.has_no_completion(lane) && !last_poll.has_found() {
+                    exchange.progress();
+                }
+                let completion = exchange.peers.take_completion(lane, last_poll);
+                if completion.is_none() {
+                    last_poll.note_miss();
+                }
+                exchange.peers.note_miss(completion)
+            },
+        )
+    }
+
+    pub(crate) fn enter<T>(&self, work: impl FnOnce(&mut Exchange) -> T) -> T {
+        self.with_shortcut(|_| None, |state| work(&mut state.exchange))
+    }
+
+    /// The way in for the program's threads. The `shortcut` is tried first. It may answer only if it has left nothing
+    /// to follow up, and nothing for the checkpointer.
+    #[inline(always)]
+    fn with_shortcut<T>(
+        &self,
+        shortcut: impl FnOnce(&mut State) -> Option<T>,
+        work: impl FnOnce(&mut State) -> T,
+    ) -> T {
+        let _shield = CriticalSection::raise();
+        if may_lack_room() {
+            std::hint::cold_path();
+            return with_room(move || self.work_and_settle(self.state.take(), work));
+        }
+        let mut guard = self.state.take();
+        match shortcut(guard.value()) {
+            Some(result) => {
+                self.idlers.take_note_of_news(&mut guard.value().exchange);
+                result
+            }
+            None => self.work_and_settle(guard, work),
+        }
+    }
+
+    #[inline(never)]
+    fn work_and_settle<T>(&self, mut guard: Guard<State>, work: impl FnOnce(&mut State) -> T) -> T {
+        let state = guard.value();
+        if !state.exchange.is_open {
+            state.exchange.open();
+        }
+        let result = work(state);
+        self.settle(&mut state.exchange);
+        let needs_checkpointer = state.rounds.should_summon(&state.exchange.peers);
+        drop(guard);
         if needs_checkpointer {
             self.wake_checkpointer();
         }
@@ -224,15 +301,15 @@ impl Endpoint {
 
     pub(crate) fn as_checkpointer<T>(&self, work: impl FnOnce(&mut State) -> T) -> T {
         let _shield = CriticalSection::raise();
-        self.state.ahead_of_others(|state| {
-            let result = work(state);
-            self.settle(&mut state.exchange);
-            *self.vigil.lock().unwrap() = Vigil::over(&state.exchange, &state.rounds);
-            result
-        })
+        let mut guard = self.state.take_ahead_of_others();
+        let state = guard.value();
+        let result = work(state);
+        self.settle(&mut state.exchange);
+        *self.vigil.lock().unwrap() = Vigil::over(&state.exchange, &state.rounds);
+        result
     }
 
-    /// Ends every stay inside the lock.
+    /// Ends every stay inside the lock that was no shortcut.
     #[inline]
     fn settle(&self, exchange: &mut Exchange) {
         exchange.follow_up();
@@ -258,7 +335,7 @@ unsafe fn post(
     let peer = peers.number(to);
     // SAFETY: the caller's promise. Without a context, one of the two copies below is made in time.
     let mut parcel = unsafe { Parcel::new(label, buffer, context) };
-    if peers.fault.is_none() && peers.list[peer].push_at_once(&parcel, &mut peers.common) {
+    if peers.fault.is_none() && peers.list[peer].push_at_once(label, parcel.bytes(), &mut peers.common) {
         parcel.complete(&mut peers.common.receive_queues);
         return peers.post(peer, label.len);
     }

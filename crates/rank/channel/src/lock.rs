@@ -20,12 +20,20 @@ pub(crate) struct Lock<T> {
 // SAFETY: one thread at a time gets at the value.
 unsafe impl<T: Send> Sync for Lock<T> {}
 
-struct Taken<'a>(&'a AtomicBool);
+pub(crate) struct Guard<'a, T>(&'a Lock<T>);
 
-impl Drop for Taken<'_> {
+impl<T> Drop for Guard<'_, T> {
     #[inline]
     fn drop(&mut self) {
-        self.0.store(false, Release);
+        self.0.is_taken.store(false, Release);
+    }
+}
+
+impl<T> Guard<'_, T> {
+    #[inline]
+    pub(crate) fn value(&mut self) -> &mut T {
+        // SAFETY: we changed the flag from false, so nobody else has the value until this is dropped.
+        unsafe { &mut *self.0.value.get() }
     }
 }
 
@@ -35,32 +43,24 @@ impl<T> Lock<T> {
     }
 
     #[inline]
-    pub(crate) fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
-        while self.checkpointer_waits.load(Relaxed) {
+    pub(crate) fn take(&self) -> Guard<'_, T> {
+        while self.checkpointer_waits.load(Relaxed) || self.is_taken.swap(true, Acquire) {
+            std::hint::cold_path();
             sched_yield();
         }
-        self.take(work)
+        Guard(self)
     }
 
-    pub(crate) fn ahead_of_others<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+    pub(crate) fn take_ahead_of_others(&self) -> Guard<'_, T> {
         self.checkpointer_waits.store(true, Relaxed);
         // If the checkpointer yielded to another rank, this one would stand still until that gave the core back.
         (0..CHECKPOINTER_SPINS)
             .take_while(|_| self.is_taken.load(Relaxed))
             .for_each(|_| std::hint::spin_loop());
-        self.take(|value| {
-            self.checkpointer_waits.store(false, Relaxed);
-            work(value)
-        })
-    }
-
-    #[inline]
-    fn take<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
         while self.is_taken.swap(true, Acquire) {
             sched_yield();
         }
-        let _taken = Taken(&self.is_taken);
-        // SAFETY: we changed the flag from false, so nobody else has the value until `_taken` is dropped.
-        work(unsafe { &mut *self.value.get() })
+        self.checkpointer_waits.store(false, Relaxed);
+        Guard(self)
     }
 }

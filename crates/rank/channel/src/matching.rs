@@ -22,16 +22,19 @@ pub(crate) struct Pattern {
 
 impl Shape {
     /// The one pattern of this shape that such a message fits.
+    #[inline]
     fn of(self, from: Rank, tag: u64) -> Pattern {
         Pattern { tag: tag & !self.ignore, from: if self.any_sender { Rank(0) } else { from }, shape: self }
     }
 }
 
 impl Pattern {
+    #[inline]
     pub(crate) fn new(from: Option<Rank>, tag: u64, ignore: u64) -> Self {
         Shape { ignore, any_sender: from.is_none() }.of(from.unwrap_or_default(), tag)
     }
 
+    #[inline]
     fn fits(self, from: Rank, tag: u64) -> bool {
         self.shape.of(from, tag) == self
     }
@@ -54,17 +57,34 @@ impl<T> Posted<T> {
         Self { sorted: BTreeMap::new(), shapes: Vec::new(), count: 0, unsorted: VecDeque::new() }
     }
 
+    #[inline]
     pub(crate) fn push(&mut self, pattern: Pattern, receive: T) {
         self.unsorted.push_back((pattern, receive));
     }
 
     #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.unsorted.is_empty() && self.sorted.is_empty()
+    }
+
+    /// Whom the newest receive is for, if it names a rank and is easily found.
+    #[inline]
+    pub(crate) fn last_sender(&self) -> Option<Rank> {
+        self.unsorted.back().filter(|(pattern, _)| !pattern.shape.any_sender).map(|(pattern, _)| pattern.from)
+    }
+
+    #[inline(always)]
     pub(crate) fn take(&mut self, from: Rank, tag: u64) -> Option<T> {
         if self.sorted.is_empty()
             && let Some((_, receive)) = self.unsorted.pop_front_if(|(pattern, _)| pattern.fits(from, tag))
         {
             return Some(receive);
         }
+        self.search(from, tag)
+    }
+
+    #[inline(never)]
+    fn search(&mut self, from: Rank, tag: u64) -> Option<T> {
         loop {
             if let Some(key) = self.find_sorted(from, tag) {
                 return self.sorted.remove(&key);
@@ -134,6 +154,11 @@ impl<T> Unexpected<T> {
     pub(crate) fn new() -> Self {
         let (sorted, index, shapes, unsorted) = Default::default();
         Self { sorted, index, shapes, count: 0, unsorted }
+    }
+
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.unsorted.is_empty() && self.sorted.is_empty()
     }
 
     pub(crate) fn push(&mut self, from: Rank, tag: u64, message: T) {

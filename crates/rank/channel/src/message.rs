@@ -48,6 +48,14 @@ pub enum Outcome {
     Cancelled,
 }
 
+/// How long a poll may wait for a neighbour's message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Patience {
+    None,
+    /// A microsecond or two, during which no other thread can use the endpoint.
+    Brief,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("too many messages are waiting to leave for that rank; poll, then try again")]
 pub struct Full;

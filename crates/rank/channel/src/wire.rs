@@ -8,16 +8,16 @@ use cutline_protocol::cut::{Cut, PairId};
 const TURN_BYTES: usize = 1 << 20;
 
 /// The sending end of a link, for one turn.
-pub(crate) struct Wire<'a> {
-    link: &'a mut dyn Link,
+pub(crate) struct Wire<'a, L: ?Sized = dyn Link> {
+    link: &'a mut L,
     cut: &'a mut Cut,
     pair: PairId,
     sent_bytes: usize,
 }
 
-impl<'a> Wire<'a> {
+impl<'a, L: Link + ?Sized> Wire<'a, L> {
     #[inline]
-    pub(crate) fn new(link: &'a mut dyn Link, cut: &'a mut Cut, pair: PairId) -> Self {
+    pub(crate) fn new(link: &'a mut L, cut: &'a mut Cut, pair: PairId) -> Self {
         Self { link, cut, pair, sent_bytes: 0 }
     }
 
@@ -34,9 +34,11 @@ impl<'a> Wire<'a> {
     }
 
     /// Returns `None` if the frame has to wait for another turn.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn put(&mut self, frame: Frame, payload: &[u8]) -> Option<()> {
-        self.admit(payload).then(|| self.link.push(&frame.encode(), payload))
+        self.admit(payload).then_some(())?;
+        self.link.push(&frame.encode(), payload);
+        Some(())
     }
 
     /// Like `put`, but the link may borrow the payload.
@@ -49,7 +51,7 @@ impl<'a> Wire<'a> {
     }
 
     /// Counts a frame as sent, if there is room for it.
-    #[inline]
+    #[inline(always)]
     fn admit(&mut self, payload: &[u8]) -> bool {
         let has_room = !self.is_turn_over() && self.link.has_room(payload.len());
         if has_room {

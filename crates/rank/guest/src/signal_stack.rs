@@ -162,7 +162,7 @@ fn has_room(pointer: usize) -> bool {
 
 /// Whether this thread is on a stack that may be nearly full.
 #[inline]
-pub(crate) fn may_lack_room() -> bool {
+pub fn may_lack_room() -> bool {
     let pointer: usize;
     // SAFETY: it only reads a register.
     unsafe { asm!("mov {}, rsp", out(reg) pointer, options(nomem, nostack, preserves_flags)) };

@@ -7,12 +7,15 @@
 
 use crate::this_rank;
 use crate::vain_polls::{self, CallName};
+use cutline_channel::Patience;
 use cutline_guest::per_thread;
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// Open MPI runs some of its work on every eighth poll only.
 const FRUITLESS_POLLS_MIN: u32 = 16;
+
+const PATIENT_POLLS: u32 = 2;
 
 /// An MPI holds its lock while it polls, so a sleeper would shut out the other threads that use it.
 static THREADS_SEEN: AtomicU32 = AtomicU32::new(0);
@@ -22,6 +25,8 @@ struct Thread {
     /// The outermost blocking call that it is in.
     call: Cell<Option<CallName>>,
     fruitless_polls: Cell<u32>,
+    /// Its last poll found something, so its next is only how the MPI finds the end of the queue.
+    is_emptying_queue: Cell<bool>,
 }
 
 // SAFETY: all zeros are a valid `Thread`, and no reference to one leaves the function that took it.
@@ -33,7 +38,7 @@ pub(crate) fn blocking<T>(name: CallName, call: impl FnOnce() -> T) -> T {
     let thread = this_thread();
     let outer = thread.call.get();
     thread.call.set(outer.or(Some(name)));
-    found_something();
+    count_polls(|_| 0);
     vain_polls::reset();
     let result = call();
     vain_polls::reset();
@@ -44,11 +49,25 @@ pub(crate) fn blocking<T>(name: CallName, call: impl FnOnce() -> T) -> T {
 #[inline]
 pub(crate) fn found_something() {
     count_polls(|_| 0);
+    this_thread().is_emptying_queue.set(true);
+}
+
+/// Most answers come within a few microseconds, and are seen sooner by a poll that stays at the rings.
+#[inline]
+pub(crate) fn patience() -> Patience {
+    let thread = this_thread();
+    let is_new_wait = thread.call.get().is_some() && thread.fruitless_polls.get() < PATIENT_POLLS;
+    if is_new_wait && THREADS_SEEN.load(Relaxed) == 1 { Patience::Brief } else { Patience::None }
 }
 
 /// Spins, yields or sleeps. Returns how many polls in a row have now found nothing.
 #[inline]
 pub(crate) fn found_nothing() -> u32 {
+    if this_thread().is_emptying_queue.replace(false) { 0 } else { rest() }
+}
+
+#[inline(never)]
+fn rest() -> u32 {
     let polls = count_polls(|polls| polls.saturating_add(1));
     let call = this_thread().call.get();
     vain_polls::count(call);

@@ -2,6 +2,10 @@
 //!
 //! Neighbours fall into 64 groups. A rank polls the rings of the groups that it has lately heard from, which
 //! is fastest. Anybody else sets a bit in one word, so a poll costs nothing for a neighbour that is quiet.
+//!
+//! Ringing takes a fence, which stalls the writer until its frame has left the core. So a rank that is *spinning* says so,
+//! and those whom it watches do not ring at all. When it stops spinning or watching, a frame may still be on its way out
+//! of a writer's core, unannounced. It therefore looks once more, long after any store has arrived.
 
 use super::Segment;
 use super::atomic::{AtomicBool, AtomicU64, fence};
@@ -9,6 +13,8 @@ use cutline_guest::private::Fd;
 use rustix::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::compiler_fence;
+use std::time::Duration;
 
 const GROUPS: usize = u64::BITS as usize;
 
@@ -18,10 +24,15 @@ pub(super) const POLLS_PER_REVIEW: u32 = 1 << 10;
 /// Watching this many groups costs less than their ringing would.
 const GROUPS_ALWAYS_WATCHED: u32 = 4;
 
+/// A store takes some 0.1 microseconds to leave its core. One that took longer than this would wait out one more sleep.
+const SLEEP_MAX_AFTER_SPINNING: Duration = Duration::from_micros(50);
+
 #[derive(Default)]
 #[repr(C, align(128))]
 pub(super) struct DoorbellState {
     watched: AtomicU64,
+    /// The same while the rank spins, and otherwise none.
+    need_not_ring: AtomicU64,
     is_asleep: AtomicBool,
     rung: OwnLine,
 }
@@ -46,15 +57,26 @@ impl Doorbell {
         (&self.segment, self.slot)
     }
 
+    #[inline]
     fn state(&self) -> &DoorbellState {
         self.segment.doorbell(self.slot)
     }
 
     /// The rank in slot `ringer` has written a frame, or made room for one.
+    #[inline(always)]
     pub(super) fn ring(&self, ringer: usize) {
+        // A thread that is descheduled between the two has written its frame.
+        compiler_fence(SeqCst);
+        let group = 1 << (ringer % GROUPS);
+        if self.state().need_not_ring.load(Relaxed) & group == 0 {
+            self.ring_for(group);
+        }
+    }
+
+    fn ring_for(&self, group: u64) {
         // Pairs with the listener's fences: either it sees what we wrote, or we see that it stopped looking.
         fence(SeqCst);
-        let (state, group) = (self.state(), 1 << (ringer % GROUPS));
+        let state = self.state();
         if state.watched.load(Relaxed) & group == 0 {
             state.rung.0.fetch_or(group, SeqCst);
         }
@@ -75,13 +97,22 @@ pub(crate) struct Listener {
     /// The peers in each group, by the exchange's numbers.
     groups: [Vec<usize>; GROUPS],
     watched: u64,
+    /// No longer watched since the last review, but they may not have known.
+    fading: u64,
+    /// The peers of the groups that are watched or fading, each with its group's bit.
+    polled: Vec<(usize, u64)>,
     heard: u64,
     polls: u32,
+    is_spinning: bool,
+    /// Since the last review.
+    has_spun: bool,
 }
 
 impl Listener {
     pub(crate) fn new(doorbell: Doorbell) -> Self {
-        Self { doorbell, groups: std::array::from_fn(|_| Vec::new()), watched: 0, heard: 0, polls: 0 }
+        let groups = std::array::from_fn(|_| Vec::new());
+        let (watched, fading, polled, heard, polls, is_spinning, has_spun) = Default::default();
+        Self { doorbell, groups, watched, fading, polled, heard, polls, is_spinning, has_spun }
     }
 
     pub(crate) fn event(&self) -> BorrowedFd<'_> {
@@ -96,46 +127,102 @@ impl Listener {
     /// Calls `serve` for every neighbour that may have news. It answers whether there was any.
     #[inline]
     pub(crate) fn poll(&mut self, mut serve: impl FnMut(usize) -> bool) {
-        let mut due = self.watched;
         self.polls = self.polls.wrapping_add(1);
-        if self.polls.is_multiple_of(POLLS_PER_REVIEW) && self.watched.count_ones() > GROUPS_ALWAYS_WATCHED {
-            let heard = std::mem::take(&mut self.heard);
-            self.watch(self.watched & heard);
+        if self.is_rung() {
+            self.watch(self.watched | self.doorbell.state().rung.0.swap(0, SeqCst));
         }
-        let rung = &self.doorbell.state().rung.0;
-        if rung.load(Relaxed) != 0 {
-            let rung = rung.swap(0, SeqCst);
-            self.watch(self.watched | rung);
-            due |= rung;
-        }
+        let is_review_due = self.polls.is_multiple_of(POLLS_PER_REVIEW);
+        let dropped = if is_review_due { self.stop_watching_the_quiet() } else { 0 };
         let mut heard = 0;
-        while due != 0 {
-            let group = due.trailing_zeros();
-            due &= due - 1;
-            for &peer in &self.groups[group as usize] {
-                heard |= u64::from(serve(peer)) << group;
-            }
+        for &(peer, group) in &self.polled {
+            heard |= if serve(peer) { group } else { 0 };
         }
         self.heard |= heard;
+        if is_review_due {
+            self.fading = if std::mem::replace(&mut self.has_spun, self.is_spinning) { dropped } else { 0 };
+        }
         // A batch may have left frames behind, and nobody will ring for those.
-        if heard & !self.watched != 0 {
+        if is_review_due || heard & !self.watched != 0 {
             self.watch(self.watched | heard);
         }
     }
 
-    /// From now on a ring makes the event readable. Poll once more before sleeping on it.
-    pub(crate) fn fall_asleep(&self) {
-        self.doorbell.state().is_asleep.store(true, SeqCst);
+    /// Like `poll`, but only for those that are watched anyway, and only while `serve` answers. `None` calls for a `poll`.
+    #[inline(always)]
+    pub(crate) fn glance(&mut self, mut serve: impl FnMut(usize) -> Option<bool>) -> Option<bool> {
+        let mut has_news = false;
+        for &(peer, group) in &self.polled {
+            if serve(peer)? {
+                (self.heard, has_news) = (self.heard | group, true);
+                // As in `poll`.
+                (self.watched & group != 0).then_some(())?;
+            }
+        }
+        (!self.is_rung()).then_some(has_news)
+    }
+
+    #[inline]
+    pub(crate) fn watched_count(&self) -> usize {
+        self.polled.len()
+    }
+
+    /// The rank expects to poll for a good while without sleeping.
+    #[inline]
+    pub(crate) fn spin(&mut self) {
+        if !self.is_spinning && !self.doorbell.state().is_asleep.load(Relaxed) {
+            (self.is_spinning, self.has_spun) = (true, true);
+            self.doorbell.state().need_not_ring.store(self.watched, Relaxed);
+        }
+    }
+
+    /// From now on a ring makes the event readable. Poll once more before sleeping on it, for no longer than this returns.
+    pub(crate) fn fall_asleep(&mut self) -> Duration {
+        let (state, has_spun) = (self.doorbell.state(), std::mem::take(&mut self.is_spinning));
+        if has_spun {
+            state.need_not_ring.store(0, Relaxed);
+        }
+        state.is_asleep.store(true, SeqCst);
         fence(SeqCst);
+        if has_spun { SLEEP_MAX_AFTER_SPINNING } else { Duration::MAX }
     }
 
     pub(crate) fn get_up(&self) {
         self.doorbell.state().is_asleep.store(false, SeqCst);
     }
 
+    #[inline]
+    fn is_rung(&self) -> bool {
+        self.doorbell.state().rung.0.load(Relaxed) != 0
+    }
+
+    /// Returns their groups, which are polled until the next `watch`.
+    fn stop_watching_the_quiet(&mut self) -> u64 {
+        let heard = std::mem::take(&mut self.heard);
+        let dropped =
+            if self.watched.count_ones() > GROUPS_ALWAYS_WATCHED { self.watched & !heard } else { 0 };
+        self.publish(self.watched & !dropped);
+        dropped
+    }
+
     fn watch(&mut self, groups: u64) {
-        self.watched = groups;
-        self.doorbell.state().watched.store(groups, Relaxed);
-        fence(SeqCst);
+        self.publish(groups);
+        self.polled.clear();
+        let mut rest = groups | self.fading;
+        while rest != 0 {
+            let group = rest.trailing_zeros();
+            rest &= rest - 1;
+            self.polled.extend(self.groups[group as usize].iter().map(|&peer| (peer, 1 << group)));
+        }
+    }
+
+    fn publish(&mut self, watched: u64) {
+        if std::mem::replace(&mut self.watched, watched) != watched {
+            let state = self.doorbell.state();
+            state.watched.store(watched, Relaxed);
+            if self.is_spinning {
+                state.need_not_ring.store(watched, Relaxed);
+            }
+            fence(SeqCst);
+        }
     }
 }

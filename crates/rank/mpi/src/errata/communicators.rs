@@ -48,6 +48,10 @@ unsafe extern "C" fn delete(transport: Word, communicator: Word) -> c_int {
 /// `communicator` is one of the MPI's.
 unsafe fn discard_messages(communicator: Word) {
     static CHECKED: Once = Once::new();
+    if !super::sends::uses_threads() {
+        // SAFETY: the program calls the MPI from one thread at a time.
+        unsafe { crate::known_sends::forget_all() };
+    }
     let offset =
         if is_open_mpi_4() { std::mem::offset_of!(Communicator, c_contextid) } else { NUMBER_OFFSET_IN_5 };
     // SAFETY: a communicator is far longer than that.

@@ -3,6 +3,7 @@
 use super::tables::*;
 use super::{is_open_mpi_4, progress};
 use crate::calls::{Word, call};
+use crate::known_sends::{self, Asked};
 use crate::symbols::{self, Foreign};
 use cutline_guest::per_thread;
 use std::cell::Cell;
@@ -211,9 +212,14 @@ unsafe extern "C" fn begin(
     communicator: Word,
     request: Made,
 ) -> c_int {
-    // SAFETY: the MPI's own call.
+    let asked = Asked { communicator, to, tag };
+    // SAFETY: the MPI's own call. Its own transports also answer a send that is over at once with that request.
     unsafe {
-        in_mode(mode, count, datatype, || {
+        if send_if_known(asked, mode, buffer, count, datatype) {
+            request.write(finished_request());
+            return 0;
+        }
+        in_mode(asked, mode, count, datatype, move || {
             BEGIN.get()(buffer, count, datatype, to, tag, mode, communicator, request)
         })
     }
@@ -228,9 +234,36 @@ unsafe extern "C" fn send(
     mode: c_int,
     communicator: Word,
 ) -> c_int {
+    let asked = Asked { communicator, to, tag };
     // SAFETY: the MPI's own call.
     unsafe {
-        in_mode(mode, count, datatype, || SEND.get()(buffer, count, datatype, to, tag, mode, communicator))
+        if send_if_known(asked, mode, buffer, count, datatype) {
+            return 0;
+        }
+        in_mode(asked, mode, count, datatype, move || {
+            SEND.get()(buffer, count, datatype, to, tag, mode, communicator)
+        })
+    }
+}
+
+/// # Safety
+/// The arguments are those of a send of the MPI's.
+#[inline(always)]
+unsafe fn send_if_known(
+    asked: Asked,
+    mode: c_int,
+    buffer: *const u8,
+    count: usize,
+    datatype: *const Datatype,
+) -> bool {
+    // SAFETY: the caller's promise. Such a datatype is that many bytes in one piece, and an empty buffer may be null.
+    unsafe {
+        let Datatype { flags, size, true_lb, .. } = *datatype;
+        let is_plain = flags & OPAL_DATATYPE_FLAG_NO_GAPS != 0 && true_lb == 0;
+        mode == MCA_PML_BASE_SEND_STANDARD && is_plain && !uses_threads() && {
+            let len = count * size;
+            known_sends::send(asked, if len == 0 { &[] } else { std::slice::from_raw_parts(buffer, len) })
+        }
     }
 }
 
@@ -238,19 +271,24 @@ unsafe extern "C" fn send(
 ///
 /// # Safety
 /// `datatype` is one of the MPI's.
-#[inline]
+#[inline(never)]
 unsafe fn in_mode(
+    asked: Asked,
     mode: c_int,
     count: usize,
     datatype: *const Datatype,
     send: impl FnOnce() -> c_int,
 ) -> c_int {
-    if mode != MCA_PML_BASE_SEND_BUFFERED {
-        return send();
+    match mode {
+        MCA_PML_BASE_SEND_BUFFERED => {
+            // SAFETY: the caller's promise.
+            await_room(count * unsafe { (*datatype).size });
+            exclusively(send)
+        }
+        // SAFETY: the program has promised the MPI to call it from one thread at a time.
+        MCA_PML_BASE_SEND_STANDARD if !uses_threads() => unsafe { known_sends::learn(asked, send) },
+        _ => send(),
     }
-    // SAFETY: the caller's promise.
-    await_room(count * unsafe { (*datatype).size });
-    exclusively(send)
 }
 
 /// The room of a buffered send is given back only when the sender polls, which in a plain run it need never do.

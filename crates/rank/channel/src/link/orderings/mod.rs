@@ -17,6 +17,7 @@ use memory::{self as atomic, RingMemory, Segment};
 use ring::RingLink;
 use rustix::event::{EventfdFlags, eventfd};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A payload that looks like the stamp of the frame that will start on its second line, one lap later.
 const DECOY: [u64; 4] = [0, 0, 0, 1 << 63 | 5 << 20 | HEADER_BYTES as u64];
@@ -137,6 +138,44 @@ fn nor_through_one_from_a_neighbour_that_it_no_longer_watches() {
 fn a_frame_that_comes_just_as_the_reader_stops_watching_is_found() {
     let prepare =
         |[_, reader]: &mut [Rank; 2]| poll_among_quiet_neighbours(reader, doorbell::POLLS_PER_REVIEW - 1);
+    race(
+        prepare,
+        |writer| writer.send(1),
+        Rank::receive,
+        |_, mut reader| {
+            reader.receive();
+            assert_eq!(reader.count, 1);
+        },
+    );
+}
+
+#[test]
+fn a_reader_that_has_been_spinning_only_naps_until_it_has_looked_again() {
+    let lie_down = |reader: &mut Rank| {
+        assert!(reader.listener.fall_asleep() < Duration::from_millis(1));
+        reader.receive();
+    };
+    race(
+        |[_, reader]| reader.listener.spin(),
+        |writer| writer.send(1),
+        lie_down,
+        |mut writer, mut reader| {
+            assert_eq!(reader.listener.fall_asleep(), Duration::MAX);
+            reader.receive();
+            assert_eq!(reader.count, 1);
+            reader.was_woken();
+            writer.send(2);
+            assert!(reader.was_woken(), "the writer rings again");
+        },
+    );
+}
+
+#[test]
+fn a_frame_that_comes_just_as_a_spinning_reader_stops_watching_is_found() {
+    let prepare = |[_, reader]: &mut [Rank; 2]| {
+        reader.listener.spin();
+        poll_among_quiet_neighbours(reader, doorbell::POLLS_PER_REVIEW - 1)
+    };
     race(
         prepare,
         |writer| writer.send(1),
