@@ -36,6 +36,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [proxy](proxy.md) | A proxy on each node, for large jobs and fast networks |
 | [channel-lost-bytes](channel-lost-bytes.md) | Bytes that vanish inside a connection |
 | [channel-speed](channel-speed.md), [channel-overhead](channel-overhead.md) | Two rounds of catching up with stock MPI |
+| [channel-shortcut](channel-shortcut.md) | The third round: counting the instructions of a short message |
 
 ## Saving a process
 
@@ -94,7 +95,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [keeping-the-whole-log](keeping-the-whole-log.md) | Standard output as a view of a log that is kept |
 | [proving-a-deadlock](proving-a-deadlock.md) | Never committing a deadlock over the last good snapshot |
 | [calls-at-a-protected-mapping](calls-at-a-protected-mapping.md) | System calls that were made twice |
-| [launch-lines](launch-lines.md) | Slurm and PBS lines that did not run what they said |
+| [launch-lines](launch-lines.md) | Slurm and PBS lines that did not run what they said, and uneven layouts |
+| [containers](containers.md) | `apptainer exec` on the launch line, and Intel's Fortran |
+| [doctor-on-all-nodes](doctor-on-all-nodes.md) | Trying a site's file system from a whole allocation |
 
 ## Storing
 

@@ -41,3 +41,21 @@ It does not test that the subnet carries packets; if not, the nodes do not meet,
 
 **Drivers.** The variables that count tries could have gone on the list of those that are never compared. A model may read its try's number, to shorten its time step, so each recipe names them with `--ignore-env`.
 payu resumed after `payu sweep` in a lab's trial, but a sweep also deletes output that was finished before the snapshot, and cutline takes that for a script's archiving. Its recipe keeps the directory instead.
+
+## Uneven layouts
+
+I/O servers get nodes of their own, with a few ranks on each. The job's shape had only a number of ranks and of blocks.
+
+| Option | |
+|---|---|
+| The first rank of every block, in the record | 5,000 more numbers in a record that is near etcd's limit. |
+| A note in the command's description | No new format, but a command would then not find its job in an allocation of another size. |
+| **Runs of like nodes, as in `128x3,4`, and nothing for an even job** | A record of formats 5 and 6 gets one byte put in when it is opened. The label gets a key that an even job leaves out. |
+
+Nothing in placement had to change, since a block never parts and a spare takes a whole one. Four places had divided the ranks by the blocks: the limits, the binding, and the choice of a proxy.
+
+`srun`'s line, with `--het-group` or with `--nodes` before each program, is rewritten into `--layout` once. Each later program then keeps its own options for binding, since the servers differ
+from the model in just those. Two lines stay as they were read before: equal `-N` that fit as `mpirun`'s ranks for each node, and an equal `--nodes` whose sum the allocation does not have, which
+is a driver that repeats the job's options.
+
+**An allocation of several components is still refused.** Its nodes may be unlike, and a block goes to whichever node is free. That would take kinds of nodes in placement, and a spare of each.

@@ -101,3 +101,38 @@ fn ranks_get_what_srun_gives() {
         assert_eq!(ours, theirs, "{line}");
     }
 }
+
+#[test]
+fn programs_with_nodes_of_their_own_lie_as_under_srun() {
+    let sandbox = Sandbox::default();
+    let slurm = Slurm::start(&sandbox);
+    sandbox.write("work/show", "#!/bin/sh\necho $SLURM_PROCID $SLURMD_NODENAME $SLURM_LOCALID $1");
+    sandbox.run(sandbox.command("chmod").args(["+x", "show"])).exits_with(0);
+    let lines = [
+        "-N 2 -n 7 ./show ocean : -N 1 -n 2 ./show io",
+        "--het-group=0 -N 1 -n 1 ./show io : --het-group=1 --nodes=3 --ntasks-per-node=3 -n 9 ./show air",
+    ];
+    let compare = |(at, line): (usize, &&str)| {
+        let theirs = line.replace(" : ", " : --overcommit ");
+        format!("srun --overcommit {theirs} >../theirs{at}\ncutline run {line} >../ours{at}\n")
+    };
+    sandbox.write(
+        "job.sh",
+        format!("#!/bin/sh -e\n{}", String::from_iter(lines.iter().enumerate().map(compare))),
+    );
+    slurm.run("sbatch --nodes=4 --output=../stderr ../job.sh").exits_with(0);
+    patiently("the job to end", || slurm.ask("squeue --noheader").is_empty().then_some(()));
+    for (at, line) in lines.iter().enumerate() {
+        let [ours, theirs] = ["ours", "theirs"].map(|name| {
+            // Which node has which ranks is not promised, only which ranks share one.
+            let ranks = sorted(&sandbox.read(format!("{name}{at}")));
+            let node_of = |rank: &str| format!(" {} ", rank.split(' ').nth(1).unwrap());
+            let first_beside = |rank: &str| ranks.iter().position(|it| node_of(it) == node_of(rank)).unwrap();
+            Vec::from_iter(
+                ranks.iter().map(|it| it.replace(&node_of(it), &format!(" beside {} ", first_beside(it)))),
+            )
+        });
+        assert!(!theirs.is_empty());
+        assert_eq!(ours, theirs, "{line}");
+    }
+}

@@ -36,9 +36,9 @@ fn a_statically_linked_program() {
 
 #[test]
 fn a_container_runtime() {
-    let workload = Workload::new(2, "./apptainer").args("exec image.sif ./model");
+    let workload = Workload::new(2, "./podman").args("run image ./model");
     let sandbox = workload.sandbox();
-    sandbox.run(sandbox.command("cp").args(["/bin/true", "apptainer"])).exits_with(0);
+    sandbox.run(sandbox.command("cp").args(["/bin/true", "podman"])).exits_with(0);
     is_refused(workload.protected().start_in(sandbox), &["starts a container", "inside the container"]);
 }
 

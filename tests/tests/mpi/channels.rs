@@ -44,6 +44,13 @@ fn a_slow_receiver_holds_its_senders_back_instead_of_growing() {
 }
 
 #[test]
+fn a_send_that_has_been_made_before_follows_its_new_communicator_and_datatype() {
+    for mpi in [Mpi::OpenMpi, Mpi::OpenMpi5] {
+        Workload::new(6, mpi.program("channels/same_send")).on(mpi).survives_node_losses(1);
+    }
+}
+
+#[test]
 fn a_sender_that_stays_out_of_mpi_delays_neither_snapshots_nor_its_messages() {
     let mut job = Workload::new(4, program("channels/away")).protected().nodes(2).spares(1).start();
     job.prints("rank 0 is away");

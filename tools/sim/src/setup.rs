@@ -12,6 +12,8 @@ pub struct Setup {
     pub nodes: u32,
     pub spares: u32,
     pub ranks: u32,
+    /// Empty for even blocks. Otherwise it must agree with `nodes` and `ranks`.
+    pub layout: cutline_protocol::RankLayout,
     pub replicas: u32,
     pub interval: Interval,
     pub wait: Option<Duration>,
@@ -60,6 +62,7 @@ impl Setup {
             nodes,
             spares,
             ranks: nodes * 2,
+            layout: Default::default(),
             replicas: 2,
             interval: Interval::Every(secs(2)),
             wait: None,
@@ -127,7 +130,13 @@ impl Setup {
     }
 
     pub(crate) fn shape(&self) -> Shape {
-        Shape { command: "model".into(), ranks: self.ranks, blocks: self.nodes, shares_all_files: false }
+        Shape {
+            command: "model".into(),
+            ranks: self.ranks,
+            blocks: self.nodes,
+            shares_all_files: false,
+            layout: self.layout.clone(),
+        }
     }
 
     pub(crate) fn settings(&self, unix_origin: Duration, note: Option<&Record>) -> Settings {

@@ -90,7 +90,8 @@ pub enum Flaw {
     Privileged,
     #[error(
         "it starts a container, which no snapshot could restore; start cutline inside the container, as in \
-         `apptainer exec IMAGE cutline run ...`"
+         `apptainer exec IMAGE cutline run ...`. Under Slurm or on one machine, cutline does that itself for a line of \
+         the form `cutline run apptainer exec IMAGE PROGRAM`"
     )]
     ContainerRuntime,
     #[error("it needs {0}, which the loader cannot find; load its module or set LD_LIBRARY_PATH")]

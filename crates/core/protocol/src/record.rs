@@ -194,7 +194,7 @@ impl Record {
         let blocks = self.shape.blocks as usize;
         let archived = self.archive.iter().flat_map(Archived::commits);
         let fits = |commit: &Commit| commit.pieces.len() == blocks && commit.snapshot <= self.last_snapshot;
-        blocks > 0
+        self.shape.is_sound()
             && (self.hosts.len() == blocks || self.hosts.is_empty() && self.halted)
             && archived.chain(&self.older).chain(&self.commit).all(fits)
     }

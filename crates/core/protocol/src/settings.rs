@@ -1,6 +1,6 @@
 //! What the user asked for. It is the same on every node, because the command is.
 
-use crate::{Block, Epoch, Rank, Record, Secret, Time};
+use crate::{Block, Epoch, Rank, RankLayout, Record, Secret, Time};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -79,6 +79,9 @@ pub struct Shape {
     pub blocks: u32,
     /// It began on one machine, so every file counts as shared and none travels with a block.
     pub shares_all_files: bool,
+    /// Empty if the ranks are dealt evenly.
+    #[serde(default)]
+    pub layout: RankLayout,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +112,6 @@ impl Shape {
         (0..self.blocks).map(Block)
     }
 
-    /// Ranks are dealt in even blocks, the first ones taking the remainder.
     pub fn ranks_of(&self, block: Block) -> impl Iterator<Item = Rank> + use<> {
         self.rank_range(block).map(Rank)
     }
@@ -122,7 +124,36 @@ impl Shape {
         }
     }
 
+    /// The size of the largest block that has any of these ranks.
+    pub fn largest_block_of(&self, ranks: Range<u32>) -> u32 {
+        if self.layout.is_empty() {
+            return self.ranks.div_ceil(self.blocks);
+        }
+        let blocks = self.all_blocks().map(|block| self.rank_range(block));
+        blocks
+            .filter(|it| it.start < ranks.end && ranks.start < it.end)
+            .map(|it| it.end - it.start)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Any node may come to run it.
+    pub fn largest_block(&self) -> u32 {
+        self.largest_block_of(0..self.ranks)
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        let Self { ranks, blocks, layout, .. } = self;
+        *blocks > 0
+            && (layout.is_empty()
+                || layout.is_sound() && (layout.nodes(), layout.ranks()) == (*blocks, *ranks))
+    }
+
+    /// Without a layout, ranks are dealt in even blocks, the first ones taking the remainder.
     pub fn rank_range(&self, block: Block) -> Range<u32> {
+        if !self.layout.is_empty() {
+            return self.layout.rank_range(block.0);
+        }
         let first = |block: u32| block * (self.ranks / self.blocks) + block.min(self.ranks % self.blocks);
         first(block.0)..first(block.0 + 1)
     }
@@ -130,6 +161,7 @@ impl Shape {
 
 impl std::fmt::Display for Shape {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "`{}` on {} working nodes", self.command, self.blocks)
+        write!(f, "`{}` on {} working nodes", self.command, self.blocks)?;
+        if self.layout.is_empty() { Ok(()) } else { write!(f, " with --layout {}", self.layout) }
     }
 }

@@ -67,6 +67,11 @@ impl<T> Posted<T> {
         self.unsorted.is_empty() && self.sorted.is_empty()
     }
 
+    #[inline]
+    pub(crate) fn has_only_one(&self) -> bool {
+        self.unsorted.len() == 1 && self.sorted.is_empty()
+    }
+
     /// Whom the newest receive is for, if it names a rank and is easily found.
     #[inline]
     pub(crate) fn last_sender(&self) -> Option<Rank> {

@@ -88,15 +88,21 @@ impl Exchange {
         let rings = self.transport.listener.watched_count();
         (is_expecting && rings > 0 && self.shortcuts < SHORTCUTS_IN_A_ROW_MAX).then_some(())?;
         self.shortcuts += 1;
-        let may_wait = patience == Patience::Brief && has_core_to_itself && self.is_waiting_for_a_ring(lane);
+        let awaited = self.awaited_neighbour(lane);
+        let is_for_a_ring = awaited.is_some() || !self.transport.has_sockets;
+        let may_wait =
+            patience == Patience::Brief && has_core_to_itself && is_for_a_ring && !self.peers.has_agenda();
         let mut looks = if may_wait { LOOKS_MAX } else { 0 };
         let (listener, proxy) = (&mut self.transport.listener, &self.transport.proxy);
-        while !listener.glance(|peer| match peer {
+        // With one receive, as in a step of a reduction, the other rings can bring only messages that are early.
+        let only = awaited.filter(|_| self.peers.common.receive_queues.lane(lane).posted.has_only_one());
+        let mut look_at = |peer| match peer {
             PROXY => proxy.as_ref().is_some_and(ProxyPort::is_quiet).then_some(false),
             _ if self.peers.list[peer].has_quiet_ring() => Some(false),
             _ => self.peers.take_expected(peer, lane).then_some(true),
-        })? {
-            looks = looks.checked_sub(rings)?;
+        };
+        while !listener.glance(only, &mut look_at)? {
+            looks = looks.checked_sub(if only.is_some() { 1 } else { rings })?;
             std::hint::spin_loop();
         }
         if has_core_to_itself {
@@ -105,16 +111,13 @@ impl Exchange {
         Some(())
     }
 
-    /// Otherwise a wait here would only delay what it is for.
+    /// The number and the slot of the neighbour that the newest receive names, if it names one.
     #[inline]
-    fn is_waiting_for_a_ring(&mut self, lane: Lane) -> bool {
-        let peers = &mut self.peers;
-        let mut is_for_neighbour = || {
-            let sender = peers.common.receive_queues.lane(lane).posted.last_sender();
-            let number = sender.and_then(|rank| peers.known_number(rank));
-            number.is_some_and(|it| matches!(peers.list[it].link, Some(AnyLink::Ring(_))))
-        };
-        (!self.transport.has_sockets || is_for_neighbour()) && !self.peers.has_agenda()
+    fn awaited_neighbour(&mut self, lane: Lane) -> Option<(usize, usize)> {
+        let sender = self.peers.common.receive_queues.lane(lane).posted.last_sender()?;
+        let number = self.peers.known_number(sender)?;
+        let Some(AnyLink::Ring(ring)) = &self.peers.list[number].link else { return None };
+        Some((number, ring.peer_slot()))
     }
 }
 

@@ -17,6 +17,31 @@ fn the_lost_block_goes_to_the_spare_and_the_survivors_keep_theirs() {
 }
 
 #[test]
+fn in_an_uneven_layout_the_spare_takes_the_lost_nodes_own_ranks() {
+    let started = |events: &[(std::time::Duration, Event)]| {
+        let mut nodes = std::collections::BTreeMap::new();
+        for (_, event) in events {
+            if let Event::RankStarted { rank, node, .. } = event {
+                nodes.insert(rank.0, node.clone());
+            }
+        }
+        Vec::from_iter(nodes.into_values())
+    };
+    let sizes = |nodes: &[_]| Vec::from_iter(nodes.chunk_by(|a, b| a == b).map(<[_]>::len));
+    for (victim, first_rank) in [(0, 0), (1, 1), (2, 5), (3, 9)] {
+        let mut group = Setup { ranks: 11, layout: "1,4x2,2".parse().unwrap(), ..Setup::of(4, 1) }.running();
+        let (before, saved) = (started(group.events()), group.committed());
+        group.destroy(Machine(victim));
+        assert_eq!(group.next_restore(), Some(saved));
+        group.next_commit();
+        let after = started(group.events());
+        assert_eq!([sizes(&before), sizes(&after)], [[1, 4, 4, 2]; 2]);
+        assert!((0..11).all(|rank| (before[rank] != after[rank]) == (before[rank] == before[first_rank])));
+        group.finish();
+    }
+}
+
+#[test]
 fn the_lost_block_is_copied_to_the_spare_and_nowhere_else() {
     let mut group =
         Setup { sees_deaths: true, interval: Interval::Every(secs(60)), pace: secs(1), ..Setup::of(4, 1) }

@@ -1,5 +1,5 @@
-/* Two ranks pass a number back and forth, stirring it, until a file named "end" appears. At each step both append it to a log,
- * add to a count in a file that they share, and replace a restart file. Each then checks all of that against what it works
+/* The ranks pass a number round, stirring it, until a file named "end" appears. At each step each appends it to a log,
+ * adds to a count in a file that they share, and replaces a restart file. Each then checks all of that against what it works
  * out alone, so a step that was redone without a rollback shows. */
 #include <fcntl.h>
 #include <mpi.h>
@@ -12,17 +12,19 @@
 static uint64_t stir(uint64_t number) { return number * 6364136223846793005u + 1; }
 
 int main(int argc, char **argv) {
-    int rank, ended = 0;
+    int rank, ranks, ended = 0;
     uint64_t passed = 0, alone = 0, steps = 0, found = 0;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    const char *draft = rank ? "draft.1" : "draft.0", *restart = rank ? "restart.1" : "restart.0";
-    int log = open(rank ? "log.1" : "log.0", O_RDWR | O_CREAT | O_APPEND, 0600), counts = open("counts", O_RDWR | O_CREAT, 0600);
+    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+    char draft[32], restart[32], log_name[32];
+    sprintf(draft, "draft.%d", rank), sprintf(restart, "restart.%d", rank), sprintf(log_name, "log.%d", rank);
+    int log = open(log_name, O_RDWR | O_CREAT | O_APPEND, 0600), counts = open("counts", O_RDWR | O_CREAT, 0600);
     off_t place = rank * 4096;
     MUST(log >= 0 && counts >= 0 && pwrite(counts, &found, 8, place) == 8);
     for (; !ended; steps++) {
         passed = stir(passed);
-        MPI_Sendrecv_replace(&passed, 1, MPI_UINT64_T, 1 - rank, 0, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        MPI_Sendrecv_replace(&passed, 1, MPI_UINT64_T, (rank + 1) % ranks, 0, (rank + ranks - 1) % ranks, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         MUST(write(log, &passed, 8) == 8);
         MUST(pread(counts, &found, 8, place) == 8 && found++ == steps && pwrite(counts, &found, 8, place) == 8);
         int file = open(draft, O_WRONLY | O_CREAT | O_EXCL, 0600);

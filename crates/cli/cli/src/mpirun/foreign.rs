@@ -7,8 +7,8 @@ use std::ffi::{OsStr, OsString};
 
 const WHOLE_ENVIRONMENT: &str =
     "the ranks get this command's whole environment, so unset there what they must not see";
-const EVEN_BLOCKS: &str =
-    "ranks are dealt to the nodes in even blocks, and may move; see --ntasks-per-node and --map-by";
+const IN_BLOCKS: &str =
+    "ranks are dealt to the nodes in blocks, and may move; see --ntasks-per-node, --layout and --map-by";
 const ALL_NODES: &str = "to srun this leaves a node out, and cutline uses all of the allocation's; name those to \
                          use with --nodelist, or write ./ before a path";
 /// Parameters that Open MPI's launcher reads, and that no rank would act on.
@@ -83,14 +83,10 @@ pub(super) fn translate(
             "cyclic" | "cyclic:block" => part.add("rank-by", "node"),
             other => match other.strip_prefix("plane=") {
                 Some(ranks) => part.add("plane", ranks),
-                None => return refuse(EVEN_BLOCKS),
+                None => return refuse(IN_BLOCKS),
             },
         },
-        "het-group" => {
-            return refuse(
-                "all programs share the nodes in even blocks; leave it out, together with each program's --nodes",
-            );
-        }
+        "het-group" | "pack-group" => part.het_group = Some(values.text()?),
         "exclude" if values.attached.iter().chain(values.rest.front()).take(1).any(|it| names_a_node(it)) => {
             part.objection = Some(explain(ALL_NODES));
             return Ok(false);
@@ -98,7 +94,7 @@ pub(super) fn translate(
         "f" => part.add("hostfile", values.next()?),
         "hosts" | "nodelist" | "w" => part.add("host", values.next()?),
         "iface" => part.add("interface", values.next()?),
-        "rankfile" | "rf" | "cpu-set" | "cpu-list" => return refuse(EVEN_BLOCKS),
+        "rankfile" | "rf" | "cpu-set" | "cpu-list" => return refuse(IN_BLOCKS),
 
         // ---- Binding ----
         "cpus-per-proc" | "cpus-per-rank" | "depth" => part.add("cpus-per-task", values.next()?),

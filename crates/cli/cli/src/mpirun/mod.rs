@@ -4,8 +4,10 @@
 
 mod cpu_lists;
 mod foreign;
+mod own_nodes;
 mod placing;
 
+pub(crate) use own_nodes::parse_later_program;
 pub(crate) use placing::Placing;
 
 use crate::arguments::Run;
@@ -26,6 +28,7 @@ struct Part {
     /// The values of `-c` and `-N`. What they mean depends on the rest.
     c: Option<OsString>,
     capital_n: Option<OsString>,
+    het_group: Option<String>,
     is_first: bool,
     /// Those of the options that `--mca` has given.
     own_parameters: Vec<OsString>,
@@ -65,11 +68,14 @@ pub(crate) fn rewrite(words: &[OsString], slurm_nodes: Option<u32>) -> Result<Li
     let as_mpirun = words.first().is_some_and(|word| word == AS_MPIRUN);
     let ours = Run::augment_args(clap::Command::new("run"));
     let mut rest = VecDeque::from(words[usize::from(as_mpirun)..].to_vec());
-    let mut parts = Vec::<Part>::new();
-    loop {
-        let mut part = read_part(&ours, &mut rest, parts.first())?;
-        let is_alone = parts.is_empty() && rest.is_empty();
-        settle_letters(&mut part, slurm_nodes.filter(|_| !as_mpirun), is_alone)?;
+    let (mut read, mut parts) = (vec![read_part(&ours, &mut rest, None)?], Vec::<Part>::new());
+    while rest.pop_front().is_some() {
+        read.push(read_part(&ours, &mut rest, read.first())?);
+    }
+    let (slurm_nodes, is_alone) = (slurm_nodes.filter(|_| !as_mpirun), read.len() == 1);
+    own_nodes::lay_out(&mut read, slurm_nodes)?;
+    for mut part in read {
+        settle_letters(&mut part, slurm_nodes, is_alone)?;
         objection = objection.or(part.objection.take());
         // Drivers repeat the job's options before each program.
         if let Some(first) = parts.first_mut() {
@@ -80,12 +86,12 @@ pub(crate) fn rewrite(words: &[OsString], slurm_nodes: Option<u32>) -> Result<Li
             }
             let is_for_all = |option: &mut OsString| option.as_encoded_bytes().starts_with(b"--genv=");
             first.options.extend(part.options.extract_if(.., is_for_all));
-            part.options.retain(|option| is_for_one_program(option) || !first.options.contains(option));
+            let has_own_nodes = part.options.iter().any(|option| option == own_nodes::OWN_PLACING);
+            let is_own =
+                |it: &OsStr| is_for_one_program(it) || has_own_nodes && own_nodes::is_for_binding(it);
+            part.options.retain(|option| is_own(option) || !first.options.contains(option));
         }
         parts.push(part);
-        if rest.pop_front().is_none() {
-            break;
-        }
     }
     if let [only] = &mut parts[..] {
         only.options.retain(|it| !it.as_encoded_bytes().starts_with(format!("--{LEADING_X}=").as_bytes()));
@@ -292,6 +298,22 @@ mod tests {
     }
 
     #[test]
+    fn programs_with_nodes_of_their_own_become_a_layout() {
+        for (line, ours) in [
+            ("-N 2 -n 7 a : -N 1 -n 2 b", "--ntasks=7 --layout=4,3,2 -- a : --ntasks=2 --own-placing -- b"),
+            ("-N 1 -n 4 a : -N 1 -n 2 b", "--ntasks=4 --layout=4,2 -- a : --ntasks=2 --own-placing -- b"),
+            (
+                "-l --het-group=0 -n 1 -c 8 a : -l --het-group=1 --nodes=3 --ntasks-per-node=4 -c 8 b",
+                "--label --ntasks=1 --layout=1,4x3 --cpus-per-task=8 -- a : --ntasks=12 --own-placing --cpus-per-task=8 -- b",
+            ),
+            ("-N 2 -n 4 a : -N 2 -n 2 b", "--ntasks=4 --ntasks-per-node=2 -- a : --ntasks=2 -- b"),
+            ("--nodes 3 -n 4 a : --nodes 3 -n 2 b", "--nodes=3 --ntasks=4 -- a : --ntasks=2 -- b"),
+        ] {
+            assert_eq!(rewritten(line, true).as_deref(), Ok(ours));
+        }
+    }
+
+    #[test]
     fn the_lines_of_an_app_file_are_the_programs() {
         let file = tempfile::NamedTempFile::new().unwrap();
         for end in ["\r\n", "\r"] {
@@ -316,7 +338,7 @@ mod tests {
         for (line, words) in [
             ("-hetero-nodes m", "cutline help run"),
             ("-nolocal m", "has no -nolocal"),
-            ("--rankfile f m", "even blocks"),
+            ("--rankfile f m", "in blocks"),
             ("--export=NONE m", "whole environment"),
             ("--export=ALL,A='1,2' m", "quotes"),
             ("-n 1 a : --mca k v -n 1 b", "after a colon"),
@@ -326,7 +348,14 @@ mod tests {
             ("--mca mca_base_env_list A=1 m", "mca_base_env_list"),
             ("--cpu-bind=map_ldom:0,2 m", "map_ldom"),
             ("-d afterok:7 m", "number of cores"),
-            ("--het-group=0 -n 1 a : --het-group=1 -n 1 b", "--het-group"),
+            ("--het-group=1 -n 1 a : --het-group=0 -n 1 b", "in order"),
+            ("--het-group=0,1 -n 4 a", "in order"),
+            ("--het-group=0 -n 4 a : --het-group=1 -n 1 b", "program 1 is to have"),
+            ("-N 2 -n 4 a : -N 1 -n 4 --ntasks-per-node 2 b", "program 2 is to have"),
+            ("-N 2 -n 1 a : -N 1 -n 4 b", "program 1 is to have"),
+            ("--het-group=0 -N 1-2 -n 1 a", "program 1 is to have"),
+            ("--het-group=0 -N 0 -n 1 a", "program 1 is to have"),
+            ("-N 2 -n 4 a : -N 1 -n 4 --cpu-freq low b", "of their own"),
             ("--stdin all m", "rank 0"),
             ("-n 2 -x", "needs a value"),
             ("-c 4 m", "add -n"),

@@ -14,6 +14,9 @@ pub(crate) struct Placing {
     /// Put at most this many ranks on a node; nodes that are left over are spares
     #[arg(long, alias = "npernode", value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     ntasks_per_node: Option<u32>,
+    /// The number of ranks on each working node, in order, such as 128x3,4; nodes that are left over are spares
+    #[arg(long, value_name = "K[xNODES],...", conflicts_with = "ntasks_per_node")]
+    pub(crate) layout: Option<cutline_protocol::RankLayout>,
     /// Give each rank this many cores of its own, for its threads
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     cpus_per_task: Option<u32>,
@@ -75,6 +78,7 @@ struct MapBy {
 impl Placing {
     pub(crate) fn implies_count(&self) -> bool {
         self.ntasks_per_node.or(self.map_by.and_then(|it| it.ranks_on_each)).is_some()
+            || self.layout.is_some()
     }
 
     pub(crate) fn names_cores(&self) -> bool {

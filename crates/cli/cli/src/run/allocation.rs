@@ -23,7 +23,7 @@ pub(super) struct Allocation {
     /// How many ranks `mpirun` starts if it is not told.
     slots: Option<u32>,
     /// Slurm has none.
-    hostfile: Option<PathBuf>,
+    pub(super) hostfile: Option<PathBuf>,
 }
 
 pub(super) fn variable(name: &str) -> Option<String> {
@@ -44,7 +44,8 @@ impl Allocation {
         if let Some(count) = variable("SLURM_JOB_NUM_NODES").or_else(|| variable("SLURM_NNODES")) {
             ensure!(
                 variable("SLURM_HET_SIZE").is_none_or(|components| components == "1"),
-                "this Slurm job is heterogeneous, and cutline deals the ranks to like nodes; ask for one component"
+                "this Slurm job is heterogeneous, and any node must be able to stand in for another; ask for all nodes \
+                 in one component, where --het-group still gives each program nodes of its own"
             );
             let nodes =
                 count.parse().with_context(|| format!("cannot read Slurm's number of nodes, {count}"))?;
@@ -100,9 +101,7 @@ impl Allocation {
             );
         }
         if self.nodes > 1 {
-            // Slots that LSF has given are reached through its own daemons.
-            let has_blaunch = self.system == BatchSystem::Lsf && which::which("blaunch").is_ok();
-            words.extend((has_blaunch && run.ssh.ssh.is_none()).then(|| "--ssh=blaunch".into()));
+            words.extend(self.ssh_option().filter(|_| run.ssh.ssh.is_none()));
             if let Some(file) = self.hostfile.as_ref().filter(|_| !are_hosts_named) {
                 words.extend(["--hostfile".into(), file.into()]);
             }
@@ -125,6 +124,12 @@ impl Allocation {
             }
         }
         Ok((run.without_option("--nodes").with_options(words), mark))
+    }
+
+    /// Slots that LSF has given are reached through its own daemons.
+    pub(super) fn ssh_option(&self) -> Option<OsString> {
+        let has_blaunch = self.system == BatchSystem::Lsf && which::which("blaunch").is_ok();
+        (has_blaunch && variable("CUTLINE_SSH").is_none()).then(|| "--ssh=blaunch".into())
     }
 
     /// On one node `--dir` outlasts the allocation.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 /// One address of a machine, on a link that is up.
@@ -101,16 +101,9 @@ pub(super) fn choose(nodes: u32, probes: Vec<Command>, patience: Duration) -> an
     if BTreeSet::from_iter(candidates()?.iter().map(|it| &it.name)).len() < 2 {
         return Ok(None);
     }
-    let ask = |probe: Command| async move {
-        let mut probe = tokio::process::Command::from(probe);
-        let output = tokio::time::timeout(patience, probe.stdin(Stdio::null()).kill_on_drop(true).output());
-        output.await.ok()?.ok().map(|it| String::from_utf8_lossy(&it.stdout).into_owned())
-    };
-    let said = crate::runtime::block_on(async {
-        tokio::task::JoinSet::from_iter(probes.into_iter().map(ask)).join_all().await
-    })?;
+    let said = super::every_node::ask_all(probes, patience)?;
     // A login script may have printed other lines.
-    let lines = said.iter().flatten().flat_map(|text| text.lines());
+    let lines = said.lines();
     let answers: Vec<Vec<Interface>> = lines.filter_map(|line| serde_json::from_str(line).ok()).collect();
     let Some(best) = fastest_shared(&answers).filter(|_| answers.len() == nodes as usize) else {
         cutline_agent::say!(

@@ -65,7 +65,7 @@ pub(crate) fn report(token: &str, code: i32) {
 }
 
 /// An `srun` that runs a command once on each node, with all of the node's share of the allocation.
-fn srun(nodes: &Usable) -> Command {
+pub(super) fn srun(nodes: &Usable) -> Command {
     let mut srun = Command::new("srun");
     nodes.choose_for(&mut srun);
     srun.args(["--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--disable-status"]);
@@ -82,14 +82,17 @@ fn srun(nodes: &Usable) -> Command {
     srun
 }
 
-pub(super) fn run(run: Run, allocated: u32) -> anyhow::Result<i32> {
+/// Programs in a container can be checked only from inside it, by the tasks.
+pub(super) fn run(run: Run, allocated: u32, has_container: bool) -> anyhow::Result<i32> {
     // Each task would find the same, and say so.
     let spares = run.spares.unwrap_or(0);
     ensure!(
         spares < allocated,
         "--spares {spares} leaves none of the allocation's {allocated} nodes to work"
     );
-    configure::check_ranks(&run, Some(allocated - spares))?;
+    if !has_container {
+        configure::check_ranks(&run, Some(allocated - spares))?;
+    }
     // Not through `srun`, which drops some, and gives the ranks the others before anything is noted.
     let archive = run.archive.clone().context("a job on several nodes of an allocation needs --archive")?;
     runtime::block_on(super::signals::forward_during(

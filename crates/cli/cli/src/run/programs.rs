@@ -121,6 +121,7 @@ fn check_one(segment: &Segment, first_rank: i64, beside: &[String]) -> anyhow::R
             range_start: segment.range_start,
             words,
             mpi_swap,
+            binding: None,
             environment: segment.env.clone(),
             folder: segment.wdir.clone(),
             real_folder: segment.wdir.as_deref().map(Path::canonicalize).transpose()?,

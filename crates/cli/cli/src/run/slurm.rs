@@ -17,7 +17,7 @@ use std::time::Duration;
 
 pub(super) const SEEDS: usize = 3;
 /// From here on, steps stand for the allocation itself, as that of the shell which `salloc` starts does.
-const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
+pub(super) const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
 const COMMAND_FILE: &str = "step.command";
 /// No machine can join an allocation, so a job that is short of one does better to requeue.
 const WAIT: Duration = Duration::from_secs(60);

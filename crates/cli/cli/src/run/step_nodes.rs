@@ -75,6 +75,11 @@ fn is_dead(host: &str, pid: u32) -> bool {
 }
 
 impl Usable {
+    /// For a short step beside whatever else is running.
+    pub(super) fn all(count: u32) -> Self {
+        Self { count, silent: Vec::new(), overlaps: true }
+    }
+
     /// Adds the options for one task on each of them.
     pub(super) fn choose_for(&self, srun: &mut Command) {
         srun.args([format!("--nodes={}", self.count), format!("--ntasks={}", self.count)]);

@@ -17,8 +17,7 @@ pub(super) fn suspend_in_time(run: &Run, system: Option<BatchSystem>) -> impl Fu
     let (timeout, stop_before) = (run.timeout, run.stop_before);
     async move {
         let at_limit = async {
-            // It leaves `--stop-before` for the suspension, or a quarter of the time if that is less.
-            sleep(ask_until_answered(system).await.map(|left| left - stop_before.min(left / 4))).await
+            sleep(ask_until_answered(system).await.map(|left| time_to_run(left, stop_before))).await
         };
         tokio::select! {
             () = sleep(timeout) => {}
@@ -28,6 +27,21 @@ pub(super) fn suspend_in_time(run: &Run, system: Option<BatchSystem>) -> impl Fu
         rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::USR1)
             .expect("a process may signal itself");
     }
+}
+
+/// It leaves `--stop-before` for the suspension, or a quarter of the time if that is less.
+fn time_to_run(left: Duration, stop_before: Duration) -> Duration {
+    left - stop_before.min(left / 4)
+}
+
+/// For how long the job may run, for a node that cannot ask later.
+pub(super) fn ask_once(run: &Run, system: BatchSystem) -> Option<Duration> {
+    let warn = |error: &io::Error| {
+        say!(
+            "cutline: warning: the job's time limit is not known, so the run may not be suspended before it: {error}"
+        )
+    };
+    time_left(system).inspect_err(warn).ok()?.map(|left| time_to_run(left, run.stop_before))
 }
 
 async fn sleep(time: Option<Duration>) {

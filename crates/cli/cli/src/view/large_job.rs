@@ -102,6 +102,7 @@ fn job() -> Job {
             command: "-n 6000 ./ocean : -n 2000 ./atmosphere".into(),
             ranks: 8000,
             blocks: BLOCKS,
+            layout: Default::default(),
             shares_all_files: false,
         },
         commit: Some(Commit {

@@ -86,6 +86,13 @@ impl Binding {
     }
 }
 
+impl Config {
+    pub(crate) fn binding_of(&self, rank: Rank) -> &Binding {
+        let program = (rank.0 < self.settings.shape.ranks).then(|| self.program_of(rank).1);
+        program.and_then(|it| it.binding.as_ref()).unwrap_or(&self.binding)
+    }
+}
+
 /// The places of one node's ranks.
 pub(crate) struct Slots {
     topology: Topology,
@@ -99,18 +106,18 @@ impl Slots {
 
     /// The slot is free again once the result is dropped.
     pub(crate) fn take(&self, config: &Config, rank: Rank) -> Option<Arc<Processors>> {
-        let shape = &config.settings.shape;
+        let (shape, binding) = (&config.settings.shape, config.binding_of(rank));
         // Nodes on loopback share one machine, and keep apart by going by the rank.
         if config.ip.is_loopback() {
-            return config.binding.processors(&self.topology, rank.0, shape.ranks).map(Arc::new);
+            return binding.processors(&self.topology, rank.0, shape.ranks).map(Arc::new);
         }
         let mut taken = self.taken.lock().unwrap();
         let slot = taken.iter().position(|it| it.strong_count() == 0).unwrap_or_else(|| {
             taken.push(Weak::new());
             taken.len() - 1
         });
-        let ranks = shape.ranks.div_ceil(shape.blocks);
-        let processors = Arc::new(config.binding.processors(&self.topology, slot as u32, ranks)?);
+        let ranks = shape.largest_block_of(rank.0..rank.0 + 1);
+        let processors = Arc::new(binding.processors(&self.topology, slot as u32, ranks)?);
         taken[slot] = Arc::downgrade(&processors);
         Some(processors)
     }

@@ -15,7 +15,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-const FORMAT: Format = Format { magic: *b"cutlendd", version: 2 };
+const FORMAT: Format = Format { magic: *b"cutlendd", version: 3 };
 const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
 /// A machine that never knew the job may be early for the next run, not late for this one. If so, a seed turns
 /// up meanwhile, and removes the note.
@@ -151,7 +151,7 @@ mod fuzz {
     #[test]
     fn note_of_the_end() {
         let end_notice = (7u64, 1u64, 1u64, Ending::InDoubt("why".into()));
-        let shape = Shape { command: "ocean".into(), ranks: 1, blocks: 1, shares_all_files: false };
+        let shape = Shape { command: "ocean".into(), ranks: 1, blocks: 1, ..Shape::default() };
         let seed =
             postcard::to_stdvec(&(end_notice, shape, "/run42", vec!["n"], Vec::<EndedJob>::new())).unwrap();
         cutline_fuzz::check("note_of_the_end", &[seed], |bytes| postcard::from_bytes::<Note>(bytes).is_ok());

@@ -30,6 +30,9 @@ pub struct Summary {
     ranks: u32,
     blocks: u32,
     shares_all_files: bool,
+    /// As `--layout` takes it. Earlier builds have written none, and pass it over.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    layout: String,
     working_directory: Option<String>,
     allocation: u32,
     term: u64,
@@ -87,7 +90,7 @@ impl Label {
 
 impl Summary {
     pub(crate) fn of(record: &Record) -> Self {
-        let Shape { command, ranks, blocks, shares_all_files } = record.shape.clone();
+        let Shape { command, ranks, blocks, shares_all_files, layout } = record.shape.clone();
         let earlier_jobs = record.history.earlier_jobs.iter();
         Self {
             id: record.job.0,
@@ -95,6 +98,7 @@ impl Summary {
             ranks,
             blocks,
             shares_all_files,
+            layout: layout.to_string(),
             working_directory: record.working_directory.clone(),
             allocation: record.allocation,
             term: record.term.0,
@@ -117,7 +121,13 @@ impl Summary {
 
     pub fn shape(&self) -> Shape {
         let Self { ranks, blocks, shares_all_files, .. } = *self;
-        Shape { command: self.command.clone(), ranks, blocks, shares_all_files }
+        Shape {
+            command: self.command.clone(),
+            ranks,
+            blocks,
+            shares_all_files,
+            layout: self.layout.parse().unwrap_or_default(),
+        }
     }
 
     pub fn working_directory(&self) -> Option<&std::path::Path> {

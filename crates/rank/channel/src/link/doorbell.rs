@@ -53,6 +53,7 @@ impl Doorbell {
         Self { segment, slot, event }
     }
 
+    #[inline]
     pub(super) fn place(&self) -> (&Segment, usize) {
         (&self.segment, self.slot)
     }
@@ -147,18 +148,21 @@ impl Listener {
         }
     }
 
-    /// Like `poll`, but only for those that are watched anyway, and only while `serve` answers. `None` calls for a `poll`.
+    /// Like `poll`, but for those that are watched anyway, or `only` for one peer in its slot. It goes on while `serve`
+    /// answers. `None` calls for a `poll`.
     #[inline(always)]
-    pub(crate) fn glance(&mut self, mut serve: impl FnMut(usize) -> Option<bool>) -> Option<bool> {
-        let mut has_news = false;
-        for &(peer, group) in &self.polled {
+    pub(crate) fn glance(
+        &mut self,
+        only: Option<(usize, usize)>,
+        mut serve: impl FnMut(usize) -> Option<bool>,
+    ) -> Option<bool> {
+        let (only, mut has_news) = (only.map(|(peer, slot)| [(peer, 1 << (slot % GROUPS))]), false);
+        for &(peer, group) in only.as_ref().map_or(&self.polled[..], |it| it) {
             if serve(peer)? {
                 (self.heard, has_news) = (self.heard | group, true);
-                // As in `poll`.
-                (self.watched & group != 0).then_some(())?;
             }
         }
-        (!self.is_rung()).then_some(has_news)
+        (has_news || !self.is_rung()).then_some(has_news)
     }
 
     #[inline]

@@ -30,14 +30,14 @@ impl Hosts {
         self.names.len()
     }
 
-    /// For each host, the command that asks for its networks.
-    pub(crate) fn probes(&self, run: &Run) -> anyhow::Result<Vec<std::process::Command>> {
+    /// For each host, the command that runs `cutline` there. Its shell reads the `arguments`.
+    pub(crate) fn commands(&self, run: &Run, arguments: &str) -> anyhow::Result<Vec<std::process::Command>> {
         let (shell, command) =
-            (super::line::RemoteShell::of(run, &self.users)?, crate::handover::ssh::on_host("networks"));
+            (super::line::RemoteShell::of(run, &self.users)?, crate::handover::ssh::on_host(arguments));
         Ok(self.names.iter().map(|host| shell.command(host, &command)).collect())
     }
 
-    /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: ranks are dealt in even blocks.
+    /// Counts of slots (`a slots=8`, `a:8`, or `a` again) are passed over: see `--layout`.
     fn parse(text: &str) -> anyhow::Result<Self> {
         let (mut names, mut users) = (Vec::new(), BTreeMap::new());
         for line in text.lines().filter_map(|line| line.split('#').next()) {

@@ -90,7 +90,7 @@ fn adopt_shape(config: &mut Config, note: &Record) -> anyhow::Result<()> {
     settings.surplus = settings.shape.blocks.saturating_sub(note.shape.blocks);
     settings.spares += settings.surplus;
     config.working_nodes = settings.shape.blocks.min(note.shape.blocks);
-    settings.shape.blocks = note.shape.blocks;
+    (settings.shape.blocks, settings.shape.layout) = (note.shape.blocks, note.shape.layout.clone());
     Ok(())
 }
 
