@@ -55,9 +55,31 @@ have no proxy, and larger ones are mixed. The threshold of 4,096 pairs lies betw
 | Million messages a second through one proxy | 2 | 5 | 3.3 (3.2 to 3.9) | 4.2 (3.6 to 4.9) |
 | Uneven traffic over stock's through shared memory, start included | 1.12 | 1.03 | 1.04 (1.00 to 1.06), at about 22,000 messages a second for each rank | not run |
 
-Both of libfabric's bold figures miss, and were not profiled. Each byte is copied four times outside the provider, in datagrams of 64 KiB, and
-each empty turn also asks `epoll`. Registering the rings, so that the device reads them itself, and several threads in a proxy were not tried.
-One thread copies a few GB/s, well below 100 Gbit/s.
+## Why libfabric's figures miss
+
+`strace` and `perf` on both proxies showed three causes. All of this is libfabric 1.17's `tcp;ofi_rxm` over loopback, and says nothing of a real fabric.
+
+- Every datagram of 64 KiB had a handshake of three more messages, since `ofi_rxm` sends only 16 KiB unasked. Four frames now share a datagram, and are put together in its registered buffer.
+- A queue that can be waited for costs this provider a `write` at every completion, before it is reported, and a `read` afterwards. Open MPI's queue has no descriptor, since it never sleeps.
+- Each turn asked `epoll` for sockets that carry only greetings. Now every 32nd does.
+
+`examples/network/pairs.c` on two ranks of a quiet EPYC; the median and range of five runs, or of three for the last two rows. The provider's own figures were 13.7 µs and 3.8 GB/s in that last series, so its range is wide.
+
+| | One way, 8 B (µs) | 1 MB streamed (GB/s) |
+|---|---|---|
+| The provider's own, under Open MPI | 10.5 (10.0-12.6) | 4.9 (3.4-5.4) |
+| Before (40a6da01) | 14.9 (14.7-15.6) | 1.3 (1.2-1.5) |
+| **Longer datagrams, and less `epoll`** | **15.3** (13.9-16.9) | **2.0** (2.0-2.1) |
+| And no descriptor (`CUTLINE_FABRIC_POLLS`) | 13.6 (10.4-18.3) | 1.9 (1.4-2.5) |
+| No handshake (`FI_OFI_RXM_EAGER_LIMIT=300000`), with the descriptor | 14.9 (14.6-15.0) | 2.4 (2.3-3.9) |
+| Neither | 12.1 (11.6-13.7) | 3.0 (2.7-3.6) |
+
+**Both bars are still missed:** 4.8 µs are added on this machine, and the bandwidth is 0.41 of the provider's. I had expected `epoll` to matter, and it did not.
+
+The last row comes near both, and is not the default. It tunes for a provider that nobody should choose, since plain TCP does better, and a proxy without a descriptor has to wake every 100 µs.
+
+What stands in the way of the bandwidth is that one thread both copies a frame out of the ring and hands it to the kernel. 256 KiB take it 130 µs, of which the provider's own pace accounts for 53. Sending from
+the ring itself would hold that ring until the other node has answered, and so hold up the rank's markers to every other peer. It would take rings whose frames can be freed out of order. Neither that nor a second thread was built.
 
 ## What went wrong
 
