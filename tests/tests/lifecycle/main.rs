@@ -8,3 +8,4 @@ mod rerun;
 mod suspending;
 mod upgrades;
 mod views;
+mod moving;

@@ -1,6 +1,6 @@
 //! `cutline after-commit`: a command that no rollback could take back runs once, in order, and only for work that stays.
 
-use cutline_tests::{Cluster, Job, Plan, Sandbox, Workload};
+use cutline_tests::{Cluster, Disk, Job, Plan, Sandbox, Signal, Workload, as_root, mounts, patiently};
 
 /// The ranks take turns. At each cue, one mails its number from a directory and with a variable of its own.
 const MODEL: &str = r#"export R=$OMPI_COMM_WORLD_RANK TOP=$PWD/..
@@ -95,7 +95,7 @@ fn none_is_lost_or_repeated_over_a_suspension_and_the_loss_of_every_node() {
     job.snapshot_now();
     job.wait_until("the first command", |job| job.sandbox.read("begun") == "1\n");
     call(&mut job, 3);
-    job.signal_command(cutline_tests::Signal::TERM);
+    job.signal_command(Signal::TERM);
     job.next("snapshot_committed");
     release(&job.sandbox);
     job.wait().exits_with(75);
@@ -154,22 +154,86 @@ echo 1 >>$TEST_CUES/called; echo called 1; at 2; echo later >>log; echo later; a
     Workload::new(1, "sh").arg("model").input("model", model)
 }
 
-#[test]
-fn a_command_may_remove_a_file_of_redone_work_although_the_archive_keeps_older_snapshots() {
-    let mut job =
-        remover().protected().options(OPTIONS).interval("off").options("--archive ../archive").start();
-    job.prints("begun");
-    job.snapshot_now();
-    call(&mut job, 1);
+/// The lost work gets further than the redone work does.
+fn redo_the_call(job: &mut Job) {
+    call(job, 1);
     job.cue("2");
     job.prints("later");
     std::fs::remove_file(job.sandbox.path("cues/2")).unwrap();
     job.kill_rank(0);
     job.next("restore_finished");
     job.wait_until("the call again", |job| job.sandbox.read("cues/called") == "1\n1\n");
+}
+
+#[test]
+fn a_command_may_remove_a_file_of_redone_work_although_the_archive_keeps_older_snapshots() {
+    let mut job =
+        remover().protected().options(OPTIONS).interval("off").options("--archive ../archive").start();
+    job.prints("begun");
+    job.snapshot_now();
+    redo_the_call(&mut job);
     job.snapshot_now();
     job.wait_until("the command", |job| job.sandbox.read("mails") == "1\n");
     job.snapshot_now();
     job.finish().exits_with(0);
     assert!(!job.sandbox.path("work/jan.tar").exists());
+}
+
+#[test]
+fn a_command_waits_until_the_kept_snapshots_from_before_its_call_have_gone() {
+    let mut job = remover().protected().options(OPTIONS).interval("off").options("--keep 2").start();
+    job.prints("begun");
+    job.snapshot_now();
+    redo_the_call(&mut job);
+    job.snapshot_now();
+    job.snapshot_now();
+    job.wait_until("the command", |job| job.sandbox.read("mails") == "1\n");
+    job.finish().exits_with(0);
+    assert!(!job.sandbox.path("work/jan.tar").exists());
+}
+
+#[test]
+fn a_last_command_may_remove_a_file_of_redone_work_although_older_snapshots_are_kept() {
+    let mut job = remover().protected().options(OPTIONS).interval("1h").options("--keep 2").start();
+    job.prints("begun");
+    job.snapshot_now();
+    redo_the_call(&mut job);
+    job.finish().exits_with(0);
+    assert!(job.sandbox.read("mails") == "1\n" && !job.sandbox.path("work/jan.tar").exists());
+}
+
+/// One rank that has a command write to `../other/mail`, and another command say that the first counts as run.
+fn mailer() -> Plan {
+    let model = r#"c="../bin/cutline after-commit --"; $c sh -c 'echo sent >../other/mail'; $c touch ../counted"#;
+    Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS)
+}
+
+#[test]
+fn a_power_cut_does_not_undo_what_a_command_has_written_to_another_disk() {
+    let sandbox = Sandbox::default();
+    let Some(disk) = Disk::forgetful(sandbox.make_folder("other")) else { return };
+    let mut job = mailer().start_in(sandbox);
+    job.wait_until("the second command", |job| job.sandbox.path("counted").exists());
+    job.kill_everything();
+    disk.lose_power();
+    assert_eq!(job.sandbox.read("other/mail"), "sent\n");
+}
+
+#[test]
+fn a_mount_that_hangs_holds_only_one_command_up() {
+    let sandbox = Sandbox::default();
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let [_, served, hung] = ["other", "served", "hung"].map(|it| sandbox.make_folder(it));
+    let mut server = std::process::Command::new("bindfs").arg("-f").args([&served, &hung]).spawn().unwrap();
+    sandbox.write("served/mark", "");
+    patiently("the mount", || hung.join("mark").exists().then_some(()));
+    rustix::process::kill_process(rustix::process::Pid::from_child(&server), Signal::STOP).unwrap();
+    let mut job = mailer().options("--rank-timeout 15s").start_in(sandbox);
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.wait()));
+    server.kill().and_then(|()| server.wait()).unwrap();
+    rustix::mount::unmount(&hung, rustix::mount::UnmountFlags::DETACH).unwrap();
+    assert_eq!(outcome.unwrap().exits_with(0).stderr.matches("hung does not answer").count(), 1);
+    assert!(job.sandbox.path("counted").exists());
 }

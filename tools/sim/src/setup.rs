@@ -150,6 +150,7 @@ impl Setup {
             interval,
             daily_write_bytes: None,
             working_directory: None,
+moves: None,
             directories: Default::default(),
             wait,
             rank_timeout: self.rank_timeout,

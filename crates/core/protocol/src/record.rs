@@ -83,6 +83,8 @@ pub struct Record {
     pub asked_earlier: Vec<Epoch>,
     /// The last call of `cutline after-commit` that has been run. So have all before it.
     pub last_call: Option<crate::after_commit::CallId>,
+    /// None unless the job has been moved or copied.
+    pub moves: Option<crate::moves::Moves>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

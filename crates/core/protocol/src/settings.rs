@@ -11,6 +11,8 @@ pub struct Settings {
     pub shape: Shape,
     /// See [`Record::working_directory`].
     pub working_directory: Option<String>,
+    /// The [`Record::moves`] of the job that the command has found, which may be one that it replaces.
+    pub moves: Option<crate::moves::Moves>,
     /// This machine's, to hold against [`Record::directories`]. Empty if it knows its job in another way.
     pub directories: crate::Directories,
     pub spares: u32,

@@ -247,7 +247,7 @@ impl Archive {
         if has_stopped || !self.is_in_use(fence)? { Ok(()) } else { Err(ArchiveError::InUse(self.0.clone())) }
     }
 
-    pub(crate) fn note(&self, record: &Record) -> io::Result<()> {
+    pub fn note(&self, record: &Record) -> io::Result<()> {
         let path = self.0.join(name_of_note(record));
         if self.notes()?.last() > Some(&path) {
             return Ok(());

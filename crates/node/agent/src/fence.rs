@@ -124,7 +124,7 @@ impl Fence {
         // Otherwise an absent journal would not show that no rank has run.
         let working = &self.0.working_folder;
         working.metadata().map_err(|error| unsure(working, error))?;
-        for path in (Places { job, ..self.0.clone() }).journals_among_files() {
+        for path in self.0.of_job(job).journals_among_files() {
             let winner = match cutline_private::directory(&path, Missing::Fail) {
                 Err(absent) if absent.kind() == io::ErrorKind::NotFound => continue,
                 journal => journal.and_then(|journal| link(&journal, question, candidate)),
@@ -144,7 +144,7 @@ impl Fence {
     fn journals(&self, job: JobId) -> impl Iterator<Item = (PathBuf, OwnedFd)> {
         let open =
             |path: PathBuf| Some((path.clone(), cutline_private::directory(&path, Missing::Fail).ok()?));
-        Places { job, ..self.0.clone() }.journals_among_files().into_iter().filter_map(open)
+        self.0.of_job(job).journals_among_files().into_iter().filter_map(open)
     }
 }
 

@@ -6,6 +6,7 @@
 use crate::archive_io::IoRequest;
 use crate::{Config, say};
 use cutline_protocol::JobId;
+use cutline_protocol::moves::Moves;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -14,7 +15,7 @@ pub const NAME: &str = "kept-files";
 
 /// It is made with the first copy.
 pub fn directory(config: &Config, job: JobId) -> PathBuf {
-    config.kept_files.join(job.to_string())
+    config.kept_files.join(Moves::name_of(config.settings.moves.as_ref(), job).to_string())
 }
 
 /// Where the jobs' directories go unless the user says. A cluster's `--dir` dies with its machine, so it comes last.

@@ -6,6 +6,7 @@
 
 use crate::real_temporary::RealTemporary;
 use crate::reserved::Reserved;
+use cutline_protocol::moves::Moves;
 use cutline_protocol::{Block, Epoch, Incarnation, JobId, Secret};
 use cutline_undo::identity::{Medium, RawPath, Status, check_lasting_identities, hash_path, moved};
 use cutline_undo::{Journal, RollbackError};
@@ -20,7 +21,10 @@ pub(crate) const HIDDEN_PREFIX: &str = ".cutline-";
 /// Where a job keeps its files, and what the user has said about them.
 #[derive(Clone, Debug, Default)]
 pub struct Places {
+    /// Its number, or what stands for that since it has been moved.
     pub job: JobId,
+    /// They may be another job's.
+    pub moves: Option<Moves>,
     /// Authenticates undo records. It is the same on every machine and in every allocation.
     pub undo_key: Secret,
     /// What the journals are signed with: all that tells this job from others in its directory.
@@ -52,6 +56,11 @@ pub struct Places {
 }
 
 impl Places {
+    /// The same places, for the job with this number.
+    pub fn of_job(&self, job: JobId) -> Self {
+        Self { job: Moves::name_of(self.moves.as_ref(), job), ..self.clone() }
+    }
+
     /// Whether the files in the working directory lie on this machine's own disk, and travel with their block.
     pub fn has_own_working_directory(&self) -> bool {
         Layout::find(self).directory(&Role::Working).is_some()
@@ -488,6 +497,12 @@ pub(crate) fn refusal_of_write(path: &Path) -> String {
         path.display(),
         path.parent().unwrap_or(path).display()
     )
+}
+
+/// How the user's shell spells the working `directory`, and so how the program is likely to.
+pub fn spelling_of(directory: &Path) -> PathBuf {
+    let is_it = |it: &PathBuf| it.is_absolute() && it.to_str().is_some() && canonical(it) == directory;
+    std::env::var_os("PWD").map(|it| Path::new(&it).components().collect()).filter(is_it).unwrap_or(directory.into())
 }
 
 fn hidden_journal_in(directory: &Path, job: JobId) -> RawPath {

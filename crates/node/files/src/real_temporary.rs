@@ -46,6 +46,18 @@ impl RealTemporary {
         Self { path: Some((&path).into()), ..chosen }
     }
 
+    /// For a job that is now in `root`, where `locate` leads its old paths. Unless it `is_only_renamed`, it takes this command's
+    /// `$TMPDIR` at once, since the original may be using the old one.
+    pub(crate) fn after_move(&self, root: &Path, locate: impl Fn(&Path) -> PathBuf, is_only_renamed: bool) -> Self {
+        let mut moved = self.clone();
+        moved.path = self.path.as_ref().filter(|it| !root.starts_with(&***it)).map(|it| (&locate(it)).into());
+        let value = root.join(std::env::temp_dir());
+        if let Some(path) = value.canonicalize().ok().filter(|_| !is_only_renamed) {
+            moved.used.insert(((&path).into(), (&value).into()));
+        }
+        moved
+    }
+
     /// The paths by which ranks may know the directory `former`, and that do not lead to the present one.
     pub(crate) fn paths_of<'a>(&'a self, former: &'a RawPath) -> impl Iterator<Item = RawPath> {
         let values = self.used.iter().filter(move |(path, _)| path == former).map(|(_, value)| value);

@@ -52,6 +52,13 @@ pub struct Contents {
     file: Option<File>,
 }
 
+impl Contents {
+    /// The file, or its copy in the journal, that has those of its bytes which have not been overwritten.
+    pub fn file(&self) -> Option<&File> {
+        self.file.as_ref()
+    }
+}
+
 /// A file or directory of the cut, and the same one now, unless it is gone.
 struct Node {
     id: FileId,

@@ -17,7 +17,10 @@ impl Coordinator {
         let done = self.call_states().filter(|(_, state)| *state == CallState::Done).map(|(id, _)| id).max();
         self.record.last_call = self.record.last_call.max(done);
         // The command may take the files of the work before its call, so that work has to be final, as for `cutline confirm`.
-        if self.due_call().is_some_and(|id| id.after >= self.record.settled_point()) {
+        if let Some(id) = self.due_call().filter(|id| id.after >= self.record.settled_point()) {
+            // Only the last calls find such commits, since no further ones will push them out.
+            self.record.older.retain(|commit| commit.snapshot > id.after);
+            self.record.archive.iter_mut().for_each(|it| _ = it.held.take_if(|held| *held <= id.after));
             self.vouch();
         }
         let is_saving =
@@ -74,12 +77,16 @@ impl Coordinator {
             .filter(|id| id.after < self.final_point() || is_too_late_for_snapshots())
     }
 
-    /// The oldest snapshot that the job could go back to unasked, even after the loss of all its machines.
+    /// The oldest snapshot that the job has to be able to go back to, even after the loss of all its machines. Until the
+    /// ranks have ended, that includes those of `--keep` and `--settle-after`, as it does for `cutline confirm`.
     fn final_point(&self) -> Epoch {
         let committed = self.record.restore_point();
-        match self.settings.steps_back && !self.have_blocks_exited() {
-            true => self.record.settled_point(),
-            false => self.record.archive.as_ref().map_or(committed, |it| it.noted.min(committed)),
+        if self.have_blocks_exited() {
+            self.record.archive.as_ref().map_or(committed, |it| it.noted.min(committed))
+        } else if self.settings.steps_back {
+            self.record.settled_point()
+        } else {
+            self.record.oldest_restore_point()
         }
     }
 

@@ -152,6 +152,12 @@ impl Node {
                 "this job runs in {theirs}; run the command there, or give another job a --key and a --dir of its own"
             )));
         }
+        if record.moves.is_some() && record.moves != self.settings.moves && !record.is_over() {
+            return Some(Ending::Unsupported(format!(
+                "this job has been moved, and {} does not know from where; give it the job's --archive",
+                self.me().name
+            )));
+        }
         if self.knowledge().is_some_and(|known| known.job != record.job) {
             return Some(Ending::Unsupported(format!(
                 "{} holds the state of another job; use --fresh to discard that, or another --dir",

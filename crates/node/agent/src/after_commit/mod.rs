@@ -2,6 +2,7 @@
 
 mod queue;
 mod runner;
+mod syncing;
 
 pub(crate) use queue::{CallQueue, PART};
 pub(crate) use runner::{owns, run};

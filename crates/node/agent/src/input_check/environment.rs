@@ -52,9 +52,15 @@ impl Environment {
     pub(super) fn now(config: &Config) -> Self {
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
         let identifiers = IDENTIFIERS.iter().filter_map(|name| std::env::var(name).ok()).chain([host]);
-        let mut environment = Self::inherited(std::env::vars_os(), &Vec::from_iter(identifiers));
+        // A variable that names the job's directory is the same wherever that has been moved.
+        let unmoved = |(name, value): (OsString, OsString)| match &config.settings.moves {
+            Some(moves) => (name, OsStr::from_bytes(&moves.as_at_first(value.as_bytes())).into()),
+            None => (name, value),
+        };
+        let mut environment = Self::inherited(std::env::vars_os().map(unmoved), &Vec::from_iter(identifiers));
         environment.ignored.clone_from(&config.ignored_variables);
-        environment.with_given(config.programs.iter().map(|program| &*program.environment))
+        let given = config.programs.iter().map(|it| Vec::from_iter(it.environment.iter().cloned().map(unmoved)));
+        environment.with_given(Vec::from_iter(given).iter().map(|it| &**it))
     }
 
     fn with_given<'a>(mut self, programs: impl Iterator<Item = &'a [(OsString, OsString)]>) -> Self {

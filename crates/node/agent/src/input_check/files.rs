@@ -298,6 +298,16 @@ impl Files {
         }));
     }
 
+    /// Likewise if the files have been moved or copied along.
+    pub(super) fn follow_move(&mut self, former: &Path, now: &Path) {
+        for (key, input) in &mut self.inputs {
+            if let Ok(rest) = as_path(key).strip_prefix(former) {
+                input.file = input.file.after_move(&now.join(rest));
+            }
+        }
+        self.move_directory(former, now);
+    }
+
     /// With `accepts`, what has changed is reported this once. Only a new command is worth reading large files for.
     pub(super) fn compare(&mut self, is_new_command: bool, accepts: bool) -> Vec<InputChange> {
         self.start_ns = now_ns();

@@ -96,6 +96,12 @@ impl Fingerprint {
         }
     }
 
+    /// For a file that has come to `path` with the job's directory. Without a hash, its size and time have to do.
+    pub(super) fn after_move(self, path: &Path) -> Self {
+        let is_alike = |now: &Self| FileVersion { id: self.version.id, ..now.version } == self.version;
+        Self::at(path).filter(|now| self.hash.is_none() && is_alike(now)).unwrap_or(self)
+    }
+
     /// Whether they are known to have the same bytes.
     pub(super) fn is_same(&self, now: &Self) -> bool {
         self.is_untouched(now) || (self.hash.is_some() && self.hash == now.hash)

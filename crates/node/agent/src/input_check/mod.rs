@@ -280,8 +280,12 @@ impl InputRecord {
     ) -> io::Result<InputCheck> {
         let mut bytes = Vec::new();
         part.read_to_end(&mut bytes)?;
-        let Saved { cut, mut environment, mut files, mut programs, open, mut copies, mut standard_input } =
+        let Saved { cut, mut environment, mut files, mut programs, mut open, mut copies, mut standard_input } =
             postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+        for (former, now) in file_manager.moved_paths(self.launch.block) {
+            files.follow_move(&former, &now);
+            open.follow_move(&former, &now);
+        }
         let machine = Machine::this(node);
         let has_arrived = file_manager.has_arrived(self.launch.block).unwrap_or(!copies.was_on(&machine));
         copies.elsewhere().is_some().then(|| self.survey_copies(&machine));

@@ -152,6 +152,15 @@ impl OpenInputs {
         unhashed.map(|(path, input)| (&**path, Some(input.id)))
     }
 
+    /// For a job that has been moved or copied with these files. Their pins have not come along.
+    pub(super) fn follow_move(&mut self, former: &Path, now: &Path) {
+        for (path, input) in Vec::from_iter(self.0.extract_if(.., |path, _| path.starts_with(former))) {
+            let path = now.join(path.strip_prefix(former).expect("it has been chosen for that"));
+            let fingerprint = input.fingerprint.after_move(&path);
+            self.0.insert((&path).into(), OpenInput { fingerprint, pin: None, ..input });
+        }
+    }
+
     /// Those that the ranks go on reading.
     pub(super) fn paths(&self) -> impl Iterator<Item = &Path> {
         self.0.iter().filter(|(_, input)| !input.is_only_mapped).map(|(path, _)| &**path)

@@ -76,7 +76,7 @@ fn link_in(journal: &Journal) -> PathBuf {
 }
 
 /// One directory may be mounted at two paths.
-fn is_same(one: &Path, other: &Path) -> bool {
+pub(super) fn is_same(one: &Path, other: &Path) -> bool {
     let identity = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino())).ok();
     one == other || identity(one).is_some_and(|it| Some(it) == identity(other))
 }

@@ -45,6 +45,7 @@ mod made_again;
 mod manifest;
 mod mapped_edits;
 mod moved_links;
+mod moving;
 mod originals;
 mod output_syncer;
 mod outputs;
@@ -78,6 +79,7 @@ pub use input_pins::InputPin;
 pub(crate) use kept_place::SECOND_PLACE;
 pub use kept_place::UNWATCHED_THREAD;
 pub(crate) use outputs::written_by;
+pub use moving::{Arrival, Flaw};
 pub use outputs::{DELIVERED, settled_files};
 pub(crate) use outputs::{
     all_in as outputs_in, handling_of, has_handled, is_any_output, is_as_written, is_name_of_output,

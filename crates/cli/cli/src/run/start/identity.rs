@@ -6,6 +6,7 @@ use crate::run::programs;
 use anyhow::{Context, bail};
 use cutline_agent::{Config, say};
 use cutline_protocol::Record;
+use cutline_protocol::moves::Moves;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -44,6 +45,19 @@ pub(super) fn check(
             ))
         }
         _ => Ok(()),
+    }
+}
+
+/// Comes before anything looks for the journals of the job in `--dir` or the archive, even to discard them.
+pub(crate) fn adopt_moves(config: &mut Config, note: Option<&Record>) {
+    let here = cutline_agent::records::newest_on_disk(&config.layout).ok().flatten();
+    let Some(held) = note.into_iter().chain(&here).find(|it| it.moves.is_some()) else { return };
+    config.settings.moves.clone_from(&held.moves);
+    // The command may name its own directory, as in `$PWD/model`.
+    let command = &mut config.settings.shape.command;
+    let is_same = |it: &Moves| it.as_at_first(command.as_bytes()) == it.as_at_first(held.shape.command.as_bytes());
+    if held.moves.as_ref().is_some_and(is_same) && !held.is_over() && !config.is_fresh {
+        command.clone_from(&held.shape.command);
     }
 }
 
@@ -97,8 +111,8 @@ pub(crate) fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()
             theirs.display(),
             ours.display()
         ),
-        "a job can be resumed only at the path where it ran, so run the command there, or start anew here with --fresh \
-         or another --dir and --archive",
+        "only a suspended job can be moved or copied, and only with its hidden .cutline-* directories; so run the command \
+         there, or start anew here with --fresh or another --dir and --archive",
     ))
 }
 

@@ -35,6 +35,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         config.settings.rerun.may_find_earlier_run = matches!(config.ledger, LedgerChoice::Site { .. });
     }
     let note = config.archive.as_ref().map(|archive| read_note(archive, run)).transpose()?.flatten();
+    identity::adopt_moves(config, note.as_ref());
     config.archive_location = config.archive.as_ref().and_then(|it| it.location().ok());
     let is_being_claimed = look_at_claims(config, run, note.as_ref())?;
     let (note, objection) = match earlier_step::judge(config, note.as_ref(), run.from)? {
@@ -61,6 +62,7 @@ fn choose_start(config: &mut Config, run: &Run, note: Option<Record>) -> anyhow:
         Cleared::HasFinished(exit_code) => return Ok(Start::HasFinished(exit_code, None)),
         Cleared::Claimed(claim, note) => (claim, note),
     };
+    super::moving::check_none_is_stranded(config, run.fresh)?;
     let decision = decision::decide(Evidence::gather(config, run, claim.record.as_ref(), note.as_deref()))?;
     apply::apply(decision, config, run, claim, note.as_deref())
 }

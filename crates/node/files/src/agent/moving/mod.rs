@@ -1,0 +1,215 @@
+//! Lets a suspended job go on in a moved or copied directory.
+//!
+//! Undo records know files by their identities, which no copy keeps, and by paths that lead to the original. So they are
+//! never used in the new place. Instead a suspension leaves a [`MovingList`] in the journal: what a whole copy has, and
+//! how to make the files of the snapshot from that. A resume in the old place ignores it.
+//!
+//! - `listing` writes the list, once all ranks have stopped.
+//! - `checking` holds a copy against it.
+//! - `settling` takes the copy's files back to the snapshot, and gives them a journal with nothing to undo.
+//!
+//! Afterwards `rank::moved_paths` leads the program's old paths to the new place.
+
+mod checking;
+mod listing;
+mod settling;
+
+use super::disk::Disk;
+use super::file_manager::FileManager;
+use super::undo_log::{Journal, unless_absent};
+use crate::places::HIDDEN_PREFIX;
+use crate::real_temporary::RealTemporary;
+pub use checking::Flaw;
+use cutline_protocol::envelope::Format;
+use cutline_protocol::moves::Moves;
+use cutline_protocol::{Block, Epoch, Incarnation, JobId};
+use cutline_undo::attributes::Attributes;
+use cutline_undo::changes::Handling;
+use cutline_undo::identity::{FileId, Inode, RawPath, moved};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+const FORMAT: Format = Format { magic: *b"cutlmove", version: 1 };
+/// In the journal's `disk`.
+const DIRECTORY: &str = "moving.0.0";
+const LIST: &str = "list";
+/// The bytes of all [`Change::patches`], one after the other.
+const PATCHES: &str = "patches";
+/// Added to the old journal's name once the copy has been found whole. From then on its files may have been changed.
+const CHECKED: &str = "moved";
+
+/// All paths in it are those of the original.
+#[derive(Default, Serialize, Deserialize)]
+pub struct MovingList {
+    /// See [`crate::Places::command`].
+    pub command: String,
+    pub incarnation: Incarnation,
+    pub snapshot: Epoch,
+    /// The working directory, and its path in `$PWD`.
+    pub root: PathBuf,
+    pub spelling: PathBuf,
+    root_id: u64,
+    /// `--dir` and the archive.
+    pub state: Vec<PathBuf>,
+    /// Why the job cannot be moved. The rest of the list is empty then.
+    pub obstacle: Option<String>,
+    /// The directory has more files than there was time for, so some that the job has not written are left out.
+    pub is_partial: bool,
+    entries: BTreeMap<RawPath, Entry>,
+    changes: BTreeMap<RawPath, Change>,
+    outputs: BTreeMap<Block, BTreeSet<RawPath>>,
+    was_asked: bool,
+    temporary: Option<RealTemporary>,
+    /// A file that the job has in the real `$TMPDIR`.
+    temporary_file: Option<RawPath>,
+}
+
+/// What was at a path when the ranks had stopped.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    attributes: Attributes,
+    id: FileId,
+    links: u32,
+    /// Of all its bytes, if there was time for that.
+    hash: Option<u128>,
+    role: Role,
+    handling: Option<Handling>,
+    /// For a symbolic link.
+    leads_somewhere: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+enum Role {
+    /// The job has not written it, and the user may edit it in the copy.
+    Other,
+    Output,
+    /// One of the snapshot's files is made from it.
+    Source,
+}
+
+/// What was at a path at the cut, if the job has changed that since.
+#[derive(Serialize, Deserialize)]
+struct Change {
+    /// None if nothing was there.
+    attributes: Option<Attributes>,
+    /// The file that has all its bytes but for the patches.
+    source: Option<RawPath>,
+    patches: Vec<Range<u64>>,
+}
+
+/// A list that has been found in another directory than the one it describes.
+pub struct Arrival {
+    pub list: MovingList,
+    /// The working directory, without symbolic links.
+    pub root: PathBuf,
+    /// The copy of the old journal.
+    pub journal: PathBuf,
+}
+
+impl Arrival {
+    /// For the job whose journals had this `name`. None if it has no list in `root`, or has not moved.
+    pub fn find(root: &Path, name: JobId) -> io::Result<Option<Self>> {
+        let journal = root.join(format!("{HIDDEN_PREFIX}{name}"));
+        let checked = Self::read(root, journal.with_added_extension(CHECKED))?;
+        checked.map_or_else(|| Self::read(root, journal), |it| Ok(Some(it)))
+    }
+
+    /// Those of any job. One that cannot be read is left out.
+    pub fn all_in(root: &Path) -> Vec<Self> {
+        let entries = cutline_undo::disk::entries(root).unwrap_or_default();
+        let journals = entries.into_iter().filter(|it| it.path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(HIDDEN_PREFIX)));
+        journals.filter_map(|it| Self::read(root, it.path).ok()?).collect()
+    }
+
+    fn read(root: &Path, journal: PathBuf) -> io::Result<Option<Self>> {
+        let path = directory_in(&Journal::at(&journal, Default::default())).join(LIST);
+        let Some(sealed) = unless_absent(cutline_private::read_file(&path))? else { return Ok(None) };
+        let list = FORMAT.open(&sealed).ok().and_then(|(bytes, _)| postcard::from_bytes(bytes).ok());
+        let list = list.ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, format!("{} is cut short or damaged", path.display()))
+        })?;
+        let arrival = Self { list, root: root.into(), journal };
+        Ok(arrival.has_moved().then_some(arrival))
+    }
+
+    /// One directory may be mounted at two paths, and a link may have been left where a renamed one was.
+    fn has_moved(&self) -> bool {
+        let then = &self.list.root;
+        let is_second_path = super::copied_directory::is_same(then, &self.root)
+            && (self.is_renamed() || then.canonicalize().is_ok_and(|it| it == *then));
+        *then != self.root && !is_second_path
+    }
+
+    /// Whether this is the very directory in which the job ran. There is only one such.
+    pub fn is_renamed(&self) -> bool {
+        Inode::open(&self.root).is_ok_and(|it| it.is_some_and(|it| it.id.0 == self.list.root_id))
+    }
+
+    /// Whether the job has been moved, and not copied. What it had outside its directory is then its own still.
+    pub fn has_original_gone(&self) -> bool {
+        let is_empty = match std::fs::read_dir(&self.list.root) {
+            Ok(mut entries) => entries.next().is_none(),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        is_empty || self.is_renamed() || super::copied_directory::is_same(&self.list.root, &self.root)
+    }
+
+    /// Whether an earlier command has found the copy whole, and may have begun to change it.
+    pub fn is_checked(&self) -> bool {
+        self.journal.extension().is_some_and(|it| it == CHECKED)
+    }
+
+    /// Removes the copy of the old journal.
+    pub fn remove_journal(&self) -> io::Result<()> {
+        unless_absent(cutline_private::remove_all(&self.journal))?;
+        cutline_private::sync_directory(&self.root)
+    }
+
+    /// Where a path of the original is here.
+    fn locate(&self, path: &Path) -> PathBuf {
+        let mut roots = [&self.list.root, &self.list.spelling].into_iter();
+        roots.find_map(|root| moved(path, root, &self.root)).unwrap_or_else(|| path.into())
+    }
+
+    fn directory(&self) -> PathBuf {
+        directory_in(&Journal::at(&self.journal, Default::default()))
+    }
+}
+
+impl FileManager {
+    /// None unless this job has been moved or copied.
+    pub fn moves(&self) -> Option<&Moves> {
+        self.places.moves.as_ref().filter(|it| it.present().name == self.places.job)
+    }
+
+    /// Each path by which `block` may know a former home, or its `$TMPDIR` there, with where that leads now.
+    pub fn moved_paths(&self, block: Block) -> Vec<(RawPath, RawPath)> {
+        let Some(moves) = self.moves() else { return Vec::new() };
+        let link = |name| RawPath::from(&super::temporary::link(name, block));
+        let names = moves.homes.iter().map(|it| it.name).filter(|it| *it != self.places.job);
+        let directories = moves.former_paths().map(|it| (it.into(), (&moves.present().directory).into()));
+        BTreeSet::from_iter(directories.chain(names.map(|it| (link(it), link(self.places.job))))).into_iter().collect()
+    }
+}
+
+fn directory_in(journal: &Journal) -> PathBuf {
+    Disk::of(journal).path.join(DIRECTORY)
+}
+
+/// Before a rollback, after which the list would be untrue. One that stays is known by its incarnation.
+pub(super) fn forget_list(journal: &Journal) {
+    let _ = cutline_private::remove_all(&directory_in(journal));
+}
+
+/// Of a regular file's bytes. A script's reading can show in the time of access, and this does not.
+fn hash_of(path: &Path) -> io::Result<u128> {
+    let (mut file, mut buffer) = (cutline_undo::disk::open_unseen(path)?, vec![0; 1 << 16]);
+    let mut hasher = xxhash_rust::xxh3::Xxh3::new();
+    while let count @ 1.. = file.read(&mut buffer)? {
+        hasher.update(&buffer[..count]);
+    }
+    Ok(hasher.digest128())
+}

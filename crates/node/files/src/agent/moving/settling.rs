@@ -1,0 +1,192 @@
+//! Takes the files of a copy that is whole back to the snapshot, and gives them a journal with nothing to undo.
+//!
+//! It can be interrupted anywhere and done again. Until the old journal is renamed, nothing is changed that the check
+//! would miss. After that, each step needs only what lies in that journal.
+
+use super::{Arrival, CHECKED, Change, PATCHES, Role};
+use crate::agent::disk::Disk;
+use crate::agent::undo_log::{Journal, unless_absent};
+use crate::agent::{copied_directory, outputs};
+use crate::places::{Layout, Places};
+use crate::real_temporary::{self, RealTemporary};
+use cutline_protocol::{JobId, Secret};
+use cutline_undo::attributes::{Attributes, Rights, create_private, grant_to_owner, set_modified, xattrs};
+use cutline_undo::identity::{Inode, Status};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+impl Arrival {
+    /// A file that the job has in a `$TMPDIR` which this command would have to share with the original, or with other copies.
+    pub fn find_shared_temporary_file(&self) -> Option<&Path> {
+        let (file, then) = (self.list.temporary_file.as_deref()?, self.list.temporary.as_ref()?.path.as_deref()?);
+        let is_same = std::env::temp_dir().canonicalize().is_ok_and(|it| it == self.locate(then));
+        let is_own = self.is_renamed() && !then.starts_with(&self.list.root);
+        ((is_same && !is_own) || self.root.starts_with(then)).then_some(file)
+    }
+
+    /// `name` and `key` are those of the new journal.
+    pub fn settle(&mut self, name: JobId, key: Secret) -> io::Result<()> {
+        let sync = || Ok::<_, io::Error>(rustix::fs::syncfs(File::open(&self.root)?)?);
+        if !self.is_checked() {
+            self.mend_entries()?;
+            self.stage_sources()?;
+            sync()?;
+            let checked = self.journal.with_added_extension(CHECKED);
+            fs::rename(&self.journal, &checked).and_then(|()| cutline_private::sync_directory(&self.root))?;
+            self.journal = checked;
+        }
+        self.undo_changes()?;
+        self.begin_journal(name, key)?;
+        sync()
+    }
+
+    /// Gives back what `cp -r` and `tar` drop, and points the links that lead into the original at the copy.
+    fn mend_entries(&self) -> io::Result<()> {
+        for (path, entry) in &self.list.entries {
+            let path = self.locate(path);
+            let Some(now) = Inode::open(&path)? else { continue };
+            let status = now.status()?;
+            if status.kind().is_symlink() {
+                let target = path.read_link()?;
+                if self.locate(&target) != target {
+                    self.put_link(&path, &target).map_err(at(&path))?;
+                }
+            } else if entry.role > Role::Other && status.is_regular() {
+                let modified = if entry.is_at(&path, status)? { entry.attributes.modified } else { status.modified() };
+                give(&now, &Attributes { modified, ..entry.attributes.clone() }).map_err(at(&path))?;
+            } else if status.modified() != entry.attributes.modified && entry.is_at(&path, status).unwrap_or(false) {
+                set_modified(&now, entry.attributes.modified).map_err(at(&path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps each file that has to come back under another name, since its present one may be taken away first.
+    fn stage_sources(&self) -> io::Result<()> {
+        for (index, (path, change)) in self.list.changes.iter().enumerate() {
+            let is_file = change.attributes.as_ref().is_some_and(|it| it.kind().is_file());
+            if !is_file || change.source.as_ref() == Some(path) {
+                continue;
+            }
+            let staged = self.staged(index);
+            unless_absent(fs::remove_file(&staged))?;
+            match change.source.as_ref().map(|it| self.locate(it)) {
+                Some(source) => fs::hard_link(&source, &staged).map_err(at(&source))?,
+                None => drop(cutline_private::create_file(&staged)?),
+            }
+        }
+        Ok(())
+    }
+
+    fn staged(&self, index: usize) -> PathBuf {
+        self.directory().join(format!("staged.{index}"))
+    }
+
+    fn undo_changes(&self) -> io::Result<()> {
+        let changes = Vec::from_iter(self.list.changes.iter().map(|(path, it)| (self.locate(path), it)));
+        let directories = || {
+            let was_directory = |it: &&Attributes| it.kind().is_dir();
+            changes.iter().filter_map(move |(path, it)| Some((path, it.attributes.as_ref().filter(was_directory)?)))
+        };
+        for (path, _) in directories().filter(|(path, _)| **path != self.root) {
+            Inode::open(path)?.filter(|it| it.glance.is_directory()).as_ref().map(grant_to_owner).transpose()?;
+        }
+        changes.iter().rev().try_for_each(|(path, change)| clear(path, change).map_err(at(path)))?;
+        let mut patches = File::open(self.directory().join(PATCHES))?;
+        for (index, (path, change)) in changes.iter().enumerate() {
+            self.put_back(path, (index, change), &mut patches).map_err(at(path))?;
+        }
+        for (path, attributes) in directories().rev().filter(|(path, _)| **path != self.root) {
+            give(&open(path)?, attributes).map_err(at(path))?;
+        }
+        Ok(())
+    }
+
+    fn put_back(&self, path: &Path, (index, change): (usize, &Change), patches: &mut File) -> io::Result<()> {
+        let Some(attributes) = &change.attributes else { return Ok(()) };
+        if let Some(target) = &attributes.target {
+            return self.put_link(path, target).and_then(|()| set_modified(&open(path)?, attributes.modified));
+        }
+        if !attributes.kind().is_file() {
+            let is_there = path.symlink_metadata().is_ok();
+            return if is_there { Ok(()) } else { create_private(path, attributes.kind()).map(drop) };
+        }
+        if self.staged(index).try_exists()? {
+            fs::rename(self.staged(index), path)?;
+        }
+        let inode = open(path)?;
+        grant_to_owner(&inode)?;
+        let file = File::options().write(true).open(inode.magic_link())?;
+        for patch in &change.patches {
+            let mut bytes = vec![0; (patch.end - patch.start) as usize];
+            patches.read_exact(&mut bytes).and_then(|()| file.write_all_at(&bytes, patch.start))?;
+        }
+        file.set_len(attributes.size_bytes).and_then(|()| file.sync_data())?;
+        give(&inode, attributes)
+    }
+
+    fn put_link(&self, path: &Path, target: &Path) -> io::Result<()> {
+        let draft = self.directory().join("link");
+        unless_absent(fs::remove_file(&draft))?;
+        std::os::unix::fs::symlink(self.locate(target), &draft).and_then(|()| fs::rename(&draft, path))
+    }
+
+    /// As the job's own would be, had its ranks done nothing after their cut.
+    fn begin_journal(&self, name: JobId, undo_key: Secret) -> io::Result<()> {
+        let (incarnation, snapshot) = (self.list.incarnation, self.list.snapshot);
+        let places =
+            Places { job: name, undo_key, working_folder: self.root.clone(), shared: vec!["/".into()], ..Places::default() };
+        let path = places.find_shared_journal().ok_or(io::ErrorKind::PermissionDenied)?;
+        unless_absent(cutline_private::remove_all(&path))?;
+        let (layout, journal) = (Layout::find(&places), Journal::at(&path, undo_key));
+        journal.begin(incarnation).and_then(|()| journal.forget_before(snapshot))?;
+        let handled = self.list.entries.iter().filter_map(|(path, entry)| {
+            entry.handling.and_then(|how| Some((Inode::open(&self.locate(path)).ok()??.id, how)))
+        });
+        let mut handled = Vec::from_iter(handled);
+        for (block, paths) in &self.list.outputs {
+            let paths = Vec::from_iter(paths.iter().map(|it| self.locate(it)));
+            let written = outputs::versions(&layout, paths.iter(), &BTreeSet::new())?;
+            let handled = std::mem::take(&mut handled);
+            outputs::append(&journal, incarnation, *block, &outputs::Entry { cut: snapshot, written, handled, ..Default::default() })?;
+            Disk::of(&journal).note_running_among_all(incarnation, *block, &places.signature())?;
+            Disk::of(&journal).note_held(snapshot, *block)?;
+        }
+        self.list.was_asked.then(|| journal.note_asked()).transpose()?;
+        copied_directory::note_origins(&places, &layout);
+        let Some(temporary) = &self.list.temporary else { return Ok(()) };
+        let temporary = RealTemporary::after_move(temporary, &self.root, |it| self.locate(it), self.is_renamed());
+        temporary.note(&journal, name).and_then(|()| real_temporary::note_commit(&journal))
+    }
+}
+
+/// Removes what is at `path`, unless the snapshot has the like there.
+fn clear(path: &Path, change: &Change) -> io::Result<()> {
+    let Some(now) = Inode::open(path)?.map(|it| it.glance) else { return Ok(()) };
+    match &change.attributes {
+        Some(then) if then.kind() == now.kind() => Ok(()),
+        _ if !now.is_directory() => fs::remove_file(path),
+        Some(_) => fs::remove_dir(path),
+        // What another program has put into it stays.
+        None => fs::remove_dir(path).or_else(|it| if it.kind() == io::ErrorKind::DirectoryNotEmpty { Ok(()) } else { Err(it) }),
+    }
+}
+
+/// The owner, the group and the access control lists stay those of the new place.
+fn give(file: &Inode, then: &Attributes) -> io::Result<()> {
+    let (now, mut wanted): (Status, _) = (file.status()?, xattrs(&file.magic_link())?.unwrap_or_default());
+    wanted.extend(then.xattrs.clone().into_iter().flatten().filter(|(name, _)| name.starts_with(b"user.")));
+    Rights { mode: then.mode, ..Rights::of(now) }.give_to(file, Some(&wanted))?;
+    if now.modified() == then.modified { Ok(()) } else { set_modified(file, then.modified) }
+}
+
+fn open(path: &Path) -> io::Result<Inode> {
+    Ok(Inode::open(path)?.ok_or(io::ErrorKind::NotFound)?)
+}
+
+fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

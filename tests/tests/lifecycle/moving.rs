@@ -1,0 +1,221 @@
+//! A suspended run that is moved or copied whole goes on in its new place, and never touches the original.
+//!
+//! Each job begins in `first`, and ends in `work`, where it is compared with a plain run.
+
+use cutline_tests::{Job, Plan, Sandbox, Signal, Workload, program};
+
+/// At the cue `lost` it changes its files in every way, half of the time by the path that it has learnt at its start.
+const MODEL: &str = r#"at() { until [ -z "$TEST_CUES" ] || [ -e "$TEST_CUES/$1" ] || [ -e "$TEST_CUES/hurry" ]; do sleep .02; done; }
+set -e; chmod +x post.sh; top=$PWD; exec 3>>log 4<forcing
+read first <&4; echo $first >&3
+mkdir -p out/year gone; seq 3000 >out/year/jan; seq 5 >gone/a; seq 40000 >restart; seq 9 >header; seq 7 >long
+ln header header.2; ln -s $top/out/year/jan latest; chmod 666 header; touch -d @1000000000.5 finished
+echo begun; at lost
+read second <&4; echo $second >&3
+printf XX | dd of=$top/header conv=notrunc status=none
+seq 4 >$top/restart.new; cat restart >>restart.new; mv $top/restart.new restart
+mv out $top/old; mkdir -p out/year; cat old/year/jan >out/year/jan; echo more >>latest; echo more >>old/year/jan
+cat gone/a >>$top/log; rm -r gone; cat long >>log; truncate -s 4 long; ln -sf restart latest
+echo lost; at end
+$top/post.sh; cat header.2 >>../$(basename $top)/log; stat -c %.1Y finished >>log; echo ended"#;
+
+fn model() -> Workload {
+    let model = Workload::new(1, "bash").arg("-c").arg(MODEL).input("forcing", "one\ntwo\n");
+    model.input("post.sh", "#!/bin/sh\ncat later >>log\n").input("later", "a later input\n")
+}
+
+fn plan(workload: &Workload, options: &str) -> Plan {
+    let workload = workload.clone().ignoring(".cutline").ignoring("archive");
+    workload.protected().interval("off").options("--dir .cutline").options(options)
+}
+
+fn within(plan: &Plan, directory: &str) -> Plan {
+    plan.clone().launched_by(&format!("env -C ../{directory}"))
+}
+
+fn shell(sandbox: &Sandbox, script: &str) -> String {
+    sandbox.run(sandbox.command("sh").args(["-ec", script]).current_dir(sandbox.path(""))).exits_with(0).stdout
+}
+
+fn start_in_first(workload: &Workload, plan: &Plan) -> Job {
+    let sandbox = workload.sandbox();
+    shell(&sandbox, "mv work first; mkdir work");
+    within(plan, "first").start_in(sandbox)
+}
+
+/// Its ranks have done all that follows the cue `lost` after their cut.
+fn suspended() -> (Job, Plan) {
+    let workload = model();
+    let plan = plan(&workload, "--archive archive");
+    let mut job = start_in_first(&workload, &plan);
+    job.prints("begun");
+    let locks = job.sandbox.lock_stores("first/archive/block-0");
+    job.signal_command(Signal::USR1);
+    job.next("snapshot_committed");
+    job.cue("lost");
+    job.prints("lost");
+    drop(locks);
+    job.wait().exits_with(75);
+    (job, plan)
+}
+
+/// The names, times and bytes of all that lies in `first`.
+fn survey(sandbox: &Sandbox) -> String {
+    shell(sandbox, "cd first; find . -printf '%p %T@ %s %n\\n' | sort; find . -type f -exec cksum {} + | sort")
+}
+
+fn is_right_after(copying: &str) {
+    let (mut job, plan) = suspended();
+    shell(&job.sandbox, copying);
+    let before = job.sandbox.path("first").exists().then(|| survey(&job.sandbox));
+    job.run_instead(&plan);
+    job.next("restore_finished");
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+    assert!(job.stderr().contains("first goes on in"));
+    assert_eq!(before, job.sandbox.path("first").exists().then(|| survey(&job.sandbox)));
+}
+
+#[test]
+fn a_renamed_run_goes_on() {
+    is_right_after("rmdir work; mv first work");
+}
+
+#[test]
+fn a_copy_goes_on_and_leaves_the_original_alone() {
+    is_right_after("cp -aT first work");
+}
+
+#[test]
+fn a_copy_without_times_modes_or_the_journals_links_goes_on() {
+    is_right_after("umask 027; cp -rT first work; ln -f work/header work/header.2");
+}
+
+#[test]
+fn a_run_that_has_been_on_tape_goes_on() {
+    is_right_after("tar -C first -cf tape .; rm -r first; tar -C work -xf tape");
+}
+
+#[test]
+fn a_copy_and_its_original_run_at_once_and_the_copy_can_be_moved_on() {
+    let (mut job, plan) = suspended();
+    shell(&job.sandbox, "cp -a first second; rm cues/lost");
+    // It only keeps the two commands' events and output apart.
+    let other = Sandbox::default();
+    shell(&other, &format!("rmdir cues tmp; ln -s {0}/cues {0}/tmp {0}/first .", job.sandbox.path("").display()));
+    let mut original = within(&plan.clone().options("--ignore-env *"), "first").start_in(other);
+    job.run_instead(&within(&plan, "second"));
+    [&mut job, &mut original].into_iter().for_each(|it| _ = it.next("restore_finished"));
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "cp -aT second work; rm -r second");
+    job.run_instead(&plan);
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+    original.wait().exits_with(0);
+    shell(&job.sandbox, "diff -r -x .cutline -x archive first work");
+}
+
+#[test]
+fn a_copy_that_is_not_whole_is_refused_by_name_and_nothing_is_changed() {
+    let (mut job, plan) = suspended();
+    let before = survey(&job.sandbox);
+    for (spoiling, code, words) in [
+        ("rm finished", 65, "work/finished is missing"),
+        ("rm later", 65, "work/later is missing"),
+        ("truncate -s 3 later", 65, "work/later has 3 bytes instead of 14"),
+        ("truncate -s 10 old/year/jan", 65, "work/old/year/jan has 10 bytes"),
+        ("printf Y | dd of=log conv=notrunc status=none", 65, "work/log has other bytes than the job wrote"),
+        ("rm latest; cp restart latest", 65, "work/latest was a symbolic link"),
+        ("rm header.2; cp -p header header.2", 65, "work/header.2 is no longer a hard link"),
+        ("ln -f ../first/log log", 65, "work/log has a new hard link"),
+        ("find .cutline-* -name '*.pin' -delete -o -name '*.copy' -delete", 65, "is missing"),
+        ("truncate -s 9 .cutline-*/disk/moving*/list", 65, "list is cut short"),
+        ("rm -r .cutline-*", 2, "with its hidden .cutline-* directories"),
+        ("find archive -name '*.pack' -delete", 65, "files of block 0 of snapshot 1 are missing"),
+        ("rm -r archive .cutline", 65, "does not find the snapshots"),
+        ("rm -r archive; ln -s ../first/archive", 2, "belongs to that one"),
+    ] {
+        shell(&job.sandbox, &format!("rm -r work; cp -a first work; : >stderr; cd work; {spoiling}"));
+        job.run_instead(&plan);
+        job.wait().exits_with(code).says(words);
+    }
+    shell(&job.sandbox, "rm -r work; cp -a first work; echo 'an edited input!' >work/later");
+    assert_eq!(without_directories(&before), without_directories(&survey(&job.sandbox)));
+    job.run_instead(&plan);
+    job.finish().exits_with(0);
+    assert!(job.sandbox.read("work/log").contains("an edited input!"), "a member of an ensemble has its own");
+}
+
+/// A lock is taken in the archive's `logs` before anything is looked at.
+fn without_directories(survey: &str) -> Vec<&str> {
+    survey.lines().filter(|line| !line.contains("archive/logs")).collect()
+}
+
+#[test]
+fn a_copy_of_a_job_that_has_written_outside_its_directory_is_refused_and_a_move_is_not() {
+    let script = r#"exec 3>>../outside; echo a >&3; echo begun; until [ -e $TEST_CUES/hurry ]; do sleep .02; done; echo b >&3"#;
+    let workload = Workload::new(1, "sh").arg("-c").arg(script);
+    let plan = plan(&workload, "");
+    let mut job = start_in_first(&workload, &plan);
+    job.prints("begun");
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "cp -aT first work");
+    job.run_instead(&plan);
+    job.wait().exits_with(2).says("this copy would share").says("outside with the job in");
+    shell(&job.sandbox, "rm -r first");
+    job.run_again();
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("outside"), "a\nb\n");
+}
+
+#[test]
+fn a_copy_gets_the_files_in_tmpdir_in_one_of_its_own_and_its_commands_run_in_the_copy() {
+    let script = r#"echo a >$TMPDIR/state; ../bin/cutline after-commit -- sh -c "echo sent >>$PWD/mail"
+        echo begun; until [ -e $TEST_CUES/hurry ]; do sleep .02; done; echo b >>$TMPDIR/state; cp $TMPDIR/state ."#;
+    let workload = Workload::new(1, "sh").arg("-c").arg(script);
+    let plan = plan(&workload, "--exclude ../bin");
+    let mut job = start_in_first(&workload, &plan);
+    job.prints("begun");
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "cp -aT first work; mkdir tmp2");
+    job.run_instead(&plan);
+    job.wait().exits_with(2).says("set TMPDIR to a new directory");
+    job.run_instead(&plan.clone().env("TMPDIR", job.sandbox.path("tmp2").to_str().unwrap()));
+    job.finish().exits_with(0);
+    assert_eq!(shell(&job.sandbox, "cat work/state work/mail tmp/state; ls first"), "a\nb\nsent\na\n");
+}
+
+/// The cut falls wherever it may, also inside a call.
+fn is_right_when_copied_in_full_flight(workload: Workload) {
+    let plan = plan(&workload, "").interval("300ms");
+    let mut job = start_in_first(&workload, &plan);
+    job.fresh_commit();
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "cp -aT first work");
+    let before = survey(&job.sandbox);
+    job.run_instead(&plan);
+    job.fresh_commit();
+    job.destroy_node(&job.node_of(0));
+    job.next("restore_finished");
+    job.ends_as_a_plain_run();
+    assert_eq!(before, survey(&job.sandbox));
+}
+
+#[test]
+fn a_copy_of_a_job_that_makes_file_calls_at_random_is_right() {
+    let seed = std::env::var("SEED").unwrap_or("1".into());
+    let workload = Workload::new(4, program("files/shuffle")).arg("400").env("SEED", &seed);
+    is_right_when_copied_in_full_flight(workload);
+}
+
+#[test]
+fn copies_of_jobs_with_mappings_deleted_files_and_parallel_writes_are_right() {
+    for name in ["files/mapped", "files/unlinked", "files/mpi_io"] {
+        is_right_when_copied_in_full_flight(Workload::new(4, program(name)).arg("400"));
+    }
+}
