@@ -121,6 +121,8 @@ when it was written, at the commits that it names, and a design that lost can be
 
 | | |
 |---|---|
+| [moved-runs](moved-runs.md) | Resuming a suspended run in a copy of its directory |
+| [plan](plan.md) | Estimating goodput from a short trial of the user's program |
 | [running-again](running-again.md) | Passing from a finished job to the next, on machines that are not in step |
 | [the-start-decision](the-start-decision.md) | Starting, resuming or refusing, as a pure function |
 | [changed-inputs](changed-inputs.md) | Telling a user's edit from the job's own write |

@@ -19,3 +19,10 @@ None of the others was built. The note holds the derived key, so no second file 
 - A request must not reach the next run on the same machines. Beside `--dir` the lock tells runs apart; from afar it is the
   job, the key, the allocation and the number of resumptions.
 - "No answer" is not "not running". If the note is being renewed, `status` says `unreachable`.
+
+## Chains, `files` and `confirm`
+`status` and `report` add up the histories of a chain's segments when they are shown. Carrying the sums in each record was
+rejected, since a segment knows nothing of the one before it. Runs that follow each other in one archive are not added up.
+
+`files --settled` and `confirm` need only the shared journal and one node, so they work from afar. The journal goes at the
+job's end, so the first block's host also leaves the final list in the archive.

@@ -107,6 +107,4 @@ It goes strictly by what the bug's page shows:
 | [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | not reached | Only the message is at fault. No fix has been built. |
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. Nothing counts the holds yet. |
-| [B2570](bugs/bug-2570-after-commit-and-the-files.md) | not reached | The call would have to wait until the kept commits before it have gone. |
-| [B2571](bugs/bug-2570-after-commit-and-the-files.md) | not reached | Only the disk of the command's directory is synced. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |

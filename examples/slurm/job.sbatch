@@ -199,7 +199,7 @@ hash_submission() {
     names='SLURM.*|SRUN_.*|SBATCH_.*|SALLOC_.*|SLINGSHOT_.*|.*_VISIBLE_DEVICES|GPU_DEVICE_ORDINAL|ZE_AFFINITY_MASK'
     names="$names|.*TMPDIR|TMP|SSH_.*|XDG_.*|DBUS_.*|KRB5.*|GPG_.*|SUDO_.*|.*DISPLAY|XAUTHORITY|MOTD_SHOWN|HOST|HOSTNAME"
     names="$names|LANG|LC_.*|TERM|TERM_.*|TERMCAP|COLORTERM|COLUMNS|LINES|TMUX.*|STY|WINDOW|WINDOWID|VSCODE_.*|.*SESSION.*"
-    names="$names|.*_PID|.*_SOCK|.*_TOKEN|.*_JOB_?ID|_|__.*|OLDPWD|SHLVL|PATH|BASH_FUNC_.*|_ModuleTable.*|LMOD_.*"
+    names="$names|.*_PID|.*_SOCK|.*_TOKEN|.*_JOB_?ID|_|__.*|PWD|OLDPWD|SHLVL|PATH|BASH_FUNC_.*|_ModuleTable.*|LMOD_.*"
     {
         printf '%s\0' "$@" | grep -zvx -e --retry -e --resume
         printf '%s\0' "$before" "$after"

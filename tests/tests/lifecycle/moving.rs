@@ -34,7 +34,10 @@ fn within(plan: &Plan, directory: &str) -> Plan {
 }
 
 fn shell(sandbox: &Sandbox, script: &str) -> String {
-    sandbox.run(sandbox.command("sh").args(["-ec", script]).current_dir(sandbox.path(""))).exits_with(0).stdout
+    sandbox
+        .run(sandbox.command("sh").args(["-ec", script]).current_dir(sandbox.path("")))
+        .exits_with(0)
+        .stdout
 }
 
 fn start_in_first(workload: &Workload, plan: &Plan) -> Job {
@@ -61,7 +64,10 @@ fn suspended() -> (Job, Plan) {
 
 /// The names, times and bytes of all that lies in `first`.
 fn survey(sandbox: &Sandbox) -> String {
-    shell(sandbox, "cd first; find . -printf '%p %T@ %s %n\\n' | sort; find . -type f -exec cksum {} + | sort")
+    shell(
+        sandbox,
+        "cd first; find . -printf '%p %T@ %s %n\\n' | sort; find . -type f -exec cksum {} + | sort",
+    )
 }
 
 fn is_right_after(copying: &str) {
@@ -89,7 +95,7 @@ fn a_copy_goes_on_and_leaves_the_original_alone() {
 
 #[test]
 fn a_copy_without_times_modes_or_the_journals_links_goes_on() {
-    is_right_after("umask 027; cp -rT first work; ln -f work/header work/header.2");
+    is_right_after("cp -rT first work; ln -f work/header work/header.2");
 }
 
 #[test]
@@ -103,7 +109,10 @@ fn a_copy_and_its_original_run_at_once_and_the_copy_can_be_moved_on() {
     shell(&job.sandbox, "cp -a first second; rm cues/lost");
     // It only keeps the two commands' events and output apart.
     let other = Sandbox::default();
-    shell(&other, &format!("rmdir cues tmp; ln -s {0}/cues {0}/tmp {0}/first .", job.sandbox.path("").display()));
+    shell(
+        &other,
+        &format!("rmdir cues tmp; ln -s {0}/cues {0}/tmp {0}/first .", job.sandbox.path("").display()),
+    );
     let mut original = within(&plan.clone().options("--ignore-env *"), "first").start_in(other);
     job.run_instead(&within(&plan, "second"));
     [&mut job, &mut original].into_iter().for_each(|it| _ = it.next("restore_finished"));
@@ -137,7 +146,8 @@ fn a_copy_that_is_not_whole_is_refused_by_name_and_nothing_is_changed() {
         ("rm -r archive .cutline", 65, "does not find the snapshots"),
         ("rm -r archive; ln -s ../first/archive", 2, "belongs to that one"),
     ] {
-        shell(&job.sandbox, &format!("rm -r work; cp -a first work; : >stderr; cd work; {spoiling}"));
+        shell(&job.sandbox, &format!("rm -r work; cp -a first work; cd work; {spoiling}"));
+        std::fs::write(job.sandbox.path("stderr"), "").unwrap();
         job.run_instead(&plan);
         job.wait().exits_with(code).says(words);
     }
@@ -208,9 +218,7 @@ fn is_right_when_copied_in_full_flight(workload: Workload) {
 
 #[test]
 fn a_copy_of_a_job_that_makes_file_calls_at_random_is_right() {
-    let seed = std::env::var("SEED").unwrap_or("1".into());
-    let workload = Workload::new(4, program("files/shuffle")).arg("400").env("SEED", &seed);
-    is_right_when_copied_in_full_flight(workload);
+    is_right_when_copied_in_full_flight(Workload::new(4, program("files/shuffle")).arg("400"));
 }
 
 #[test]

@@ -204,7 +204,8 @@ fn a_last_command_may_remove_a_file_of_redone_work_although_older_snapshots_are_
 
 /// One rank that has a command write to `../other/mail`, and another command say that the first counts as run.
 fn mailer() -> Plan {
-    let model = r#"c="../bin/cutline after-commit --"; $c sh -c 'echo sent >../other/mail'; $c touch ../counted"#;
+    let model =
+        r#"c="../bin/cutline after-commit --"; $c sh -c 'echo sent >../other/mail'; $c touch ../counted"#;
     Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS)
 }
 

@@ -8,11 +8,13 @@
 
 mod figures;
 mod options;
+mod plan;
 mod report;
 mod rig;
 mod spread;
 
 pub use options::Options;
+pub use plan::{Forecast, plan};
 use std::io::{self, Write};
 
 /// Prints the table as it grows; with `--json`, on standard error. A wrong answer is an error.

@@ -10,10 +10,10 @@ use crate::job::{self, Job};
 use crate::nodes::Nodes;
 use crate::progress::Progress;
 use crate::vouching;
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use cutline_agent::control_socket::Request;
-use cutline_agent::{Layout, say};
-use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Secret, Stage, Then, UserRequest};
+use cutline_agent::say;
+use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Stage, Then, UserRequest};
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::os::unix::process::ExitStatusExt;
@@ -28,7 +28,6 @@ const POLL_DELAYS: std::ops::Range<Duration> = Duration::from_millis(20)..Durati
 struct State {
     /// Each restore, and each new job, changes this before it touches a file.
     run: (JobId, Incarnation),
-    secret: Secret,
     phase: Phase,
     settled_point: Epoch,
     oldest_restore_point: Epoch,
@@ -67,44 +66,46 @@ fn judge(before: State, last_snapshot: Option<Epoch>, now: State) -> Option<Verd
 }
 
 pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> anyhow::Result<i32> {
-    let layout = job::trusted_layout(about)?;
+    if let Some(obstacle) = Job::find(about).ok().and_then(|job| job.find_obstacle()) {
+        bail!(obstacle);
+    }
     let progress = Progress::start("waiting until no rollback can undo the answer".into());
     loop {
-        let before = wait_for(about, |state| (state.phase != Phase::Unsettled).then_some(state))?;
+        let (before, job) =
+            wait_for(about, |state, job| (state.phase != Phase::Unsettled).then_some((state, job)))?;
         if before.phase == Phase::Stopped {
             drop(progress);
             say!("cutline: nothing can be confirmed until the job in {} is resumed", about.dir.display());
             return Ok(Ending::Suspended.exit_code());
         }
         if before.phase == Phase::Running {
-            forget_lost_work(&layout, before)?;
+            // This machine's client of a file server may still show what a rollback on another has undone.
+            job.places()?
+                .forget_cached(before.run.1)
+                .context("cannot refresh this machine's view of the job's files")?;
         }
         let seen = Command::new(&words[0]).args(&words[1..]).output();
         let seen = seen.with_context(|| format!("cannot run {}", words[0].display()))?;
-        let last_snapshot = (before.phase == Phase::Running)
-            .then(|| crate::user_requests::last_snapshot(&layout).ok())
-            .flatten();
-        let (verdict, phase) = wait_for(about, |now| {
+        let last_snapshot = (before.phase == Phase::Running).then(|| last_snapshot(about)).flatten();
+        let (verdict, phase, job) = wait_for(about, |now, job| {
             let verdict = judge(before, last_snapshot, now);
             // A request dies with the node that holds it, so it is made again each time.
             let awaited = last_snapshot.filter(|_| verdict.is_none());
             if let Some(last) = awaited.filter(|&last| now.oldest_restore_point > last) {
-                Nodes::Here(layout.clone()).ask(&vouching::request(last));
+                job.nodes.ask(&vouching::request(last));
             } else if let Some(last) = awaited.filter(|_| is_urgent) {
                 // Further snapshots push out those of `--keep`, but do not hurry the archive.
                 let awaits_archive = now.archived.is_some_and(|archived| archived <= last);
                 let after = if awaits_archive { last } else { last.max(now.newest_commit) };
-                Nodes::Here(layout.clone())
-                    .ask(&Request::UserRequest(UserRequest { after, then: Then::Continue }));
+                job.nodes.ask(&Request::UserRequest(UserRequest { after, then: Then::Continue }));
             }
-            Some((verdict?, now.phase))
+            Some((verdict?, now.phase, job))
         })?;
         if verdict == Verdict::Confirmed {
             // Without this, as on a full disk that the script is about to clear, a loss may stop the run needlessly.
-            let _ = Job::find_here(about)
-                .and_then(|job| Ok(cutline_agent::settled::note_asked(&layout.read_config()?, &job.record)?));
+            let _ = job.places().map(|places| cutline_agent::settled::note_asked(&places, &job.record));
             if let Some(last) = last_snapshot.filter(|_| phase != Phase::Finished) {
-                vouching::vouch_in_archive(&layout, before.run.0, Epoch(last.0 + 1))?;
+                vouching::vouch_in_archive(job.archive()?, before.run.0, Epoch(last.0 + 1))?;
             }
             drop(progress);
             return give(about, &seen);
@@ -112,17 +113,20 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
     }
 }
 
-/// This machine's client of a file server may still show what a rollback on another has undone.
-fn forget_lost_work(layout: &Layout, state: State) -> anyhow::Result<()> {
-    let config = layout.read_config().context("cannot read the job's options")?;
-    let places = config.places_with_key(state.run.0, &state.secret, "");
-    places.forget_cached(state.run.1).context("cannot refresh this machine's view of the job's files")
+/// The last that has begun, as the ledger has it. `None` if the job has stopped.
+fn last_snapshot(about: &About) -> Option<Epoch> {
+    let ask = |job: Job| match &job.nodes {
+        Nodes::Here(layout) if !job.is_from_archive => Some(crate::user_requests::last_snapshot(layout).ok()),
+        _ if job.live.is_none() => Some(None),
+        nodes => nodes.visit().ok()?.ask(&Request::LookAtLedger)?.last_snapshot.map(Some),
+    };
+    wait_for(about, |_, job| ask(job)).ok().flatten()
 }
 
-fn wait_for<T>(about: &About, mut probe: impl FnMut(State) -> Option<T>) -> anyhow::Result<T> {
+fn wait_for<T>(about: &About, mut probe: impl FnMut(State, Job) -> Option<T>) -> anyhow::Result<T> {
     let mut delay = POLL_DELAYS.start;
     loop {
-        if let Some(found) = read_state(about)?.and_then(&mut probe) {
+        if let Some(found) = read_state(about)?.and_then(|(state, job)| probe(state, job)) {
             return Ok(found);
         }
         std::thread::sleep(delay);
@@ -131,20 +135,19 @@ fn wait_for<T>(about: &About, mut probe: impl FnMut(State) -> Option<T>) -> anyh
 }
 
 /// `None` while a `cutline run` is starting or ending, and its record may be the last job's or none.
-fn read_state(about: &About) -> anyhow::Result<Option<State>> {
+fn read_state(about: &About) -> anyhow::Result<Option<(State, Job)>> {
     let layout = job::trusted_layout(about)?;
     let was_in_use = layout.is_in_use();
-    let found = Job::find_here(about);
+    let found = Job::find(about);
     let is_in_use = was_in_use || layout.is_in_use();
     if is_in_use && !found.as_ref().is_ok_and(|job| job.live.is_some()) {
         return Ok(None);
     }
-    let Job { record, live, is_from_archive, .. } = found?;
-    ensure!(
-        !is_from_archive,
-        "{} is the job's archive; give the --dir of its `cutline run` on one of its machines",
-        about.dir.display()
-    );
+    let job = found?;
+    let Job { record, live, .. } = &job;
+    if live.is_none() && record.exit_code.is_none() && (job.has_command() || job.find_obstacle().is_some()) {
+        return Ok(None);
+    }
     let phase = match live {
         _ if record.exit_code == Some(0) => Phase::Finished,
         Some(desired_state) if desired_state.orders.stage == Stage::Run && !record.halted => Phase::Running,
@@ -154,15 +157,15 @@ fn read_state(about: &About) -> anyhow::Result<Option<State>> {
     let (run, oldest_restore_point) = ((record.job, record.incarnation), record.oldest_restore_point());
     let (newest_commit, archived) =
         (record.restore_point(), record.archive.as_ref().map(|it| it.held.unwrap_or(it.noted).min(it.noted)));
-    Ok(Some(State {
+    let state = State {
         run,
-        secret: record.secret,
         phase,
         settled_point: record.settled_point(),
         oldest_restore_point,
         newest_commit,
         archived,
-    }))
+    };
+    Ok(Some((state, job)))
 }
 
 fn give(about: &About, seen: &Output) -> anyhow::Result<i32> {
@@ -187,7 +190,6 @@ mod tests {
     fn an_answer_stands_only_if_its_incarnation_has_made_it_final() {
         let state = |job, incarnation, phase, oldest| State {
             run: (JobId(job), Incarnation(incarnation)),
-            secret: Secret::default(),
             phase,
             settled_point: Epoch(oldest),
             oldest_restore_point: Epoch(oldest),

@@ -1,4 +1,4 @@
-//! Finds a run by its Slurm job's number.
+//! Finds a run by its Slurm job's number, or by the directory that it works in.
 //!
 //! Each `cutline run` in a Slurm job leaves a file `JOB.HASH` in `~/.config/cutline/jobs`, which says where its archive is.
 //! Other builds read these, so fields are only ever added.
@@ -6,10 +6,12 @@
 use crate::arguments::{About, DEFAULT_DIR, Run};
 use crate::nodes::Contact;
 use anyhow::{Context, bail};
+use cutline_agent::runtime::Label;
 use cutline_agent::{Archive, Layout, say};
 use cutline_net::Key;
 use cutline_protocol::Secret;
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -27,6 +29,14 @@ struct Entry {
     /// How often the job had been requeued.
     #[serde(default)]
     restarts: u32,
+    #[serde(default)]
+    working_directory: Option<PathBuf>,
+}
+
+impl Entry {
+    fn place(&self) -> &PathBuf {
+        self.archive.as_ref().unwrap_or(&self.dir)
+    }
 }
 
 /// Call it once the options are complete. The job runs whether or not this works.
@@ -84,7 +94,14 @@ fn write(number: &str, run: &Run) -> anyhow::Result<()> {
     let (folder, hash) = (folder()?, xxhash_rust::xxh3::xxh3_64(identity));
     Layout::create_private(&folder).with_context(|| format!("cannot write in {}", folder.display()))?;
     let mut draft = tempfile::NamedTempFile::new_in(&folder)?;
-    draft.write_all(&serde_json::to_vec(&Entry { archive, dir, contact, restarts: restarts() })?)?;
+    let working_directory = std::env::current_dir().ok().filter(|it| it.to_str().is_some());
+    draft.write_all(&serde_json::to_vec(&Entry {
+        archive,
+        dir,
+        contact,
+        restarts: restarts(),
+        working_directory,
+    })?)?;
     draft.persist(folder.join(format!("{number}.{hash:016x}")))?;
     if std::fs::read_dir(&folder)?.count() > ENTRIES_MAX {
         // Other nodes remove the same, and the next run tries again.
@@ -102,7 +119,7 @@ pub(crate) fn has_run_before_requeue(place: &Path) -> bool {
     let entries =
         std::env::var("SLURM_JOB_ID").ok().and_then(|number| read(&number).ok()).unwrap_or_default();
     let place = std::path::absolute(place).ok();
-    let is_there = |it: &&Entry| Some(it.archive.as_ref().unwrap_or(&it.dir)) == place.as_ref();
+    let is_there = |it: &&Entry| Some(it.place()) == place.as_ref();
     entries.iter().find(is_there).is_some_and(|it| it.restarts < restarts())
 }
 
@@ -120,23 +137,71 @@ pub(crate) fn resolve(about: &mut About) -> anyhow::Result<()> {
             .ok()
             .filter(|_| about.dir == Path::new(DEFAULT_DIR) && !about.dir.exists())
     };
-    let Some(number) = about.job.clone().or_else(own) else {
-        about.dir = newest_segment(&about.dir).unwrap_or(about.dir.clone());
-        return Ok(());
+    let entries = match (&about.job, own()) {
+        (Some(number), _) => read(number)?,
+        (None, own) => own.and_then(|number| read(&number).ok()).unwrap_or_default(),
     };
-    let entries = match read(&number) {
-        Ok(entries) if !entries.is_empty() => entries,
-        _ if about.job.is_none() => return Ok(()),
-        Err(error) => return Err(error),
-        Ok(_) => bail!(
+    let (entry, others) = match &about.job {
+        Some(number) if entries.is_empty() => bail!(
             "no `cutline run` of yours has started in Slurm job {number}, as far as {} tells; if the job is past the \
              queue, give its archive with --dir",
             folder()?.display()
         ),
+        _ if !entries.is_empty() => {
+            choose(&format!("Slurm job {}", about.job.clone().or_else(own).unwrap_or_default()), entries)?
+        }
+        // Runs that only share a directory are no chain.
+        _ => match runs_in(&about.dir) {
+            entries if entries.is_empty() => return Ok(()),
+            entries => (choose("this directory", entries)?.0, Vec::new()),
+        },
     };
-    let entry = choose(&number, entries)?;
-    (about.dir, about.contact) = (entry.archive.unwrap_or(entry.dir), entry.contact);
+    let place = entry.place().clone();
+    let segments = place.parent().map(segments_of).unwrap_or_default();
+    about.earlier = match segments.iter().position(|it| *it == place) {
+        Some(own) => segments[..own].iter().rev().cloned().collect(),
+        None => others.iter().map(|it| it.place().clone()).collect(),
+    };
+    (about.dir, about.contact) = (place, entry.contact);
     Ok(())
+}
+
+/// The runs that `--dir` may mean, newest first, unless it is a job's own place.
+fn runs_in(dir: &Path) -> Vec<Entry> {
+    let entry = |archive, dir| Entry { archive, dir, contact: None, restarts: 0, working_directory: None };
+    let archived = |place: PathBuf| entry(Some(segments_of(&place).pop().unwrap_or(place)), PathBuf::new());
+    if !segments_of(dir).is_empty() {
+        return vec![archived(dir.into())];
+    }
+    let label = |dir: &Path| Label::in_directory(&Layout(dir.into())).or_else(|| Archive(dir.into()).label());
+    let is_default = dir == Path::new(DEFAULT_DIR);
+    // A trial that has ended does not hide the batch job that came after it.
+    let is_meant = match label(dir) {
+        Some(label) => !is_default || label.job.exit_code.is_none(),
+        None => is_default && dir.exists(),
+    };
+    let directory = if is_default { ".".as_ref() } else { dir }.canonicalize();
+    let Some(directory) = directory.ok().filter(|_| !is_meant && !Layout(dir.into()).is_in_use()) else {
+        return Vec::new();
+    };
+    let registered = folder().ok().and_then(|it| newest_first(&it, "").ok()).unwrap_or_default();
+    let registered = registered.iter().filter_map(|path| read_entry(path).ok());
+    let mut entries =
+        Vec::from_iter(registered.filter(|it| it.working_directory.as_ref() == Some(&directory)));
+    for prefix in ["cutline-archive-", ".cutline.archive-"] {
+        entries.extend(newest_first(&directory, prefix).unwrap_or_default().into_iter().map(archived));
+    }
+    if is_default && entries.is_empty() {
+        return entries;
+    }
+    entries.push(entry(None, directory.join(DEFAULT_DIR)));
+    let mut seen = std::collections::BTreeSet::new();
+    entries.retain(|it| {
+        let is_own = cutline_private::is_own_directory(it.place());
+        (it.contact.is_some() || is_own && label(it.place()).is_some()) && seen.insert(it.place().clone())
+    });
+    entries.sort_by_cached_key(|it| Reverse(it.place().metadata().and_then(|it| it.modified()).ok()));
+    entries
 }
 
 /// Likewise, for a command that asks again with each look.
@@ -146,7 +211,8 @@ pub(crate) fn resolved(about: &About) -> anyhow::Result<About> {
 }
 
 /// The one that may be running, or else the newest. Another run's suspension is no small mistake, so it does not guess.
-fn choose(number: &str, mut entries: Vec<Entry>) -> anyhow::Result<Entry> {
+/// The others come with it.
+fn choose(whose: &str, mut entries: Vec<Entry>) -> anyhow::Result<(Entry, Vec<Entry>)> {
     let may_be_running = |entry: &Entry| match (&entry.archive, &entry.contact) {
         (Some(archive), _) => Archive(archive.clone()).label().is_some_and(|it| it.job.exit_code.is_none()),
         (None, Some(contact)) => crate::nodes::Nodes::Elsewhere(contact.clone()).visit().is_ok(),
@@ -155,22 +221,25 @@ fn choose(number: &str, mut entries: Vec<Entry>) -> anyhow::Result<Entry> {
     let running =
         Vec::from_iter((0..entries.len()).filter(|&it| entries.len() > 1 && may_be_running(&entries[it])));
     if running.len() > 1 {
-        let name =
-            |&it: &usize| entries[it].archive.as_ref().unwrap_or(&entries[it].dir).display().to_string();
+        let name = |&it: &usize| entries[it].place().display().to_string();
         let names = Vec::from_iter(running.iter().map(name)).join(", ");
-        bail!("Slurm job {number} has several unfinished runs; give one of these with --dir: {names}");
+        bail!("{whose} has several unfinished runs; give one of these with --dir: {names}");
     }
-    Ok(entries.swap_remove(running.first().copied().unwrap_or(0)))
+    Ok((entries.remove(running.first().copied().unwrap_or(0)), entries))
 }
 
 fn read(number: &str) -> anyhow::Result<Vec<Entry>> {
     let folder = folder()?;
     let read_one = |path: &PathBuf| {
-        let entry = cutline_private::read_file(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
-        entry.with_context(|| format!("cannot read {}; give the job's archive with --dir", path.display()))
+        read_entry(path)
+            .with_context(|| format!("cannot read {}; give the job's archive with --dir", path.display()))
     };
     let paths = newest_first(&folder, &format!("{number}."));
     paths.with_context(|| format!("cannot read {}", folder.display()))?.iter().map(read_one).collect()
+}
+
+fn read_entry(path: &Path) -> io::Result<Entry> {
+    Ok(serde_json::from_slice(&cutline_private::read_file(path)?)?)
 }
 
 fn newest_first(folder: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
@@ -179,14 +248,14 @@ fn newest_first(folder: &Path, prefix: &str) -> io::Result<Vec<PathBuf>> {
         listing => listing?.collect::<io::Result<Vec<_>>>()?,
     };
     entries.retain(|entry| entry.file_name().as_encoded_bytes().starts_with(prefix.as_bytes()));
-    entries.sort_by_cached_key(|entry| std::cmp::Reverse(entry.metadata().and_then(|it| it.modified()).ok()));
+    entries.sort_by_cached_key(|entry| Reverse(entry.metadata().and_then(|it| it.modified()).ok()));
     Ok(entries.iter().map(std::fs::DirEntry::path).collect())
 }
 
 /// For the directory in which job.sbatch keeps a chain's archives.
-fn newest_segment(dir: &Path) -> Option<PathBuf> {
+fn segments_of(dir: &Path) -> Vec<PathBuf> {
     let segments = (1..).map(|number| dir.join(format!("segment-{number}")));
-    segments.take_while(|it| it.is_dir()).last().filter(|_| dir.join("submission").exists())
+    segments.take_while(|it| it.is_dir() && dir.join("submission").exists()).collect()
 }
 
 fn folder() -> anyhow::Result<PathBuf> {

@@ -6,8 +6,8 @@
 
 use crate::job::Job;
 use anyhow::Context;
+use cutline_agent::Archive;
 use cutline_agent::control_socket::Request;
-use cutline_agent::{Archive, Layout};
 use cutline_protocol::{Epoch, JobId, Stage, Then, UserRequest};
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -42,8 +42,8 @@ pub(crate) fn vouch_in_ledger(job: &Job) -> bool {
 }
 
 /// Keeps a later allocation from going back to a snapshot before `point`.
-pub(crate) fn vouch_in_archive(layout: &Layout, job: JobId, point: Epoch) -> anyhow::Result<()> {
-    let Some(archive) = layout.read_config()?.archive.filter(|_| point > Epoch(0)) else { return Ok(()) };
+pub(crate) fn vouch_in_archive(archive: Option<Archive>, job: JobId, point: Epoch) -> anyhow::Result<()> {
+    let Some(archive) = archive.filter(|_| point > Epoch(0)) else { return Ok(()) };
     let is_harmless = |note: cutline_protocol::Record| note.job == job && note.oldest_kept() >= point;
     // Its writer may not have synced it yet.
     let is_durable = || cutline_private::sync_directory(&archive.0).is_ok();

@@ -197,6 +197,40 @@ impl History {
         push_bounded(&mut self.attempts, attempt);
     }
 
+    /// That of a chain of jobs, in which `earlier` has ended before this one began. This one's own ends at `end_unix_ms`.
+    /// Only its own attempts are listed, since each job numbers its snapshots anew.
+    #[must_use]
+    pub fn after(mut self, earlier: &Self, end_unix_ms: u64) -> Self {
+        let age_ms = |unix_ms: u64| unix_ms.saturating_sub(earlier.founded_unix_ms);
+        let gap = age_ms(earlier.seen_unix_ms)..age_ms(self.founded_unix_ms);
+        let gap_ms = gap.end.saturating_sub(gap.start);
+        let startup_ms = match self.precedent().has_run {
+            true => self.startup_ms,
+            false => end_unix_ms.saturating_sub(self.founded_unix_ms),
+        };
+        let mut trends = earlier.trends.clone();
+        trends.reach(age_ms(end_unix_ms));
+        trends.add_span(gap.clone(), |ms| Period { down_ms: ms, between_runs_ms: ms, ..Period::default() });
+        for (index, period) in (0..).zip(self.trends.periods()) {
+            trends.add(gap.end + index * self.trends.period_ms(), *period);
+        }
+        self.pauses.iter_mut().zip(earlier.pauses).for_each(|(own, more)| *own += more);
+        Self {
+            founded_unix_ms: earlier.founded_unix_ms,
+            commits: self.commits + earlier.commits,
+            aborts: self.aborts + earlier.aborts,
+            restores: self.restores + earlier.restores,
+            redone_ms: self.redone_ms + earlier.redone_ms,
+            down_ms: self.down_ms + earlier.down_ms + gap_ms + startup_ms,
+            paused_us: self.paused_us + earlier.paused_us,
+            between_runs_ms: self.between_runs_ms + earlier.between_runs_ms + gap_ms,
+            outages: earlier.outages.iter().cloned().chain(self.outages).collect(),
+            startup_ms: earlier.startup_ms,
+            trends,
+            ..self
+        }
+    }
+
     /// The ranks stopped when they were last seen to run.
     pub fn begin_outage(&mut self, reason: &str) {
         if self.outages.back().is_none_or(|outage| outage.ended_unix_ms.is_some()) {

@@ -56,7 +56,8 @@ impl Moves {
 
 /// Replaces each whole path in `text`, and each beginning of one, that is the first of a pair. The earlier pair counts.
 pub fn replace_directories(text: &[u8], pairs: &[(&str, &str)]) -> Vec<u8> {
-    let is_in_name = |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"._-+~@%".contains(byte);
+    let is_in_name =
+        |byte: &u8| byte.is_ascii_alphanumeric() || !byte.is_ascii() || b"._-+~@%".contains(byte);
     let (mut result, mut at) = (Vec::new(), 0);
     while at < text.len() {
         let begins_path = at == 0 || !is_in_name(&text[at - 1]);
@@ -89,9 +90,17 @@ mod tests {
         let moves = Moves { job: JobId(1), homes };
         for (text, present, first) in [
             ("/disk/run", "/disk/run2", "/disk/run"),
-            ("rm '/s/run/a' -C=/disk/run/b", "rm '/disk/run2/a' -C=/disk/run2/b", "rm '/s/run/a' -C=/disk/run/b"),
+            (
+                "rm '/s/run/a' -C=/disk/run/b",
+                "rm '/disk/run2/a' -C=/disk/run2/b",
+                "rm '/s/run/a' -C=/disk/run/b",
+            ),
             ("/s/run2/a:/disk/run2", "/disk/run2/a:/disk/run2", "/s/run/a:/disk/run"),
-            ("/disk/run.old /other/disk/run", "/disk/run.old /other/disk/run", "/disk/run.old /other/disk/run"),
+            (
+                "/disk/run.old /other/disk/run",
+                "/disk/run.old /other/disk/run",
+                "/disk/run.old /other/disk/run",
+            ),
         ] {
             assert_eq!(moves.as_at_present(text.as_bytes()), present.as_bytes());
             assert_eq!(moves.as_at_first(text.as_bytes()), first.as_bytes());

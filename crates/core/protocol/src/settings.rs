@@ -9,6 +9,8 @@ use std::time::Duration;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     pub shape: Shape,
+    /// How many ranks each of the command's programs has.
+    pub ranks_by_program: Vec<u32>,
     /// See [`Record::working_directory`].
     pub working_directory: Option<String>,
     /// The [`Record::moves`] of the job that the command has found, which may be one that it replaces.

@@ -1,33 +1,44 @@
 //! The job's output files that no rollback can touch any more, for `cutline files --settled`.
 
-use crate::{Config, Layout};
-use cutline_files::FileManager;
-use cutline_protocol::{Epoch, JobId, Record};
+use crate::{Archive, Config, Layout};
+use cutline_files::{FileManager, Places};
+use cutline_protocol::{Block, Epoch, JobId, Record};
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
+use std::time::Duration;
+
+/// An archive that hangs must not hold up the job's end for the sake of a list.
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// While the job runs, or can be resumed, and if no snapshot before `point` is restored.
-pub fn so_far(config: &Config, record: &Record, point: Epoch) -> io::Result<BTreeSet<PathBuf>> {
-    let places = config.places_with_key(record.job, &record.secret, "");
+pub fn so_far(places: &Places, record: &Record, point: Epoch) -> io::Result<BTreeSet<PathBuf>> {
     // Without this, as on a full disk that the script is about to clear, a delivery may stop the run needlessly.
     let _ = places.note_told(record.incarnation, record.restore_point());
-    cutline_files::settled_files(&places, point, record.restore_point(), record.incarnation)
+    cutline_files::settled_files(places, point, record.restore_point(), record.incarnation)
 }
 
 /// For `cutline confirm`. A script that asks may take committed files, and no loss stops the run for that.
-pub fn note_asked(config: &Config, record: &Record) -> io::Result<()> {
-    let places = config.places_with_key(record.job, &record.secret, "");
+pub fn note_asked(places: &Places, record: &Record) -> io::Result<()> {
     places.note_asked().and(places.note_told(record.incarnation, record.restore_point()))
 }
 
 /// After exit 0: all output files that are still there. None if no node here has kept a list.
 pub fn at_the_end(layout: &Layout, job: JobId) -> io::Result<Option<BTreeSet<PathBuf>>> {
+    read_lists(layout.node_names()?.iter().map(|node| list_path(layout, job, node)))
+}
+
+/// Likewise for a login node: those that the machine of the first ranks has seen.
+pub fn in_archive(archive: &Archive, job: JobId) -> io::Result<Option<BTreeSet<PathBuf>>> {
+    read_lists([archived_list_path(archive, job)].into_iter())
+}
+
+fn read_lists(lists: impl Iterator<Item = PathBuf>) -> io::Result<Option<BTreeSet<PathBuf>>> {
     let mut all: Option<BTreeSet<_>> = None;
-    for node in layout.node_names()? {
-        match cutline_private::read_file(&list_path(layout, job, &node)) {
+    for list in lists {
+        match cutline_private::read_file(&list) {
             Ok(bytes) => {
                 let paths = bytes.split(|byte| *byte == 0).map(|it| PathBuf::from(OsStr::from_bytes(it)));
                 let all = all.get_or_insert_default();
@@ -58,7 +69,9 @@ pub fn clear_up(config: &Config, record: &Record) -> io::Result<()> {
     for node in &nodes {
         let file_manager = FileManager::new(config.places_with_key(record.job, &record.secret, node));
         let outputs = file_manager.all_outputs(&all)?;
-        let kept = outputs.as_ref().map_or(Ok(()), |files| keep(&config.layout, record.job, node, files));
+        let kept = outputs
+            .as_ref()
+            .map_or(Ok(()), |files| keep(config, record.job, (node, &hosted_by(node)), files));
         if outputs.is_some() && !record.shape.shares_all_files {
             let (noted, removed) = file_manager.note_run_and_remove_journal(
                 &record.left_files,
@@ -93,10 +106,36 @@ fn finish_removal(config: &Config, record: &Record) -> io::Result<()> {
 }
 
 /// Keeps the list beside the logs, because the journal is about to be removed. A zero byte ends each path.
-pub(crate) fn keep(layout: &Layout, job: JobId, node: &str, files: &BTreeSet<PathBuf>) -> io::Result<()> {
+pub(crate) fn keep(
+    config: &Config,
+    job: JobId,
+    (node, blocks): (&str, &[Block]),
+    files: &BTreeSet<PathBuf>,
+) -> io::Result<()> {
     let bytes =
         Vec::from_iter(files.iter().flat_map(|it| it.as_os_str().as_bytes().iter().copied().chain([0])));
-    crate::records::replace_durably(&list_path(layout, job, node), &bytes)
+    let kept = crate::records::replace_durably(&list_path(&config.layout, job, node), &bytes);
+    if let Some(archive) = config.archive.clone().filter(|_| blocks.contains(&Block(0))) {
+        let (sender, outcome) = std::sync::mpsc::channel();
+        cutline_files::start_thread(move || {
+            // It is not to be made below the point of a lost mount.
+            let made = archive.0.metadata().and_then(|_| Layout::create_private(&archive.logs_of(job)));
+            _ =
+                sender.send(made.and_then(|()| {
+                    crate::records::replace_durably(&archived_list_path(&archive, job), &bytes)
+                }));
+        });
+        if let Err(error) =
+            outcome.recv_timeout(ARCHIVE_PATIENCE).unwrap_or(Err(io::ErrorKind::TimedOut.into()))
+        {
+            tracing::warn!("the archive will have no list of the job's files: {error}");
+        }
+    }
+    kept
+}
+
+fn archived_list_path(archive: &Archive, job: JobId) -> PathBuf {
+    archive.logs_of(job).join(".outputs")
 }
 
 fn list_path(layout: &Layout, job: JobId, node: &str) -> PathBuf {

@@ -502,7 +502,10 @@ pub(crate) fn refusal_of_write(path: &Path) -> String {
 /// How the user's shell spells the working `directory`, and so how the program is likely to.
 pub fn spelling_of(directory: &Path) -> PathBuf {
     let is_it = |it: &PathBuf| it.is_absolute() && it.to_str().is_some() && canonical(it) == directory;
-    std::env::var_os("PWD").map(|it| Path::new(&it).components().collect()).filter(is_it).unwrap_or(directory.into())
+    std::env::var_os("PWD")
+        .map(|it| Path::new(&it).components().collect())
+        .filter(is_it)
+        .unwrap_or(directory.into())
 }
 
 fn hidden_journal_in(directory: &Path, job: JobId) -> RawPath {

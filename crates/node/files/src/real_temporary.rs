@@ -48,7 +48,12 @@ impl RealTemporary {
 
     /// For a job that is now in `root`, where `locate` leads its old paths. Unless it `is_only_renamed`, it takes this command's
     /// `$TMPDIR` at once, since the original may be using the old one.
-    pub(crate) fn after_move(&self, root: &Path, locate: impl Fn(&Path) -> PathBuf, is_only_renamed: bool) -> Self {
+    pub(crate) fn after_move(
+        &self,
+        root: &Path,
+        locate: impl Fn(&Path) -> PathBuf,
+        is_only_renamed: bool,
+    ) -> Self {
         let mut moved = self.clone();
         moved.path = self.path.as_ref().filter(|it| !root.starts_with(&***it)).map(|it| (&locate(it)).into());
         let value = root.join(std::env::temp_dir());

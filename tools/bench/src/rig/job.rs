@@ -45,6 +45,14 @@ impl Job {
             let copy = folder.path().join(input.file_name().unwrap_or_default());
             fs::copy(input, copy).with_context(|| format!("cannot copy {}", input.display()))?;
         }
+        if let Some(directory) = &load.directory {
+            super::directory::copy(directory, folder.path())?;
+            // The trial stays on this machine, also in a batch job.
+            for (name, _) in std::env::vars_os().filter(|it| it.0.as_encoded_bytes().starts_with(b"SLURM_")) {
+                launcher.env_remove(name);
+            }
+            launcher.env("PWD", folder.path());
+        }
         launcher.args(&load.words).current_dir(&folder).stdin(Stdio::null()).stdout(Stdio::piped());
         launcher.stderr(File::create(records.path().join("stderr"))?);
         let ours = processes::cores();
@@ -85,6 +93,18 @@ impl Job {
             self.lines.push(line);
         }
         Ok(())
+    }
+
+    /// Those that have come by now.
+    pub(crate) fn lines(&mut self) -> &[Line] {
+        self.lines.extend(self.output.try_iter());
+        &self.lines
+    }
+
+    /// Lets it run, and fails if it ends meanwhile.
+    pub(crate) fn pass(&mut self, seconds: f64) -> Result<()> {
+        let end = now() + seconds;
+        self.wait_for(|_| (now() >= end).then_some(()))
     }
 
     pub(crate) fn has_ended(&mut self) -> bool {

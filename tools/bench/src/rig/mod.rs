@@ -1,5 +1,6 @@
 //! The instruments: ways to run a program, to disturb it and to watch it.
 
+mod directory;
 mod job;
 mod load;
 mod meter;

@@ -82,6 +82,17 @@ impl Rig<'_> {
         Ok(Some(Load { inputs: own.input.clone(), lines: own.lines.clone(), ..load }))
     }
 
+    /// One or more programs, as on a launcher's command line, in a copy of the working directory.
+    pub(crate) fn in_copy(&self, words: &[String]) -> Result<Load> {
+        let counts = words.windows(3).filter(|it| it[0] == ":" && ["-n", "-np"].contains(&&*it[1]));
+        let more: usize = counts.filter_map(|it| it[2].parse::<usize>().ok()).sum();
+        let directory = std::env::current_dir()?;
+        let words = Vec::from_iter(words.iter().map(|word| super::directory::translate(word, &directory)));
+        let load = self.load(self.options.ranks, &Vec::from_iter(words.iter().map(String::as_str)));
+        let ranks = load.ranks + more;
+        Ok(Load { ranks, nodes: ranks.min(2), directory: Some(directory), ..load })
+    }
+
     fn load(&self, ranks: usize, words: &[&str]) -> Load {
         Load {
             words: [&["-n", &ranks.to_string()], words].concat().into_iter().map(String::from).collect(),
@@ -89,6 +100,7 @@ impl Rig<'_> {
             nodes: self.options.nodes.into(),
             cores: cores(),
             inputs: vec![],
+            directory: None,
             lines: Regex::new("").expect("this matches every line"),
             scratch: self.scratch().into(),
             sessions: self.scratch.in_memory.path().into(),

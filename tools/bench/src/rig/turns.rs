@@ -4,8 +4,9 @@
 //! stopped. Whatever the machine does for longer than a turn befalls both alike. Each job is timed by the lines
 //! that it prints, on a clock that runs only in its own turns.
 
+use super::job::Line;
 use super::processes::bind;
-use super::{Finished, Job, Load, Process, Rig, Run, Span, now, stock};
+use super::{Job, Load, Process, Rig, Run, Span, now, stock};
 use crate::spread::Spread;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
@@ -29,7 +30,41 @@ pub(crate) fn compare(mut players: [Player; 2]) -> Result<f64> {
     let ((first, first_turns), (second, second_turns)) = (first?, second?);
     first.check_against(&second)?;
     ensure!(first.lines.len() >= 3, "the program must print at least three lines while it runs");
-    Ok(seconds(&first, &first_turns) / seconds(&second, &second_turns))
+    // The first line came before the turns began.
+    Ok(seconds(&first.lines[1..], &first_turns) / seconds(&second.lines[1..], &second_turns))
+}
+
+/// The protected run's time over stock MPI's, for a program that need not end, and whose lines may tell the time. It is
+/// taken after a snapshot, which moves the ranks to huge pages for good.
+pub(crate) fn compare_for(rig: &Rig, load: &Load, warming: f64, length: f64) -> Result<f64> {
+    let mut stock = stock::start(load)?;
+    stock.pass(warming + 1.0)?;
+    let stock = Player::new(stock::ranks(&stock), stock)?;
+    let mut run = Run::start(rig, &["--interval", "off"], load)?;
+    run.event("rank_started", 0.0)?;
+    run.job.pass(warming)?;
+    run.snapshot()?;
+    let mut players = [Player::new(run.ranks(), run.job)?, stock];
+    // What was printed just before a stop may still be on its way.
+    players.iter_mut().for_each(|it| _ = it.take_turn());
+    let count = |players: &mut [Player; 2]| players.each_mut().map(|it| it.job.lines().len());
+    let (first, end) = (count(&mut players).into_iter().max().unwrap_or(0), now() + length);
+    while now() < end && players.iter_mut().all(Player::take_turn) {
+        // Only the same lines can be compared, so one that is behind gets more turns.
+        let [protected, stock] = count(&mut players);
+        if protected.min(stock) < first {
+            (0..3).for_each(|_| _ = players[usize::from(stock < protected)].take_turn());
+        }
+    }
+    let last = count(&mut players).into_iter().min().unwrap_or(0);
+    ensure!(last >= first + 5, "the program prints too few lines to time it by");
+    let [protected, stock] = players.each_mut().map(|it| (&it.job.lines()[first..last], &it.turns));
+    let words = |line: &Line| String::from_iter(line.text.chars().filter(|it| it.is_alphabetic()));
+    let alike = protected.0.iter().zip(stock.0).filter(|(one, other)| words(one) == words(other)).count();
+    ensure!(alike * 2 > last - first, "the program prints other lines under Open MPI's mpirun");
+    let times = [protected, stock].map(|(lines, turns)| seconds(lines, turns));
+    ensure!(times[0].min(times[1]) > length / 20.0, "the program's lines come all at once");
+    Ok(times[0] / times[1])
 }
 
 impl Player {
@@ -74,9 +109,9 @@ impl Player {
     }
 }
 
-/// From the early lines to the late ones, which evens out their delays. The first came before the turns began.
-fn seconds(run: &Finished, turns: &[Span]) -> f64 {
-    let times: Vec<_> = run.lines[1..].iter().map(|line| own_clock(turns, line.time)).collect();
+/// From the early lines to the late ones, which evens out their delays.
+fn seconds(lines: &[Line], turns: &[Span]) -> f64 {
+    let times: Vec<_> = lines.iter().map(|line| own_clock(turns, line.time)).collect();
     let few = times.len().div_ceil(10);
     let mean = |times: &[f64]| times.iter().copied().collect::<Spread>().mean();
     mean(&times[times.len() - few..]) - mean(&times[..few])

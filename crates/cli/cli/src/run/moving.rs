@@ -45,13 +45,17 @@ pub(super) fn check_none_is_stranded(config: &Config, is_fresh: bool) -> anyhow:
     let spelling = cutline_files::spelling_of(&config.working_folder);
     for arrival in Arrival::all_in(&config.working_folder) {
         let [root, then] = [&arrival.list.root, &arrival.list.spelling].map(|it| it.to_string_lossy());
-        let (command, pairs) = (config.signed_command(), [(&*spelling.to_string_lossy(), &*then), (&*here, &*root)]);
+        let (command, pairs) =
+            (config.signed_command(), [(&*spelling.to_string_lossy(), &*then), (&*here, &*root)]);
         let is_same = arrival.list.command == command
             || arrival.list.command.as_bytes() == replace_directories(command.as_bytes(), &pairs);
         if is_same && is_fresh {
-            arrival.remove_journal().with_context(|| format!("cannot remove {}", arrival.journal.display()))?;
+            arrival
+                .remove_journal()
+                .with_context(|| format!("cannot remove {}", arrival.journal.display()))?;
         } else if is_same && !arrival.is_checked() {
-            let state = Vec::from_iter(arrival.list.state.iter().map(|it| it.display().to_string())).join(" and ");
+            let state =
+                Vec::from_iter(arrival.list.state.iter().map(|it| it.display().to_string())).join(" and ");
             bail!(Refusal::not_intact(
                 format!(
                     "{here} has been copied from the suspended run in {root}, and this command does not find the \
@@ -91,8 +95,11 @@ impl State {
     }
 
     fn find_arrival(&self, root: &Path) -> anyhow::Result<Option<(Record, Arrival)>> {
-        let is_elsewhere = |it: &Record| it.working_directory.as_ref().is_some_and(|it| Path::new(it) != root);
-        let Some(record) = self.record().filter(|it| is_elsewhere(it) && !it.is_over()) else { return Ok(None) };
+        let is_elsewhere =
+            |it: &Record| it.working_directory.as_ref().is_some_and(|it| Path::new(it) != root);
+        let Some(record) = self.record().filter(|it| is_elsewhere(it) && !it.is_over()) else {
+            return Ok(None);
+        };
         match Arrival::find(root, Moves::name_of(record.moves.as_ref(), record.job)) {
             Err(damaged) if damaged.kind() == std::io::ErrorKind::InvalidData => {
                 bail!(Refusal::not_intact(damaged.to_string(), COPY_AGAIN))
@@ -127,7 +134,9 @@ impl State {
         arrival.remove_journal().with_context(unwritable)?;
         say!("cutline: the job that was suspended in {} goes on in {}", from.display(), root.display());
         if arrival.list.is_partial {
-            say!("cutline: warning: the directory has so many files that only the job's output is known to be whole");
+            say!(
+                "cutline: warning: the directory has so many files that only the job's output is known to be whole"
+            );
         }
         Ok(())
     }
@@ -135,9 +144,14 @@ impl State {
     fn check_may_move(&self, record: &Record, arrival: &Arrival) -> anyhow::Result<()> {
         let (list, from) = (&arrival.list, arrival.list.root.display());
         let is_of_record = (list.incarnation, list.snapshot) == (record.incarnation, record.restore_point());
-        if !record.is_suspended || !is_of_record || arrival.is_outdated().context("cannot read the undo journal")? {
+        if !record.is_suspended
+            || !is_of_record
+            || arrival.is_outdated().context("cannot read the undo journal")?
+        {
             bail!(Refusal::not_intact(
-                format!("the job has run in {from} between the copying of its files and that of its snapshots"),
+                format!(
+                    "the job has run in {from} between the copying of its files and that of its snapshots"
+                ),
                 format!("suspend it there, and {COPY_AGAIN}"),
             ));
         }
@@ -150,19 +164,29 @@ impl State {
         let places = [self.layout.as_ref().map(|it| &it.0), self.archive.as_ref().map(|it| &it.0)];
         let mut own = places.into_iter().flatten().filter_map(|it| it.canonicalize().ok());
         let is_originals = |it: &PathBuf| {
-            let holds_job = || *it == self.place() || records::newest_on_disk(&Layout(it.clone())).is_ok_and(|it| it.is_some());
-            list.state.contains(it) && (holds_job() || self.place().canonicalize().is_ok_and(|place| place == *it))
+            let holds_job = || {
+                *it == self.place()
+                    || records::newest_on_disk(&Layout(it.clone())).is_ok_and(|it| it.is_some())
+            };
+            list.state.contains(it)
+                && (holds_job() || self.place().canonicalize().is_ok_and(|place| place == *it))
         };
         if !arrival.has_original_gone() {
             if let Some(place) = own.find(is_originals) {
                 bail!(Refusal::usage(
-                    format!("this is a copy of the job in {from}, and {} belongs to that one", place.display()),
+                    format!(
+                        "this is a copy of the job in {from}, and {} belongs to that one",
+                        place.display()
+                    ),
                     "give this one a copy of it with --archive or --dir; a job with an archive can take an empty --dir",
                 ));
             }
             if let Some(file) = arrival.find_file_outside() {
                 bail!(Refusal::usage(
-                    format!("this copy would share {} with the job in {from}, which has written it", file.display()),
+                    format!(
+                        "this copy would share {} with the job in {from}, which has written it",
+                        file.display()
+                    ),
                     "only a job that writes inside its working directory can be copied; move this one instead",
                 ));
             }
@@ -181,27 +205,39 @@ impl State {
         let place = self.place().display();
         let is_unarchived = self.archive.is_some() && !record.is_archived();
         let Some(commit) = record.commit.as_ref().filter(|_| !is_unarchived) else {
-            bail!(Refusal::not_intact(format!("{place} does not hold the job's last snapshot"), "resume it where it ran"));
+            bail!(Refusal::not_intact(
+                format!("{place} does not hold the job's last snapshot"),
+                "resume it where it ran"
+            ));
         };
         for (block, piece) in record.shape.all_blocks().zip(&commit.pieces) {
             let piece = (PieceName { snapshot: commit.snapshot, block }, piece.digest);
             let is_there = match (&self.archive, &self.layout) {
                 (Some(archive), _) => archive.has_piece(record.job, piece)?,
                 (None, layout) => layout.iter().any(|layout| {
-                    let has = |node: &String| cutline_store::is_present(&layout.pieces(node), record.job, piece);
+                    let has =
+                        |node: &String| cutline_store::is_present(&layout.pieces(node), record.job, piece);
                     layout.node_names().is_ok_and(|nodes| nodes.iter().any(|it| has(it).unwrap_or(false)))
                 }),
             };
             if !is_there {
                 bail!(Refusal::not_intact(
-                    format!("in {place}, files of block {block} of snapshot {} are missing or cut short", commit.snapshot),
+                    format!(
+                        "in {place}, files of block {block} of snapshot {} are missing or cut short",
+                        commit.snapshot
+                    ),
                     COPY_AGAIN,
                 ));
             }
         }
-        if let Some(layout) = self.layout.as_ref().filter(|it| self.archive.is_none() && !it.embedded_ledger().exists()) {
+        if let Some(layout) =
+            self.layout.as_ref().filter(|it| self.archive.is_none() && !it.embedded_ledger().exists())
+        {
             bail!(Refusal::usage(
-                format!("{} is missing, or the job's ledger is elsewhere", layout.embedded_ledger().display()),
+                format!(
+                    "{} is missing, or the job's ledger is elsewhere",
+                    layout.embedded_ledger().display()
+                ),
                 "copy that too; a job with etcd or on a cluster can be moved only with an --archive",
             ));
         }
@@ -212,18 +248,24 @@ impl State {
     fn release_directory(&self, root: &Path) -> anyhow::Result<()> {
         let Some(layout) = self.layout.as_ref().filter(|_| self.archive.is_some()) else { return Ok(()) };
         let Some(here) = records::newest_on_disk(layout).ok().flatten() else { return Ok(()) };
-        let Some(former) = here.working_directory.as_deref().map(Path::new).filter(|it| *it != root) else { return Ok(()) };
+        let Some(former) = here.working_directory.as_deref().map(Path::new).filter(|it| *it != root) else {
+            return Ok(());
+        };
         let has_come = |it: Moves| it.job == here.job && Path::new(&it.present().directory) == root;
         let is_copy = layout.find_config()?.is_none_or(|it| it.layout.0 != layout.0);
-        let has_gone = || std::fs::read_dir(former).map_or(true, |mut it| it.next().is_none()) || former.is_symlink();
+        let has_gone =
+            || std::fs::read_dir(former).map_or(true, |mut it| it.next().is_none()) || former.is_symlink();
         if !self.record().and_then(|it| it.moves).is_some_and(has_come) || !(is_copy || has_gone()) {
             return Ok(());
         }
         let _lock = DirLock::take(layout)?;
         // The directories and the ports of hosts that ssh reaches follow from the second and the third.
         let stale = [layout.config(), layout.hosts_name(), layout.local_key()];
-        (stale.iter().try_for_each(|it| super::folder::remove(it)).and_then(|()| records::forget_ledger(layout)))
-            .with_context(|| format!("cannot write in {}", layout.0.display()))
+        (stale
+            .iter()
+            .try_for_each(|it| super::folder::remove(it))
+            .and_then(|()| records::forget_ledger(layout)))
+        .with_context(|| format!("cannot write in {}", layout.0.display()))
     }
 }
 
@@ -233,16 +275,26 @@ fn add_home(record: &Record, arrival: &Arrival) -> anyhow::Result<Moves> {
         spelling: spelling.to_string_lossy().into(),
         name,
     };
-    let first = || Moves { job: record.job, homes: vec![home(&arrival.list.root, &arrival.list.spelling, record.job)] };
+    let first = || Moves {
+        job: record.job,
+        homes: vec![home(&arrival.list.root, &arrival.list.spelling, record.job)],
+    };
     let (mut moves, root) = (record.moves.clone().unwrap_or_else(first), &arrival.root);
     let last = moves.present().name;
     // It must come out the same if this is interrupted and done again.
     let name = JobId(xxhash_rust::xxh3::xxh3_64_with_seed(root.as_os_str().as_encoded_bytes(), last.0));
-    moves.homes.push(home(root, &cutline_files::spelling_of(root), if arrival.is_renamed() { last } else { name }));
+    moves.homes.push(home(
+        root,
+        &cutline_files::spelling_of(root),
+        if arrival.is_renamed() { last } else { name },
+    ));
     let is_nested = |it: &&str| root.starts_with(it) || Path::new(it).starts_with(root);
     if let Some(former) = moves.former_paths().find(is_nested) {
         bail!(Refusal::usage(
-            format!("the job's paths in {former} cannot be led to {}, since one lies in the other", root.display()),
+            format!(
+                "the job's paths in {former} cannot be led to {}, since one lies in the other",
+                root.display()
+            ),
             "put the new directory beside the old one, or anywhere else",
         ));
     }
@@ -250,7 +302,8 @@ fn add_home(record: &Record, arrival: &Arrival) -> anyhow::Result<Moves> {
 }
 
 fn check_files(arrival: &Arrival, accepts_flaws: bool) -> anyhow::Result<()> {
-    let mut flaws = arrival.find_flaws().with_context(|| format!("cannot read {}", arrival.root.display()))?;
+    let mut flaws =
+        arrival.find_flaws().with_context(|| format!("cannot read {}", arrival.root.display()))?;
     flaws.retain(|it| !(accepts_flaws && it.may_be_meant));
     let Some(Flaw { may_be_meant, .. }) = flaws.first() else { return Ok(()) };
     let named = Vec::from_iter(flaws.iter().take(FLAWS_NAMED_MAX).map(|it| &*it.description)).join(", ");
@@ -261,6 +314,9 @@ fn check_files(arrival: &Arrival, accepts_flaws: bool) -> anyhow::Result<()> {
             arrival.list.root.display(),
             more.map_or(String::new(), |count| format!(", and {count} more"))
         ),
-        format!("{COPY_AGAIN}{}", if *may_be_meant { ", or add --resume if that is what you want" } else { "" }),
+        format!(
+            "{COPY_AGAIN}{}",
+            if *may_be_meant { ", or add --resume if that is what you want" } else { "" }
+        ),
     ))
 }

@@ -21,7 +21,7 @@ pub(super) async fn forward_during(
     command: impl Future<Output = anyhow::Result<i32>>,
 ) -> anyhow::Result<i32> {
     let (mut forwarded, mut command) = (Forwarded::listen()?, std::pin::pin!(command));
-    let about = About { dir: dir.into(), job: None, contact: None, json: false };
+    let about = About::directory(dir);
     let ((queue, queued), (report, noted)) = (mpsc::channel(), mpsc::channel());
     std::thread::Builder::new().spawn(move || {
         queued.iter().try_for_each(|number| {

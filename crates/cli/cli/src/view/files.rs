@@ -4,7 +4,7 @@ use crate::arguments::About;
 use crate::job::Job;
 use crate::vouching;
 use anyhow::{Context, bail};
-use cutline_agent::{Config, settled};
+use cutline_agent::{Archive, settled};
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::io::{self, Write};
@@ -15,34 +15,8 @@ use std::time::{Duration, Instant};
 const ENDING_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
-    let (job, dir) = (Job::find_here(about)?, about.dir.display());
-    if job.is_from_archive {
-        bail!("{dir} is the job's archive; give the --dir of its `cutline run` on one of its machines");
-    }
-    // After the job's end, its nodes take a moment to write the list.
-    let deadline = Instant::now() + ENDING_PATIENCE;
-    while job.record.exit_code == Some(0)
-        && job.layout.is_in_use()
-        && Instant::now() < deadline
-        && settled::at_the_end(&job.layout, job.record.job)?.is_none()
-    {
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    let files = match settled::at_the_end(&job.layout, job.record.job)? {
-        Some(files) => files,
-        None if job.record.exit_code == Some(0) => {
-            bail!(
-                "the job has ended, and {dir} has no list of its files; ask on a machine that ran ranks at the end"
-            )
-        }
-        None => {
-            let config = job
-                .layout
-                .read_config()
-                .with_context(|| format!("cannot read the job's options in {dir}"))?;
-            so_far(&job, &config)?
-        }
-    };
+    let job = Job::find(about)?;
+    let files = if job.record.exit_code == Some(0) { at_the_end(&job)? } else { so_far(&job)? };
     let mut out = io::BufWriter::new(io::stdout().lock());
     if about.json {
         writeln!(out, "{}", Value::from_iter(files.iter().map(|path| path.to_string_lossy())))?;
@@ -55,8 +29,38 @@ pub(crate) fn list_settled(about: &About) -> anyhow::Result<()> {
     Ok(out.flush()?)
 }
 
-fn so_far(job: &Job, config: &Config) -> anyhow::Result<BTreeSet<PathBuf>> {
-    let list = |point| settled::so_far(config, &job.record, point).context("cannot read the job's journal");
+/// After the job's end, its nodes take a moment to write the list.
+fn at_the_end(job: &Job) -> anyhow::Result<BTreeSet<PathBuf>> {
+    let places = job.is_from_archive.then(|| job.places()).transpose()?;
+    let deadline = Instant::now() + ENDING_PATIENCE;
+    loop {
+        let (is_clearing_up, files) = match &places {
+            None => (job.layout.is_in_use(), settled::at_the_end(&job.layout, job.record.job)?),
+            Some(places) => {
+                let has_just_ended = job.age(job.record.history.seen_unix_ms) < ENDING_PATIENCE / 10;
+                let archive = Archive(job.layout.0.clone());
+                (
+                    has_just_ended || places.find_shared_journal().is_some_and(|it| it.exists()),
+                    settled::in_archive(&archive, job.record.job)?,
+                )
+            }
+        };
+        match files {
+            Some(files) => return Ok(files),
+            None if is_clearing_up && Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(20))
+            }
+            None => bail!(
+                "the job has ended, and {} has no list of its files; ask on a machine that ran ranks at the end",
+                job.layout.0.display()
+            ),
+        }
+    }
+}
+
+fn so_far(job: &Job) -> anyhow::Result<BTreeSet<PathBuf>> {
+    let places = job.places()?;
+    let list = |point| settled::so_far(&places, &job.record, point).context("cannot read the job's journal");
     let (mut point, further) = (job.record.settled_point(), job.record.oldest_restore_point());
     let mut files = list(point)?;
     if further > point {
@@ -67,7 +71,7 @@ fn so_far(job: &Job, config: &Config) -> anyhow::Result<BTreeSet<PathBuf>> {
         }
     }
     if !files.is_empty() {
-        vouching::vouch_in_archive(&job.layout, job.record.job, point)?;
+        vouching::vouch_in_archive(job.archive()?, job.record.job, point)?;
     }
     Ok(files)
 }

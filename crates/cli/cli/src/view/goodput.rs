@@ -19,15 +19,9 @@ pub(super) struct TimeSpent {
     pub(super) between_runs_ms: u64,
 }
 
-/// Now, or when a job that is not running was last seen.
-pub(super) fn end_unix_ms(job: &Job) -> u64 {
-    let is_live = job.live.is_some() && job.record.exit_code.is_none();
-    if is_live { job.now_unix_ms() } else { job.record.history.seen_unix_ms }
-}
-
 impl TimeSpent {
     pub(super) fn of(job: &Job) -> Self {
-        let (history, end_ms) = (&job.record.history, end_unix_ms(job));
+        let (history, end_ms) = (&job.record.history, job.end_unix_ms());
         let age_ms = end_ms.saturating_sub(history.founded_unix_ms);
         let outage = history.outages.back().filter(|it| it.ended_unix_ms.is_none());
         let open_ms = outage.map_or(0, |it| end_ms.saturating_sub(it.began_unix_ms));
@@ -78,7 +72,7 @@ pub(super) fn span(ms: u64) -> String {
 /// The job's trends, up to its end.
 pub(super) fn trends(job: &Job) -> Trends {
     let mut trends = job.record.history.trends.clone();
-    trends.reach(end_unix_ms(job).saturating_sub(job.record.history.founded_unix_ms));
+    trends.reach(job.end_unix_ms().saturating_sub(job.record.history.founded_unix_ms));
     trends
 }
 

@@ -135,6 +135,7 @@ fn job() -> Job {
             pending,
         }),
         is_from_archive: true,
+        segments: 1,
         doubt: None,
     }
 }

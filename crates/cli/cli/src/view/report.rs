@@ -18,7 +18,7 @@ use std::path::Path;
 const ROWS_SHOWN: usize = 8;
 
 pub(crate) fn write(about: &About, output: &Path) -> anyhow::Result<()> {
-    let page = page(&Job::find_with_progress(about)?).into_string();
+    let page = page(&Job::find_with_progress(about)?.with_chain(about)).into_string();
     cutline_private::open_output(output, cutline_private::OFlags::TRUNC)
         .and_then(|mut file| file.write_all(page.as_bytes()))
         .with_context(|| format!("cannot write {}; choose another --output", output.display()))?;
@@ -35,7 +35,7 @@ pub(crate) fn write(about: &About, output: &Path) -> anyhow::Result<()> {
 
 pub(super) fn page(job: &Job) -> Markup {
     let (status, history) = (Status::of(job), &job.record.history);
-    let (end_ms, trends) = (goodput::end_unix_ms(job), goodput::trends(job));
+    let (end_ms, trends) = (job.end_unix_ms(), goodput::trends(job));
     let tiles = [
         (if status.stalled { "stalled" } else { status.state }.into(), "state"),
         (format!("{:.1}%", 100.0 * status.goodput), "goodput so far"),

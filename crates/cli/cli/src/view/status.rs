@@ -43,6 +43,8 @@ pub(super) struct Status<'a> {
     open_snapshot: Option<Epoch>,
     /// What holds up the open snapshot.
     snapshot_waiting: Option<SnapshotWaiting<'a>>,
+    /// How many runs of a chain the next three figures and the times cover.
+    segments: usize,
     commits: u64,
     aborts: u64,
     restores: u64,
@@ -126,7 +128,7 @@ pub(super) struct NodeStatus<'a> {
 
 /// Returns the exit code that the job has, or that of one which is yet to be resumed.
 pub(crate) fn show(about: &About) -> anyhow::Result<i32> {
-    let job = Job::find_with_progress(about)?;
+    let job = Job::find_with_progress(about)?.with_chain(about);
     let status = Status::of(&job);
     if about.json {
         answer!("{}", serde_json::to_string(&status)?);
@@ -232,6 +234,7 @@ impl<'a> Status<'a> {
             snapshot_waiting: live.and_then(|it| it.orders.waiting.as_ref()).map(|(node, it)| {
                 SnapshotWaiting { snapshot: it.snapshot, node, rank: it.rank, reason: &it.reason }
             }),
+            segments: job.segments,
             commits: record.history.commits,
             aborts: record.history.aborts,
             restores: record.history.restores,
@@ -347,9 +350,11 @@ impl fmt::Display for Status<'_> {
                 units::some_of(&older, 8)
             )?;
         }
+        let chain =
+            if self.segments > 1 { format!(", in {} segments", self.segments) } else { String::new() };
         writeln!(
             f,
-            "history   {} commits, {} aborts, {} restores",
+            "history   {} commits, {} aborts, {} restores{chain}",
             self.commits, self.aborts, self.restores
         )?;
         writeln!(f, "goodput   {}", self.time_spent)?;

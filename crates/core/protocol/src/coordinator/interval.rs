@@ -1,17 +1,13 @@
 //! `--interval auto`. Goodput is best at the square root of 2 x cost x time between failures: Young's rule.
 //! A cap on disk writes may lengthen that, but never beyond the promise of a commit every ten minutes.
 
+use crate::goodput::Terms;
 use crate::{History, SnapshotStats};
 use std::time::Duration;
 
-/// Leaves room for a commit to take a minute longer than the last did.
-const LONGEST_S: f64 = 540.0;
-const SHORTEST_S: f64 = 5.0;
 const DAY_S: f64 = 86_400.0;
 /// The failure rate assumed until the job's own failures say otherwise.
 const PRIOR_BETWEEN_FAILURES_S: f64 = 6.0 * 3600.0;
-/// Less than this is lost in the noise of measuring it.
-const COST_S_MIN: f64 = 0.1;
 const COMMITS_WEIGHED: usize = 7;
 
 pub(super) struct Auto<'a> {
@@ -39,10 +35,11 @@ impl Auto<'_> {
     }
 
     fn interval_s(&self) -> f64 {
-        let youngs = (2.0 * self.cost_s() * self.between_failures_s()).sqrt();
+        let terms =
+            Terms { cost: self.cost_s(), between_failures: self.between_failures_s(), ..Terms::default() };
         // A job that waited for longer would seldom live to commit.
         let sparing = self.sparing_s().min(self.between_failures_s() / 2.0);
-        youngs.max(sparing).clamp(SHORTEST_S, LONGEST_S)
+        terms.auto_interval(sparing)
     }
 
     /// The median, since a program's own changes of pace can pass for a cost.
@@ -51,7 +48,7 @@ impl Auto<'_> {
         let commits = self.history.attempts.iter().rev().filter_map(|attempt| attempt.outcome.as_ref().ok());
         let mut costs: Vec<f64> = commits.take(COMMITS_WEIGHED).copied().map(cost).collect();
         costs.sort_by(f64::total_cmp);
-        costs.get(costs.len() / 2).map_or(COST_S_MIN, |median| median.max(COST_S_MIN))
+        costs.get(costs.len() / 2).copied().unwrap_or_default()
     }
 
     /// Time in a batch queue, or waiting for machines, says nothing about how often they fail.

@@ -3,7 +3,7 @@
 //! In a coupled job everybody goes at the pace of the slowest, so pace shows no culprit. Each rate is therefore that of
 //! the node's own hardware while it had work to do, which waiting for another node does not lower.
 
-use crate::{AgentInstance, Load, Rate, Rates, SlowCause};
+use crate::{AgentInstance, Load, Rank, Rate, Rates, SlowCause};
 use std::collections::BTreeMap;
 
 /// Healthy disks and links of one cluster differ severalfold, by their age and by what else they carry.
@@ -31,11 +31,10 @@ fn is_far_slower(cause: SlowCause, slow: Rate, other: Rate) -> bool {
         && (slow.per_second as f64) * factor < other.per_second as f64
 }
 
-pub(super) fn find(nodes: &[(AgentInstance, Rates)]) -> Outliers {
+pub(super) fn find(nodes: &[(AgentInstance, Rates)], ranks_by_program: &[u32]) -> Outliers {
     let mut found = Outliers::new();
     let mut shares = Vec::from_iter(nodes.iter().filter_map(|(_, rates)| Some(rates.load?.busy_percent)));
     shares.sort_unstable();
-    let share_at = |quarters: usize| shares[(shares.len() - 1) * quarters / 4];
     for cause in [SlowCause::Processor, SlowCause::Disk, SlowCause::Link] {
         // An idle processor may have lowered its clock.
         let nodes =
@@ -45,7 +44,8 @@ pub(super) fn find(nodes: &[(AgentInstance, Rates)]) -> Outliers {
             let Some(own) = rate_of(rates, cause).filter(|own| is_far_slower(cause, *own, usual)) else {
                 continue;
             };
-            let has_time_to_spare = || rates.load.is_some_and(|it| it.busy_percent + 10 < share_at(2));
+            let has_time_to_spare =
+                || rates.load.is_some_and(|it| it.busy_percent + 10 < shares[(shares.len() - 1) / 2]);
             let (own, usual) = (own.per_second as f64, usual.per_second as f64);
             let throughput = |what| {
                 format!("its {what} moves {:.1} MB/s, and theirs {:.0} MB/s or more", own / 1e6, usual / 1e6)
@@ -62,16 +62,28 @@ pub(super) fn find(nodes: &[(AgentInstance, Rates)]) -> Outliers {
             found.insert((*life, cause), reason);
         }
     }
+    // A component of a coupled model that takes longer is no straggler. So a rank is held against those of its own
+    // program, and against their upper quartile, since one program may have several components.
+    let ends = Vec::from_iter(ranks_by_program.iter().scan(0, |sum: &mut u32, ranks| {
+        *sum += ranks;
+        Some(*sum)
+    }));
+    let program_of = |rank: Rank| ends.partition_point(|end| *end <= rank.0);
+    let mut shares = BTreeMap::<_, Vec<_>>::new();
+    for load in nodes.iter().filter_map(|(_, rates)| rates.load) {
+        shares.entry(program_of(load.rank)).or_default().push(load.busy_percent);
+    }
+    shares.values_mut().for_each(|it| it.sort_unstable());
     for (life, rates) in nodes {
-        // The upper quartile, since a whole component of a coupled model that takes longer is no straggler.
         if let Some(Load { rank, busy_percent }) = rates.load
+            && let peers = &shares[&program_of(rank)]
+            && let usual = peers[(peers.len() - 1) * 3 / 4]
             && rates.processor.is_some_and(|it| it.is_saturated)
             && busy_percent >= 50
-            && u32::from(busy_percent) >= u32::from(share_at(3)) * IMBALANCE_FACTOR
+            && u32::from(busy_percent) >= u32::from(usual) * IMBALANCE_FACTOR
         {
             let reason = format!(
-                "they wait for its rank {rank}, which is at work {busy_percent}% of the time, against their {}%",
-                share_at(3)
+                "they wait for its rank {rank}, which is at work {busy_percent}% of the time, against their {usual}%"
             );
             found.insert((*life, SlowCause::Imbalance), reason);
         }
@@ -91,12 +103,11 @@ fn median(rates: impl Iterator<Item = Rate>) -> Option<Rate> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Rank;
     use SlowCause::*;
 
     fn causes(nodes: impl IntoIterator<Item = Rates>) -> Vec<(u32, SlowCause)> {
         let nodes = Vec::from_iter((0..).map(|pid| AgentInstance { pid, nonce: 0 }).zip(nodes));
-        find(&nodes).into_keys().map(|(life, cause)| (life.pid, cause)).collect()
+        find(&nodes, &[]).into_keys().map(|(life, cause)| (life.pid, cause)).collect()
     }
 
     #[test]
@@ -130,5 +141,16 @@ mod tests {
         assert_eq!(hosts(&[(100, 90), (20, 40), (100, 90)]), [], "nobody waits for it");
         assert_eq!(hosts(&[(100, 30), (100, 30), (100, 30), (100, 100), (100, 100)]), [], "two components");
         assert_eq!(hosts(&[(100, 100)]), []);
+    }
+
+    #[test]
+    fn a_rank_is_held_only_against_those_of_its_own_program() {
+        let node = |(pid, busy_percent)| {
+            let processor = Some(Rate { device: pid as u64, per_second: 100, is_saturated: true });
+            let load = Some(Load { rank: Rank(pid), busy_percent });
+            (AgentInstance { pid, nonce: 0 }, Rates { processor, load, ..Rates::default() })
+        };
+        let nodes = Vec::from_iter((0..).zip([100, 30, 30, 30, 30]).map(node));
+        assert_eq!([&[1, 4][..], &[4, 1], &[5]].map(|programs| find(&nodes, programs).len()), [0, 1, 1]);
     }
 }

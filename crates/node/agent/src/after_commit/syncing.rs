@@ -79,7 +79,14 @@ struct Syncing {
 
 impl Syncing {
     fn new(device: String, points: Vec<CString>, child: Pid) -> Self {
-        Self { writes: completed_writes(&device), device, points, child, alive_at: Instant::now(), probe: None }
+        Self {
+            writes: completed_writes(&device),
+            device,
+            points,
+            child,
+            alive_at: Instant::now(),
+            probe: None,
+        }
     }
 
     /// A disk is alive while it completes writes, and a file server while it answers.
@@ -135,7 +142,12 @@ fn as_path(point: &CStr) -> PathBuf {
 
 /// None if the file system has no block device.
 fn completed_writes(device: &str) -> Option<u64> {
-    std::fs::read_to_string(format!("/sys/dev/block/{device}/stat")).ok()?.split_whitespace().nth(4)?.parse().ok()
+    std::fs::read_to_string(format!("/sys/dev/block/{device}/stat"))
+        .ok()?
+        .split_whitespace()
+        .nth(4)?
+        .parse()
+        .ok()
 }
 
 /// Syncs the file system that is mounted at `points`. It makes only system calls.

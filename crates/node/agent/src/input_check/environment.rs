@@ -59,7 +59,8 @@ impl Environment {
         };
         let mut environment = Self::inherited(std::env::vars_os().map(unmoved), &Vec::from_iter(identifiers));
         environment.ignored.clone_from(&config.ignored_variables);
-        let given = config.programs.iter().map(|it| Vec::from_iter(it.environment.iter().cloned().map(unmoved)));
+        let given =
+            config.programs.iter().map(|it| Vec::from_iter(it.environment.iter().cloned().map(unmoved)));
         environment.with_given(Vec::from_iter(given).iter().map(|it| &**it))
     }
 

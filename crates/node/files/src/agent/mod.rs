@@ -78,8 +78,8 @@ pub use file_manager::FileManager;
 pub use input_pins::InputPin;
 pub(crate) use kept_place::SECOND_PLACE;
 pub use kept_place::UNWATCHED_THREAD;
-pub(crate) use outputs::written_by;
 pub use moving::{Arrival, Flaw};
+pub(crate) use outputs::written_by;
 pub use outputs::{DELIVERED, settled_files};
 pub(crate) use outputs::{
     all_in as outputs_in, handling_of, has_handled, is_any_output, is_as_written, is_name_of_output,

@@ -45,7 +45,8 @@ pub fn follow_program(directory: RawFd, path: &CStr) -> Option<CString> {
 
 /// Whether an operation was begun in a former place, with paths that were right there. Ask behind a shield.
 pub(super) fn is_outdated(targets: &[Target]) -> bool {
-    let is_former = |it: &Target| matches!(*it, Target::Path(from, path) if follow(Some(from), path, false).is_some());
+    let is_former =
+        |it: &Target| matches!(*it, Target::Path(from, path) if follow(Some(from), path, false).is_some());
     !settings().moves.is_empty() && targets.iter().any(is_former)
 }
 
@@ -53,7 +54,8 @@ pub(super) fn is_outdated(targets: &[Target]) -> bool {
 pub(super) fn guard_original(program: &Path) {
     let is_other = |(former, now): &&(_, cutline_undo::identity::RawPath)| {
         let former: &cutline_undo::identity::RawPath = former;
-        cutline_undo::identity::real_path(former).is_ok_and(|it| it != **now) && **now == *settings().working_directory
+        cutline_undo::identity::real_path(former).is_ok_and(|it| it != **now)
+            && **now == *settings().working_directory
     };
     if let Some((former, _)) = settings().moves.iter().find(is_other) {
         (hooks().doubt)(&format!(

@@ -55,7 +55,8 @@ pub(crate) fn adopt_moves(config: &mut Config, note: Option<&Record>) {
     config.settings.moves.clone_from(&held.moves);
     // The command may name its own directory, as in `$PWD/model`.
     let command = &mut config.settings.shape.command;
-    let is_same = |it: &Moves| it.as_at_first(command.as_bytes()) == it.as_at_first(held.shape.command.as_bytes());
+    let is_same =
+        |it: &Moves| it.as_at_first(command.as_bytes()) == it.as_at_first(held.shape.command.as_bytes());
     if held.moves.as_ref().is_some_and(is_same) && !held.is_over() && !config.is_fresh {
         command.clone_from(&held.shape.command);
     }

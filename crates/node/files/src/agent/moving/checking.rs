@@ -43,7 +43,9 @@ impl Arrival {
             if let Some(now) = now.filter(Status::is_regular) {
                 let (first, inode): &(PathBuf, _) =
                     first_names.entry(entry.id).or_insert_with(|| (path.clone(), now.inode()));
-                let apart = || (format!("is no longer a hard link to {}", first.display()), entry.role == Role::Other);
+                let apart = || {
+                    (format!("is no longer a hard link to {}", first.display()), entry.role == Role::Other)
+                };
                 flaw = flaw.or((*inode != now.inode()).then(apart));
             }
             flaws.extend(flaw.map(|(what, may_be_meant)| Flaw {
@@ -74,7 +76,10 @@ impl Arrival {
             return Ok(None);
         }
         if now.links() > entry.links {
-            return flaw("has a new hard link, through which this job could change the original's file", is_users);
+            return flaw(
+                "has a new hard link, through which this job could change the original's file",
+                is_users,
+            );
         }
         // A batch job's log goes on growing.
         if now.size_bytes() < then.size_bytes || (now.size_bytes() > then.size_bytes && !is_users) {

@@ -78,7 +78,10 @@ impl FileManager {
 
     fn list(&self, list: MovingList, journal: &Journal, record: &Record) -> io::Result<MovingList> {
         if let Some(own) = self.layout.directories.iter().find(|it| !it.role.is_temporary()) {
-            return Err(io::Error::other(format!("it has files in {} on its nodes' own disks", own.path.display())));
+            return Err(io::Error::other(format!(
+                "it has files in {} on its nodes' own disks",
+                own.path.display()
+            )));
         }
         let deadline = Instant::now() + OUTPUTS_PATIENCE;
         let mut lister = Lister { file_manager: self, list, deadline };
@@ -105,7 +108,8 @@ impl FileManager {
         paths.extend(Originals::read(&Disk::of(&journal))?.paths().map(|it| top.join(it)));
         paths.retain(|it| it.starts_with(top) && it != top);
         let mut is_there = |path: &Path| {
-            Status::at(path).map_or_else(|_| !matches!(view.identify(path), Ok(None)), |it| !it.is_directory())
+            Status::at(path)
+                .map_or_else(|_| !matches!(view.identify(path), Ok(None)), |it| !it.is_directory())
         };
         Ok(paths.iter().find(|it| is_there(it)).map(RawPath::from))
     }
@@ -157,10 +161,12 @@ impl Lister<'_> {
                     self.list.is_partial = true;
                     return Ok(());
                 }
-                let is_ours = path.file_name().is_some_and(|it| {
-                    it.to_string_lossy().starts_with(HIDDEN_PREFIX.trim_end_matches('-'))
-                }) || layout.reserved().contains(&path);
-                let Some(status) = Status::at(&path).ok().filter(|_| !is_ours && outputs::may_list(layout, &path))
+                let is_ours = path
+                    .file_name()
+                    .is_some_and(|it| it.to_string_lossy().starts_with(HIDDEN_PREFIX.trim_end_matches('-')))
+                    || layout.reserved().contains(&path);
+                let Some(status) =
+                    Status::at(&path).ok().filter(|_| !is_ours && outputs::may_list(layout, &path))
                 else {
                     continue;
                 };
@@ -178,7 +184,8 @@ impl Lister<'_> {
         let ChangedSince { mut paths, files, displaced } = journal.changed_since(self.list.snapshot)?;
         let further_names = self.list.entries.iter().filter(|(_, it)| files.contains_key(&it.id));
         paths.extend(further_names.map(|(path, _)| path.to_path_buf()));
-        let mut names = BTreeMap::from_iter(self.list.entries.iter().map(|(path, it)| (it.id, path.to_path_buf())));
+        let mut names =
+            BTreeMap::from_iter(self.list.entries.iter().map(|(path, it)| (it.id, path.to_path_buf())));
         let mut view = View::at(journal.clone(), self.list.incarnation, self.list.snapshot);
         let mut patches = cutline_private::create_file(&directory_in(journal).join(PATCHES))?;
         // In order, so that each directory comes before what is in it, and the patches lie as the changes do.
@@ -233,7 +240,8 @@ impl Lister<'_> {
         let (size_bytes, mut ranges) = (then.attributes.size_bytes, overwritten.cloned().unwrap_or_default());
         ranges.extend(Some(source_bytes..size_bytes).filter(|it| !it.is_empty()));
         ranges.remove(size_bytes..u64::MAX);
-        let mut change = Change { attributes: None, source: source.as_ref().map(Into::into), patches: Vec::new() };
+        let mut change =
+            Change { attributes: None, source: source.as_ref().map(Into::into), patches: Vec::new() };
         for range in ranges {
             for start in range.clone().step_by(PATCH_BYTES_MAX as usize) {
                 self.check_time()?;
@@ -248,7 +256,8 @@ impl Lister<'_> {
     /// The job's own files come first, and among those the small ones.
     fn add_hashes(&mut self) {
         let (deadline, mut room_bytes) = (Instant::now() + HASHING_PATIENCE, HASHED_BYTES_MAX);
-        let mut files = Vec::from_iter(self.list.entries.iter_mut().filter(|(_, it)| it.attributes.kind().is_file()));
+        let mut files =
+            Vec::from_iter(self.list.entries.iter_mut().filter(|(_, it)| it.attributes.kind().is_file()));
         files.sort_by_key(|(_, it)| (it.role == Role::Other, it.attributes.size_bytes));
         for (path, entry) in files.into_iter().take_while(|_| Instant::now() < deadline) {
             if let Some(rest) = room_bytes.checked_sub(entry.attributes.size_bytes) {

@@ -120,7 +120,9 @@ impl Arrival {
     /// Those of any job. One that cannot be read is left out.
     pub fn all_in(root: &Path) -> Vec<Self> {
         let entries = cutline_undo::disk::entries(root).unwrap_or_default();
-        let journals = entries.into_iter().filter(|it| it.path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(HIDDEN_PREFIX)));
+        let journals = entries.into_iter().filter(|it| {
+            it.path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(HIDDEN_PREFIX))
+        });
         journals.filter_map(|it| Self::read(root, it.path).ok()?).collect()
     }
 
@@ -191,7 +193,9 @@ impl FileManager {
         let link = |name| RawPath::from(&super::temporary::link(name, block));
         let names = moves.homes.iter().map(|it| it.name).filter(|it| *it != self.places.job);
         let directories = moves.former_paths().map(|it| (it.into(), (&moves.present().directory).into()));
-        BTreeSet::from_iter(directories.chain(names.map(|it| (link(it), link(self.places.job))))).into_iter().collect()
+        BTreeSet::from_iter(directories.chain(names.map(|it| (link(it), link(self.places.job)))))
+            .into_iter()
+            .collect()
     }
 }
 

@@ -21,7 +21,8 @@ use std::path::{Path, PathBuf};
 impl Arrival {
     /// A file that the job has in a `$TMPDIR` which this command would have to share with the original, or with other copies.
     pub fn find_shared_temporary_file(&self) -> Option<&Path> {
-        let (file, then) = (self.list.temporary_file.as_deref()?, self.list.temporary.as_ref()?.path.as_deref()?);
+        let (file, then) =
+            (self.list.temporary_file.as_deref()?, self.list.temporary.as_ref()?.path.as_deref()?);
         let is_same = std::env::temp_dir().canonicalize().is_ok_and(|it| it == self.locate(then));
         let is_own = self.is_renamed() && !then.starts_with(&self.list.root);
         ((is_same && !is_own) || self.root.starts_with(then)).then_some(file)
@@ -55,9 +56,12 @@ impl Arrival {
                     self.put_link(&path, &target).map_err(at(&path))?;
                 }
             } else if entry.role > Role::Other && status.is_regular() {
-                let modified = if entry.is_at(&path, status)? { entry.attributes.modified } else { status.modified() };
+                let modified =
+                    if entry.is_at(&path, status)? { entry.attributes.modified } else { status.modified() };
                 give(&now, &Attributes { modified, ..entry.attributes.clone() }).map_err(at(&path))?;
-            } else if status.modified() != entry.attributes.modified && entry.is_at(&path, status).unwrap_or(false) {
+            } else if status.modified() != entry.attributes.modified
+                && entry.is_at(&path, status).unwrap_or(false)
+            {
                 set_modified(&now, entry.attributes.modified).map_err(at(&path))?;
             }
         }
@@ -89,10 +93,16 @@ impl Arrival {
         let changes = Vec::from_iter(self.list.changes.iter().map(|(path, it)| (self.locate(path), it)));
         let directories = || {
             let was_directory = |it: &&Attributes| it.kind().is_dir();
-            changes.iter().filter_map(move |(path, it)| Some((path, it.attributes.as_ref().filter(was_directory)?)))
+            changes
+                .iter()
+                .filter_map(move |(path, it)| Some((path, it.attributes.as_ref().filter(was_directory)?)))
         };
         for (path, _) in directories().filter(|(path, _)| **path != self.root) {
-            Inode::open(path)?.filter(|it| it.glance.is_directory()).as_ref().map(grant_to_owner).transpose()?;
+            Inode::open(path)?
+                .filter(|it| it.glance.is_directory())
+                .as_ref()
+                .map(grant_to_owner)
+                .transpose()?;
         }
         changes.iter().rev().try_for_each(|(path, change)| clear(path, change).map_err(at(path)))?;
         let mut patches = File::open(self.directory().join(PATCHES))?;
@@ -108,7 +118,9 @@ impl Arrival {
     fn put_back(&self, path: &Path, (index, change): (usize, &Change), patches: &mut File) -> io::Result<()> {
         let Some(attributes) = &change.attributes else { return Ok(()) };
         if let Some(target) = &attributes.target {
-            return self.put_link(path, target).and_then(|()| set_modified(&open(path)?, attributes.modified));
+            return self
+                .put_link(path, target)
+                .and_then(|()| set_modified(&open(path)?, attributes.modified));
         }
         if !attributes.kind().is_file() {
             let is_there = path.symlink_metadata().is_ok();
@@ -137,8 +149,13 @@ impl Arrival {
     /// As the job's own would be, had its ranks done nothing after their cut.
     fn begin_journal(&self, name: JobId, undo_key: Secret) -> io::Result<()> {
         let (incarnation, snapshot) = (self.list.incarnation, self.list.snapshot);
-        let places =
-            Places { job: name, undo_key, working_folder: self.root.clone(), shared: vec!["/".into()], ..Places::default() };
+        let places = Places {
+            job: name,
+            undo_key,
+            working_folder: self.root.clone(),
+            shared: vec!["/".into()],
+            ..Places::default()
+        };
         let path = places.find_shared_journal().ok_or(io::ErrorKind::PermissionDenied)?;
         unless_absent(cutline_private::remove_all(&path))?;
         let (layout, journal) = (Layout::find(&places), Journal::at(&path, undo_key));
@@ -151,14 +168,20 @@ impl Arrival {
             let paths = Vec::from_iter(paths.iter().map(|it| self.locate(it)));
             let written = outputs::versions(&layout, paths.iter(), &BTreeSet::new())?;
             let handled = std::mem::take(&mut handled);
-            outputs::append(&journal, incarnation, *block, &outputs::Entry { cut: snapshot, written, handled, ..Default::default() })?;
+            outputs::append(
+                &journal,
+                incarnation,
+                *block,
+                &outputs::Entry { cut: snapshot, written, handled, ..Default::default() },
+            )?;
             Disk::of(&journal).note_running_among_all(incarnation, *block, &places.signature())?;
             Disk::of(&journal).note_held(snapshot, *block)?;
         }
         self.list.was_asked.then(|| journal.note_asked()).transpose()?;
         copied_directory::note_origins(&places, &layout);
         let Some(temporary) = &self.list.temporary else { return Ok(()) };
-        let temporary = RealTemporary::after_move(temporary, &self.root, |it| self.locate(it), self.is_renamed());
+        let temporary =
+            RealTemporary::after_move(temporary, &self.root, |it| self.locate(it), self.is_renamed());
         temporary.note(&journal, name).and_then(|()| real_temporary::note_commit(&journal))
     }
 }
@@ -171,7 +194,8 @@ fn clear(path: &Path, change: &Change) -> io::Result<()> {
         _ if !now.is_directory() => fs::remove_file(path),
         Some(_) => fs::remove_dir(path),
         // What another program has put into it stays.
-        None => fs::remove_dir(path).or_else(|it| if it.kind() == io::ErrorKind::DirectoryNotEmpty { Ok(()) } else { Err(it) }),
+        None => fs::remove_dir(path)
+            .or_else(|it| if it.kind() == io::ErrorKind::DirectoryNotEmpty { Ok(()) } else { Err(it) }),
     }
 }
 
