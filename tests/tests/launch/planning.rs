@@ -12,7 +12,10 @@ fn a_trial_leaves_the_directory_alone_and_says_whether_cutline_pays() {
     std::os::unix::fs::symlink(sandbox.path("work/input"), sandbox.path("work/link")).unwrap();
     let plan = |options: &str| {
         let mut command = sandbox.cutline();
-        command.args(["plan", "--trial", "4s"]).args(options.split(' ')).args(["-n", "2", "sh", "-c", MODEL, "sh"]);
+        command
+            .args(["plan", "--trial", "4s"])
+            .args(options.split(' '))
+            .args(["-n", "2", "sh", "-c", MODEL, "sh"]);
         sandbox.run(command.arg(sandbox.path("work/named")).current_dir(sandbox.path("work"))).exits_with(0)
     };
     let estimate = plan("--json --nodes 500 --restart-cost 5m --restart-delay 3h").json();
@@ -23,6 +26,7 @@ fn a_trial_leaves_the_directory_alone_and_says_whether_cutline_pays() {
     assert_eq!(estimate["pays"], true, "{estimate}");
     assert!(plan("--nodes 1 --failure-every 300d").stdout.contains("cutline would not pay"));
 
-    let names = Vec::from_iter(std::fs::read_dir(sandbox.path("work")).unwrap().flatten().map(|it| it.file_name()));
+    let names =
+        Vec::from_iter(std::fs::read_dir(sandbox.path("work")).unwrap().flatten().map(|it| it.file_name()));
     assert_eq!((names.len(), &*sandbox.read("work/input")), (2, "one\n"), "{names:?}");
 }

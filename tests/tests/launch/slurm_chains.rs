@@ -16,8 +16,9 @@ fn await_nth(sandbox: &Sandbox, count: usize, kind: &str) -> Event {
 fn submit(slurm: &Slurm, sandbox: &Sandbox) -> String {
     sandbox.write("job.sbatch", std::fs::read(repository().join("examples/slurm/job.sbatch")).unwrap());
     sandbox.write("model.sh", MODEL);
-    let run = "../job.sbatch --events ../events --spares 1 --interval 1s -n 3 sh ../model.sh";
-    let job = slurm.run(&format!("env SEGMENTS=2 sbatch --parsable --nodes=4 -o ../stdout -e ../stderr {run}"));
+    let run = "../job.sbatch --shared . --events ../events --spares 1 --interval 1s -n 3 sh ../model.sh";
+    let job =
+        slurm.run(&format!("env SEGMENTS=2 sbatch --parsable --nodes=4 -o ../stdout -e ../stderr {run}"));
     job.exits_with(0).stdout.trim().to_owned()
 }
 
@@ -32,9 +33,18 @@ fn a_login_node_sees_the_whole_chain_and_its_settled_files() {
     let job = submit(&slurm, &sandbox);
     await_nth(&sandbox, 1, "snapshot_archived");
     patiently("output", || sandbox.path("work/begun1").exists().then_some(()));
-    assert_eq!(slurm.run(&format!("cutline confirm --now --job {job} -- cat begun1")).exits_with(0).stdout, "1\n");
+    assert_eq!(
+        slurm.run(&format!("cutline confirm --now --job {job} -- cat begun1")).exits_with(0).stdout,
+        "1\n"
+    );
     slurm.run(&format!("cutline confirm --job {job} -- test -e ended1")).exits_with(1);
-    let settled = || slurm.run(&format!("cutline files --settled --job {job}")).exits_with(0).stdout.replace(sandbox.path("work").to_str().unwrap(), "");
+    let settled = || {
+        slurm
+            .run(&format!("cutline files --settled --job {job}"))
+            .exits_with(0)
+            .stdout
+            .replace(sandbox.path("work").to_str().unwrap(), "")
+    };
     assert_eq!(settled(), "/begun1\n", "the log is still open");
 
     let events = Event::parse_all(&sandbox.read("events"));
@@ -74,9 +84,11 @@ fn a_cancelled_chain_goes_on_in_a_copy_of_its_directory_by_the_same_submission()
 
     slurm.run("cp -a . ../copy").exits_with(0);
     sandbox.write("cues/2", "");
-    let run = "../job.sbatch --events ../events --spares 1 --interval 1s -n 3 sh ../model.sh";
+    let run = "../job.sbatch --shared . --events ../events --spares 1 --interval 1s -n 3 sh ../model.sh";
     let pwd = sandbox.path("copy").display().to_string();
-    slurm.run(&format!("env -C ../copy PWD={pwd} SEGMENTS=2 sbatch --nodes=4 -o ../stdout -e ../stderr {run}")).exits_with(0);
+    slurm
+        .run(&format!("env -C ../copy PWD={pwd} SEGMENTS=2 sbatch --nodes=4 -o ../stdout -e ../stderr {run}"))
+        .exits_with(0);
     await_end(&slurm);
     assert_eq!(sandbox.read("copy/log"), "begins\nends\nbegins\nends\n", "{}", sandbox.read("stderr"));
     assert_eq!(sandbox.read("copy/ended2"), "1\n2\n");

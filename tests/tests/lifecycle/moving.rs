@@ -152,15 +152,10 @@ fn a_copy_that_is_not_whole_is_refused_by_name_and_nothing_is_changed() {
         job.wait().exits_with(code).says(words);
     }
     shell(&job.sandbox, "rm -r work; cp -a first work; echo 'an edited input!' >work/later");
-    assert_eq!(without_directories(&before), without_directories(&survey(&job.sandbox)));
+    assert_eq!(before, survey(&job.sandbox));
     job.run_instead(&plan);
     job.finish().exits_with(0);
     assert!(job.sandbox.read("work/log").contains("an edited input!"), "a member of an ensemble has its own");
-}
-
-/// A lock is taken in the archive's `logs` before anything is looked at.
-fn without_directories(survey: &str) -> Vec<&str> {
-    survey.lines().filter(|line| !line.contains("archive/logs")).collect()
 }
 
 #[test]
@@ -201,15 +196,17 @@ fn a_copy_gets_the_files_in_tmpdir_in_one_of_its_own_and_its_commands_run_in_the
 
 /// The cut falls wherever it may, also inside a call.
 fn is_right_when_copied_in_full_flight(workload: Workload) {
-    let plan = plan(&workload, "").interval("300ms");
+    let plan = plan(&workload, "");
     let mut job = start_in_first(&workload, &plan);
-    job.fresh_commit();
+    job.prints("step 20 ");
+    job.snapshot_now();
     job.signal_command(Signal::USR1);
     job.wait().exits_with(75);
     shell(&job.sandbox, "cp -aT first work");
     let before = survey(&job.sandbox);
     job.run_instead(&plan);
-    job.fresh_commit();
+    job.next("restore_finished");
+    job.snapshot_now();
     job.destroy_node(&job.node_of(0));
     job.next("restore_finished");
     job.ends_as_a_plain_run();

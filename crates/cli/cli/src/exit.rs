@@ -31,7 +31,9 @@ pub(crate) fn conclude(layout: &Layout, ending: &Ending) -> i32 {
 
 /// Likewise, for a command that has no directory.
 pub(crate) fn announce(ending: &Ending) -> i32 {
-    if !matches!(ending, Ending::Finished(_)) {
+    // Every node of a Slurm step ends alike, and writes to one log.
+    let is_echo = *ending == Ending::Suspended && std::env::var("SLURM_NODEID").is_ok_and(|it| it != "0");
+    if !matches!(ending, Ending::Finished(_)) && !is_echo {
         say(ending);
     }
     ending.exit_code()

@@ -197,7 +197,7 @@ fn runs_in(dir: &Path) -> Vec<Entry> {
     entries.push(entry(None, directory.join(DEFAULT_DIR)));
     let mut seen = std::collections::BTreeSet::new();
     entries.retain(|it| {
-        let is_own = cutline_private::is_own_directory(it.place());
+        let is_own = !it.place().is_symlink() && cutline_private::is_own_directory(it.place());
         (it.contact.is_some() || is_own && label(it.place()).is_some()) && seen.insert(it.place().clone())
     });
     entries.sort_by_cached_key(|it| Reverse(it.place().metadata().and_then(|it| it.modified()).ok()));

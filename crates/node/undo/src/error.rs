@@ -210,7 +210,7 @@ impl RollbackError {
                 ),
                 &format!(
                     "resume the job in {}, after putting this directory back there if need be, or start a new job \
-                     here with --fresh",
+                     here with --fresh; only a job that was suspended in a shared directory can be moved",
                     origin.display()
                 ),
             ),

@@ -57,7 +57,7 @@ pub(crate) fn compare_for(rig: &Rig, load: &Load, warming: f64, length: f64) -> 
         }
     }
     let last = count(&mut players).into_iter().min().unwrap_or(0);
-    ensure!(last >= first + 5, "the program prints too few lines to time it by");
+    ensure!(last >= first + 5, "the program prints too few lines to time it by; give a longer --trial");
     let [protected, stock] = players.each_mut().map(|it| (&it.job.lines()[first..last], &it.turns));
     let words = |line: &Line| String::from_iter(line.text.chars().filter(|it| it.is_alphabetic()));
     let alike = protected.0.iter().zip(stock.0).filter(|(one, other)| words(one) == words(other)).count();

@@ -3,7 +3,7 @@
 use super::ssh::Hosts;
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 
 /// Followed by a hash of the programs, in the working directory.
@@ -134,10 +134,16 @@ impl Allocation {
 
     /// One for each command, so that the programs of one script, and the tasks of an array, keep apart.
     pub(super) fn archive_of_several(run: &Run) -> PathBuf {
-        let programs = [&run.first]
-            .into_iter()
-            .chain(&run.others)
-            .map(|it| (it.wdir.as_ref().map(|it| it.as_os_str()), &it.words));
+        super::moving::follow_name(|spell| Self::name_archive(run, spell))
+    }
+
+    fn name_archive(run: &Run, spell: &dyn Fn(&OsStr) -> OsString) -> PathBuf {
+        let programs = [&run.first].into_iter().chain(&run.others).map(|it| {
+            (
+                it.wdir.as_ref().map(|it| spell(it.as_os_str())),
+                Vec::from_iter(it.words.iter().map(|it| spell(it))),
+            )
+        });
         // The next build has to find the same name.
         let command = serde_json::json!([Vec::from_iter(programs), array_task()]).to_string();
         let hash = xxhash_rust::xxh3::xxh3_64(command.as_bytes()) as u32;

@@ -11,6 +11,8 @@ use cutline_agent::{Archive, Config, Layout, records, say};
 use cutline_files::{Arrival, Flaw};
 use cutline_protocol::moves::{Home, Moves, replace_directories};
 use cutline_protocol::{JobId, PieceName, Record};
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -23,6 +25,10 @@ pub(super) fn take_in(run: &Run, dir: Option<&Path>, archive: Option<&Path>) -> 
     let absolute = |path: Option<&Path>| path.map(std::path::absolute).transpose();
     let state = State { layout: absolute(dir)?.map(Layout), archive: absolute(archive)?.map(Archive) };
     while let Some((record, arrival)) = state.find_arrival(&root)? {
+        // Not even the lock is to be taken in the original's.
+        if !arrival.is_checked() {
+            state.check_is_own(&arrival)?;
+        }
         match DirLock::take(&state.lock_directory()) {
             // Another node of the job may have done it all meanwhile.
             Ok(_lock) if state.find_arrival(&root)?.is_some_and(|(_, it)| it.journal == arrival.journal) => {
@@ -42,13 +48,10 @@ pub(super) fn take_in(run: &Run, dir: Option<&Path>, archive: Option<&Path>) -> 
 /// For a command that has found no such job to take in, and would start it from the beginning among its own output.
 pub(super) fn check_none_is_stranded(config: &Config, is_fresh: bool) -> anyhow::Result<()> {
     let here = config.working_folder.to_string_lossy();
-    let spelling = cutline_files::spelling_of(&config.working_folder);
     for arrival in Arrival::all_in(&config.working_folder) {
-        let [root, then] = [&arrival.list.root, &arrival.list.spelling].map(|it| it.to_string_lossy());
-        let (command, pairs) =
-            (config.signed_command(), [(&*spelling.to_string_lossy(), &*then), (&*here, &*root)]);
+        let (root, command) = (arrival.list.root.display(), config.signed_command());
         let is_same = arrival.list.command == command
-            || arrival.list.command.as_bytes() == replace_directories(command.as_bytes(), &pairs);
+            || *arrival.list.command == spell_as_then(&arrival, command.as_ref());
         if is_same && is_fresh {
             arrival
                 .remove_journal()
@@ -67,6 +70,38 @@ pub(super) fn check_none_is_stranded(config: &Config, is_fresh: bool) -> anyhow:
         }
     }
     Ok(())
+}
+
+/// The default archive's name follows from the command's words, in which `$PWD` has changed with a move. `name` gives it
+/// for a spelling of them. A link from the new name to the old one leads all later commands there.
+pub(super) fn follow_name(name: impl Fn(&dyn Fn(&OsStr) -> OsString) -> PathBuf) -> PathBuf {
+    let follow = |name: PathBuf| {
+        name.read_link()
+            .ok()
+            .filter(|it| {
+                it.parent() == name.parent()
+                    && it.extension().is_some_and(|it| it.as_bytes().starts_with(b"archive-"))
+            })
+            .unwrap_or(name)
+    };
+    let own = name(&OsStr::to_owned);
+    if own.symlink_metadata().is_err()
+        && let Ok(root) = std::env::current_dir()
+    {
+        let mut former =
+            Arrival::all_in(&root).into_iter().map(|it| follow(name(&|word| spell_as_then(&it, word))));
+        // Without it, the job is reported as stranded.
+        _ = former.find(|it| it.exists()).map(|former| std::os::unix::fs::symlink(former, &own));
+    }
+    follow(own)
+}
+
+/// With the directory where the job was suspended in the place of this one.
+fn spell_as_then(arrival: &Arrival, text: &OsStr) -> OsString {
+    let spelling = cutline_files::spelling_of(&arrival.root);
+    let [spelling, then, here, root] =
+        [&spelling, &arrival.list.spelling, &arrival.root, &arrival.list.root].map(|it| it.to_string_lossy());
+    OsString::from_vec(replace_directories(text.as_bytes(), &[(&spelling, &then), (&here, &root)]))
 }
 
 /// Where this command keeps the job.
@@ -141,6 +176,27 @@ impl State {
         Ok(())
     }
 
+    fn check_is_own(&self, arrival: &Arrival) -> anyhow::Result<()> {
+        let (list, from) = (&arrival.list, arrival.list.root.display());
+        let places = [self.layout.as_ref().map(|it| &it.0), self.archive.as_ref().map(|it| &it.0)];
+        let mut own = places.into_iter().flatten().filter_map(|it| it.canonicalize().ok());
+        let is_originals = |it: &PathBuf| {
+            let holds_job = || {
+                *it == self.place()
+                    || records::newest_on_disk(&Layout(it.clone())).is_ok_and(|it| it.is_some())
+            };
+            list.state.contains(it)
+                && (holds_job() || self.place().canonicalize().is_ok_and(|place| place == *it))
+        };
+        if let Some(place) = own.find(is_originals).filter(|_| !arrival.has_original_gone()) {
+            bail!(Refusal::usage(
+                format!("this is a copy of the job in {from}, and {} belongs to that one", place.display()),
+                "give this one a copy of it with --archive or --dir; a job with an archive can take an empty --dir",
+            ));
+        }
+        Ok(())
+    }
+
     fn check_may_move(&self, record: &Record, arrival: &Arrival) -> anyhow::Result<()> {
         let (list, from) = (&arrival.list, arrival.list.root.display());
         let is_of_record = (list.incarnation, list.snapshot) == (record.incarnation, record.restore_point());
@@ -161,35 +217,14 @@ impl State {
                 "resume it there",
             ));
         }
-        let places = [self.layout.as_ref().map(|it| &it.0), self.archive.as_ref().map(|it| &it.0)];
-        let mut own = places.into_iter().flatten().filter_map(|it| it.canonicalize().ok());
-        let is_originals = |it: &PathBuf| {
-            let holds_job = || {
-                *it == self.place()
-                    || records::newest_on_disk(&Layout(it.clone())).is_ok_and(|it| it.is_some())
-            };
-            list.state.contains(it)
-                && (holds_job() || self.place().canonicalize().is_ok_and(|place| place == *it))
-        };
-        if !arrival.has_original_gone() {
-            if let Some(place) = own.find(is_originals) {
-                bail!(Refusal::usage(
-                    format!(
-                        "this is a copy of the job in {from}, and {} belongs to that one",
-                        place.display()
-                    ),
-                    "give this one a copy of it with --archive or --dir; a job with an archive can take an empty --dir",
-                ));
-            }
-            if let Some(file) = arrival.find_file_outside() {
-                bail!(Refusal::usage(
-                    format!(
-                        "this copy would share {} with the job in {from}, which has written it",
-                        file.display()
-                    ),
-                    "only a job that writes inside its working directory can be copied; move this one instead",
-                ));
-            }
+        if let Some(file) = arrival.find_file_outside().filter(|_| !arrival.has_original_gone()) {
+            bail!(Refusal::usage(
+                format!(
+                    "this copy would share {} with the job in {from}, which has written it",
+                    file.display()
+                ),
+                "only a job that writes inside its working directory can be copied; move this one instead",
+            ));
         }
         if let Some(file) = arrival.find_shared_temporary_file() {
             bail!(Refusal::usage(
