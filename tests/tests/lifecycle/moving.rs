@@ -194,19 +194,24 @@ fn a_copy_gets_the_files_in_tmpdir_in_one_of_its_own_and_its_commands_run_in_the
     assert_eq!(shell(&job.sandbox, "cat work/state work/mail tmp/state; ls first"), "a\nb\nsent\na\n");
 }
 
+fn snapshot_in(job: &Job, directory: &str) {
+    let sandbox = &job.sandbox;
+    sandbox.run(sandbox.cutline().args(["snapshot", "--dir"]).arg(sandbox.path(directory))).exits_with(0);
+}
+
 /// The cut falls wherever it may, also inside a call.
 fn is_right_when_copied_in_full_flight(workload: Workload) {
     let plan = plan(&workload, "");
     let mut job = start_in_first(&workload, &plan);
     job.prints("step 20 ");
-    job.snapshot_now();
+    snapshot_in(&job, "first");
     job.signal_command(Signal::USR1);
     job.wait().exits_with(75);
     shell(&job.sandbox, "cp -aT first work");
     let before = survey(&job.sandbox);
     job.run_instead(&plan);
     job.next("restore_finished");
-    job.snapshot_now();
+    snapshot_in(&job, "work");
     job.destroy_node(&job.node_of(0));
     job.next("restore_finished");
     job.ends_as_a_plain_run();
@@ -223,4 +228,29 @@ fn copies_of_jobs_with_mappings_deleted_files_and_parallel_writes_are_right() {
     for name in ["files/mapped", "files/unlinked", "files/mpi_io"] {
         is_right_when_copied_in_full_flight(Workload::new(4, program(name)).arg("400"));
     }
+}
+
+#[test]
+fn a_renamed_run_with_a_mapped_input_goes_on_unless_that_is_edited() {
+    let script = r#"import mmap, os, time
+file = open("input", "rb"); table = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+print("begun", table[0], flush=True)
+while not os.path.exists(os.environ["TEST_CUES"] + "/hurry"): time.sleep(.02)
+print("ended", table[-1])"#;
+    let workload = Workload::new(1, "python3").arg("-c").arg(script).input("input", vec![7; 1 << 20]);
+    let plan = plan(&workload, "");
+    let mut job = start_in_first(&workload, &plan);
+    job.prints("begun");
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    let edit = |byte| {
+        format!("printf '\\{byte}' | dd of=work/input conv=notrunc status=none; touch -r time work/input")
+    };
+    shell(&job.sandbox, &format!("rmdir work; mv first work; touch -r work/input time; {}", edit(1)));
+    job.run_instead(&plan);
+    job.wait().exits_with(2).says("work/input");
+    shell(&job.sandbox, &edit(7));
+    job.run_again();
+    job.finish().exits_with(0);
+    assert!(job.stdout().contains("ended 7"));
 }

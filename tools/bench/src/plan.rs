@@ -26,30 +26,30 @@ const DISK_TRIAL_BYTES_MAX: f64 = 256e6;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Forecast {
     /// The first program's ranks in the trial
-    #[arg(short = 'n', value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     ranks: u16,
-    /// About how long to measure. The program must keep running for that long
+    /// How long to measure; the program must run for longer
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = parse_seconds)]
     trial: f64,
-    /// How many nodes the real job has, each with as much to do as the trial
+    /// The real job's nodes, each as busy as the trial
     #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     nodes: u32,
-    /// The mean time between failures of the whole job [default: 3,000 hours over --nodes]
+    /// The job's mean time between failures [default: 3,000 hours over --nodes]
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
     failure_every: Option<f64>,
-    /// How often the model writes its own restart files [default: as often as would be best]
+    /// How often the model writes its own restart files [default: the best]
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
     restart_every: Option<f64>,
-    /// How long it stands still for one [default: while this disk writes the trial's state]
+    /// How long one takes [default: at this disk's speed]
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
     restart_cost: Option<f64>,
-    /// The time from a failure until it computes again from its restart files
+    /// From a failure until it runs again from them
     #[arg(long, default_value = "30m", value_name = "DURATION", value_parser = parse_seconds)]
     restart_delay: f64,
-    /// Then run through so many failures, and measure the goodput. Give a --failure-every of a minute or so
+    /// Then measure the goodput through so many failures
     #[arg(long, value_name = "FAILURES", requires = "failure_every", value_parser = value_parser!(u16).range(1..))]
     check: Option<u16>,
-    /// Where the copy and the trial's snapshots go: a folder on the disk that would hold the job's snapshots
+    /// A folder on the disk that would hold the snapshots
     #[arg(long, default_value = ".")]
     dir: PathBuf,
     /// Answer in JSON

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 /// An archive that hangs must not hold up the job's end for the sake of a list.
-const ARCHIVE_PATIENCE: Duration = Duration::from_secs(5);
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// While the job runs, or can be resumed, and if no snapshot before `point` is restored.
 pub fn so_far(places: &Places, record: &Record, point: Epoch) -> io::Result<BTreeSet<PathBuf>> {

@@ -97,9 +97,11 @@ impl Fingerprint {
     }
 
     /// For a file that has come to `path` with the job's directory. Without a hash, its size and time have to do.
+    /// With one, even a file that was only renamed is held against that, since the loss of its pin has touched it.
     pub(super) fn after_move(self, path: &Path) -> Self {
         let is_alike = |now: &Self| FileVersion { id: self.version.id, ..now.version } == self.version;
-        Self::at(path).filter(|now| self.hash.is_none() && is_alike(now)).unwrap_or(self)
+        let as_another = Self { version: FileVersion { id: !self.version.id, ..self.version }, ..self };
+        Self::at(path).filter(|now| self.hash.is_none() && is_alike(now)).unwrap_or(as_another)
     }
 
     /// Whether they are known to have the same bytes.
