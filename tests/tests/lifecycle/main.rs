@@ -4,6 +4,7 @@ mod archive;
 mod commands;
 mod endings;
 mod going_back;
+mod moving;
 mod rerun;
 mod suspending;
 mod upgrades;

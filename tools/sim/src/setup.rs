@@ -159,6 +159,8 @@ impl Setup {
             interval,
             daily_write_bytes: None,
             working_directory: None,
+            moves: None,
+            ranks_by_program: Vec::new(),
             directories: Default::default(),
             wait,
             rank_timeout: self.rank_timeout,
