@@ -30,7 +30,7 @@ pub struct Baseline {
 
 impl Baseline {
     /// `draft` has just been made in the journal.
-    fn take(path: &Path, draft: &Inode, pinned: &BTreeSet<u64>) -> io::Result<Self> {
+    fn take(path: &Path, draft: &Inode, pinned: &dyn Fn() -> io::Result<BTreeSet<u64>>) -> io::Result<Self> {
         let directory = Inode::open(&path.join("."))?.ok_or(io::ErrorKind::NotFound)?;
         let (status, now) = (directory.status()?, draft.status()?);
         let all = entries(&directory.magic_link())?;
@@ -49,6 +49,8 @@ impl Baseline {
             let target = it.may_be_link().then(|| target_of(&it.path)).flatten();
             (it.path.file_name().unwrap_or_default().into(), target)
         };
+        // A solver looks into each directory that it has just made, and finding the pins means listing whole epochs.
+        let pinned = if all.iter().all(disk::Entry::is_directory) { BTreeSet::new() } else { pinned()? };
         let pinned = all.iter().filter(|it| pinned.contains(&it.inode_number));
         let pinned =
             pinned.map(|it| (it.path.file_name().unwrap_or_default().into(), it.inode_number)).collect();
@@ -117,7 +119,7 @@ impl Records {
     pub fn baseline(&self, directory: &Path) -> io::Result<Option<Baseline>> {
         let (all, path) = (self.baselines_directory(), self.baseline_path(directory, self.epoch));
         let synced = path.with_added_extension("synced");
-        if !synced.is_symlink() {
+        if Status::at(&synced).is_err() {
             make_directory(&all)?;
             let draft = path.with_added_extension(format!("draft{:x}", random()?));
             let written = self.write_baseline(directory, &draft, &path);
@@ -125,12 +127,14 @@ impl Records {
             if !written? {
                 return Ok(None);
             }
-            is_first(crate::link::mark(&synced))?;
+            // A second name takes no inode.
+            is_first(rustix::fs::link(&path, &synced))?;
         }
         self.read_baseline(&path)
     }
 
-    fn write_baseline(&self, directory: &Path, draft: &Path, path: &Path) -> io::Result<bool> {
+    /// The inode numbers of the files that earlier epochs have pinned.
+    fn earlier_pins(&self) -> io::Result<BTreeSet<u64>> {
         let (journal, mut pinned) = (Journal::at(disk::parent(&self.directory), self.key), BTreeSet::new());
         for earlier in journal.all_epochs()?.iter().filter(|it| it.epoch < self.epoch) {
             pinned.extend(
@@ -138,8 +142,12 @@ impl Records {
             );
         }
         pinned.extend(journal.standing_pins()?.iter().map(|it| it.inode_number));
+        Ok(pinned)
+    }
+
+    fn write_baseline(&self, directory: &Path, draft: &Path, path: &Path) -> io::Result<bool> {
         let file = Inode::new(open_or_create(draft)?)?;
-        let baseline = match Baseline::take(directory, &file, &pinned) {
+        let baseline = match Baseline::take(directory, &file, &|| self.earlier_pins()) {
             Err(error) if is_out_of_reach(&error) => return Ok(false),
             baseline => baseline?,
         };
