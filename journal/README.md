@@ -38,6 +38,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [proxy](proxy.md) | A proxy on each node, for large jobs and fast networks |
 | [channel-lost-bytes](channel-lost-bytes.md) | Bytes that vanish inside a connection |
 | [channel-speed](channel-speed.md), [channel-overhead](channel-overhead.md) | Two rounds of catching up with stock MPI |
+| [channel-shortcut](channel-shortcut.md) | The third round: counting the instructions of a short message |
 
 ## Saving a process
 
@@ -97,7 +98,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [keeping-the-whole-log](keeping-the-whole-log.md) | Standard output as a view of a log that is kept |
 | [proving-a-deadlock](proving-a-deadlock.md) | Never committing a deadlock over the last good snapshot |
 | [calls-at-a-protected-mapping](calls-at-a-protected-mapping.md) | System calls that were made twice |
-| [launch-lines](launch-lines.md) | Slurm and PBS lines that did not run what they said |
+| [launch-lines](launch-lines.md) | Slurm and PBS lines that did not run what they said, and uneven layouts |
+| [containers](containers.md) | `apptainer exec` on the launch line, and Intel's Fortran |
+| [doctor-on-all-nodes](doctor-on-all-nodes.md) | Trying a site's file system from a whole allocation |
 
 ## Storing
 
@@ -116,6 +119,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [archive](archive.md) | Outliving an allocation, and going back |
 | [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
 | [short-memory](short-memory.md) | Slowing ranks evenly when memory is short, and the cap on the ring |
+| [idle-cost](idle-cost.md) | What cutline takes between snapshots |
+| [unchanged-memory](unchanged-memory.md) | Proofs that memory has not changed, and why none is used |
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
 | [login-node](login-node.md) | Reaching a job from another machine, with a derived key |
@@ -124,6 +129,8 @@ when it was written, at the commits that it names, and a design that lost can be
 
 | | |
 |---|---|
+| [moved-runs](moved-runs.md) | Resuming a suspended run in a copy of its directory |
+| [plan](plan.md) | Estimating goodput from a short trial of the user's program |
 | [running-again](running-again.md) | Passing from a finished job to the next, on machines that are not in step |
 | [the-start-decision](the-start-decision.md) | Starting, resuming or refusing, as a pure function |
 | [changed-inputs](changed-inputs.md) | Telling a user's edit from the job's own write |

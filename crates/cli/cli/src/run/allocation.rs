@@ -3,7 +3,7 @@
 use super::ssh::Hosts;
 use crate::arguments::Run;
 use anyhow::{Context, ensure};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 
 /// Followed by a hash of the programs, in the working directory.
@@ -23,7 +23,7 @@ pub(super) struct Allocation {
     /// How many ranks `mpirun` starts if it is not told.
     slots: Option<u32>,
     /// Slurm has none.
-    hostfile: Option<PathBuf>,
+    pub(super) hostfile: Option<PathBuf>,
 }
 
 pub(super) fn variable(name: &str) -> Option<String> {
@@ -44,7 +44,8 @@ impl Allocation {
         if let Some(count) = variable("SLURM_JOB_NUM_NODES").or_else(|| variable("SLURM_NNODES")) {
             ensure!(
                 variable("SLURM_HET_SIZE").is_none_or(|components| components == "1"),
-                "this Slurm job is heterogeneous, and cutline deals the ranks to like nodes; ask for one component"
+                "this Slurm job is heterogeneous, and any node must be able to stand in for another; ask for all nodes \
+                 in one component, where --het-group still gives each program nodes of its own"
             );
             let nodes =
                 count.parse().with_context(|| format!("cannot read Slurm's number of nodes, {count}"))?;
@@ -100,9 +101,7 @@ impl Allocation {
             );
         }
         if self.nodes > 1 {
-            // Slots that LSF has given are reached through its own daemons.
-            let has_blaunch = self.system == BatchSystem::Lsf && which::which("blaunch").is_ok();
-            words.extend((has_blaunch && run.ssh.ssh.is_none()).then(|| "--ssh=blaunch".into()));
+            words.extend(self.ssh_option().filter(|_| run.ssh.ssh.is_none()));
             if let Some(file) = self.hostfile.as_ref().filter(|_| !are_hosts_named) {
                 words.extend(["--hostfile".into(), file.into()]);
             }
@@ -127,6 +126,12 @@ impl Allocation {
         Ok((run.without_option("--nodes").with_options(words), mark))
     }
 
+    /// Slots that LSF has given are reached through its own daemons.
+    pub(super) fn ssh_option(&self) -> Option<OsString> {
+        let has_blaunch = self.system == BatchSystem::Lsf && which::which("blaunch").is_ok();
+        (has_blaunch && variable("CUTLINE_SSH").is_none()).then(|| "--ssh=blaunch".into())
+    }
+
     /// On one node `--dir` outlasts the allocation.
     pub(super) fn default_archive(&self, run: &Run) -> Option<PathBuf> {
         (self.nodes > 1).then(|| Self::archive_of_several(run))
@@ -134,10 +139,16 @@ impl Allocation {
 
     /// One for each command, so that the programs of one script, and the tasks of an array, keep apart.
     pub(super) fn archive_of_several(run: &Run) -> PathBuf {
-        let programs = [&run.first]
-            .into_iter()
-            .chain(&run.others)
-            .map(|it| (it.wdir.as_ref().map(|it| it.as_os_str()), &it.words));
+        super::moving::follow_name(|spell| Self::name_archive(run, spell))
+    }
+
+    fn name_archive(run: &Run, spell: &dyn Fn(&OsStr) -> OsString) -> PathBuf {
+        let programs = [&run.first].into_iter().chain(&run.others).map(|it| {
+            (
+                it.wdir.as_ref().map(|it| spell(it.as_os_str())),
+                Vec::from_iter(it.words.iter().map(|it| spell(it))),
+            )
+        });
         // The next build has to find the same name.
         let command = serde_json::json!([Vec::from_iter(programs), array_task()]).to_string();
         let hash = xxhash_rust::xxh3::xxh3_64(command.as_bytes()) as u32;

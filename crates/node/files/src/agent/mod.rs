@@ -45,6 +45,7 @@ mod made_again;
 mod manifest;
 mod mapped_edits;
 mod moved_links;
+mod moving;
 mod originals;
 mod output_syncer;
 mod outputs;
@@ -68,6 +69,7 @@ mod tree;
 mod unasked;
 mod undo_log;
 mod unfinished;
+mod waiting;
 mod watch_poller;
 
 pub use chunks::{ChunkHash, Sink};
@@ -77,6 +79,7 @@ pub use file_manager::FileManager;
 pub use input_pins::InputPin;
 pub(crate) use kept_place::SECOND_PLACE;
 pub use kept_place::UNWATCHED_THREAD;
+pub use moving::{Arrival, Flaw};
 pub(crate) use outputs::written_by;
 pub use outputs::{DELIVERED, settled_files};
 pub(crate) use outputs::{
