@@ -142,3 +142,61 @@ led to, because nothing removes them while the job runs. Bundles are made only o
 3. *The recorder keeps its 32 shards and the seals of its open files open,* and checks each once an epoch. That takes five calls from each record. It needs a budget of descriptors, since programs count on their limit.
 4. *One look serves a call.* The replay of inputs and the recorder each find the same directory and file, up to six times. They should hand on one `Place`.
 5. *An open log has one standing record* outside the epochs, made at its `open` with one pin. Its size at the cut goes into the snapshot, and a rollback truncates to that. An idle log then costs a snapshot one `statx`.
+
+## Sheets, pads and standing pins
+
+**The problem.** A new file took four inodes and two blocks in the journal, and a rename six and four. We first timed the bare calls, 4,000 of each, on the same ext4 without a journal, at a load of about 100.
+
+| Call | µs | Call | µs |
+|---|---|---|---|
+| Make a link with a block; remove it | 94; 379 | Replace an attribute in a block; in the inode | 4.8; 1.3 |
+| Make an empty file; remove it | 23; 9 | Read an attribute by a path | 2.0 |
+| Make a hard link; remove it | 15; 6 | `readlink` in `/proc`; `fstatfs` | 3.0; 1.1 |
+| Append 128 bytes | 0.8 | `statx`; a lock; `timer_settime` | 0.3; 0.5; 0.35 |
+
+So the count of calls is the wrong thing to steer by. One link with a block costs as much as a thousand locks. A record has to be metadata, since only that is ordered with the job's change without a sync.
+The cheapest metadata are an attribute and a hard link.
+
+**What was built.** No rule about outsiders or power cuts has changed. Readers meet the same records, through the same `Records`.
+
+| Step | What it does | What it gains by itself |
+|---|---|---|
+| Sheets (`sheets/`) | All records of a name are one attribute of a shared *pad*, and a hard link leads to it. A turn reads that once, and writes it once before the call and once after. Bundles are gone. | No inode or block for a name, but one pad for 20 |
+| Kept descriptors and identities | A process keeps its journal, its name locks and four witnesses open. It knows the journal's file system, and finds a file that it has just met by its handle alone. | With the sheets, the second column below |
+| Seals, claims and directories' records on pads | A new file's seal moves to an inode of its own once the file is mapped or has grown. | No inode for a file or a directory. The counts stay the same. |
+| An append stays alone | It keeps the seal's lock, which then serves as its turn. | 6 calls |
+| One probe for a large buffer | `MADV_POPULATE_READ` replaces a call for each page. | 255 calls for each MiB |
+| Standing pins (`standing.rs`) | A file that stays open has one pin, and not one for each epoch. A commit removes those whose files have no record. | See the open log below |
+| Baselines | That of a directory without files no longer lists all earlier epochs. | A listing of 32 directories for each of a solver's directories |
+
+| System calls, the program's own included | 40a6da01 | Now | The fewest that we saw before |
+|---|---|---|---|
+| Create, write and close | 176 | 121 | 15 |
+| `rename` | 201 | 110 | 10 |
+| `unlink` | 111 | 70 | 9 |
+| `mkdir` | 75 | 37 | 9 |
+| Append | 35 | 23 | 6 |
+
+These are of the 38th round of `marked_calls.c` under `strace`. The test `call_costs` holds them early and late in 300 rounds, and fails if a call makes an inode.
+
+@@TIMES@@
+
+**Wrong guesses and mistakes.**
+- By the table, a witness on a pad costs what one with its own inode does, so we first left the seals alone. A profile of the solver then had a third of the rank's time in `recently_deleted`. An ext4 without a
+  journal holds each new inode against those that were deleted in the last seconds, and each commit deletes thousands. That also slows the program's own creations.
+- To spare a walk through `/proc`, the seal asked `flistxattr` with an empty buffer, for which rustix always answers 0. A job with attributes then stopped without cause. None of the two crates' 309 tests noticed, but a system test did.
+
+| Designs that were weighed and not built | Why not |
+|---|---|
+| A table in shared memory, with a trail of names for power cuts | The trail needs two links for each call, which is more than a sheet takes. |
+| A new directory covers all that is made in it | After a power cut, nothing would show that a script has taken a file from there. Cases that stop today would go wrong. |
+| An open log has no record in an epoch, and its size lies in the snapshot | The judge, `synced` and the replay of inputs read its session in each epoch while the job runs, and the survey reads its claim. Each would need to know for which epochs a standing record holds. |
+| A file stays in hand through a burst of writes, under a kernel lease | An edit between the last write and a power cut would pass unseen, and a `tail -f` would wait for the rank. |
+| An ancestor's baseline covers the looks into a new directory | A nearer baseline from a later epoch would hide a delivery. The search in `gaps.rs` would have to go by epoch. |
+
+**What stands in the way.**
+- *An append* makes 23 calls: the gate and the timer (6), the seal (8), two receipts and two notes (4), four questions and the write. The seal has to say "in hand" before each write and be set after it, or an edit and a power cut
+  look like the job's own write. That is five calls with the write, and the fence adds its six. The four small writes could go into a mapped log.
+- *A name* still has 15 to 45 calls of the replay of inputs, which looks at the path apart from the recorder. One `Place` does not serve both yet.
+- *A solver* that asks whether a file exists in each new directory syncs a baseline for each of those.
+- *On a file server* every record is still a link, and so a request. Sheets need attributes and locks that reach all machines.
