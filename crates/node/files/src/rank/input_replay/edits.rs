@@ -125,6 +125,13 @@ pub(super) fn forbid_growth(file: FileId, size_bytes: u64) {
     }
 }
 
+/// Comes before this process writes to `file`. Its size is the job's own doing from now on, also after a restore (B2744).
+pub(in super::super) fn allow_growth(file: FileId) {
+    if settings().incarnation.0 > 1 && owns_memory() {
+        WATCH.lock().fixed_bytes.remove(&file);
+    }
+}
+
 /// For a descriptor that a restored rank has got back, and that it was not writing through. `at_cut` has its file then, if
 /// that is known, and the size.
 pub(in super::super) fn watch_restored(
