@@ -701,7 +701,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1700](bugs/bug-1700-sharing-depends-on-addresses.md) | Under `ulimit -f`, restored ranks now and then did not share a library | fixed |
 | [B1710, B1712, B1713](bugs/bug-1710-fresh-trial-destroys-another-run.md) | One node took the wrong job's archive, or missed its own | fixed |
 | [B1730](bugs/bug-1730-own-file-mapped-late.md) | A job that maps its own file long after opening it stops after a loss | fixed |
-| [B1731](bugs/bug-1731-confirmed-answers-stop-the-run.md) | Answers that a script has confirmed stop the run | partly fixed |
+| [B1731](bugs/bug-1731-confirmed-answers-stop-the-run.md) | Answers that a script has confirmed stop the run | fixed |
 | [B1732](bugs/bug-1732-steering-flag-stops-the-run.md) | A second steering flag stops the run long after a loss | fixed |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | Ranks that read two versions in another order pass for a task farm | open |
 | [B1734](bugs/bug-1734-awaited-delivery-stops-the-run.md) | A delivery that the model waits for in a new directory stops the run | fixed |
@@ -797,7 +797,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2545](bugs/bug-2545-taken-open-output-comes-back.md) | An output that was open at the cut came back after a script had moved it | fixed |
 | [B2546](bugs/bug-2546-replaced-input-that-the-job-has-linked.md) | A rollback deleted a new input that the job had linked | fixed |
 | [B2547](bugs/bug-2547-rotated-log-that-the-job-then-packs.md) | Lines came twice after a script had rotated a log and the job had packed its successor | fixed |
-| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | partly fixed |
+| [B2548](bugs/bug-2548-redo-keeps-a-scripts-version-of-a-log.md) | After a power cut, `--if-taken redo` keeps the start of a script's version of a log | fixed |
 | [B2549](bugs/bug-2549-taken-open-log-is-not-put-back.md) | `--if-taken redo` did not put back an open log whose name the lost work had made again | fixed |
 | [B2550](bugs/bug-2550-removed-input-that-the-job-has-linked.md) | A rollback brings back a removed input that the lost work had linked | fixed |
 | [B2552](bugs/bug-2552-removed-input-and-a-power-cut.md) | An open input is removed and the power is cut, and no cure works | fixed |
@@ -808,7 +808,9 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
-| [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | open |
+| [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | fixed |
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | Clearing up after a job of 6651ccef misses its lists of outputs | open |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance, and the pause does not show it | open |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
+| [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
+| [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |

@@ -7,7 +7,7 @@ use super::marks::{By, Kept, Mark, Stage, remove, version};
 use super::{Lease, Watch};
 use crate::attributes::Attributes;
 use crate::disk::{self, entries, is_first, parent, unless_absent};
-use crate::identity::{Inode, RawPath, Status};
+use crate::identity::{Inode, RawPath, Status, kernel_name};
 use crate::records::random;
 use crate::rollback::Notice;
 use cutline_private::Anchor;
@@ -112,10 +112,15 @@ impl Watch {
     }
 
     /// For a rollback, which has found the name taken, and has no record of it. The journal has the file at `source`.
-    pub(super) fn give_back(&self, mark: &mut Mark, kept: Kept, source: &Path) -> io::Result<()> {
-        let (name, source) = (Anchor::direct(&mark.path)?, Anchor::private(source)?);
+    pub(super) fn give_back(
+        &self,
+        mark: &mut Mark,
+        kept: Kept,
+        [source, name]: [&Path; 2],
+    ) -> io::Result<()> {
+        let source = Anchor::private(source)?;
         if kept.by == By::Pin {
-            rustix::fs::link(&*source, &*name)?;
+            rustix::fs::link(&*source, name)?;
             return disk::sync(parent(&mark.path));
         }
         let draft = name.with_file_name(format!("{}{:x}", super::asides::DRAFT_PREFIX, mark.hash));
@@ -126,21 +131,28 @@ impl Watch {
         // In this order, since the mark must have a copy wherever this is interrupted.
         is_first(rustix::fs::link(&*source, &*Anchor::private(&self.copy_path(next))?))?;
         self.keep(mark, next)?;
-        fs::rename(&draft, &*name).and_then(|()| disk::sync(parent(&mark.path)))
+        fs::rename(&draft, name).and_then(|()| disk::sync(parent(&mark.path)))
     }
 
     /// Likewise before that. What somebody else has put at the name gets one beside it.
-    pub(super) fn set_aside(&self, mark: &Mark) -> io::Result<Option<Notice>> {
+    pub(super) fn set_aside(&self, mark: &Mark, name: &Path) -> io::Result<Option<Notice>> {
         if mark.occupant()?.is_none() {
             return Ok(None);
         }
         let now = beside(&mark.path, &format!("set-aside-{}-{:08x}", self.incarnation, random()? as u32));
         self.journal.note_aside(&now)?;
-        let name = Anchor::direct(&mark.path)?;
         let moved =
-            unless_absent(fs::rename(&*name, name.with_file_name(now.file_name().unwrap_or_default())))?;
+            unless_absent(fs::rename(name, name.with_file_name(now.file_name().unwrap_or_default())))?;
         Ok(moved.map(|()| Notice::SetAside { path: mark.path.clone(), now }))
     }
+}
+
+/// Holds on to the directory of `path`. None if that has gone, or a symbolic link has taken a place on the way there.
+pub(super) fn anchor(path: &Path) -> io::Result<Option<Anchor>> {
+    let Some(name) = unless_absent(Anchor::direct(path))? else { return Ok(None) };
+    let directory =
+        Inode::open(&parent(&name).join("."))?.map(|it| kernel_name(it.fd.as_fd())).transpose()?;
+    Ok(directory.is_some_and(|it| it == parent(path)).then_some(name))
 }
 
 /// The topmost of the directories above `path` that are not there.
