@@ -43,7 +43,12 @@ A thread starts only for 16 changes or more, so few tests would meet one. `CUTLI
 
 ## Figures
 
-FIGURES
+On eight cores of an overloaded machine, with the files in memory, one run each. The new build was one for tests, and the old one for release.
+
+| Restore, in seconds | `40a6da01` | Now |
+|---|---|---|
+| 10,000 temporary files | 5.3 | 2.8 |
+| 8,000 new files | 12.9 | 7.7 |
 
 ## What is left
 
