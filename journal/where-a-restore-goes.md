@@ -49,6 +49,18 @@ On eight cores of an overloaded machine, with the files in memory, one run each.
 |---|---|---|
 | 10,000 temporary files | 5.3 | 2.8 |
 | 8,000 new files | 12.9 | 7.7 |
+| From that program's end until the command's | 7.6 | 9.1 |
+
+Release builds on an otherwise idle EPYC VM with 32 cores, again one run each. Its host took processors away during the last two.
+
+| Restore, in seconds | `40a6da01` | `38152ff1` | Must |
+|---|---|---|---|
+| 10,000 temporary files, on ext4 | cut off | 2.0 | 1 |
+| 256 ranks on 32 nodes that write nothing | 1.47 | 1.46 | |
+| The same, each with a log | 3.30 | 2.27 | 1.3 times the above |
+
+So both goals are missed. The end of a job with many files has not been shown to be quicker, and what else it spends its time on is not traced.
+The gain in time for large ranks, and 1,000 nodes, have not been measured.
 
 ## What is left
 
