@@ -54,5 +54,5 @@ The price is that the first copy is no longer read back on its way to the second
 - Periods of 8 or 32 ms, and batches of 64 MiB, gained nothing.
 - Encrypting in place and then splicing saved a quarter of the sender's time, but did not move C.
 - Hashing only at the receiver took the sender from 0.70 to 0.62 s, and left the total alone. It was not taken.
-- Sealing once in the clone, and splicing those bytes, is not built. A stand-in without a cipher reached a C of 2.4 s in one sample.
+- Sealing once in the clone, and splicing those bytes, came [later](sealing-once.md). A stand-in without a cipher reached a C of 2.4 s in one sample.
   Chunks that are patched or shared between snapshots need a new design for it.
