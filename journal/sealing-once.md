@@ -75,8 +75,8 @@ The receiver gained nothing: on the loopback its kernel now copies from cold mem
 | Lanes take turns with batches of 2 MiB, and ask ahead of the answers. | The receivers' union went from 673 to 616 ms, and from 718 to 608 behind a slow disk. These are single samples on a busy machine. |
 | The clone keeps the doses until it has ended. | It was not timed alone. Slots that were written before that had had to be sent from the disk. |
 | Once the clone leads, its dose is 1 ms in 4, and not 1.5. | The worst pace rose; see below. The race takes 0.43 s in place of 0.23 for 512 MB. |
-| The period grows from 16 to as much as 128 ms, for as long as writes outlast it. | PERIOD_GAIN |
-| With one idle core for 16 ranks, the agent's threads go there and take no doses. | SPARE_GAIN |
+| The period grows from 16 to as much as 128 ms, for as long as writes outlast it. | Behind a limit of 220 MB/s, each thread woke 16 times a second, and not 62, until the first copy was written. The union was then 1,445 and 1,649 ms for 4 x 256 MB, where 40a6da01 had 2,022 and 2,036, and L was 12.4 and 13.5 s against 11.7 and 11.9. These are debug builds on a busy machine. It has not been timed on a quiet one. |
+| With one idle core for 16 ranks, the agent's threads go there and take no doses. | With three ranks on four busy cores, and a made-up `/proc/stat` that showed the fourth as idle, the ranks' union fell from 1,005 and 1,323 ms to 255 and 345. |
 | A waiting `cutline snapshot` asks less often as time passes. | It was not timed alone. It had asked 50 times a second. |
 
 What gained nothing:
@@ -105,5 +105,6 @@ drifted by up to 8% in one run, which is 2.4 s. The union is the better guide.
 
 - The receiver's kernel copy is 1 memcpy, and its check 0.4. With the clone's 1.2 and the sender's 0.3, that is about 3 before any wakeup or waiting.
 - The kernel lets a woken thread in only if it is owed time, so some doses come a tick late. One thread for each core, in place of three, would have fewer such chances. It is not built.
+- Behind that limit the second copy got a quarter of the disk, and did its last four seconds alone, at the shortest period. Its even doses may keep its queue too short; that was not traced.
 - With short memory the second copy still comes from the disk, is checked, and is copied by the kernel. Lending those buffers too might save a memcpy, which is little beside that case's wait for the disk.
 - No real network card was tried. Its interrupts fall outside the doses.
