@@ -10,6 +10,8 @@ use rustix::fs::{Mode, OFlags, RawDir, openat};
 use rustix::io::{self, Errno};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use rustix::thread::futex::{self, Flags};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity};
+use std::ffi::CStr;
 use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -19,7 +21,7 @@ const LANES_MAX: usize = 15;
 const THREADS_MAX: usize = 256;
 const STACK_BYTES: usize = 1 << 20;
 /// A thread is at work if it has computed for this share of the time that the busiest has.
-const BUSY_SHARE: u64 = 4;
+const BUSY_SHARE: usize = 4;
 
 /// The states of a [`Lane`]. Only the first lane leaves `EMPTY`, and only the lane itself leaves the others.
 const EMPTY: u32 = 0;
@@ -128,25 +130,48 @@ fn exit_on_error(outcome: io::Result<()>) {
     outcome.unwrap_or_else(|errno| kernel::exit(errno.raw_os_error()));
 }
 
-/// The cores of the threads that are at work, each once, but for `first`. `tasks` is the program's folder of threads in `/proc`.
+/// A core for each thread that is at work, but for the one on `first`. `tasks` is the program's folder of threads in `/proc`.
 pub(super) fn other_cores(tasks: File, first: Option<usize>) -> ([usize; LANES_MAX], usize) {
     let (mut threads, mut room) = ([None; THREADS_MAX], [MaybeUninit::uninit(); 4096]);
     let mut entries = RawDir::new(&tasks, &mut room);
     for thread in &mut threads {
         let Some(Ok(entry)) = entries.next() else { break };
-        let open =
-            |folder: &File, name| openat(folder, name, OFlags::CLOEXEC, Mode::empty()).map(kernel::own);
-        let mut stat = [0; 1024];
-        let read = open(&tasks, entry.file_name()).and_then(|it| io::read(open(&it, c"stat")?, &mut stat));
-        let field = |number| kernel::stat_field(&stat[..read.ok()?], number)?.parse::<u64>().ok();
-        *thread = field(14).zip(field(39)).filter(|_| !entry.file_name().to_bytes().starts_with(b"."));
+        *thread = Thread::read(&tasks, entry.file_name());
     }
-    let most_ticks = threads.iter().flatten().map(|it| it.0).max().unwrap_or(0);
-    let (mut cores, mut count) = ([0; LANES_MAX], 0);
-    for &(_, core) in threads.iter().flatten().filter(|it| it.0 * BUSY_SHARE >= most_ticks) {
-        if count < LANES_MAX && first != Some(core as usize) && !cores[..count].contains(&(core as usize)) {
-            (cores[count], count) = (core as usize, count + 1);
+    let most_ticks = threads.iter().flatten().map(|it| it.ticks).max().unwrap_or(0);
+    let (mut cores, mut count, mut is_first_free) = ([0; LANES_MAX], 0, true);
+    for thread in threads.iter().flatten().filter(|it| it.ticks * BUSY_SHARE >= most_ticks) {
+        if first == Some(thread.core) && std::mem::take(&mut is_first_free) {
+            continue;
+        }
+        // Threads that have just been woken may share a core for the moment.
+        let allowed = sched_getaffinity(Some(thread.id)).unwrap_or_default();
+        let is_free =
+            |core: &usize| allowed.is_set(*core) && first != Some(*core) && !cores[..count].contains(core);
+        if let Some(core) = (thread.core..CpuSet::MAX_CPU).chain(0..thread.core).find(is_free)
+            && count < LANES_MAX
+        {
+            (cores[count], count) = (core, count + 1);
         }
     }
     (cores, count)
+}
+
+#[derive(Clone, Copy)]
+struct Thread {
+    id: Pid,
+    /// Of computing.
+    ticks: usize,
+    core: usize,
+}
+
+impl Thread {
+    fn read(tasks: &File, name: &CStr) -> Option<Self> {
+        let open =
+            |folder: &File, name| openat(folder, name, OFlags::CLOEXEC, Mode::empty()).map(kernel::own).ok();
+        let (id, mut stat) = (Pid::from_raw(name.to_str().ok()?.parse().ok()?)?, [0; 1024]);
+        let count = io::read(open(&open(tasks, name)?, c"stat")?, &mut stat).ok()?;
+        let field = |number| kernel::stat_field(&stat[..count], number)?.parse().ok();
+        Some(Self { id, ticks: field(14)?, core: field(39).filter(|&core| core < CpuSet::MAX_CPU)? })
+    }
 }
