@@ -83,6 +83,8 @@ pub struct Record {
     pub asked_earlier: Vec<Epoch>,
     /// The last call of `cutline after-commit` that has been run. So have all before it.
     pub last_call: Option<crate::after_commit::CallId>,
+    /// None unless the job has been moved or copied.
+    pub moves: Option<crate::moves::Moves>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -194,7 +196,7 @@ impl Record {
         let blocks = self.shape.blocks as usize;
         let archived = self.archive.iter().flat_map(Archived::commits);
         let fits = |commit: &Commit| commit.pieces.len() == blocks && commit.snapshot <= self.last_snapshot;
-        blocks > 0
+        self.shape.is_sound()
             && (self.hosts.len() == blocks || self.hosts.is_empty() && self.halted)
             && archived.chain(&self.older).chain(&self.commit).all(fits)
     }
