@@ -120,6 +120,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
 | [short-memory](short-memory.md) | Slowing ranks evenly when memory is short, and the cap on the ring |
 | [idle-cost](idle-cost.md) | What cutline takes between snapshots |
+| [the-ranks-side](the-ranks-side.md) | The first snapshot, the gap at the cut, threads in the clone, and the figure for the pause |
 | [unchanged-memory](unchanged-memory.md) | Proofs that memory has not changed, and why none is used |
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
@@ -810,5 +811,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
 | [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | open |
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | Clearing up after a job of 6651ccef misses its lists of outputs | open |
-| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance, and the pause does not show it | open |
+| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance | open; the pause now shows it |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |

@@ -20,3 +20,4 @@ three runs of three were killed before, and neither of two afterwards.
 **Found by** a tester who attacked the fix of B95.
 
 **Since then,** [the ring](../ring-and-doses.md) has replaced the reserve. It lasts between snapshots, so a rank that grows faster than its agent reacts can be killed at any time, and not only before a cut.
+Its case takes snapshots until the control group has a ring of 120 MB, and is void if it gets none.
