@@ -65,7 +65,7 @@ It goes strictly by what the bug's page shows:
 | [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | **tried and failed** | Notes that a power cut has taken. Syncing them cost too many syncs. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) has the rest. |
 | [B1186](bugs/bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bugs/bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
-| [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Ranks are now [slowed evenly](short-memory.md), but one gap was still 143 ms. |
+| [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Ranks are now [slowed evenly](short-memory.md), but [one gap](the-ranks-side.md) was still 187 ms. |
 | [B1324](bugs/bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1343](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | **tried and failed** | Moving every call to another stack kills a collector that scans from a handler. What a call takes of the stack was not reduced. |

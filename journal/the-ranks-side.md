@@ -51,6 +51,33 @@ It was up to 45 ms below the meter, and read 26 ms where the meter read 2,689, w
 
 A model has waits of its own, so a wait counts only if it stands out from those since the last snapshot. On the loaded machine that rule discards most of them: it gave 2,468 ms against the meter's 2,959 in one snapshot, and 27 against 1,317 in another.
 
+## On a quiet machine
+
+This was a virtual EPYC with Linux 6.18 and warm memory. The load was `examples/traffic` on eight cores and four local nodes, with no spare, unbound. Each row is **one** run, with a figure for each of its snapshots, and no answer was compared.
+"Before" is e1777ab9 and "after" is e06c07c3. The disk varied between 0.3 and 2.3 GB/s, and `C` is a small difference between large times, so it scatters by more than a second.
+
+| Load | Build | C, s | Start to cut, ms | Pause, ms | Longest gap, ms | `pause_ms_max` | Worst pace |
+|---|---|---|---|---|---|---|---|
+| 8 x 1 GB | before | 2.6, 3.3 | 4,914; 127 | 31, 32 | 11, 17 | 10, 16 | 44%, 43% |
+| | after | 1.3, 3.6 | 1,254; 60 | 20, 26 | 20, 15 | 14, 6 | 61%, 54% |
+| 2 x 2 GB, four threads each | before | 2.9, 0.4 | 5,300; 158 | 80, 57 | 13, 13 | 10, 5 | 13%, 30% |
+| | after | 1.6, 1.3 | 643; 64 | 73, 11 | 15, 11 | 14, 5 | 12%, 48% |
+| 8 x 512 MB, scattered | after | 1.8, 1.3 | 622; 52 | 79, 50 | 12, 14 | 23, 11 | 14%, 19% |
+| The same, swept, with six `Allreduce` in each millisecond | after | 1.1, 1.4 | 557; 63 | 15, 26 | 15, 16 | 7, 13 | 57%, 49% |
+| The same, with no page-fault events | after | 1.3, 3.1, 1.2 | 716; 8; 19 | 23, 30, 24 | 12, 17, 12 | 14, 17, 8 | 52%, 50%, 46% |
+| 8 x 1 GB, with 12% free | after | 6.6, 12.5 | 173; 134 | 442, 8,322 | 46, **187** | 276, 7,866 | 8%, 1% |
+
+With threads, the program reached 3 or 4 huge pages first, against 4 and 28. Small pages and `--store archive` were not run.
+
+**What stands in the way.**
+
+- **Short memory misses both bars.** The formula's floors were 2.5 and 9.3 s, by the disk's speed in each snapshot, so `C` was 2.6 and 1.3 times the floor. The rest is probably the second copy, which comes afterwards.
+  In the second snapshot one rank reached 46 huge pages first, and was held for 96% of the time, while its neighbour was hardly held. The long gaps are the others' waits for it.
+  Why it got ahead is not known. The brake's shortest run ends only when the checkpointer has a core again; ending it by the threads' own timers, as a hold for want of memory does, is untried.
+- **`pause_ms_max` follows long pauses, but is still up to 59 ms too low for short ones.** Those consist of gaps of 10 to 17 ms. The likely causes are that any message ends a wait, and that a rank does not see its own lack of a core.
+- The pause's aim of 20 ms is missed by two gaps of 10 to 17 ms near the cut. Each rank's cut is 5 ms, and its clone then reads `smaps` for 4 ms more, often on a core of the program's.
+- Scattered writes leave less than a fifth of the pace, for a fifth of a second. No order of copying can keep ahead of them.
+
 ## A child that kept our descriptor (B2741)
 
 Independent testing found that a child which is forked while packing has `pagemap` open can never be saved. The same held for every file of `/proc` that the checkpointer reads.
