@@ -65,7 +65,7 @@ It goes strictly by what the bug's page shows:
 | [B1183](bugs/bug-1183-failed-calls-are-not-noted.md) | **tried and failed** | Notes that a power cut has taken. Syncing them cost too many syncs. [The argument on power cuts](lost-notes-of-reads.md#what-a-power-cut-can-hide) has the rest. |
 | [B1186](bugs/bug-1186-staged-input-stops-a-restore.md) | not reached | No fix has been built. |
 | [B1202](bugs/bug-1202-packing-before-the-first-commit.md) | **tried and failed** | Packing on trial printed a result from the wrong input, and was taken out. |
-| [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Ranks are now [slowed evenly](short-memory.md), but one gap was still 143 ms. |
+| [B1220](bugs/bug-1220-short-memory-gives-snapshots-up.md) | not reached | Ranks are now [slowed evenly](short-memory.md), but [one gap](the-ranks-side.md) was still 187 ms. |
 | [B1324](bugs/bug-1324-frozen-rank-keeps-its-lock.md) | not reached | No fix has been built. |
 | [B1343](bugs/bug-1130-commands-share-a-directory.md) | **tried and failed** | A directory for each command brought wrong results, and was taken out. |
 | [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | **tried and failed** | Moving every call to another stack kills a collector that scans from a handler. What a call takes of the stack was not reduced. |
@@ -103,5 +103,5 @@ It goes strictly by what the bug's page shows:
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | not reached | Seen in a few runs under load, and not traced. |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | not reached | Seen once. No fix has been tried. |
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
-| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. Nothing counts the holds yet. |
+| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. `pause_ms_max` now counts the holds. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
