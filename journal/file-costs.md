@@ -179,7 +179,17 @@ The cheapest metadata are an attribute and a hard link.
 
 These are of the 38th round of `marked_calls.c` under `strace`. The test `call_costs` holds them early and late in 300 rounds, and fails if a call makes an inode.
 
-@@TIMES@@
+An idle open log (one rank, local ext4) now costs the rank 254 calls on the shared disk for each snapshot, against 266. Of those, 13 change something, against 16, and the agent no longer removes a pin.
+**That misses the target of 10**, as the counts above miss theirs.
+
+**Nothing was timed on the quiet machine.** These times were taken at a load of about 200, with a debug build against a release build of 40a6da01, and show a direction at best.
+
+| The `names` case, 1,200 rounds, 4 ranks, three runs | Stock | 40a6da01 | Now |
+|---|---|---|---|
+| Calls a second | 30,596, 26,045, 17,994 | 986, 2,017, 1,407 | 1,404, 2,225, 1,676 |
+| The whole command, with the journal's removal | 1.1 s | 36.0, 13.6, 16.6 s | 6.3, 4.4, 4.3 s |
+
+So the rate of calls is still far from 35% of stock's, and what has shrunk is the removal. Run `cutline bench files` against 40a6da01 before any figure is quoted.
 
 **Wrong guesses and mistakes.**
 - By the table, a witness on a pad costs what one with its own inode does, so we first left the seals alone. A profile of the solver then had a third of the rank's time in `recently_deleted`. An ext4 without a

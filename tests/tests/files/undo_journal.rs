@@ -44,22 +44,44 @@ fn any_umask_works() {
     habit(2, "strict_umask").survives_node_losses(2);
 }
 
+fn fails_to_classify(job: &mut Job, call: &str) {
+    job.prints("step 3 ");
+    job.snapshot_now();
+    let opened_in_each_step = job.sandbox.path("work/brief.0");
+    let paths = if call == "readlinkat" { vec![] } else { vec![opened_in_each_step] };
+    let injection = Injection::start(&[job.pid_of(0)], &format!("{call}:error=EIO"), &paths);
+    job.next("restore_finished");
+    assert!(injection.has_struck(), "{call}");
+    job.ends_as_a_plain_run();
+}
+
 #[test]
 fn a_write_whose_file_cannot_be_classified_is_not_made_unrecorded() {
     if !as_root() {
         return;
     }
-    for call in ["fstatfs", "statx", "readlinkat", "name_to_handle_at"] {
-        let mut job = habit(2, "append").protected().interval("off").start();
-        job.prints("step 3 ");
-        job.snapshot_now();
-        let opened_in_each_step = job.sandbox.path("work/brief.0");
-        let paths = if call == "readlinkat" { vec![] } else { vec![opened_in_each_step] };
-        let injection = Injection::start(&[job.pid_of(0)], &format!("{call}:error=EIO"), &paths);
-        job.next("restore_finished");
-        assert!(injection.has_struck(), "{call}");
-        job.ends_as_a_plain_run();
+    for call in ["statx", "readlinkat", "name_to_handle_at"] {
+        fails_to_classify(&mut habit(2, "append").protected().interval("off").start(), call);
     }
+}
+
+/// A rank asks only once about an ext4, XFS or tmpfs that has its journal.
+#[test]
+fn nor_is_one_whose_file_system_cannot_be_classified() {
+    if !as_root() || !in_namespaces() {
+        return;
+    }
+    let workload = habit(2, "append");
+    let sandbox = workload.sandbox();
+    let work = sandbox.path("work");
+    let [upper, scratch] = ["upper", "scratch"].map(|it| sandbox.make_folder(it));
+    let layers =
+        format!("lowerdir={},upperdir={},workdir={}", work.display(), upper.display(), scratch.display());
+    let layers = std::ffi::CString::new(layers).unwrap();
+    rustix::mount::mount("overlay", &work, "overlay", rustix::mount::MountFlags::empty(), &*layers).unwrap();
+    let mut job = workload.protected().interval("off").start_in(sandbox);
+    fails_to_classify(&mut job, "fstatfs");
+    rustix::mount::unmount(&work, rustix::mount::UnmountFlags::DETACH).unwrap();
 }
 
 #[test]
