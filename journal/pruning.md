@@ -59,6 +59,18 @@ These were decided by reading the code and its tests, and no deletion was built.
 | Copies of small inputs, and with them `tasks` | A namelist that a person edits before a loss would stop the run, and `--beside` does not serve a person. So B21's task farm and B1610 stay. |
 | Waiting deliveries | They are what makes `--if-taken redo` work as the cure for the rule above. |
 
+## Before and after
+Each case ran once, on a machine with a load of 70 to 240. Every case kept its verdict. The file server is `bindfs`.
+
+| Cases of `product.py` | RIGHT | STOP | LOST | Wrong |
+|---|---|---|---|---|
+| 160 of the recorded ones | 55 | 101 | 4 | 0 |
+| `--server --sample 100 --seed 2680` | 27 | 68 | 5 | 0 |
+
+`wander.py` was right with the seeds 26801 to 26822, which were run only afterwards.
+
+A wrong guess: the rollback first gave a name back by its path, as the running job had done. A link in the place of its directory then led it to change other files, which an existing test found.
+
 ## A stop flag after a power cut still stops the run
 The count of the last looks is lost, so the flag could only be hidden for as many looks as there may have been. Each rank and name has its own bound. One rank would then see the flag before
 another, or a marker before its data, which no plain run does. `--exclude` remains the cure.
