@@ -52,8 +52,30 @@ a fifth mean little here, and so does any ratio from three runs on two ranks: su
 - **A brief wait at the rings,** for the first two polls of a blocking call, and at one ring alone if only one receive is posted.
 - **Prefetching.** The writer asks for the lines after the next, and fills a frame's first line last. The first round had found no gain, since it asked for the very line that the reader polls.
 
+The wait at one ring alone came after that table, and was not timed by itself.
+
+## Where it ended
+
+The same kind of machine, 40a6da01 and 7321e5cc in turn. `cutline bench messages`, three times with five runs each, gave a rate of 0.35, 0.44 and 0.34 of stock's before, and
+**0.89, 0.75 and 1.02** after. So the rate lies at its bar of 0.9, and not safely over it. Nothing moved over TCP. From `speed.c`, time over stock's, before and after:
+
+| | 2 ranks, 9 runs | 8 ranks, 5 runs | 16 ranks, 5 runs | 32 ranks, 3 runs |
+|---|---|---|---|---|
+| Round trip, 8 B | 1.20, **1.08** | | | |
+| `Allreduce`, 8 B | 1.41, **1.07** | 1.94, **1.05** | 3.19, **2.18** | 3.87, **2.82** |
+| `Allreduce`, 1 KB | | 1.02, **0.73** | 1.12, **0.80** | 1.55, **0.90** |
+| `Alltoall`, 8 B | | 2.80, **1.38** | 1.64, **1.23** | 1.78, **1.17** |
+| `Alltoall`, 1 KB | | 1.30, **0.79** | 1.49, **0.91** | 5.92, **3.16**; earlier 1.65, 1.29 |
+| Halo, 1 KB | | 1.31, **0.78** | 1.28, **0.89** | 1.64, **1.21** |
+| Halo, 16 KB | | 0.71, **0.71** | 0.77, **0.76** | 0.82, **0.93** |
+| Halo, 256 KB | | 0.94, **0.96** | 1.12, **1.06** | 1.22, **1.33** |
+
+Crowds lost nothing: 24 ranks on two cores took 0.75-0.83 of their former time, and four ranks beside two busy loops 0.91-0.98.
+
 ## What stands in the way
 
+- **The worst gap is now an `Allreduce` of 8 bytes on 16 ranks or more,** and its cause was not found. Both use recursive doubling, and a round takes us 1.7 µs, no less than with 1 KB, where stock's takes 0.8.
+  The lock, below, would explain part of it: the line out and the line in travel one after the other, and not together. That is a guess.
 - **The rate's aim of 1.5.** The receiver is the limit, and Open MPI's own part of a nonblocking receive is 634 instructions of stock's 801. Getting under that takes requests of our own
   making, with Open MPI's rules for waking their waiters. That was not built: a mistake there is a wrong answer, and it would have to be made again for each version.
 - **The lock.** Its exchange also waits for the last frame to leave the core, so sends to several peers do not overlap. A lock that is biased to one thread needs `membarrier`.

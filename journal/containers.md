@@ -18,7 +18,7 @@ Three things do not come along by themselves.
   from a list of those that leave the environment, processes and network alone, and the variables that stand for the others are refused too.
 
 **What was run.** Apptainer 1.4.5 from conda-forge, as an ordinary user with a user namespace, on an image that is a directory: a job on one machine, through
-the loss of a node. **A SIF file was not run**, since only root may open `/dev/fuse` on the machine at hand, and root lacks a capability that Apptainer asks for.
+the loss of a node, and through a suspension into a new container. **A SIF file was not run**, since only root may open `/dev/fuse` on the machine at hand, and root lacks a capability that Apptainer asks for.
 Nor was a setuid Apptainer. Under Slurm the test uses a script in Apptainer's place, which hides Slurm's commands as an image does.
 
 **Over ssh,** and so under PBS and LSF, the line is still refused. There the first command inspects the programs and sends each host a finished configuration, so it would

@@ -15,5 +15,5 @@ own machine alone. No lock was ever held against another machine, and the node t
 
 With two nodes only a rank is killed, since the survivor of two has no majority.
 
-It has been run under Slurm with four nodes on one machine, where locks and writes cannot fail. A unit test makes both fail. It kills processes and cuts no
+It has been run under Slurm with four nodes on one machine, and once by hand with a PBS node file and a script for ssh. There locks and writes cannot fail. A unit test makes both fail. It kills processes and cuts no
 power, so it does not show how a server treats a client that vanishes with its locks and dirty pages.
