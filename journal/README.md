@@ -13,6 +13,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [tending-etcd](tending-etcd.md) | Keeping an etcd alive with nobody attending |
 | [being-away](being-away.md) | How a machine learns what it has missed |
 | [restoring-sooner](restoring-sooner.md) | Using the seconds in which a dead node is waited for |
+| [where-a-restore-goes](where-a-restore-goes.md) | Profiles of a restore: memory from rings, and a rollback on many threads |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
 | [busy-coordinator](busy-coordinator.md) | Why the coordinator of 500 machines was deposed, and why it now runs no ranks |
@@ -85,6 +86,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [lost-notes-of-reads](lost-notes-of-reads.md) | Noting every use of a path, without a sync for each |
 | [the-same-is-proved](the-same-is-proved.md), [what-a-moved-rank-may-use](what-a-moved-rank-may-use.md) | Inputs, without samples |
 | [receipts](receipts.md) | Whose bytes a rollback destroys |
+| [pruning](pruning.md) | Which repairs and guesses about scripts could go once there were seals and `--beside`, and why the rest has to stay |
 | [seals](seals.md) | One rule for a script that changes the job's files, and what leaves no evidence |
 | [own-disks](own-disks.md) | The same rule on a machine's own disk, and on a spare |
 | [versions-of-inputs](versions-of-inputs.md) | One description of an input's version |
