@@ -812,3 +812,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | Clearing up after a job of 6651ccef misses its lists of outputs | open |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance, and the pause does not show it | open |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | open |

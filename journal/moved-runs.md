@@ -25,6 +25,14 @@ Outputs are compared by hash, as far as the suspension can hash them in two seco
 Other files only have to be there and no shorter, since the members of an ensemble differ in inputs that are yet to be read.
 Those that the job has read are checked as at any resume.
 
+## Trials
+The coupled example was suspended under Slurm on four nodes, and copied with `rsync -a` through another file system. The copy lost a node, and ended
+with the same history files as under `mpirun`. The original's files were unchanged. A chain of two LAMMPS segments lost a node in the first,
+was cancelled in the second and renamed, and ended with the same dumps by the same submission.
+
+An independent tester found two needless refusals. Removing the old journal's pin touched a mapped input of a renamed run, so such inputs now go by their hash.
+And on a busy machine the nodes left before the list was written, so a suspension now waits up to 15 s more for it.
+
 ## Limits
-The kernel and the loader open some paths themselves, such as that after `#!`, and those are not translated. A closed file has
+A job on several nodes must know its directory to be shared, which on a local disk takes `--shared`. The kernel and the loader open some paths themselves, such as that after `#!`, and those are not translated. A closed file has
 a new inode number in a copy. A program that runs outside cutline's sight stops the job if the original is still there.

@@ -105,3 +105,4 @@ It goes strictly by what the bug's page shows:
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. Nothing counts the holds yet. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Hashing every file would take longer than a suspension has. |

@@ -254,3 +254,21 @@ print("ended", table[-1])"#;
     job.finish().exits_with(0);
     assert!(job.stdout().contains("ended 7"));
 }
+
+#[test]
+fn a_suspension_that_is_slow_to_list_the_files_is_waited_for() {
+    let script = "echo begun >out$PMI_RANK; echo begun; until [ -e $TEST_CUES/hurry ]; do sleep .02; done";
+    let workload = Workload::new(2, "sh").arg("-c").arg(script);
+    let plan = plan(&workload, "").fault("suspended:freeze");
+    let mut job = start_in_first(&workload, &plan);
+    job.prints("begun\nbegun");
+    job.signal_command(Signal::USR1);
+    let slow = job.frozen_node();
+    // Longer than nodes otherwise take to leave.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    job.thaw_node(&slow);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "rmdir work; mv first work");
+    job.run_instead(&plan);
+    job.ends_as_a_plain_run();
+}

@@ -20,6 +20,7 @@ const NODE_LIFE_SECONDS: f64 = 3000.0 * 3600.0;
 const OVERHEAD_ASSUMED: f64 = 0.01;
 /// After the first, which has work that no other repeats.
 const SNAPSHOTS: usize = 5;
+const LOSSES: usize = 3;
 const DISK_TRIAL_BYTES_MAX: f64 = 256e6;
 
 // These describe the planned job and the trial, and change nothing in cutline. See journal/plan.md.
@@ -28,7 +29,7 @@ pub struct Forecast {
     /// The first program's ranks in the trial
     #[arg(short = 'n', long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     ranks: u16,
-    /// How long to measure; the program must run for longer
+    /// How long to measure, besides the recoveries
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = parse_seconds)]
     trial: f64,
     /// The real job's nodes, each as busy as the trial
@@ -101,7 +102,8 @@ pub fn plan(forecast: &Forecast) -> Result<()> {
     (options.ranks, options.nodes, options.dir) = (forecast.ranks.into(), 1, forecast.dir.clone());
     let rig = Rig::new(&options)?;
     let load = rig.in_copy(&forecast.words)?;
-    let mut estimate = measure(&rig, &load, forecast).context("the trial did not get through")?;
+    let mut estimate = measure(&rig, &load, forecast)
+        .context("the trial did not get through; the program must run for twice --trial")?;
     estimate.conclude(&rig, forecast)?;
     if let Some(failures) = forecast.check {
         eprintln!("predicting a goodput of {}, and checking it", percent(estimate.goodput));
@@ -137,11 +139,16 @@ fn measure(rig: &Rig, load: &Load, forecast: &Forecast) -> Result<Estimate> {
     let mut lose = |victim| {
         let lost = run.lose_node_of(run.rank_on(victim).unwrap_or(0))?.from;
         let recovery = run.event("restore_finished", lost)? - lost;
+        eprintln!("  running again after {}", time(recovery));
         run.replace_lost_node()?;
         run.job.pass(between_snapshots)?;
         run.snapshot().map(|_| recovery)
     };
-    let (ordinary, coordinator) = (lose(Victim::Ordinary)?, lose(Victim::Coordinator)?);
+    // One stall of the disk can double a recovery. In a large job the coordinator's hardly counts.
+    let mut median =
+        |victim, count| anyhow::Ok((0..count).map(|_| lose(victim)).collect::<Result<Spread>>()?.median());
+    let ordinary = median(Victim::Ordinary, LOSSES)?;
+    let coordinator = median(Victim::Coordinator, if forecast.nodes < 16 { LOSSES } else { 1 })?;
     drop(run);
 
     eprintln!("comparing with Open MPI");

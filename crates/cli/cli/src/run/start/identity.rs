@@ -112,8 +112,8 @@ pub(crate) fn require_directory(ours: &Path, theirs: &Path) -> anyhow::Result<()
             theirs.display(),
             ours.display()
         ),
-        "only a suspended job can be moved or copied, and only with its hidden .cutline-* directories; so run the command \
-         there, or start anew here with --fresh or another --dir and --archive",
+        "a job can be moved or copied only with its hidden .cutline-* directories, and after a suspension that had the \
+         time to list its files; so run the command there, or start anew here with --fresh or another --dir and --archive",
     ))
 }
 
