@@ -11,5 +11,17 @@ To know whether cutline pays for a model, a user had to run `bench`, read three 
 - Restart files are costed by the same formula. Unless told, they are written at this disk's speed and at the best interval, which flatters them. cutline is charged for one spare.
 - `--check N` runs through N failures afterwards, so that anybody can hold the prediction against a measurement.
 
+## How near it comes
+Four runs with `--failure-every 20s --check 3` and a trial of 12 to 18 s, of two ranks and a debug build. They had four cores to themselves, on a machine of 32 with a load of 140 to 280, whose disk they shared.
+
+| Program | Predicted | Measured | |
+|---|---|---|---|
+| LAMMPS | 55.8% | 55.8% | The only run in which *o* was measured |
+| The coupled example | 32.2% | 54.9% | *R* was 10 s, from one loss of each kind. Since then it is the median of three. |
+| The coupled example | 54.6% | 45.3% | Not traced |
+| LAMMPS | 50.8% | 36.4% | Not traced |
+
+So the aim of two points is **not shown**. The check's two runs come a minute apart, and the machine's speed may have changed between them. It has not been tried on a quiet machine.
+
 ## Not covered
 The network, a shared file system under load, and a state that grows after the first minute.

@@ -257,7 +257,8 @@ print("ended", table[-1])"#;
 
 #[test]
 fn a_suspension_that_is_slow_to_list_the_files_is_waited_for() {
-    let script = "echo begun >out$PMI_RANK; echo begun; until [ -e $TEST_CUES/hurry ]; do sleep .02; done";
+    let script =
+        r#"touch out; echo begun; until [ -z "$TEST_CUES" ] || [ -e $TEST_CUES/hurry ]; do sleep .02; done"#;
     let workload = Workload::new(2, "sh").arg("-c").arg(script);
     let plan = plan(&workload, "").fault("suspended:freeze");
     let mut job = start_in_first(&workload, &plan);
