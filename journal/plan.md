@@ -22,6 +22,7 @@ Four runs with `--failure-every 20s --check 3` and a trial of 12 to 18 s, of two
 | LAMMPS | 50.8% | 36.4% | Not traced |
 
 So the aim of two points is **not shown**. The check's two runs come a minute apart, and the machine's speed may have changed between them. It has not been tried on a quiet machine.
+The prediction also leaves out the slow first seconds after a restore, and the dearer first snapshot then, which count when failures are this frequent.
 
 ## Not covered
 The network, a shared file system under load, and a state that grows after the first minute.
