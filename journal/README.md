@@ -112,6 +112,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [ring-and-doses](ring-and-doses.md) | A lasting ring, doses, and copying just ahead of the program |
 | [copy-path](copy-path.md) | From the agent's hands to the second disk, and back |
 | [second-copy](second-copy.md) | What the second copy costs the ranks, and what each cure gave |
+| [sealing-once](sealing-once.md) | Encrypting each byte once, in the clone, and what the doses cost after that |
 | [store-hash](store-hash.md) | A cheaper hash, and what is left of that cost |
 | [background-priority](background-priority.md) | The priority of saving and copying |
 | [copies-compression](copies-compression.md), [copies-spread](copies-spread.md) | Compressing a copy, and spreading it over several peers |
@@ -120,6 +121,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [stacks](stacks.md) | Showing where the ranks are, and why gdb could not |
 | [short-memory](short-memory.md) | Slowing ranks evenly when memory is short, and the cap on the ring |
 | [idle-cost](idle-cost.md) | What cutline takes between snapshots |
+| [the-ranks-side](the-ranks-side.md) | The first snapshot, the gap at the cut, threads in the clone, and the figure for the pause |
 | [unchanged-memory](unchanged-memory.md) | Proofs that memory has not changed, and why none is used |
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
@@ -172,7 +174,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [set-aside-data-path](set-aside-data-path.md) | A rewrite that did not land, and why |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Which bug was behind each |
 | [work-that-did-not-land](work-that-did-not-land.md) | Where process trees and the speed work are kept, and what became of their bugs |
-| [early-performance](early-performance.md), [early-scaling](early-scaling.md), [file-costs](file-costs.md) | Measurements of earlier builds, which stood in the manual |
+| [early-performance](early-performance.md), [early-scaling](early-scaling.md) | Measurements of earlier builds, which stood in the manual |
+| [file-costs](file-costs.md) | What a rank's file calls cost: earlier measurements, the records on shared pads, and designs that were not built |
 | [early-testing](early-testing.md), [changes-before-the-first-release](changes-before-the-first-release.md) | What the first tests found, and what each fix cost |
 | [promises](promises.md) | The list of promises, as of 493d1ef |
 | [promise-checks](promise-checks.md) | Each run of the check against that list |
@@ -810,7 +813,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
 | [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | fixed |
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | Clearing up after a job of 6651ccef misses its lists of outputs | open |
-| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance, and the pause does not show it | open |
+| [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance | open; the pause now shows it |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | open |
