@@ -35,3 +35,5 @@ The same figures matter on large machines. Where each core has a rank, one rank 
 | A longer failure timeout | Every real death would pay for it. |
 
 **Left.** A coordinator that is elected later is usually a host, and stays one. With fewer than six spares, some voters are hosts too.
+
+**With all three,** on 500 other machines, seven snapshots of two jobs committed and no coordinator was deposed by one. They were not tried one by one there. [A restart of all](bugs/bug-2780-a-large-restart-takes-three-elections.md) still took three elections.

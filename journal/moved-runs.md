@@ -36,3 +36,7 @@ And on a busy machine the nodes left before the list was written, so a suspensio
 ## Limits
 A job on several nodes must know its directory to be shared, which on a local disk takes `--shared`. The kernel and the loader open some paths themselves, such as that after `#!`, and those are not translated. A closed file has
 a new inode number in a copy. A program that runs outside cutline's sight stops the job if the original is still there.
+
+## Found by a later reading
+A move that was cut short just before its last step left its list behind, and a later move would have applied that list again, unchecked. A list from an earlier incarnation is now removed.
+And two copies of a job whose original had gone could both write a file outside their directories. Only a renamed directory is sure to be the only one, so any other now needs `--resume`.

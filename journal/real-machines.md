@@ -167,3 +167,21 @@ Sixteen machines come first, to try the scripts and as the yardstick.
 which was a known issue, and the cure that the message named worked. The checksum was right. The files went unchecked, because we gave the checker the last step that had been printed, which was of lost work.
 
 **Five hundred (40a6da01).** [The coordinator was starved](busy-coordinator.md), so the faults had to wait for a fix. [The tables](where-the-time-goes.md) have the times.
+
+**Five hundred, through every fault (bbe90990).** 4,000 ranks of 32 MB on 496 machines, each rank appending to its own file, with a snapshot due every 30 s. **All 497 machines that were left returned 0, and all 4,000 files and the
+checksum were right.** Every message was checked by its receiver. The record was not held against the other promises.
+
+| Fault | What happened |
+|---|---|
+| None: the start | All ranks ran 12 s after the last command's start. The snapshots took 24 to 43 s. |
+| A machine that was slow by itself | It was saved, and its ranks were moved to a spare. |
+| A host destroyed during that restore, and then a disk capped at 25 MiB/s | The restore began again twice, the second time without the slow disk. It took 28 s in all. |
+| The coordinator destroyed. It was a spare and an etcd voter. | A successor, and no rollback. |
+| One machine's ranks frozen for 3 s at the cut | The snapshot committed, with 3.2 s of skew and 0.6 MB of messages in flight. |
+| A host cut off for 20 s | All ran again 3.1 s after it was given up. It came back as a spare. |
+| A host destroyed in mid-snapshot | The snapshot aborted, and all ran again 6.0 s after the loss was known. |
+| A power cut of all | **All ran again only 59 s after the last command's start, where the bar is 30 s.** |
+
+**After the power cut three live machines were given up,** which misses another bar ([B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md)). None was at any other time.
+
+**Four machines of eight cores (bbe90990)** answer the third question, and [the answer is bad](copies-delay-messages.md).

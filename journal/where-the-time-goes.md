@@ -71,3 +71,53 @@ Times are from the start of the snapshot, or from a second before that of the re
   and the plain copy has the same tail. Only four machines took two copies, and they were not among the last.
 - *A restore waits for the spare.* The others had loaded after 6 s, and were idle for three quarters of the time.
 - *The start waits for the ledger.* Founding etcd took 11 s of 13, against 5 s of 7 on 16 machines.
+
+## After: bbe90990
+
+This has [sealing once](sealing-once.md), [a bound on preparing](the-ranks-side.md), [the new restore](where-a-restore-goes.md) and [the idle coordinator](busy-coordinator.md). Nothing was done to it from outside, and no machine was wrongly given up.
+These were other machines, of which 493 worked and four were spares. Their plain copy took 10.3 s on half, 14.7 s on 90%, and 32.4 s on the last. All 4,000 files and the checksum were right. Each table is of one run, so the two differ by their machines too.
+
+| | Took, s | The limit, s | Over the limit | Before |
+|---|---|---|---|---|
+| The first snapshot | 69.3 | 32.4 | 2.1 | 2.7 |
+| The second | 75.4 | 32.4 | **2.3** | 1.3 |
+| The restore, once the loss was known | 22.1 | 5.7 to 10.8 | **2.0 to 3.9** | 0.9 to 1.7 |
+| Until 90% had both copies: the first; the second | 26.8; 26.8 | 14.7 | 1.8; 1.8 | 5.4; 2.2 |
+| `cost_ms`, in seconds: the first; the second | 28.7; 9.0 | | | 68.0; 34.8 s |
+
+| | Phase | Machines | Half, s | 90%, s | Last, s | ranks, % | cutline, % | other and kernel, % | hypervisor, % | idle, % | idle for disk, % | disk busy, % | Sent, MB/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Start | joined | 496 | 7.9 | 9.0 | 10.0 | 0 | 1 | 2 | 3 | 94 | 0 | 0 | 0 |
+|  | ranks running | 492 | 13.3 | 13.3 | 13.8 | 4 | 3 | 6 | 5 | 81 | 0 | 1 | 2 |
+| Computing | the last 10 s | | | | | 15 | 11 | 11 | 6 | 57 | 0 | 0 | 1 |
+| Snapshot 1, 69.3 s | prepared | 492 | 2.5 | 2.6 | 4.1 | 18 | 42 | 9 | 6 | 25 | 0 | 0 | 1 |
+|  | cut | 492 | 4.5 | 4.7 | 5.1 | 26 | 24 | 23 | 7 | 19 | 1 | 19 | 0 |
+|  | own copy on disk | 492 | 7.6 | 8.5 | 16.4 | 19 | 19 | 32 | 14 | 15 | 0 | 12 | 46 |
+|  | second copy on disk | 492 | 20.7 | 26.8 | 69.3 | 9 | 10 | 28 | 13 | 40 | 0 | 4 | 45 |
+| Snapshot 2, 75.4 s | prepared | 492 | 2.3 | 2.4 | 3.1 | 18 | 44 | 12 | 10 | 15 | 1 | 4 | 1 |
+|  | cut | 492 | 3.9 | 4.1 | 5.0 | 22 | 19 | 19 | 11 | 28 | 2 | 18 | 0 |
+|  | own copy on disk | 492 | 6.9 | 8.1 | 17.5 | 9 | 26 | 33 | 15 | 15 | 2 | 21 | 48 |
+|  | second copy on disk | 490 | 19.6 | 26.8 | 75.4 | 10 | 10 | 28 | 12 | 39 | 1 | 7 | 42 |
+| Restore, second attempt, 12.5 s | old ranks stopped | 496 | 1.0 | 1.1 | 1.3 | 0 | 4 | 4 | 3 | 89 | 0 | 0 | 0 |
+|  | piece fetched | 1 | 13.2 | 13.2 | 13.2 | 1 | 13 | 8 | 5 | 74 | 0 | 3 | 1 |
+|  | files rolled back | 493 | 1.6 | 1.7 | 3.0 | 0 | 80 | 7 | 5 | 1 | 6 | 45 | 0 |
+|  | ranks loaded | 493 | 4.1 | 4.5 | 13.2 | 3 | 6 | 6 | 4 | 81 | 0 | 1 | 0 |
+|  | ranks running | 493 | 13.4 | 13.4 | 13.5 | 7 | 6 | 6 | 8 | 73 | 0 | 1 | 0 |
+
+| A rank's | Messages a second | Longest gap, ms: typical | Slowest 1% |
+|---|---|---|---|
+| Before any snapshot | 248 | 961 | 1,165 |
+| In the first | 145 | 6,406 | 8,229 |
+| In the second | 161 | 970 | 1,506 |
+
+**Why the last were last.** The tail of preparing has gone, from 43 s to 1.5. Preparing now costs every machine 2.3 s in the second snapshot too, since the rings grow in bounded steps.
+All that is left of the tail is one slow machine. It was last to prepare, to cut and to write, and both snapshots waited over 35 s for its piece alone, which it sent at 15 MB/s. The plain copy to it had taken 27 s.
+The first attempt at the restore waited 9.6 s for that machine, gave it up as too slow, and began again. The second then waited for a spare to fetch its piece.
+
+## What stands in the way
+
+1. **One slow sender.** A snapshot needs every piece, and the slow machine's ranks go on computing on the core that sends it. The coordinator ordered a second copy from it after 60 s, in the belief that the receiver was slow, which can only halve the rate.
+   Pausing its ranks would be quicker, and moving them is the real cure. In the run with faults, such a machine was moved after the second snapshot. Our guess is that [fewer lanes](busy-coordinator.md) made this worse, since a copy's share of a busy core goes by its threads.
+2. **Copies delay the ranks' messages,** which [costs far more than the processor time](copies-delay-messages.md) where the network is slow.
+3. **A restore that gives up a slow machine starts again** for all, although the others had loaded.
+4. **An image has 21 MB of libraries,** which is 40% of it at 32 MB a rank, and nothing at 2 GB.

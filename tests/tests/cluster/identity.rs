@@ -424,7 +424,7 @@ fn nor_for_one_whose_undo_records_are_lost() {
     job.sandbox.write("cues/begin", "");
     job.wait_until("a change", |job| job.sandbox.read("work/log.0") == "began\n");
     suspend(&mut job);
-    shell(&job, &format!("find .cutline-*/epoch.{older}.* -type l -delete"));
+    shell(&job, &format!("find .cutline-*/epoch.{older}.* ! -type d -delete"));
     job.run_instead(&plan.clone().options(&format!("--from {older}")));
     job.finish().exits_with(65);
     job.run_instead(&plan);

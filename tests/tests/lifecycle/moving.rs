@@ -172,8 +172,33 @@ fn a_copy_of_a_job_that_has_written_outside_its_directory_is_refused_and_a_move_
     job.wait().exits_with(2).says("this copy would share").says("outside with the job in");
     shell(&job.sandbox, "rm -r first");
     job.run_again();
+    job.wait().exits_with(2).says("any other copy").says("add --resume");
+    job.run_instead(&plan.clone().options("--resume"));
+    job.next("restore_finished");
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    shell(&job.sandbox, "mv work first; mkdir work");
+    job.run_instead(&within(&plan, "first"));
     job.finish().exits_with(0);
     assert_eq!(job.sandbox.read("outside"), "a\nb\n");
+}
+
+#[test]
+fn what_an_earlier_move_has_left_is_not_applied_again() {
+    let (mut job, plan) = suspended();
+    shell(&job.sandbox, "mkdir left; cp -a first/.cutline-* left; mv first second");
+    job.run_instead(&within(&plan, "second"));
+    job.next("restore_finished");
+    let latest = job.sandbox.path("second/latest");
+    job.wait_until("the redone work", |_| latest.read_link().is_ok_and(|it| it.as_os_str() == "restart"));
+    job.signal_command(Signal::USR1);
+    job.wait().exits_with(75);
+    shell(
+        &job.sandbox,
+        "rmdir work; mv second work; cd left; for it in .cutline-*; do mv $it ../work/$it.moved; done",
+    );
+    job.run_instead(&plan);
+    job.ends_as_a_plain_run();
 }
 
 #[test]

@@ -139,6 +139,11 @@ impl State {
             Err(damaged) if damaged.kind() == std::io::ErrorKind::InvalidData => {
                 bail!(Refusal::not_intact(damaged.to_string(), COPY_AGAIN))
             }
+            // An earlier move was cut short just before its last step, and the job has run since.
+            Ok(Some(spent)) if spent.is_checked() && spent.list.incarnation < record.incarnation => {
+                spent.remove_journal().context("cannot remove the undo journal of an earlier move")?;
+                self.find_arrival(root)
+            }
             found => Ok(found.context("cannot read the undo journal")?.map(|it| (record, it))),
         }
     }
@@ -146,7 +151,7 @@ impl State {
     fn adopt(&self, record: Record, mut arrival: Arrival, accepts_flaws: bool) -> anyhow::Result<()> {
         let moves = add_home(&record, &arrival)?;
         if !arrival.is_checked() {
-            self.check_may_move(&record, &arrival)?;
+            self.check_may_move(&record, &arrival, accepts_flaws)?;
             self.check_snapshot(&record)?;
             check_files(&arrival, accepts_flaws)?;
         }
@@ -197,7 +202,7 @@ impl State {
         Ok(())
     }
 
-    fn check_may_move(&self, record: &Record, arrival: &Arrival) -> anyhow::Result<()> {
+    fn check_may_move(&self, record: &Record, arrival: &Arrival, accepts_flaws: bool) -> anyhow::Result<()> {
         let (list, from) = (&arrival.list, arrival.list.root.display());
         let is_of_record = (list.incarnation, list.snapshot) == (record.incarnation, record.restore_point());
         if !record.is_suspended
@@ -224,6 +229,13 @@ impl State {
                     file.display()
                 ),
                 "only a job that writes inside its working directory can be copied; move this one instead",
+            ));
+        }
+        // A directory that has been renamed is the only one, but nothing says how many copies there are.
+        if let Some(file) = arrival.find_file_outside().filter(|_| !arrival.is_renamed() && !accepts_flaws) {
+            bail!(Refusal::usage(
+                format!("any other copy of the job from {from} would write {} too", file.display()),
+                "add --resume if this is the only copy that will run",
             ));
         }
         if let Some(file) = arrival.find_shared_temporary_file() {
