@@ -197,6 +197,26 @@ fn a_kill_from_outside_fails_the_rank_whichever_process_it_ends() {
     std::thread::scope(|scope| starts.into_iter().for_each(|it| _ = scope.spawn(move || check(it))));
 }
 
+/// B2747. The driver learns of the death from a pipe, and fails at once without waiting for the victim.
+#[test]
+fn a_rank_that_fails_for_want_of_a_killed_child_is_restored() {
+    const DRIVER: &str = "import os\n\
+        r, w = os.pipe()\n\
+        if not os.fork(): os.system('echo $PPID >$TEST_CUES/pid.$R; sh stage victim'); os.write(w, b'x'); os._exit(0)\n\
+        os.close(w); os._exit(0 if os.read(r, 1) else 3)";
+    let mut job = wrapped("sh", "python3 driver.py && $M").input("driver.py", DRIVER).protected().start();
+    job.sandbox.make_folder("cues/model");
+    job.cue("model/hurry");
+    job.prints("at victim");
+    job.fresh_commit();
+    let victim = rustix::process::Pid::from_raw(job.sandbox.read("cues/pid.0").trim().parse().unwrap());
+    rustix::process::kill_process(victim.unwrap(), rustix::process::Signal::KILL).unwrap();
+    job.next("restore_finished");
+    job.cue("hurry");
+    job.wait().exits_with(0);
+    assert_eq!(job.all("restore_started").len(), 1);
+}
+
 /// B1000. Rank 0 is bound in the process that leads it, and rank 1 in another.
 #[test]
 fn a_process_that_taskset_has_bound_stays_bound() {
