@@ -106,3 +106,5 @@ It goes strictly by what the bug's page shows:
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. `pause_ms_max` now counts the holds. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Hashing every file would take longer than a suspension has. |
+| [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. |
+| [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | not reached | Seen in one run, and not traced. |
