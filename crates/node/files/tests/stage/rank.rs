@@ -189,6 +189,10 @@ const MAPPED_BYTES: usize = 1 << 20;
 
 extern "C" fn play_role() {
     let Ok(role) = std::env::var(ROLE) else { return };
+    // A real rank's hooks have a heap of their own, but here they use the C library's. When that first shrinks a further
+    // arena, it opens a file in `/proc` under the arena's lock, for which the hooks would wait for ever.
+    // SAFETY: the call takes only numbers.
+    assert_eq!(unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) }, 1);
     let hooks = Hooks {
         leader_killed: |_| {},
         snapshot_wanted: || (),
