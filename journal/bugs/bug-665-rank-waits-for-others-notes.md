@@ -25,3 +25,6 @@ file's size at the cut from its record. It reads them all only before it would s
 It did not help: all attempts ended with the first, and together they held up the whole mount.
 
 **Found by** the test suite.
+
+**It came back with the stop at a second delivery.** After a restore, a rank asks whether each new version of a file is the job's own. For a log that it had last written before the commit, it read all ranks' notes, and
+`fortran_units_come_back_on_a_network_file_system` ran out of time in waits of 30 s. The rank now looks at the list of the job's files first, which gives the same answer. Another program's file still costs the notes.

@@ -83,9 +83,11 @@ pub(super) fn is_known_as_written(
         })
 }
 
-/// In this order, since a file is listed before the commit that removes its records.
+/// The list comes last, since a file is listed before the commit that removes its records. It also comes before the ranks'
+/// notes, since a file server can take half a minute over those that another client is writing (B665).
 pub(super) fn may_ever_have_written(journal: &Journal, file: FileId) -> io::Result<bool> {
     Ok(edits::is_being_written(journal, file)?
+        || has_handled(journal, file)?
         || Own::so_far(journal, settings().incarnation)?.has_written(file)
         || has_handled(journal, file)?)
 }
