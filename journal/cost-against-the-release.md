@@ -38,3 +38,26 @@ This is `tools/bench/programs/files.c` as `solver --count 8000`, on four ranks w
 
 The cause was not traced. We suspect the links of [B984](bugs/bug-984-tidying-harms-the-journal.md), which take a disk block each where short ones took none: this disk discards each block as it is freed, and most
 of the loss lies outside the solver's own time. The two tests of power cuts at random also took 257 and 494 s among their neighbours, so `.config/nextest.toml` now starts them with no others.
+
+## After sealing once and the new records: 724996e6
+
+The method is the same, on a like machine. Every answer equalled stock Open MPI's, and no run is left out. The host was noisier during the first run of the release. The benchmark had five more lines, to print each snapshot's pace.
+
+| Build, run | C, s: first; second | The second in memcpys | L, s | Pause, ms | Worst pace, % | Own pause_ms_max | Agents' time a rank, s |
+|---|---|---|---|---|---|---|---|
+| old 1 | 27.6; 16.8 | 42.0 | 79; 67 | 1483; 1476 | 0.4; 0.6 | 33; 21 | 6.3 to 7.1 |
+| new 1 | 6.3; 6.1 | 15.3 | 50; 61 | 52; 31 | 40; 37 | 19; 21 | 2.0 to 2.1 |
+| old 2 | 17.9; 16.1 | 40.7 | 73; 62 | 1547; 536 | 1.1; 1.4 | 19; 21 | 4.7 to 5.1 |
+| new 2 | 3.3; 4.2 | 11.1 | 44; 60 | 38; 27 | 43; 51 | 8; 11 | 2.2 |
+| old 3 | 19.8; 17.4 | 41.3 | 77; 67 | 1334; 683 | 1.0; 1.8 | 25; 17 | 5.2 to 5.5 |
+| new 3 | 3.0; 3.0 | 7.0 | 49; 53 | 31; 21 | 55; 57 | 8; 15 | 1.7 to 1.8 |
+
+**No gain in the second snapshot's C is shown** over 19fb9a76, whose range lies inside this one. The agents take about 2 s a rank, or five memcpys, and C scatters by more than that, because the pace between snapshots drifts.
+So a better meter stands in the way as much as the copying does. The three runs project to 97.2, 97.6 and 98.0% goodput, the last just under the target.
+
+| `bench files --state 64M` | Solver, over stock | History, over stock | Name calls, % of stock | Undoing 10,000 files, s | A restore with none, s |
+|---|---|---|---|---|---|
+| old | 3.18, 3.31, 3.84 | 1.04, 1.09, 1.07 | 7.7, 8.8, 9.0 | 5.14, 6.76, 5.12 | 0.36, 0.25, 0.33 |
+| new | 2.40, 2.36, 2.19 | **1.13, 1.16, 1.23** | 19.9, 18.5, 19.9 | 1.79, 1.51, 1.66 | **0.48, 0.37, 0.37** |
+
+History and the empty restore have become slower, and neither cause was traced. Through shared memory, the runs' median latencies were 1.05 to 1.19 times stock's, against 1.18 to 2.13, and their rates 0.61 to 0.73, against 0.45 to 0.51.

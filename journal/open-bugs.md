@@ -111,4 +111,4 @@ It goes strictly by what the bug's page shows:
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. |
 | [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | not reached | Seen in one run, and not traced. |
-| [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | not reached | The likely cause was found by reading. No fix has been built. |
+| [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | **tried and failed** | The first guess at the cause was wrong. |

@@ -9,3 +9,6 @@ three floods in their order of arrival is not waiting for anything, but each sen
 The longer backlog then delays the others in turn, until the patience grows with the square, from 32 MiB on.
 
 **Not built.** Time in which the rank matches messages that it already held when the stall began need not count. That must not stop the credit of a rank that is busy with others and does wait for the starved sender.
+
+**Tried and taken back.** A busy rank's wait was not counted until it had matched all that it held of other senders, or for 2 s. Beside 36 busy loops on 16 cores, six runs grew by 19 to 46 MiB with that, and by 21 to 43 without.
+So that is not the cause. The next guess is the time in which a rank has no core between two looks, which counts as being stuck.
