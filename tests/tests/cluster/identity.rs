@@ -426,7 +426,7 @@ fn nor_for_one_whose_undo_records_are_lost() {
     suspend(&mut job);
     shell(&job, &format!("find .cutline-*/epoch.{older}.* ! -type d -delete"));
     job.run_instead(&plan.clone().options(&format!("--from {older}")));
-    job.finish().exits_with(65);
+    job.finish().exits_with(65).says("deleted, wholly or in part");
     job.run_instead(&plan);
     job.wait().exits_with(0);
     assert_eq!(job.sandbox.read("work/log.0"), ONE_RUN);

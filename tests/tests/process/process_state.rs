@@ -213,6 +213,11 @@ fn proc_shows_no_difference_after_a_restore_that_is_not_listed() {
         let mut differences = before.differences(&View::of(&job));
         differences.retain(|name, _| !is_listed(name));
         assert!(differences.is_empty(), "docs/proc.md does not list these: {differences:#?}");
+        // The list leaves cutline's own descriptors out, and a leak of them must still show.
+        let open = std::fs::read_dir(format!("/proc/{}/fd", job.pid_of(0).as_raw_nonzero())).unwrap();
+        let numbers = open.filter_map(|it| it.ok()?.file_name().to_str()?.parse::<u32>().ok());
+        let own = numbers.filter(|&it| it >= 1000).count();
+        assert!(own < 32, "cutline has {own} descriptors in the rank");
     }
     job.finish().exits_with(0);
 }
