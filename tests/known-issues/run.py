@@ -17,17 +17,19 @@ LIMIT_S = 240
 ALONE = "security/"  # These share two user ids, and so take turns.
 MEANINGS = {"BROKEN": "fails as expected", "HELD": "DID NOT FAIL", "VOID": "NOT SHOWN"}
 MEANINGS_IF_FIXED = {"BROKEN": "IS BACK", "HELD": "stays fixed", "VOID": "NOT SHOWN"}
+SAID = {}
 
 
 def run(meanings, bug, script, *arguments):
     line = ["timeout", "--kill-after=30", str(LIMIT_S), "/usr/bin/python3", "-B", HERE / script, *arguments]
     # Neither a process that a case leaves behind with its output open, nor one that cannot be killed, is waited for.
-    with tempfile.TemporaryFile() as output:
-        case = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.DEVNULL)
+    with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
+        case = subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=errors)
         with suppress(subprocess.TimeoutExpired):
             case.wait(LIMIT_S + 40)
-        output.seek(0)
+        output.seek(0), errors.seek(0)
         said = output.read().decode(errors="replace")
+        SAID[(bug, script, *arguments)] = errors.read().decode(errors="replace") + said
     verdicts = re.findall(r"^(HELD|BROKEN|VOID): (.*)", said, re.M) or [("VOID", f"exit code {case.returncode}")]
     verdict, why = verdicts[-1]
     print(f"{bug:6}{meanings[verdict]:18}{' '.join([script, *arguments])}: {why[:120]}", flush=True)
@@ -52,8 +54,10 @@ def main():
     verdicts = [(case, ran.result()) for case, ran in zip(cases, runs)]
     shown = [verdict == "BROKEN" for case, verdict in verdicts if case not in fixed]
     print(f"{sum(shown)} of {len(shown)} cases failed as expected")
-    if back := [" ".join(case) for case, verdict in verdicts if case in fixed and verdict != "HELD"]:
-        sys.exit(f"these cases of fixed bugs did not hold: {', '.join(back)}")
+    if back := [case for case, verdict in verdicts if case in fixed and verdict != "HELD"]:
+        # CI may keep only the end of its log, so the reasons come last.
+        reasons = [f"{' '.join(case)}:\n{SAID[tuple(case)][-1000:]}" for case in back]
+        sys.exit("these cases of fixed bugs did not hold:\n" + "\n".join(reasons))
     if gone := [" ".join(case) for case, verdict in verdicts if case in sure and verdict == "HELD"]:
         sys.exit(f"make a regression test of each case that no longer shows its bug: {', '.join(gone)}")
     # --strict also fails for a case that did not show its bug; there is no gain to measure. Off because

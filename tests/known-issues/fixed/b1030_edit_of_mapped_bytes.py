@@ -12,6 +12,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from rig import matching
 from scene import CONTROL, Scene, form
 
 WRITES = form("stores", "writes") == "writes"
@@ -24,6 +25,6 @@ scene.save()
 scene.step("saved", "one")
 scene.script("printf 2 1<>params")
 scene.step("one", "two")
-scene.job.until(lambda: any(scene.cwd.glob(".cutline-*/epoch.*/*/*.broken.*")), 10)
+scene.job.until(lambda: matching(scene.cwd, ".cutline-*/epoch.*/*/*.broken.*"), 10)
 CONTROL or scene.lose()
 scene.right_or_stopped("1 2")

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from rig import matching
 from scene import Scene
 
 scene = Scene("""
@@ -13,6 +14,7 @@ scene = Scene("""
 """)
 scene.save()
 scene.step("saved", "punched")
-scene.job.until(lambda: any(scene.cwd.glob(".cutline-*/epoch.*/*/*.called")), 10)
+# A node that takes the hole for an edit gets the time to record that.
+scene.job.until(lambda: matching(scene.cwd, ".cutline-*/epoch.*/*/*.broken.*"), 10)
 scene.lose()
 scene.goes_on("49 0")

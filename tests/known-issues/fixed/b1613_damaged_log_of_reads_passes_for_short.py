@@ -10,6 +10,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from rig import matching
 from scene import CONTROL, Scene, form
 
 FORM = form("flipped", "emptied", "deleted", "intact")
@@ -18,7 +19,7 @@ scene.save()
 scene.step("saved", "one")
 scene.script("echo 2 >next; mv next forcing")
 scene.step("one", "two")
-log = max(scene.cwd.glob(".cutline-*/epoch.*/reads.0"))
+log = max(matching(scene.cwd, ".cutline-*/epoch.*/reads.0"))
 data = bytearray(log.read_bytes())
 data[data.index(b"forcing")] ^= FORM == "flipped"
 log.unlink() if FORM == "deleted" else log.write_bytes(b"" if FORM == "emptied" else data)

@@ -18,7 +18,7 @@ reach(job, 1)
 
 def remover():
     for node in job.events("node_up"):
-        for descriptor in Path(f"/proc/{node['pid']}/fd").glob("*"):
+        for descriptor in matching(f"/proc/{node['pid']}/fd", "*"):
             with suppress(OSError):
                 if f"{journal}." in os.readlink(descriptor) and not journal.exists():
                     return node["node"]
