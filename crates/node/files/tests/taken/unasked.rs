@@ -68,3 +68,18 @@ fn nor_may_those_of_a_block_that_has_ended() {
         }
     }
 }
+
+/// B2783.
+#[test]
+fn a_block_that_ends_soon_after_a_restore_still_has_its_files_in_the_restored_snapshot() {
+    for later_commits in [0, 2] {
+        let mut scene = Scene::new(Stage::sharing_node, "patch day 0 1", "");
+        (0..later_commits).for_each(|_| scene.commit());
+        scene.restore();
+        scene.obey("truncate done");
+        scene.ranks.clear();
+        scene.node.file_manager.finish(Block(0)).unwrap();
+        scene.script("rm day");
+        scene.stops_at("day");
+    }
+}
