@@ -19,8 +19,14 @@ impl Mount {
     fn find(path: &Path, mounts: &str) -> Option<Self> {
         let parse = |line: &str| {
             let mut fields = line.split(' ');
-            let (source, point) = (fields.next()?.into(), fields.next()?.replace("\\040", " "));
-            Some((point, Self { source, kind: fields.next()?.into(), options: fields.next()?.into() }))
+            let (source, point) =
+                (fields.next()?.replace("\\043", "#"), fields.next()?.replace("\\040", " "));
+            let kind = match fields.next()? {
+                // Debian's MooseFS client names itself only in the source.
+                "fuse" if source.starts_with("mfs#") => "fuse.mfs",
+                kind => kind,
+            };
+            Some((point, Self { source, kind: kind.into(), options: fields.next()?.into() }))
         };
         let holders = mounts.lines().filter_map(parse).filter(|(point, _)| path.starts_with(point));
         holders.max_by_key(|(point, _)| point.len()).map(|(_, found)| found)
@@ -32,8 +38,7 @@ impl Mount {
         if let Some(address) = self.options.split(',').find_map(|it| it.strip_prefix("addr=")) {
             return vec![address.into()];
         }
-        let source = self.source.replace("\\043", "#");
-        let Some((hosts, _)) = source.split_once(":/").or_else(|| source.rsplit_once(':')) else {
+        let Some((hosts, _)) = self.source.split_once(":/").or_else(|| self.source.rsplit_once(':')) else {
             return Vec::new();
         };
         let host = |text: &str| match self.kind == "lustre" {
@@ -57,6 +62,15 @@ fn the_innermost_mount_counts() {
     let find = |path: &str| Mount::find(path.as_ref(), mounts).map(|it| (it.has_only_local_locks(), it.kind));
     assert_eq!(find("/big scratch/run"), Some((true, "lustre".into())));
     assert_eq!(find("/bigger"), Some((false, "ext4".into())));
+}
+
+#[test]
+fn moosefs_is_known_by_its_source() {
+    for (source, kind) in
+        [("mfs\\043head:9421", "fuse.mfs"), ("mfs#head:9421", "fuse.mfs"), ("/data", "fuse")]
+    {
+        assert_eq!(Mount::find("/run".as_ref(), &format!("{source} / fuse rw 0 0")).unwrap().kind, kind);
+    }
 }
 
 #[test]

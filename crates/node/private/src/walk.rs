@@ -54,7 +54,7 @@ pub fn open_output(path: &Path, flags: OFlags) -> io::Result<File> {
         // `/dev/stdout` leads to a link of the kernel's, whose text need not be a path.
         let is_kernels = fstatfs(&directory)?.f_type == PROC_SUPER_MAGIC;
         let flags = if is_kernels { flags } else { flags | OFlags::NOFOLLOW };
-        match openat(&directory, name, flags, Mode::from_raw_mode(0o666)) {
+        match crate::despite_a_rival(flags, || openat(&directory, name, flags, Mode::from_raw_mode(0o666))) {
             Err(Errno::LOOP) => path = parent.join(read_trusted_link(&directory, name, parent)?),
             opened => return Ok(opened?.into()),
         }

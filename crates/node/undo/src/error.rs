@@ -210,7 +210,8 @@ impl RollbackError {
                 ),
                 &format!(
                     "resume the job in {}, after putting this directory back there if need be, or start a new job \
-                     here with --fresh; only a job that was suspended in a shared directory can be moved",
+                     here with --fresh; only a job that was suspended in a shared directory can be moved, \
+                     and one on FUSE counts as shared only if the job began with --shared",
                     origin.display()
                 ),
             ),
