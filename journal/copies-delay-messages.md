@@ -33,3 +33,6 @@ We had [dismissed these queues](busy-coordinator.md) because they stayed under h
 
 **What to build.** No fixed limit suits both this network and a fast one. The sender should keep the bytes in flight, over all its connections, so low that the round trip stays near its least value, which `TCP_INFO` gives.
 It should let go in a restore, in a suspension, and when the ranks send nothing. The price is a longer L, and so more lost work. That has not been built. A job whose messages use another network than its copies should not be affected, but none has been run.
+
+**The question for separate machines.** Does a copy that the kernel paces cost the ranks less in all, and not only less in each second, and can the sender find the rate from `TCP_INFO`?
+One machine cannot say, since its nodes share cores and its links have no delay. Four machines of eight cores and a spare can.
