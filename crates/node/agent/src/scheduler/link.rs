@@ -2,9 +2,10 @@
 
 use super::rate::{Look, Rate};
 use super::{cores, lock};
-use std::collections::BTreeSet;
-use std::net::{IpAddr, TcpStream};
+use cutline_protocol::CopyOrder;
+use std::net::TcpStream;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -19,8 +20,8 @@ const NO_LIMIT: u32 = u32::MAX;
 
 pub(crate) struct Link {
     messages_sent: Box<dyn Fn() -> u64 + Send + Sync>,
-    /// So many peers copy a snapshot. One more replaces a copy that is late or lost, so then there is no time to spare.
-    peers_max: usize,
+    replicas: usize,
+    is_copy_urgent: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -34,7 +35,6 @@ struct State {
 
 struct Sender {
     socket: Weak<TcpStream>,
-    peer: IpAddr,
     counts: Counts,
     is_busy: bool,
     bytes_per_second_max: u32,
@@ -51,8 +51,14 @@ struct Counts {
 
 impl Link {
     pub(crate) fn new(replicas: usize, messages_sent: impl Fn() -> u64 + Send + Sync + 'static) -> Arc<Self> {
-        let peers_max = replicas.saturating_sub(1);
-        Arc::new(Self { messages_sent: Box::new(messages_sent), peers_max, state: Mutex::default() })
+        let messages_sent = Box::new(messages_sent);
+        Arc::new(Self { messages_sent, replicas, is_copy_urgent: false.into(), state: Mutex::default() })
+    }
+
+    /// Takes all copies that peers are to fetch from this node.
+    pub(crate) fn handle_orders<'a>(&self, orders: impl Iterator<Item = &'a CopyOrder>) {
+        self.is_copy_urgent
+            .store(is_any_urgent(orders.map(|it| it.digest.is_some()), self.replicas), Relaxed);
     }
 
     /// For a connection on which a piece is to be sent. If anything here fails, it only goes at full speed.
@@ -97,14 +103,18 @@ impl Link {
     }
 
     fn gives_way(&self, state: &State) -> bool {
-        let peers = BTreeSet::from_iter(state.senders.iter().map(|it| it.peer));
-        cores::may_copies_take_time() && !state.are_ranks_idle && peers.len() <= self.peers_max
+        cores::may_copies_take_time() && !state.are_ranks_idle && !self.is_copy_urgent.load(Relaxed)
     }
 
     fn deal_out(&self, state: &mut State) {
         let limit = state.rate.limit().filter(|_| self.gives_way(state));
         deal_out(limit, &mut state.senders);
     }
+}
+
+/// A copy of a commit makes up for a loss, and one more than a snapshot needs replaces one that is late.
+fn is_any_urgent(are_of_commits: impl Iterator<Item = bool>, replicas: usize) -> bool {
+    (1..).zip(are_of_commits).any(|(count, is_of_commit)| is_of_commit || count >= replicas)
 }
 
 /// Those that rest get enough to begin with, should all of them do so before the next look.
@@ -118,9 +128,8 @@ fn deal_out(limit: Option<f64>, senders: &mut [Sender]) {
 
 impl Sender {
     fn new(socket: Weak<TcpStream>) -> Option<Self> {
-        let stream = socket.upgrade()?;
-        let (peer, counts) = (stream.peer_addr().ok()?.ip(), Counts::of(&tcp_info(&stream))?);
-        Some(Self { socket, peer, counts, is_busy: true, bytes_per_second_max: NO_LIMIT })
+        let counts = Counts::of(&tcp_info(&*socket.upgrade()?))?;
+        Some(Self { socket, counts, is_busy: true, bytes_per_second_max: NO_LIMIT })
     }
 
     /// Returns false once the connection has closed, or has turned out to be one that is left alone.
@@ -187,7 +196,6 @@ mod tests {
         let counts = Counts { arrived_bytes: 0, packets: 0, lost_packets: 0, has_backlog: false };
         let mut senders = [0, 1, 2].map(|index| Sender {
             socket: Arc::downgrade(&streams[index]),
-            peer: address.ip(),
             counts,
             is_busy: index > 0,
             bytes_per_second_max: NO_LIMIT,
@@ -198,6 +206,25 @@ mod tests {
         assert_eq!(limits(), [20_000_000, 30_000_000, 30_000_000]);
         deal_out(None, &mut senders);
         assert_eq!(limits(), at_first);
+    }
+
+    #[test]
+    fn a_repair_and_a_late_copys_replacement_are_urgent() {
+        let cases: [(&[bool], _, _); 6] = [
+            (&[], 2, false),
+            (&[false], 2, false),
+            (&[false, false], 3, false),
+            (&[false, false], 2, true),
+            (&[true], 2, true),
+            (&[false, true], 3, true),
+        ];
+        for (are_of_commits, replicas, is_urgent) in cases {
+            assert_eq!(
+                is_any_urgent(are_of_commits.iter().copied(), replicas),
+                is_urgent,
+                "{are_of_commits:?}"
+            );
+        }
     }
 
     #[test]
