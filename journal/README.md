@@ -16,7 +16,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [where-a-restore-goes](where-a-restore-goes.md) | Profiles of a restore: memory from rings, and a rollback on many threads |
 | [large-groups](large-groups.md) | What broke at each size |
 | [crowds](crowds.md) | How a thousand small machines keep from calling, and suspecting, each other all at once |
-| [copies-delay-messages](copies-delay-messages.md) | Why ranks on separate machines lose half their pace while the second copy travels, and what would cure it |
+| [copies-delay-messages](copies-delay-messages.md) | Why ranks on separate machines lose half their pace while the second copy travels, and why slower copies were set aside |
 | [busy-coordinator](busy-coordinator.md) | Why the coordinator of 500 machines was deposed, and why it now runs no ranks |
 | [slow-machines](slow-machines.md) | Telling a machine that limps from those that wait for it, and leaving it behind |
 | [far-copies](far-copies.md) | Keeping copies, and etcd's members, away from their neighbours |
