@@ -386,6 +386,71 @@ burst(); say(exists('warm'))";
     stops_or_finds_the_same("", lost, "rm warm", ("warm", "True"));
 }
 
+/// For redone work that goes far beyond the lost work, and `look`s at a file either before or after that.
+const AHEAD: &str = "def is_redone(): return exists(os.environ['TEST_CUES'] + '/done')
+def ahead(): burst('later', 1000); at('past')
+def look(): burst(); say(exists('warm'))
+def start(work): thread = threading.Thread(target=work); thread.start(); return thread";
+
+/// Has it go on to `past`, and commits three times there.
+fn commit_past_the_lost_work(job: &mut Job) {
+    ["saved", "lost"].iter().for_each(|it| job.cue(it));
+    job.prints("at past");
+    (0..3).for_each(|_| _ = job.snapshot_now());
+}
+
+/// B2031. Open MPI has a thread of its own, which never gets anywhere.
+#[test]
+fn the_journal_forgets_a_power_cut_once_the_only_thread_is_past_the_lost_work() {
+    let before = format!("{AHEAD}\nfrom mpi4py import MPI");
+    let Some((mut job, _disk)) = resume_after_a_power_cut(&before, "look()", "ahead(); start(look).join()")
+    else {
+        return;
+    };
+    let has_gap = |job: &Job| {
+        job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/lost/*/baselines"])).code == 0
+    };
+    assert!(has_gap(&job));
+    commit_past_the_lost_work(&mut job);
+    job.wait_until("a commit to drop the lost work's logs", |job| !has_gap(job));
+    shell(&job.sandbox, "rm warm");
+    job.cue("past");
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("work/result"), "True\nFalse\n");
+}
+
+/// B2031. The lost work has made the look at once, and the redone work makes it when the main thread is far beyond.
+fn a_late_look_stops_or_finds_the_same(lost: &str, redone: &str) {
+    let work = format!("if is_redone(): {redone}\nelse: {lost}");
+    let Some((mut job, _disk)) = resume_after_a_power_cut(AHEAD, &work, "") else { return };
+    commit_past_the_lost_work(&mut job);
+    shell(&job.sandbox, "rm warm");
+    job.cue("past");
+    let outcome = job.wait();
+    match outcome.code {
+        0 => assert_eq!(job.sandbox.read("work/result"), "True\n"),
+        _ => _ = outcome.exits_with(65).says("work/warm"),
+    }
+}
+
+#[test]
+fn but_not_while_a_thread_lives_that_may_have_taken_that_work_over() {
+    let redone =
+        "go = threading.Event(); late = start(lambda: go.wait() and look()); ahead(); go.set(); late.join()";
+    a_late_look_stops_or_finds_the_same("look()", redone);
+}
+
+#[test]
+fn nor_while_such_a_child_lives() {
+    let redone = "go = os.pipe(); os.fork() or (os.read(go[0], 1), look(), os._exit(0)); ahead(); os.write(go[1], b'.'); os.wait()";
+    a_late_look_stops_or_finds_the_same("look()", redone);
+}
+
+#[test]
+fn nor_if_another_thread_had_a_part_in_the_lost_work() {
+    a_late_look_stops_or_finds_the_same("start(look).join()", "ahead(); start(look).join()");
+}
+
 /// How a model can find out how many records `fd` has, at two bytes each.
 const COUNTS: [&str; 6] = [
     "len(os.pread(fd, 99, 0)) // 2",
