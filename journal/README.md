@@ -763,7 +763,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2015](bugs/bug-2015-settled-hangs-with-the-archive.md) | `files --settled` waits without a word while the archive hangs | open |
 | [B2016](bugs/bug-2016-no-list-after-a-run-by-ssh.md) | After a run by ssh, `files --settled` has no list | open |
 | [B2020](bugs/bug-2020-first-node-is-shut-down.md) | Under `job.sbatch`, shutting the first node down ends the batch job | fixed |
-| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | open |
+| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | partly fixed |
+| [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | A rank's memory grows in the soak | fixed |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | A sanitized program whose leak check is off is refused | open |
 | [B2050](bugs/bug-2050-snapshots-fail-on-slow-nfs.md) | On slow NFS, snapshots after a restore fail again and again | fixed |
 | [B2051](bugs/bug-2051-nfs-names-pass-for-taken-files.md) | On NFS, a loss stops a sound job at its `.nfs` files | fixed |

@@ -56,7 +56,7 @@ Opens did that before, and looks did not. A polled path's sync [is now the agent
 Snapshots back to back are the worst case, since each epoch needs its own baselines. In 40 steps of `files_at_random`'s program with an interval of 30 ms, four ranks waited for 951 such syncs over
 13 snapshots, against 431 over 7 at 4b149fb3. Of those, 390 were for 195 baselines. On ext4 and XFS a baseline now takes one sync.
 
-After a crash in a burst, the gap is kept for good, since another thread or a child may still be behind. One rank then reads the name records at each commit, to keep the list of the job's own changes.
+After a crash in a burst, the gap is kept [until no thread or child can be behind](bugs/bug-2031-journal-grows-with-each-name.md), which may be for good. Meanwhile one rank reads the name records at each commit, to keep the list of the job's own changes.
 
 **A stop flag that comes soon after a power cut** stops the run, and that stays. The disk has only a limit on the lost looks, so it is the same whether the redone look is a repeated one, which must miss the flag, or a new one, which must find it.
 Hiding the flag up to the limit was considered and not built: a model that ends before then would miss it with exit code 0. Syncing each look is option A above.

@@ -89,7 +89,7 @@ It goes strictly by what the bug's page shows:
 | [B2013](bugs/bug-2013-stand-in-is-missing-on-ssh-hosts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B2015](bugs/bug-2015-settled-hangs-with-the-archive.md) | **tried and failed** | A line of progress came after the call that hangs, and was taken out. |
 | [B2016](bugs/bug-2016-no-list-after-a-run-by-ssh.md) | not reached | No fix has been built. |
-| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | not reached | It has been traced by reading, and its page has the options. None was built. |
+| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | not reached | Fixed for a rank with one thread that passes the lost work. For the others, no way to forget was found that is provably safe. |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | not reached | Argued only: a signature with `--env` would trade this stop for a wrong result. |
 | [B2207](what-a-file-system-promises.md) | not reached | A lagging GPFS that only the program names gets a warning. Nothing has run on GPFS. |
@@ -110,5 +110,4 @@ It goes strictly by what the bug's page shows:
 | B2782 | not reached | By reading, `is_in_use` in `rollback/contents.rs` sees its own lock on NFS. It has no test. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. |
-| [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | not reached | Seen in one run, and not traced. |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | **tried and failed** | The first guess at the cause was wrong. |
