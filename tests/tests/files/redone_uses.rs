@@ -412,7 +412,10 @@ fn the_journal_forgets_a_power_cut_once_the_only_thread_is_past_the_lost_work() 
     };
     assert!(has_gap(&job));
     commit_past_the_lost_work(&mut job);
-    job.wait_until("a commit to drop the lost work's logs", |job| !has_gap(job));
+    job.wait_until("commits to drop the lost work's logs", |job| {
+        job.snapshot_now();
+        !has_gap(job)
+    });
     shell(&job.sandbox, "rm warm");
     job.cue("past");
     job.wait().exits_with(0);
