@@ -22,6 +22,11 @@ const PROBES_IN_DOUBT: u32 = 8;
 const FAR_PATIENCE: Duration = cutline_protocol::time::SILENCE.saturating_mul(3);
 /// Whoever has had no probe for so long has lost its caller.
 const ECHO_PATIENCE: Duration = Duration::from_secs(60);
+/// The coordinator has long since judged a link that has been slow for this long. Its probes would fill most of it, so from
+/// then on the rest is so many times as long as they take, up to a limit. See journal/nfs-in-guests.md.
+const JUDGED_AFTER: Duration = Duration::from_secs(60);
+const REST_FACTOR: u32 = 10;
+const REST_MAX: Duration = Duration::from_secs(20);
 
 /// One from far away, and the two neighbours, which a full switch between racks does not hold up.
 pub(super) fn choose_peers(roster: &[Member], me: &Member) -> Vec<String> {
@@ -77,7 +82,7 @@ pub(super) fn probe_for_ever(shared: &Weak<Shared>, network: &Network) {
     };
     let device = identify(std::fs::read_link("/proc/self/ns/net").ok());
     let (mut known, mut peers, mut rest) = (Vec::new(), <[Peer; 3]>::default(), ROUND);
-    let mut doubts = Doubts::default();
+    let (mut doubts, mut slow_since) = (Doubts::default(), None);
     loop {
         std::thread::sleep(rest);
         let Some(shared) = shared.upgrade() else { return };
@@ -87,6 +92,7 @@ pub(super) fn probe_for_ever(shared: &Weak<Shared>, network: &Network) {
                 |index| Peer { address: addresses.get(index).cloned().unwrap_or_default(), connection: None };
             (peers, known) = (std::array::from_fn(peer), addresses);
         }
+        let began = Instant::now();
         let passage = runtime.block_on(probe_best(network, &mut peers, doubts));
         let mut readings = lock(&shared.link);
         match passage {
@@ -95,8 +101,15 @@ pub(super) fn probe_for_ever(shared: &Weak<Shared>, network: &Network) {
             None => *readings = Default::default(),
         }
         doubts = Doubts::after(passage, &readings);
-        rest = readings.rest();
+        slow_since = slow_since.or(Some(began)).filter(|_| passage.is_none_or(|it| it.1 > SATURATED_AFTER));
+        rest = rest_after(&readings, began.elapsed(), slow_since.unwrap_or(began).elapsed());
     }
+}
+
+/// How long to wait after probes that took `spent`. None has been quick for the time `slow_for`.
+fn rest_after(readings: &Readings, spent: Duration, slow_for: Duration) -> Duration {
+    let is_judged = slow_for > JUDGED_AFTER && readings.are_all_slow();
+    readings.rest().max(if is_judged { REST_MAX.min(spent * REST_FACTOR) } else { Duration::ZERO })
 }
 
 /// Leaves the best peer first.
@@ -223,6 +236,20 @@ mod tests {
             }
         };
         tokio::time::timeout(ROUND * 40, waiting).await.expect("the link passes for well");
+    }
+
+    #[test]
+    fn only_a_link_that_has_long_been_slow_is_probed_more_seldom() {
+        let (mut readings, long) = (Readings::default(), JUDGED_AFTER * 2);
+        for _ in 0..Readings::KEPT {
+            assert!(rest_after(&readings, ROUND, long) < ROUND * 4);
+            readings.add(0, 1000, ROUND, true);
+        }
+        assert_eq!(rest_after(&readings, ROUND, long), ROUND * REST_FACTOR);
+        assert_eq!(rest_after(&readings, FAR_PATIENCE * 9, long), REST_MAX);
+        assert!(rest_after(&readings, ROUND, JUDGED_AFTER / 2) < ROUND * 4);
+        readings.add(0, 1000, SATURATED_AFTER, false);
+        assert!(rest_after(&readings, ROUND, long) < ROUND * 4);
     }
 
     #[tokio::test]

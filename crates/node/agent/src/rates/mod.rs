@@ -118,6 +118,10 @@ impl Readings {
         self.0.iter().any(|it| it.is_saturated)
     }
 
+    fn are_all_slow(&self) -> bool {
+        self.0.len() == Self::KEPT && self.0.iter().all(|it| it.is_saturated)
+    }
+
     fn rest(&self) -> Duration {
         until_next(if self.0.front().is_some_and(|it| it.is_saturated) { ROUND } else { PROBE_EVERY })
     }
