@@ -12,6 +12,10 @@ pub(super) fn patiently<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> 
     let began = Instant::now();
     loop {
         if let Some(answer) = probe() {
+            // Shown if the test fails later, or with `--nocapture`.
+            if began.elapsed() > PATIENCE / 100 {
+                eprintln!("waited {:.0?} for {what}", began.elapsed());
+            }
             return answer;
         }
         assert!(began.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain for {what}");
