@@ -817,5 +817,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | With `--store archive`, held ranks hardly advance | open; the pause now shows it |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
+| [B2782](bugs/bug-2782-a-rollback-sees-its-own-lock.md) | On NFS, a restore warned that closed files were open or locked | fixed |
+| [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | A returning NFS client can overwrite other programs' lines in a log that was set aside | open |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | open |

@@ -56,6 +56,8 @@ fn a_client_is_killed(version: NfsVersion) {
     cluster.is_restored();
     cluster.finish_without(&[victim]);
     cluster.assert_as_plain();
+    // B2782
+    assert!(!cluster.stderr().contains("open or locked"));
 }
 
 fn a_frozen_client_wakes_while_the_job_goes_on_without_it(version: NfsVersion) {

@@ -94,7 +94,7 @@ fn a_rename_begins_after_the_cut(version: NfsVersion) {
 }
 
 /// The colleague's second line lies where the client's cached lines belong. By default the restore stops at that line, since
-/// it cannot tell whose it is, and advises `--if-taken redo`.
+/// it cannot tell whose it is, and advises `--if-taken redo`. This does not hold yet for the log that is set aside (B2810).
 fn appends_to_a_shared_log_are_cached(version: NfsVersion) {
     let (mut cluster, rank) = likewise_with_if_taken("redo", version);
     let (victim, spare) = (cluster.client_of(rank), cluster.spare());

@@ -149,24 +149,45 @@ pub(super) fn copy_from(base: &File, len_bytes: u64, inode: &Inode) -> io::Resul
     disk::copy_keeping_holes(base, &open_to_write(inode, OFlags::empty())?, len_bytes)
 }
 
+/// Whether other processes have a file.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Use {
+    None,
+    /// No process has a lock, but the file is on a server, and other machines may have it open or in their caches.
+    Unknown,
+    Seen,
+}
+
+impl From<bool> for Use {
+    fn from(is_seen: bool) -> Self {
+        if is_seen { Self::Seen } else { Self::None }
+    }
+}
+
 /// Whether another process has a lock on the file, or, if that counts, has it open on this machine.
-pub(super) fn is_in_use(path: &Path, counts_readers: bool) -> io::Result<bool> {
+pub(super) fn find_use(path: &Path, counts_readers: bool) -> io::Result<Use> {
     let file = match File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path) {
         Ok(file) => file,
         // Somebody has a lease on it, or is running it.
         Err(error) if matches!(error.raw_os_error(), Some(libc::EWOULDBLOCK | libc::ETXTBSY)) => {
-            return Ok(true);
+            return Ok(Use::Seen);
         }
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            return Ok(counts_readers && is_being_read(path));
+            return Ok((counts_readers && is_being_read(path)).into());
         }
         Err(error) => return Err(error),
     };
     // Any other error means that the file system has no such locks, so nobody holds one.
-    let is_locked = rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive)
-        == Err(rustix::io::Errno::AGAIN)
+    let has_record_lock =
         || matches!(rustix::process::fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)), Ok(Some(_)));
-    Ok(is_locked || (counts_readers && is_refused(&file, libc::F_WRLCK)))
+    let is_locked = has_record_lock()
+        || rustix::fs::flock(&file, FlockOperation::NonBlockingLockExclusive)
+            == Err(rustix::io::Errno::AGAIN);
+    if is_locked || (counts_readers && is_refused(&file, libc::F_WRLCK)) {
+        return Ok(Use::Seen);
+    }
+    // NFS and SMB have made a record lock of our own `flock`.
+    Ok(if has_record_lock() { Use::Unknown } else { Use::None })
 }
 
 /// Whether other processes of this machine have the file open, and all of them only for reading.

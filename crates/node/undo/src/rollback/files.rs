@@ -3,7 +3,7 @@
 //! A file is repaired in place only if nobody else may hold it. If an outsider has moved, edited or locked it, or a
 //! lost machine may have writes to it in its cache, a new inode is built from the old one and the saved bytes.
 
-use super::contents;
+use super::contents::{self, Use};
 use super::names::Names;
 use super::notice::Notice;
 use super::ownership::Ownership;
@@ -260,17 +260,15 @@ impl Plan {
             && !ownership.is_log(self.id)
             && status.size_bytes() > self.size_bytes();
         drop(inode);
-        let is_in_use = !is_moved
-            && !needs_fence
-            && ownership.was_changed(self.id)
-            && match ownership.is_log(self.id) {
-                true => counts_readers && !is_shared_log && contents::is_being_read(&source),
-                false => contents::is_in_use(&source, counts_readers).map_err(&failed)?,
-            };
-        if is_in_use {
+        let others = match ownership.is_log(self.id) {
+            _ if is_moved || needs_fence || !ownership.was_changed(self.id) => Use::None,
+            true => (counts_readers && !is_shared_log && contents::is_being_read(&source)).into(),
+            false => contents::find_use(&source, counts_readers).map_err(&failed)?,
+        };
+        if others == Use::Seen {
             self.notice = Some(Notice::InUse(path.clone()));
         }
-        self.is_rebuilt = is_moved || needs_fence || is_in_use || may_be_read;
+        self.is_rebuilt = is_moved || needs_fence || others != Use::None || may_be_read;
         Ok(())
     }
 
