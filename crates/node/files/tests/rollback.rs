@@ -74,6 +74,27 @@ fn so_it_is_if_a_rank_has_missed_a_snapshot() {
     }
 }
 
+/// B2790.
+#[test]
+fn an_input_that_a_slower_rank_has_not_replaced_again_is_no_second_answer() {
+    for change in ["append a more", "append draft new; rename draft a", "rename b a"] {
+        for look in ["stat a", "consult a"] {
+            let stage = Stage::with_inputs(0);
+            let mut node = stage.sharing_node();
+            let mut ranks = node.start(2, Epoch(0));
+            stage::cut(&mut ranks, Epoch(1));
+            change.split("; ").chain(["append log line"]).for_each(|order| drop(ranks[1].ask(order)));
+            ranks[0].ask(look);
+            drop(ranks);
+            node.rewind(Epoch(1)).unwrap();
+            let mut ranks = node.start(2, Epoch(1));
+            for order in [look, "append log line", look] {
+                assert!(ranks[0].survives(order), "{change}; {look}");
+            }
+        }
+    }
+}
+
 #[test]
 fn an_old_file_does_not_pass_for_new_under_a_name_that_a_rank_in_another_epoch_has_used() {
     for (giver, verb) in [(0, "rename"), (1, "rename"), (0, "link"), (1, "link")] {
