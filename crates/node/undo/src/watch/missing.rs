@@ -11,6 +11,7 @@ use crate::identity::{Inode, RawPath, Status, kernel_name};
 use crate::records::random;
 use crate::rollback::Notice;
 use cutline_private::Anchor;
+use cutline_protocol::Epoch;
 use rustix::fd::AsFd;
 use std::fs::{self, File};
 use std::io;
@@ -27,6 +28,9 @@ impl Watch {
     /// Fails unless the name leads to the job's file, or the job has no more need of that. True in the first case.
     pub(super) fn check_name(&self, mark: &mut Mark, how: Use, lease: Lease) -> io::Result<bool> {
         let Some(kept) = mark.missing()? else { return Ok(mark.state.kept.is_some()) };
+        if self.let_go_if_displaced(mark)? {
+            return Ok(false);
+        }
         if kept.stage == Stage::Finished {
             // The job may go on in what a script has put there, as in a plain run.
             return mark.occupant()?.map_or(Ok(()), |_| self.end_at(mark)).map(|()| false);
@@ -39,6 +43,18 @@ impl Watch {
             return lease().and_then(|()| self.journal.note_taken(&mark.path)).map(|()| false);
         }
         Err(self.report_taken(mark, lease))
+    }
+
+    /// True if the job itself has taken the name from its file. The watch on a path ends before such a call, but that call
+    /// may have known the directory by the path that it had before another process moved it.
+    pub(super) fn let_go_if_displaced(&self, mark: &mut Mark) -> io::Result<bool> {
+        let kept = mark.state.kept.filter(|_| mark.state.is_in_moved_directory);
+        let Some((kept, name)) = kept.and_then(|it| Some((it, crate::reads::name_at(&mark.path)?))) else {
+            return Ok(false);
+        };
+        let work = self.journal.work(self.incarnation, Epoch(0)..Epoch(u64::MAX))?;
+        let is_displaced = work.last_call(&name)?.is_some_and(|(_, left)| left != Some(kept.file));
+        is_displaced.then(|| self.let_go(mark)).transpose().map(|_| is_displaced)
     }
 
     pub(super) fn report_taken(&self, mark: &mut Mark, lease: Lease) -> io::Error {

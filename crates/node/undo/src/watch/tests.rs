@@ -2,7 +2,7 @@ use super::agent::LINGER_SNAPSHOTS;
 use super::job::CLOSES_BEYOND_MAX;
 use super::*;
 use crate::identity::Inode;
-use crate::{Reach, Recorder, Writer, WriterState};
+use crate::{Intent, Reach, Recorder, Writer, WriterState};
 use cutline_protocol::{Block, Epoch, Rank, Secret};
 use rustix::fd::{AsFd, OwnedFd};
 use std::collections::BTreeSet;
@@ -199,6 +199,41 @@ impl Writer for Meddler {
 
     fn keep(&self, fd: OwnedFd) -> io::Result<Box<dyn AsFd + Send>> {
         Ok(Box::new(fd))
+    }
+}
+
+/// B2791. The call has begun while its directory was still `old`, so it has not ended the watch on `new/hist`.
+#[test]
+fn a_call_whose_directory_is_moved_meanwhile_is_not_taken_for_a_scripts() {
+    for (is_the_jobs, is_replaced) in [(true, false), (true, true), (false, false), (false, true)] {
+        let scene = Scene::after_a_loss();
+        let [old, new, path] = ["old", "new", "new/hist"].map(|it| scene.path(it));
+        let lost = LostWork { size_bytes: 4, closes: 2, incarnation: Incarnation(1), ..LostWork::default() };
+        scene.watch(2).add_all(Epoch(0), &[(path.clone(), lost)].into()).unwrap();
+        fs::create_dir(&old).unwrap();
+        let (directory, mut watch) = (Inode::open(&old).unwrap().unwrap(), scene.watch(2));
+        let writer = Box::new(Meddler { path: path.clone(), questions_left: Arc::default() });
+        let who = (Incarnation(2), Rank(0), Block(0));
+        let mut recorder = Recorder::new(scene.journal.clone(), who, writer).unwrap();
+        let mut call = |intent, is_recorded: bool, change: &dyn Fn() -> io::Result<()>| {
+            let turn = is_recorded.then(|| recorder.begin_turn((&directory, "hist".as_ref()), intent, None));
+            change().unwrap();
+            turn.into_iter().for_each(|it| recorder.end_turn(&directory, &mut it.unwrap(), true).unwrap());
+        };
+        call(Intent::Fill, true, &|| fs::write(old.join("hist"), "1"));
+        watch.end_below((&old, &new), LEASE).and_then(|()| fs::rename(&old, &new)).unwrap();
+        let hold = || watch.hold(&Inode::open(&path)?.unwrap(), LEASE);
+        assert!(hold().unwrap().is_some());
+        let outcome = if is_replaced {
+            fs::write(scene.path("draft"), "").unwrap();
+            call(Intent::Fill, is_the_jobs, &|| fs::rename(scene.path("draft"), &path));
+            hold().map(drop)
+        } else {
+            call(Intent::Empty, is_the_jobs, &|| fs::remove_file(&path));
+            watch.check(&path, LEASE).map(drop)
+        };
+        let is_taken = outcome.err().map(|it| Taken::is_behind(&it));
+        assert_eq!(is_taken, (!is_the_jobs).then_some(true), "{is_replaced}");
     }
 }
 
