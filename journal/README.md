@@ -169,6 +169,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [nfs-in-guests](nfs-in-guests.md) | Testing on a real NFS server, in emulated machines |
 | [system-test-pacing](system-test-pacing.md) | Keeping a test's job alive until its faults have struck |
 | [scheduling-ci](scheduling-ci.md) | Running the stages and the tests side by side |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | What repeating the new tests under load has found |
 | [example-weather](example-weather.md) | Making the example climate show any wrong bit |
 | [baseline](baseline.md) | The version that later ones are measured against |
 | [measuring-overhead](measuring-overhead.md) | Measuring half a percent on a machine that wanders by five |
@@ -818,4 +819,6 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | On MooseFS, a restore can wait 30 s for a file that another client is writing | open |
 | [B2744](bugs/bug-2744-own-growth-is-forbidden.md) | A job that is alone stops at its own file after a second power cut | fixed |
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
+| [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
+| [B2790, B2791](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | open |

@@ -22,4 +22,4 @@ idle, hung. Now every poll or probe that finds nothing counts, and time spent aw
 ## A flood on a starved machine
 
 With a load of 150 on 32 cores, the test of a slow receiver failed once, at 33 MiB against its 32. The same program grew by 20-46 MiB in five runs of 40a6da01, and by 16-51 in five with the shortcut, with
-or without snapshots. The likely cause is that the poll after each probe counts as a wait, so that a receiver which is descheduled for long enough grants more credit. It was not traced further, and the test is unchanged.
+or without snapshots. The likely cause is that the poll after each probe counts as a wait, so that a receiver which is descheduled for long enough grants more credit. That has since been [traced and mended](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md), and the test is unchanged.

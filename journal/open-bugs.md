@@ -109,6 +109,5 @@ It goes strictly by what the bug's page shows:
 | [B2781](copies-delay-messages.md) | not reached | The cause is shown, and a cure was tried by hand. It has no test. |
 | B2782 | not reached | By reading, `is_in_use` in `rollback/contents.rs` sees its own lock on NFS. It has no test. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
-| [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. |
+| [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
 | [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | not reached | Seen in one run, and not traced. |
-| [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | **tried and failed** | The first guess at the cause was wrong. |

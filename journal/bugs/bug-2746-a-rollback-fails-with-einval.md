@@ -1,7 +1,7 @@
 # B2746: A rollback failed once with `EINVAL` from a sync (open)
 
 **Found by** independent testing with random faults, on ext4 on a loop device, beside an archiver. It came in the resume after the command had been killed, without a power cut, on a heavily loaded machine.
-The message was "cannot roll back JOURNAL: what was written could not be synced: Invalid argument". The next attempt worked, and the result was right. The message does not name what was being synced.
+The message was "cannot roll back JOURNAL: what was written could not be synced: Invalid argument". The next attempt worked, and the result was right. The message did not name what was being synced.
 
 **What reading has shown.** The cause was not found. A sync gives that error for anything in `/proc`, and two ways lead there:
 
@@ -9,4 +9,4 @@ The message was "cannot roll back JOURNAL: what was written could not be synced:
 - A rollback reaches its journal as `/proc/self/fd/N`. `nearest_directory` follows no link and passes over every error, so it ends at `/proc/self/fd` for a path that has no directory of its own below that.
   It is used for more than 512 paths at once, and for those that cannot be opened. No caller was found that gives it such a path, unless an `open` fails for a moment, as for want of descriptors.
 
-The next step is to have the error name the file.
+The error now names the file or the directory, so the next case will tell.

@@ -50,7 +50,9 @@ fn result(mut job: Job) -> String {
 #[test]
 fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_and_a_commit_in_between() {
     for stage in ["echo $n >next; mv next forcing", "echo $n >forcing", "echo $n >m$n; ln -sf m$n forcing"] {
-        let months = model("for n in 1 2 3 4; do at m$n; cat forcing >&5; done; at lost");
+        let count_naps = "sleep() { : >$TEST_CUES/nap.$((++naps)); command sleep $1; }";
+        let months =
+            model(&format!("{count_naps}; for n in 1 2 3 4; do at m$n; cat forcing >&5; done; at lost"));
         let mut job = redoing(&months).start();
         for month in 1..=3 {
             shell(&job, &format!("n={month}; {stage}"));
@@ -65,6 +67,10 @@ fn forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_a
         lose(&mut job);
         ["m3", "m4"].iter().for_each(|name| job.cue(name));
         job.wait_until("April", |job| job.sandbox.read("work/result").len() == 8);
+        // Each `sleep` of the lost work has loaded the C library, and that is to be redone too.
+        let cues = |job: &Job| std::fs::read_dir(job.sandbox.path("cues")).unwrap().count();
+        let so_far = cues(&job);
+        job.wait_until("more naps than the lost work has had", |job| cues(job) > so_far);
         // Nothing is left to redo, so the logs of the lost work go.
         let kept = "while [ -n \"$(ls .cutline-*/lost)\" ]; do sleep 0.05; done";
         (0..2).for_each(|_| _ = job.snapshot_now());
