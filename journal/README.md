@@ -175,6 +175,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [set-aside-data-path](set-aside-data-path.md) | A rewrite that did not land, and why |
 | [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | Which bug was behind each |
 | [work-that-did-not-land](work-that-did-not-land.md) | Where process trees and the speed work are kept, and what became of their bugs |
+| [reading-the-manual](reading-the-manual.md), [details-behind-the-manual](details-behind-the-manual.md) | What a new reader made of the manual under Slurm, and the thresholds that it leaves out |
 | [early-performance](early-performance.md), [early-scaling](early-scaling.md) | Measurements of earlier builds, which stood in the manual |
 | [file-costs](file-costs.md) | What a rank's file calls cost: earlier measurements, the records on shared pads, and designs that were not built |
 | [early-testing](early-testing.md), [changes-before-the-first-release](changes-before-the-first-release.md) | What the first tests found, and what each fix cost |

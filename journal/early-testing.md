@@ -24,7 +24,7 @@ how to run it, which of it bears on each promise, and what it has found.
 
 The times are as of 493d1ef. [promise-checks.md](promise-checks.md) has the results of the longer runs since.
 
-In the [simulator](../docs/design/simulator.md) a seed replays exactly. On real processes it fixes the faults, and the machine adds
+In the [simulator](../tools/sim/README.md) a seed replays exactly. On real processes it fixes the faults, and the machine adds
 the timing, so what is replayed there is the record: `CUTLINE_KEEP=1` leaves it in the test's folder, under `record`.
 Without root, the tests of network faults and full disks run in a user namespace. Chaos needs root for its network
 faults and for disks that lose power, and so does MooseFS. What a machine cannot do is left out with a notice, or, where
@@ -164,7 +164,7 @@ P12-P14, P16 and P18 in every seed.
 
 **Not shown.** No test holds P7, since it depends on the machine; [performance.md](early-performance.md) says when it has
 passed and when not. P9's 1,000 nodes are held by tests only in the simulator; the [real runs](early-scaling.md) are made by hand. The soak has a reference run's counts, but not its size or length.
-The exhaustive search has [bounds](../docs/design/simulator.md#the-four-kinds-of-run), and etcd's memory is flat only after its first 5,000 writes.
+The exhaustive search has [bounds](../tools/sim/README.md#the-four-kinds-of-run), and etcd's memory is flat only after its first 5,000 writes.
 
 ## The checks can fail
 
