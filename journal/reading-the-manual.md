@@ -40,5 +40,5 @@ The last message about kept files came once from each node, word for word.
 | Option | Verdict |
 |---|---|
 | Shorten the sentences further | Rejected. That is how the list of known issues had become unreadable. |
-| Move thresholds and special cases to [a page of the journal](details-behind-the-manual.md), and the simulator and the table of promises beside their code | Chosen. It took about 2,800 words out, and the explanations that were missing put 600 back. |
+| Move thresholds and special cases to [a page of the journal](details-behind-the-manual.md), and the simulator and the table of promises beside their code | Chosen. With the missing explanations added, the manual went from 44,600 words to about 42,500. |
 | Drop the architecture's walks through the code, the glossary's second table or the methods of the benchmarks | Rejected. Each is the only place for its facts, so the aim of 40,000 words is missed by about 6%. |
