@@ -92,6 +92,9 @@ It goes strictly by what the bug's page shows:
 | [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | not reached | It has been traced by reading, and its page has the options. None was built. |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | not reached | Argued only: a signature with `--env` would trade this stop for a wrong result. |
+| B2830 | not reached | Each taking during a rollback counts as a failed restore, and sixteen of those stop the run. The same script did not stop 6651ccef. It has no case in `tests/known-issues`. |
+| B2831 | not reached | `tests/generated/product.py --server --every log read edit before` shows it in four cases of four. 6651ccef has it too. |
+| B2832 | not reached | `tests/generated/product.py --server --every chmod stat mode after,committed` shows it in eight cases of eight. 6651ccef has it too. |
 | [B2207](what-a-file-system-promises.md) | not reached | A lagging GPFS that only the program names gets a warning. Nothing has run on GPFS. |
 | [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reproduced | Cutline's own reads are mended. Twelve protected runs of XIOS and two of a small program on NFS were right, which proves no cure. |
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |

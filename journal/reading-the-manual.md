@@ -31,7 +31,7 @@ Each case ran once. Every file was compared with that of plain `mpirun`, except 
 ## What the runs found
 
 On MooseFS, clients that create one file at the same instant can get `EEXIST` from an `open` without `O_EXCL`. Three clients that raced for 200 names got it 241 times.
-One node of five therefore left a job at its start, over the file of `--events`. That may be the cause of [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) too.
+One node of five therefore left a job at its start, over the file of `--events`. cutline now opens such a file again. That may also have been the cause of [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md).
 
 The last message about kept files came once from each node, word for word.
 
