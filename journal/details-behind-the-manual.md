@@ -6,7 +6,7 @@ the code. They were true of b41065e5.
 ## Channels
 
 Each peer has 512 KiB of credit. Above 128 ranks, the senders to one rank share 64 MiB (`credit.rs`). A receiver that waits while a sender is out of credit
-doubles that credit, more slowly the more it already holds. Short messages within a node take a shortcut (`shortcut.rs`), and a waiting thread spins, yields and then sleeps (`idle.rs`).
+doubles that credit, more slowly the more it already holds. One that is still working off older messages is only slow, and does not count as waiting. Short messages within a node take a shortcut (`shortcut.rs`), and a waiting thread spins, yields and then sleeps (`idle.rs`).
 
 A rank that is late for its cut sets up to 32 MiB of messages aside (`held.rs`). Its peers hold it back when their record of it reaches 64 MiB. If that lasts 50 ms, the snapshot is aborted. A snapshot is also
 aborted if a record piles up in memory: 128 MiB ahead of the checkpointer, or 256 MiB ahead of the disk.
