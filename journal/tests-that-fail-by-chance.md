@@ -5,7 +5,7 @@
 | Test | What was found | What was done |
 |---|---|---|
 | `a_slow_receiver_holds_its_senders_back_instead_of_growing` | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | The product was mended. |
-| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | [B2790 and B2791](bugs/bug-2790-own-change-passes-for-an-answer.md) | The product was mended. |
+| `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest` | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | The product was mended. |
 | `forcing_that_is_staged_under_one_name_is_read_month_by_month_through_losses_and_a_commit_in_between` | Each `sleep` of its model loads the C library, which the log of reads counts. If the lost work had slept more often than the redone work, its log rightly stayed. A pause before the loss shows that every time. | The test now waits until the model has slept more often. The log must still go within two snapshots. |
 | `a_trial_leaves_the_directory_alone_and_says_whether_cutline_pays` | It has not failed. But its verdicts held only for an overhead between -50% and 160%, which is measured in 1.3 s. Under load we saw -5% to 37%. | Neither verdict depends on the measured overhead now. |
 | `proc_shows_no_difference_after_a_restore_that_is_not_listed` | It fails if anybody mounts something on the machine meanwhile, as some cases of `make known-issues` do. The suite's own mounts are private. | Nothing. Do not run the two side by side. |

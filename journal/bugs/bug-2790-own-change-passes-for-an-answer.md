@@ -1,7 +1,7 @@
-# B2790 and B2791: Ranks that race for the same names were taken for a script (fixed)
+# B2790 to B2792: Ranks that race for the same names were taken for a script (fixed)
 
 **Found by** `whatever_was_done_after_the_cut_is_undone_and_so_is_all_the_rest`, which failed in 17 of 71 runs, seven at once on seven cores. Its two ranks change the same names at random.
-Neither bug gave a wrong result. Each stopped or restored a job that was alone.
+Each bug stopped or restored a job that was alone.
 
 ## B2790: The job's own change passed for an answer (16 failures)
 **The cause.** In the lost work, a rank had looked at a name that another rank had just written or replaced. In the redone work the other rank was behind, so the look showed the snapshot's file, as it should.
@@ -25,3 +25,11 @@ came under the watch on `x/a`. When the first rank's rename went through, that n
 Those records go by the directory's identity, and not by its path. The test is `a_call_whose_directory_is_moved_meanwhile_is_not_taken_for_a_scripts`.
 
 **Rejected.** The call could ask for its directory's path again. But the directory can still move between that question and the call.
+
+## B2792: A second directory under one name passed for another program's (two failures in 105 runs after those fixes)
+**The cause.** The job had made `x/z`, moved it away and made it again. Only the first thing that is put under a name in an epoch has a record `placed`, so the second directory did not count as the job's. It was empty
+and newer than the rollback, which seemed to prove that somebody had removed a file that the lost work had seen under that path. An open then stopped the run, and a `stat` was shown the file although it was not there.
+
+**Fix.** `is_unexplained` also asks what the job's last call has left under each name. The test is `a_second_directory_that_the_job_makes_under_one_name_is_its_own_too`.
+
+**Left, by reading.** A directory does not count as the job's in the instant between another rank's `mkdir` and the record of it. To excuse every call that is under way would hide a script's removal in a busy job.

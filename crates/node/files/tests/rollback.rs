@@ -95,6 +95,23 @@ fn an_input_that_a_slower_rank_has_not_replaced_again_is_no_second_answer() {
     }
 }
 
+/// B2792.
+#[test]
+fn a_second_directory_that_the_job_makes_under_one_name_is_its_own_too() {
+    let stage = Stage::with_inputs(0);
+    let mut node = stage.sharing_node();
+    let mut ranks = node.start(2, Epoch(0));
+    stage::cut(&mut ranks, Epoch(1));
+    ranks[1].ask("rename x out");
+    assert_ne!(ranks[0].ask("stat out/a"), "none");
+    drop(ranks);
+    node.rewind(Epoch(1)).unwrap();
+    let mut ranks = node.start(2, Epoch(1));
+    // In another tick of the clock that stamps files than the rollback.
+    ["idle 20", "mkdir out", "rename out first", "mkdir out"].iter().for_each(|it| drop(ranks[1].ask(it)));
+    assert_eq!(ranks[0].ask("stat out/a"), "none");
+}
+
 #[test]
 fn an_old_file_does_not_pass_for_new_under_a_name_that_a_rank_in_another_epoch_has_used() {
     for (giver, verb) in [(0, "rename"), (1, "rename"), (0, "link"), (1, "link")] {

@@ -304,7 +304,15 @@ impl Journal {
             return Ok(false);
         }
         let is_explained = Past::read(self, self.epochs_from(Epoch(target))?, &Own::KINDS).and_then(|past| {
-            Ok(past.all_names().any(|it| it.0.directory == directory) || made_in(&past)?.contains(&directory))
+            // Only the first directory that the job has put under a name in an epoch is among those that it has `made_in` it.
+            let is_made_later = || {
+                let filled = self.work(incarnation, Epoch(target)..Epoch(u64::MAX))?.fillings()?;
+                let was_found = past.all_names().any(|it| it.1 == Entry::Directory(directory));
+                io::Result::Ok(!was_found && filled.iter().any(|it| it.1 == directory))
+            };
+            Ok(past.all_names().any(|it| it.0.directory == directory)
+                || made_in(&past)?.contains(&directory)
+                || is_made_later()?)
         });
         Ok(self.floor()? <= Epoch(target) && !is_explained?)
     }
