@@ -26,10 +26,12 @@ Those records go by the directory's identity, and not by its path. The test is `
 
 **Rejected.** The call could ask for its directory's path again. But the directory can still move between that question and the call.
 
-## B2792: A second directory under one name passed for another program's (two failures in 105 runs after those fixes)
+## B2792: A second directory under one name passed for another program's (two failures in 111 runs after those fixes)
 **The cause.** The job had made `x/z`, moved it away and made it again. Only the first thing that is put under a name in an epoch has a record `placed`, so the second directory did not count as the job's. It was empty
 and newer than the rollback, which seemed to prove that somebody had removed a file that the lost work had seen under that path. An open then stopped the run, and a `stat` was shown the file although it was not there.
 
 **Fix.** `is_unexplained` also asks what the job's last call has left under each name. The test is `a_second_directory_that_the_job_makes_under_one_name_is_its_own_too`.
 
 **Left, by reading.** A directory does not count as the job's in the instant between another rank's `mkdir` and the record of it. To excuse every call that is under way would hide a script's removal in a busy job.
+
+With all three fixes, the test passed 173 runs of 173, seven at once on seven cores.
