@@ -2,6 +2,7 @@
 
 **Found by** `make soak` on 40a6da01. Load stretched the run to 90 minutes, so the program used more names than usual. It was stopped at 84 restores and about 2,935 of 3,024 commits, and its checker never ran.
 The checker's rule `flat` was applied to the gauges by hand. A rank's memory went from 12,420 to 17,508 KiB, and at rest from 13.4 to 21.3 MB.
+A whole run on b41065e5 held every other promise, and failed here alone: "rank memory KiB throughout grew from 12656 to 16412".
 
 **Cause.** There were two.
 
