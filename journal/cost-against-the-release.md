@@ -61,3 +61,12 @@ So a better meter stands in the way as much as the copying does. The three runs 
 | new | 2.40, 2.36, 2.19 | **1.13, 1.16, 1.23** | 19.9, 18.5, 19.9 | 1.79, 1.51, 1.66 | **0.48, 0.37, 0.37** |
 
 History and the empty restore have become slower, and neither cause was traced. Through shared memory, the runs' median latencies were 1.05 to 1.19 times stock's, against 1.18 to 2.13, and their rates 0.61 to 0.73, against 0.45 to 0.51.
+
+## What an append costs: b41065e5
+
+Two ranks each made 8,192 appends of 256 MB in all, without snapshots, under `perf` on a loaded machine. Both were release builds, run once and at the same time. A rank's appends took 0.52 s of processor
+time on 6651ccef and 0.67 s now. In a run without `perf` they took 0.47 s now, and 0.13 s under stock MPI. The largest new part is the seal, which is set before and after each append: 60 ms for `fsetxattr`, and 9 ms for more `statx`.
+With snapshots, the look for room adds 18 ms for `fstatfs`. The rest is spread thinly. The first setting of the seal is what keeps an interrupted write from passing for an edit, so nothing was changed.
+
+That is about 3% of the benchmark's time, and so does not explain all of the loss. With an interval of one second, the new build also committed 17 snapshots where the old one committed 6, so the
+benchmark may now pay for more of them. That was not checked on a quiet machine.

@@ -72,3 +72,24 @@ The same test found that a node which needed more than a quarter of a minute to 
 A restore after a power cut took 3-5 s on version 3 and 30 s on version 4.2, which is the lease. Only the server can shorten that.
 cutline cannot see what a call is waiting for, so a restore that takes more than five seconds says that it *may* be this, if the working
 directory is on such a mount, and gives the lease that the kernel reports.
+
+## How near the waits come to their limit
+
+These are the seconds of `a_client_that_was_cut_off_returns_after_the_end::version_3`, whose waits may each take 420. The machine's load was 100 to 400, and all runs passed. The runs with one letter ran at the same time, on four cores.
+
+| Run | Share of a core for each guest | First step | Snapshot | Five steps | Restore | The rest of the job | All |
+|---|---|---|---|---|---|---|---|
+| b41065e5 | about half | 23 | 43 | 23 | 101 | 243 | 477 |
+| A, b41065e5 | about 0.4 | 48 | 149 | 183 | 75 | 279 | 793 |
+| A, fewer probes | about 0.4 | 43 | 52 | 27 | 157 | 270 | 613 |
+| B, b41065e5 | about 0.45 | 47 | 51 | 90 | 149 | 238 | 620 |
+| B, fewer probes | about 0.45 | 47 | 50 | 27 | 125 | 228 | 531 |
+| Fewer probes | four cores for the test alone | 22 | 27 | 14 | 82 | 183 | 361 |
+
+The last wait covers 31 steps and the job's end, which takes about 50 s of it. A rank makes over 120 requests in a step that replaces files, and the emulated server answers about 150 in a second.
+
+`perf` in the guests showed that the agents spent about a quarter of each client on measuring its link. An emulated link is always saturated, and a saturated link was probed with three peers in every second.
+A real link of 10 Mbit/s would be kept as busy. So once a link has been slow for a minute, which is after the coordinator's verdict, the rest is ten times as long as the probes, and at most 20 s.
+The probing threads then took 2 s in a minute or so, and no longer 7 to 11. The price is that the recovery of such a link is noticed up to 20 s later.
+
+**No gain in the longest wait is shown.** In A and B the old build also lost its coordinator once without any fault, which cost it a further restore, and the new one did not. Two pairs are too few to call that the cause.
