@@ -24,6 +24,8 @@ came under the watch on `x/a`. When the first rank's rename went through, that n
 **Fix.** In a directory that the job has moved, a name counts as taken only if the job's last call on that entry has left the watched file there, or if there has been no such call (`let_go_if_displaced`).
 Those records go by the directory's identity, and not by its path. The test is `a_call_whose_directory_is_moved_meanwhile_is_not_taken_for_a_scripts`.
 
+A reader found that the first form of this rule also excused a script that takes a file during its creation, since that call then records no file. Such a call now displaces nothing.
+
 **Rejected.** The call could ask for its directory's path again. But the directory can still move between that question and the call.
 
 ## B2792: A second directory under one name passed for another program's (two failures in 111 runs after those fixes)

@@ -30,7 +30,14 @@ impl Work<'_> {
         Ok(Story::of(&self.epochs, name)?.latest().last().map(|it| (it.2.call, filling(it.2))))
     }
 
-    /// The latter for all names.
+    /// Whether its last call on `name` may have taken that from `file`. One that has found nothing there afterwards may have been
+    /// the file's creation, which a script has followed at once.
+    pub(crate) fn has_displaced(&self, name: &Name, file: FileId) -> io::Result<bool> {
+        let last = Story::of(&self.epochs, name)?.latest().last().map(|it| it.2.state);
+        Ok(last.is_some_and(|it| it != State::Filled(None) && it != State::Filled(Some(file))))
+    }
+
+    /// What the last call on each name has put there, where that is known.
     pub(crate) fn fillings(&self) -> io::Result<Vec<(Name, FileId)>> {
         let past = Past::read(self.journal, self.epochs.clone(), &[])?;
         let last = |(name, story): (Name, Story)| Some((name, filling(story.latest().last()?.2)?));

@@ -53,7 +53,7 @@ impl Watch {
             return Ok(false);
         };
         let work = self.journal.work(self.incarnation, Epoch(0)..Epoch(u64::MAX))?;
-        let is_displaced = work.last_call(&name)?.is_some_and(|(_, left)| left != Some(kept.file));
+        let is_displaced = work.has_displaced(&name, kept.file)?;
         is_displaced.then(|| self.let_go(mark)).transpose().map(|_| is_displaced)
     }
 

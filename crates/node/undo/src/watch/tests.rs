@@ -238,6 +238,25 @@ fn a_call_whose_directory_is_moved_meanwhile_is_not_taken_for_a_scripts() {
 }
 
 #[test]
+fn but_a_script_that_takes_a_file_there_during_its_creation_is_noticed() {
+    let scene = Scene::after_a_loss();
+    let [old, new, path] = ["old", "new", "new/hist"].map(|it| scene.path(it));
+    let lost = LostWork { size_bytes: 4, closes: 2, incarnation: Incarnation(1), ..LostWork::default() };
+    scene.watch(2).add_all(Epoch(0), &[(path.clone(), lost)].into()).unwrap();
+    fs::create_dir(&old).unwrap();
+    let (directory, mut watch) = (Inode::open(&old).unwrap().unwrap(), scene.watch(2));
+    watch.end_below((&old, &new), LEASE).and_then(|()| fs::rename(&old, &new)).unwrap();
+    let writer = Box::new(Meddler { path: path.clone(), questions_left: Arc::default() });
+    let who = (Incarnation(2), Rank(0), Block(0));
+    let mut recorder = Recorder::new(scene.journal.clone(), who, writer).unwrap();
+    let mut turn = recorder.begin_turn((&directory, "hist".as_ref()), Intent::Fill, None).unwrap();
+    let file = fs::File::create(&path).unwrap();
+    fs::rename(&path, scene.path("taken")).unwrap();
+    recorder.end_turn(&directory, &mut turn, true).unwrap();
+    assert!(Taken::is_behind(&watch.hold_new(&path, &file, LEASE).unwrap_err()));
+}
+
+#[test]
 fn a_scripts_edit_is_never_recorded_as_the_snapshots_whenever_it_comes() {
     for moment in 1.. {
         let scene = Scene::after_a_loss();
