@@ -110,11 +110,7 @@ It goes strictly by what the bug's page shows:
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Hashing every file would take longer than a suspension has. |
 | [B2781](copies-delay-messages.md) | **tried and failed** | Slower copies removed most long waits, but tripled L and gained no clear goodput. It has no test. |
-| B2782 | not reached | By reading, `is_in_use` in `rollback/contents.rs` sees its own lock on NFS. It has no test. |
-| [B2781](copies-delay-messages.md) | not reached | The cause is shown, and a cure was tried by hand. It has no test. |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | not reached | A copy beside the log that is set aside would keep the lines. It is not built. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
-| [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. |
-| [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | **tried and failed** | The first guess at the cause was wrong. |
+| [B2790](bugs/bug-2790-own-change-passes-for-an-answer.md) | not reached | Two narrow races were found by reading, and no run has shown them. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
-| [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | not reached | Seen in one run, and not traced. |

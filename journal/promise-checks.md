@@ -488,3 +488,20 @@ All ran on a loaded machine.
 | `make soak` | ca7f08d0 | **Failed** P17 alone: the journal grew ([B2031](bugs/bug-2031-journal-grows-with-each-name.md)) |
 | The same, run to trace that | ca7f08d0 | **Failed** P17 alone: "rank memory KiB throughout grew from 12708 to 16432". That is not traced |
 | `make test-nfs` | ca7f08d0 | 12 passed and **14 failed**: two by B96, two by B2050 and ten by B2051 |
+
+## The last check of the changes since 6651ccef
+All ran on a machine with a load of 100 to 300 on 32 cores, unless a row says otherwise.
+
+| Check | Build | Result |
+|---|---|---|
+| An independent record of requests and answers, also with process trees, `--beside`, the proxy, `--store archive` and moved runs | b41065e5 | 51 runs, 508 faults, 261 restores and 776,780 messages showed no fault of cutline's. Two flags came from the check's own scene, which was corrected. It caught all 29 planted errors. Pauses, NFS, Slurm and ssh were not judged |
+| 346 independent reproducers | b41065e5 | 319 held at once. Of the rest, five are known issues, one is B2830, five held on quieter cores or in a better set-up, and two are void as before. Fourteen were stale and their replacements hold, but five of those need `--if-taken redo` and so promise less |
+| The whole generated product | b41065e5 | Of 1,599 cases none was wrong, and none was worse than recorded |
+| 150 of them on a file server | b41065e5 | **Three were wrong** (B2831 and B2832, which 6651ccef has too), and four were lost |
+| 248 new seeds of `wander.py` | b41065e5 | 246 held. One could not be saved ([B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md), since fixed), and one ran out of time and later held |
+| `members.py`, 50 runs | b41065e5 | 38 were right, and **12 ran out of time**. Those were all right on quieter cores |
+| 100,000 seeds of the simulator | b41065e5 | None failed, in 647,944 faults |
+| `make soak` | b41065e5 | **Failed** P17 alone: a rank's memory grew ([B2748](bugs/bug-2748-ranks-grow-in-the-soak.md)) |
+| The same, unchanged | ad4f4e0a | Passed, with 84 restores and 3,025 commits. The load kept the program to fewer names than usual |
+| 27 of the 30 tests of `make test-nfs` | b41065e5 | 25 passed, and **two failed** ([B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md)). B96's two did not run |
+| LAMMPS and the coupled example under Slurm on MooseFS, through losses | b41065e5 | Both ended with the plain run's bits, and so did a moved and a copied run of LAMMPS |

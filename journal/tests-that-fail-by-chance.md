@@ -14,3 +14,12 @@
 | `an_edit_that_keeps_the_size_and_time_of_a_file_that_is_made_again_costs_a_restore` | Its one failure did not come again. | Nothing. |
 
 A second fix of B2790's symptom, which asked the records of earlier incarnations whether the job had written a file, removed those stops too. It was left out, because it excused more and the first fix was enough.
+
+## The cases of fixed bugs
+We ran them about 4,000 times in all, at a load of 100 to 250.
+
+| Case | What was found | What was done |
+|---|---|---|
+| `b1030_edit_of_mapped_bytes.py stores` | It had failed in CI, whose log did not keep the reason. Here it failed in one of 210 runs: Python's `Path.glob` raised an error when the job removed a directory of its journal. | The cases list a running job's directories with `matching`. It then passed 200 runs. The runner prints a failure's reason last. |
+| `b004_slow_packer_meets_the_marker_twice.py` | [B2783](bugs/bug-2783-ended-block-forgets-its-files.md), a wrong result in 10 of 160 runs. | The product was mended, and it passed 160 runs. |
+| `b1747_cut_inside_a_poll_for_a_lock.py exclusive` | Its twelve jobs took over the 240 s that are allowed once, at a load of 250. | Nothing. |

@@ -42,7 +42,7 @@ impl View {
         let mut found = BTreeMap::new();
         for key @ (place, name) in self.facts.keys().chain(later.facts.keys()) {
             let (before, after) = (self.facts.get(key), later.facts.get(key));
-            if before != after && !(name == "fdinfo:flags" && has_gained_noatime(before, after)) {
+            if before != after {
                 found.insert(name.clone(), format!("in {place}, {before:?} became {after:?}"));
             }
         }
@@ -107,12 +107,6 @@ fn without_sigsegv(name: &str, value: String) -> String {
         _ => return value,
     };
     format!("{:x}", u64::from_str_radix(&value, radix).unwrap() & !(1 << 10))
-}
-
-/// The document lists this one flag, which an output may gain. All others must stay as they are, and none may be lost.
-fn has_gained_noatime(before: Option<&String>, after: Option<&String>) -> bool {
-    let [before, after] = [before, after].map(|it| i32::from_str_radix(it?, 8).ok());
-    before.is_some_and(|it| it & libc::O_ACCMODE != libc::O_RDONLY && after == Some(it | libc::O_NOATIME))
 }
 
 fn fields(file: &str, text: &str) -> Vec<(String, String)> {
