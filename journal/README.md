@@ -36,6 +36,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [channel-late-cut](channel-late-cut.md) | A rank that is late for its cut goes on sending |
 | [channel-waiting](channel-waiting.md) | When a rank spins, yields and sleeps |
 | [cost-against-the-release](cost-against-the-release.md) | The pause, a snapshot's cost and small files, timed in turn with 6651ccef |
+| [final-figures](final-figures.md) | Thirty snapshots, recovery, files and the accuracy of `plan`, on a quiet machine |
 | [proxy](proxy.md) | A proxy on each node, for large jobs and fast networks |
 | [channel-lost-bytes](channel-lost-bytes.md) | Bytes that vanish inside a connection |
 | [channel-speed](channel-speed.md), [channel-overhead](channel-overhead.md) | Two rounds of catching up with stock MPI |

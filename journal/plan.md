@@ -21,7 +21,7 @@ Four runs with `--failure-every 20s --check 3` and a trial of 12 to 18 s, of two
 | The coupled example | 54.6% | 45.3% | Not traced |
 | LAMMPS | 50.8% | 36.4% | Not traced |
 
-So the aim of two points is **not shown**. The check's two runs come a minute apart, and the machine's speed may have changed between them. It has not been tried on a quiet machine.
+So the aim of two points is **not shown**. The check's two runs come a minute apart, and the machine's speed may have changed between them. [On a quiet machine](final-figures.md#the-prediction-of-cutline-plan) it was within two points in three runs of six.
 The prediction also leaves out the slow first seconds after a restore, and the dearer first snapshot then, which count when failures are this frequent.
 
 ## Not covered
