@@ -815,7 +815,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | After a power cut, all earlier output is printed again into a file that still has it | open |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
 | [B2783](bugs/bug-2783-ended-block-forgets-its-files.md) | A block that ended soon after a restore hid a script's taking of its files | fixed |
-| [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that was open under its other hard link spoiled every snapshot | fixed |
+| [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | open |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
 | [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | fixed |

@@ -498,10 +498,14 @@ All ran on a machine with a load of 100 to 300 on 32 cores, unless a row says ot
 | 346 independent reproducers | b41065e5 | 319 held at once. Of the rest, five are known issues, one is B2830, five held on quieter cores or in a better set-up, and two are void as before. Fourteen were stale and their replacements hold, but five of those need `--if-taken redo` and so promise less |
 | The whole generated product | b41065e5 | Of 1,599 cases none was wrong, and none was worse than recorded |
 | 150 of them on a file server | b41065e5 | **Three were wrong** (B2831 and B2832, which 6651ccef has too), and four were lost |
-| 248 new seeds of `wander.py` | b41065e5 | 246 held. One could not be saved ([B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md), since fixed), and one ran out of time and later held |
+| 248 new seeds of `wander.py` | b41065e5 | 246 held. One could not be saved ([B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md), still open), and one ran out of time and later held |
 | `members.py`, 50 runs | b41065e5 | 38 were right, and **12 ran out of time**. Those were all right on quieter cores |
 | 100,000 seeds of the simulator | b41065e5 | None failed, in 647,944 faults |
 | `make soak` | b41065e5 | **Failed** P17 alone: a rank's memory grew ([B2748](bugs/bug-2748-ranks-grow-in-the-soak.md)) |
 | The same, unchanged | ad4f4e0a | Passed, with 84 restores and 3,025 commits. The load kept the program to fewer names than usual |
 | 27 of the 30 tests of `make test-nfs` | b41065e5 | 25 passed, and **two failed** ([B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md)). B96's two did not run |
 | LAMMPS and the coupled example under Slurm on MooseFS, through losses | b41065e5 | Both ended with the plain run's bits, and so did a moved and a copied run of LAMMPS |
+| The record again, by a second tester, with 26 runs | a1bb21c2 | All held, through 341 faults and 160 restores. That tester found the new wait after SIGUSR1 in the check slightly milder, and four of the fourteen replacements milder |
+| A reading of the last fixes | a1bb21c2 | **The fix of B2833 gave a wrong result,** and was taken back. The code is that of 1639db12 again |
+| `make matrix`, and 55 more seeds of `wander.py` | a1bb21c2 | All 62 rows passed, and all seeds held |
+| `make demo`, the wheel and an install from a local git URL | a1bb21c2 | Each carried a job through a loss to the plain run's result |
