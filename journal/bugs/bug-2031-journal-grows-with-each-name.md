@@ -1,4 +1,4 @@
-# B2031: The undo journal grows with each name that a job uses (partly fixed)
+# B2031: The undo journal grows with each name that a job uses (open)
 
 **Found by** `make soak`, at ca7f08d0.
 
@@ -12,7 +12,11 @@ So the gap was held until the job ended, and each commit added the names and fil
 
 `disk/new-names` is no leak: it is cut back to 1 MiB whenever it reaches 2 MiB. It is unchanged.
 
-## The fix
+## A fix that was taken back
+
+A review of the release showed that the last step of the argument below is false. A thread that starts later, and repeats a use that the main thread had made in the lost work, was checked before
+the fix and was not checked after it. So a stop had become a possible wrong result, to save some bytes for each name. The fix is reverted, and the list grows after every such gap again.
+`and_for_a_thread_that_starts_later_and_repeats_a_use_of_the_main_threads` in `redone_uses.rs` replaces the test that expected the forgetting. The rest of this page describes the attempt.
 
 The rank's doubt ends at a cut if all of these hold. The next commits then remove the gap with its list, unless another rank holds it.
 
@@ -44,5 +48,4 @@ The list still grows, by some tens of bytes for each name, after a gap in a rank
 | Forget names that committed work has both made and removed, but for the last few thousand | It bounds the list. But a rank that had seen such a file and now misses it may blame a script, and the list lacks what would tell which names those are. It also holds files, of which nothing shows that their last link has gone. |
 | A smaller `new-names` | Nothing tells how long a backup takes, so no entry is provably useless. |
 
-**Tests,** in `redone_uses.rs`. `the_journal_forgets_a_power_cut_once_the_only_thread_is_past_the_lost_work` fails without the fix. The next three guard conditions 2 and 3, and each ended with a wrong result when those were taken out:
-`but_not_while_a_thread_lives_that_may_have_taken_that_work_over`, `nor_while_such_a_child_lives` and `nor_if_another_thread_had_a_part_in_the_lost_work`.
+**Tests,** in `redone_uses.rs`. Four hold that a late look stops the run or finds the same, from `the_doubt_outlasts_commits_for_a_thread_that_may_have_taken_that_work_over` on.

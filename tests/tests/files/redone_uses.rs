@@ -399,29 +399,6 @@ fn commit_past_the_lost_work(job: &mut Job) {
     (0..3).for_each(|_| _ = job.snapshot_now());
 }
 
-/// B2031. Open MPI has a thread of its own, which never gets anywhere.
-#[test]
-fn the_journal_forgets_a_power_cut_once_the_only_thread_is_past_the_lost_work() {
-    let before = format!("{AHEAD}\nfrom mpi4py import MPI");
-    let Some((mut job, _disk)) = resume_after_a_power_cut(&before, "look()", "ahead(); start(look).join()")
-    else {
-        return;
-    };
-    let has_gap = |job: &Job| {
-        job.sandbox.run(job.sandbox.command("sh").args(["-c", "ls -d .cutline-*/lost/*/baselines"])).code == 0
-    };
-    assert!(has_gap(&job));
-    commit_past_the_lost_work(&mut job);
-    job.wait_until("commits to drop the lost work's logs", |job| {
-        job.snapshot_now();
-        !has_gap(job)
-    });
-    shell(&job.sandbox, "rm warm");
-    job.cue("past");
-    job.wait().exits_with(0);
-    assert_eq!(job.sandbox.read("work/result"), "True\nFalse\n");
-}
-
 /// B2031. The lost work has made the look at once, and the redone work makes it when the main thread is far beyond.
 fn a_late_look_stops_or_finds_the_same(lost: &str, redone: &str) {
     let work = format!("if is_redone(): {redone}\nelse: {lost}");
@@ -437,20 +414,25 @@ fn a_late_look_stops_or_finds_the_same(lost: &str, redone: &str) {
 }
 
 #[test]
-fn but_not_while_a_thread_lives_that_may_have_taken_that_work_over() {
+fn the_doubt_outlasts_commits_for_a_thread_that_may_have_taken_that_work_over() {
     let redone =
         "go = threading.Event(); late = start(lambda: go.wait() and look()); ahead(); go.set(); late.join()";
     a_late_look_stops_or_finds_the_same("look()", redone);
 }
 
 #[test]
-fn nor_while_such_a_child_lives() {
+fn so_it_does_for_such_a_child() {
     let redone = "go = os.pipe(); os.fork() or (os.read(go[0], 1), look(), os._exit(0)); ahead(); os.write(go[1], b'.'); os.wait()";
     a_late_look_stops_or_finds_the_same("look()", redone);
 }
 
 #[test]
-fn nor_if_another_thread_had_a_part_in_the_lost_work() {
+fn and_for_a_thread_that_starts_later_and_repeats_a_use_of_the_main_threads() {
+    a_late_look_stops_or_finds_the_same("look()", "ahead(); start(look).join()");
+}
+
+#[test]
+fn or_one_of_another_threads() {
     a_late_look_stops_or_finds_the_same("start(look).join()", "ahead(); start(look).join()");
 }
 

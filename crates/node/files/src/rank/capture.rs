@@ -28,13 +28,12 @@ const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
 pub struct Hold {
     _standstill: Standstill,
     pub(super) borrowed: Borrowed,
-    has_lone_thread: bool,
 }
 
 pub fn hold() -> Result<Hold, Busy> {
     let _shield = CriticalSection::raise();
     Standstill::reach(STANDSTILL_PATIENCE_NS)
-        .map(|_standstill| Hold { _standstill, borrowed: Borrowed::default(), has_lone_thread: false })
+        .map(|_standstill| Hold { _standstill, borrowed: Borrowed::default() })
         .ok_or(Busy::Operation)
 }
 
@@ -60,11 +59,6 @@ fn refresh_aliases() -> io::Result<()> {
 }
 
 impl Hold {
-    /// The rank is frozen, and its program has one thread and one process.
-    pub fn note_lone_thread(&mut self) {
-        self.has_lone_thread = true;
-    }
-
     /// Cuts, with all other threads frozen. Returns the mappings that the image must leave out.
     /// After an error, nothing has been cut.
     pub fn capture(&mut self, epoch: Epoch) -> Result<Vec<Range<usize>>, CaptureError> {
@@ -101,7 +95,7 @@ impl Hold {
         unseen::handle_cut();
         page().has_had_child.fetch_or(!borrowed.descriptors.is_empty(), SeqCst);
         super::former_temporary::handle_cut();
-        super::input_replay::handle_cut(self.has_lone_thread);
+        super::input_replay::handle_cut();
         page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);
         Ok(leave_out)
     }

@@ -6,7 +6,6 @@
 //! ```text
 //! incarnation.3/unsynced/RANK.0.0        the rank's counts may be higher than its log says, within their limits
 //! incarnation.3/unsynced/RANK.ID.PATHS   a burst: so many paths may each have had their limit raised once more
-//! incarnation.3/unsynced/RANK.others     not only its main thread has used paths; this alone makes no gap
 //! lost/7.3/00/….gap                      those marks, once the work has been rolled back to snapshot 7
 //! lost/7.3/baselines/                    see `baselines`
 //! ```
@@ -26,8 +25,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-
-const OTHER_USERS: &str = ".others";
 
 /// One rank's logs in one journal.
 pub struct RankLogs {
@@ -50,14 +47,10 @@ impl RankLogs {
 
     /// Durably.
     pub fn mark(&self, burst: Burst) -> io::Result<()> {
-        make_mark(&self.mark_path(burst))
-    }
-
-    /// Durably. See [`Gap::has_other_users`].
-    pub fn mark_other_users(&self) -> io::Result<()> {
-        make_mark(
-            &self.journal.marks_directory(self.incarnation).join(format!("{}{OTHER_USERS}", self.rank.0)),
-        )
+        let mark = self.mark_path(burst);
+        make_directory(disk::parent(&mark))?;
+        is_first(crate::link::mark(&*Anchor::private(&mark)?))?;
+        disk::sync(disk::parent(&mark))
     }
 
     pub fn unmark(&self, burst: Burst) -> io::Result<()> {
@@ -82,20 +75,12 @@ impl RankLogs {
     }
 }
 
-fn make_mark(mark: &Path) -> io::Result<()> {
-    make_directory(disk::parent(mark))?;
-    is_first(crate::link::mark(&*Anchor::private(mark)?))?;
-    disk::sync(disk::parent(mark))
-}
-
 #[derive(Serialize, Deserialize)]
 struct Marks {
     /// For each rank, the paths of its bursts.
     paths: BTreeMap<u32, u64>,
     /// For each rank, how many entries its logs have counted and do not have.
     missing: BTreeMap<u32, u64>,
-    /// The ranks with a mark of other users.
-    others: BTreeSet<u32>,
     epochs: Vec<Epoch>,
     /// When the snapshot was announced, by the journal's clock.
     cut_ns: u64,
@@ -113,8 +98,6 @@ pub struct Gap {
     pub paths: u64,
     /// How many entries its log lacks that may have been synced. A power cut during their sync leaves the same as damage.
     pub missing: u64,
-    /// Whether any thread or child but the rank's main thread has used somebody else's paths in that incarnation.
-    pub has_other_users: bool,
     /// When the snapshot that it went back to was announced, by the journal's clock.
     cut_ns: u64,
     epochs: Vec<Epoch>,
@@ -223,16 +206,13 @@ impl Journal {
         self.refresh_lost()?;
         for lost in self.all_lost()?.into_iter().filter(|it| it.incarnation >= first) {
             lost.refresh(&marks_key())?;
-            let Some(Marks { paths, missing, others, epochs, cut_ns }) = lost.read(&marks_key())? else {
-                continue;
-            };
+            let Some(Marks { paths, missing, epochs, cut_ns }) = lost.read(&marks_key())? else { continue };
             let (journal, incarnation) = (self.clone(), lost.incarnation);
             gaps.extend(paths.get(&rank.0).map(|&paths| Gap {
                 journal,
                 incarnation,
                 paths,
                 missing: missing.get(&rank.0).copied().unwrap_or(0),
-                has_other_users: others.contains(&rank.0),
                 cut_ns,
                 epochs,
                 lost,
@@ -256,9 +236,7 @@ impl Journal {
                 continue;
             }
             missing.keys().for_each(|rank| _ = paths.entry(*rank).or_insert(0));
-            let mut others = BTreeSet::new();
             for mark in entries(&directory)? {
-                others.extend(mark.name().strip_suffix(OTHER_USERS).and_then(|it| it.parse::<u32>().ok()));
                 if let [rank, _, count] =
                     Vec::from_iter(mark.name().split('.').flat_map(str::parse::<u32>))[..]
                 {
@@ -268,7 +246,7 @@ impl Journal {
             let may_have_lost_cache = self.is_remote()? || !has_power;
             // A disk that has been put back from a backup has other files throughout, and is compared as a spare's is.
             if !paths.is_empty() && may_have_lost_cache && NewNames::of(self).copied_ns()?.is_none() {
-                self.record_gap(&self.records(incarnation, target), [paths, missing], others, &epochs)?;
+                self.record_gap(&self.records(incarnation, target), [paths, missing], &epochs)?;
             }
             remove_tree(&directory)?;
         }
@@ -279,7 +257,6 @@ impl Journal {
         &self,
         first: &Records,
         [paths, missing]: [BTreeMap<u32, u64>; 2],
-        others: BTreeSet<u32>,
         epochs: &[&Records],
     ) -> io::Result<()> {
         let lost = self.lost_records(first);
@@ -297,7 +274,7 @@ impl Journal {
         let cut_ns = made.map_or(0, |it| it.born_ns().unwrap_or(it.modified_ns()));
         lost.create(
             &marks_key(),
-            &Marks { paths, missing, others, epochs: epochs.iter().map(|it| it.epoch).collect(), cut_ns },
+            &Marks { paths, missing, epochs: epochs.iter().map(|it| it.epoch).collect(), cut_ns },
         )?;
         let changed = directories.into_iter().chain([self.directory.clone(), lost.shard(&marks_key())]);
         disk::sync_all(&BTreeSet::from_iter(changed), &mut Default::default())

@@ -3,7 +3,7 @@
 use super::ids::{self, known_id, real_thread_id};
 use super::{addressed, original, stacks};
 use crate::kernel::{self, call};
-use cutline_guest::{CriticalSection, PARK_SIGNAL, mpi_threads};
+use cutline_guest::{CriticalSection, PARK_SIGNAL};
 use libc::{pid_t, pthread_attr_t, pthread_key_t, pthread_self, pthread_t};
 use rustix::fs::OFlags;
 use rustix::io::{self, Errno};
@@ -60,17 +60,15 @@ pub unsafe extern "C" fn pthread_create(
 ) -> i32 {
     unsafe extern "C" fn start(errand: *mut c_void) -> *mut c_void {
         // SAFETY: boxed below, for this thread alone.
-        let (routine, argument, stack_bytes, is_of_mpi) =
-            *unsafe { Box::<(Routine, *mut c_void, usize, bool)>::from_raw(errand.cast()) };
+        let (routine, argument, stack_bytes) =
+            *unsafe { Box::<(Routine, *mut c_void, usize)>::from_raw(errand.cast()) };
         stacks::note_size(stack_bytes);
-        mpi_threads::begin_thread(is_of_mpi);
         ids::avoid_taken_id();
         // SAFETY: the program's own routine. It may unwind through here, where nothing is left to drop.
         unsafe { routine(argument) }
     }
     // SAFETY: the caller's promise.
-    let stack_bytes = unsafe { stacks::size_of_new(attributes) };
-    let errand = Box::into_raw(Box::new((routine, argument, stack_bytes, mpi_threads::would_start_one())));
+    let errand = Box::into_raw(Box::new((routine, argument, unsafe { stacks::size_of_new(attributes) })));
     // SAFETY: the program's own call. If it fails, no thread has taken the box.
     unsafe {
         let error = original!(pthread_create(thread, attributes, start as Routine, errand) -> i32);

@@ -50,7 +50,6 @@ pub(crate) struct Thread {
     pub(crate) id: Pid,
     pub(crate) known_id: i32,
     pub(crate) is_main: bool,
-    pub(crate) is_of_mpi: bool,
     pub(crate) pointer: usize,
     /// The C library has no use for this register, but some runtimes do.
     gs_base: usize,
@@ -104,7 +103,6 @@ impl Thread {
             id,
             known_id: ids::gettid(),
             is_main: id == getpid(),
-            is_of_mpi: cutline_guest::mpi_threads::is_this_one(),
             pointer,
             gs_base,
             id_address: id_address().unwrap_or(0),

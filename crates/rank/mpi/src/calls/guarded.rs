@@ -29,7 +29,7 @@ fn start(is_threaded: bool, initialize: impl FnOnce() -> c_int) -> c_int {
     }
     let count_threads = this_rank().host.count_threads;
     let threads_before = count_threads();
-    let result = cutline_guest::mpi_threads::start_mpi(|| settings::with_plain_topology(initialize));
+    let result = settings::with_plain_topology(initialize);
     let started = count_threads().zip(threads_before).map_or(0, |(now, before)| now.saturating_sub(before));
     crate::OWN_THREADS.store(started, Relaxed);
     let is_on_our_channels = fabric::is_in_use() && crate::phase() == Phase::Running;

@@ -5,7 +5,6 @@
 //!
 //! The doubt ends for a path when its count passes its limit. It ends for a thread when that has itself used more new
 //! paths than the lost work can have. That says nothing about any other thread or child, which may be far behind.
-//! So it ends for the whole rank only if the main thread has got there, has made all the lost uses itself, and is alone at a cut.
 
 use super::super::kernel::nap_ns;
 use super::super::process::{page, settings};
@@ -25,12 +24,7 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicI32, AtomicU64, Ordering::SeqCst};
-
-/// The thread with which this incarnation of the rank has begun. A program that it runs later has 0 here.
-static MAIN_THREAD: AtomicI32 = AtomicI32::new(0);
-/// That thread's [`Progress::passed`], for the checkpointer.
-static MAIN_HAS_PASSED: AtomicU64 = AtomicU64::new(0);
+use std::sync::atomic::Ordering::SeqCst;
 
 /// A gap in this rank's log, with what one process has read of it.
 pub(super) struct OpenGap {
@@ -62,21 +56,6 @@ impl Progress {
     fn is_in_doubt(&self) -> bool {
         let doubt = &page().reads.doubt;
         doubt.first().is_some() && self.passed.get() != doubt.found_in.load(SeqCst)
-    }
-}
-
-pub(super) fn is_main_thread() -> bool {
-    rustix::thread::gettid().as_raw_pid() == MAIN_THREAD.load(SeqCst)
-}
-
-/// At a cut, if this process's main thread is all that the program has. Whatever it starts later comes after the lost work.
-pub(super) fn handle_lone_thread() {
-    let doubt = &page().reads.doubt;
-    if rustix::process::getpid().as_raw_pid() == MAIN_THREAD.load(SeqCst)
-        && MAIN_HAS_PASSED.load(SeqCst) == doubt.found_in.load(SeqCst)
-        && doubt.has_other_users.load(SeqCst) == 0
-    {
-        doubt.end();
     }
 }
 
@@ -115,7 +94,6 @@ fn all(first: Incarnation) -> io::Result<Vec<(Domain, Gap)>> {
 
 /// When a rank begins, or has been restored with `counts` that it had in incarnation `saved_in`.
 pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
-    MAIN_THREAD.store(rustix::process::getpid().as_raw_pid(), SeqCst);
     let (reads, doubt) = (&page().reads, &page().reads.doubt);
     let gaps = if settings().incarnation > Incarnation(1) { all(saved_in)? } else { Vec::new() };
     let mut new_paths = BTreeSet::new();
@@ -145,7 +123,6 @@ pub(super) fn load(counts: &Counts, saved_in: Incarnation) -> io::Result<()> {
         let _ = doubt.first_incarnation.compare_exchange(0, saved_in.0.max(1), SeqCst, SeqCst);
         doubt.new_paths.fetch_add(gap.paths + gap.missing, SeqCst);
         doubt.found_in.store(settings().incarnation.0, SeqCst);
-        doubt.has_other_users.fetch_or(gap.has_other_users.into(), SeqCst);
         if gap.paths > 0 {
             doubt.burst_found_in.store(settings().incarnation.0, SeqCst);
         }
@@ -206,7 +183,6 @@ impl InputReplay {
         };
         if read.first == 0 && !gaps.is_empty() && !gaps.iter().any(was_own) && !progress().take_new_path() {
             progress().passed.set(doubt.found_in.load(SeqCst));
-            is_main_thread().then(|| MAIN_HAS_PASSED.store(progress().passed.get(), SeqCst));
             return Ok(());
         }
         // No limit and no baseline bounds what a missing entry had found.
