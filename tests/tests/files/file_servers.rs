@@ -3,6 +3,7 @@
 use cutline_tests::*;
 use rustix::mount::{MountFlags, mount};
 use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 const LUSTRE: &str = "0bd00bd0";
@@ -10,18 +11,29 @@ const LUSTRE: &str = "0bd00bd0";
 const STRIPED_LUSTRE: &str = "0x0bd00bd0";
 const GPFS: &str = "47504653";
 const NFS: &str = "6969";
+const FUSE: &str = "65735546";
 const UNHEARD_OF: &str = "12345678";
 
 /// A job whose working directory, journal and archive lie on a file system of this `kind`.
 fn start_on(kind: &str, files: usize) -> Option<Job> {
+    start_with(kind, files, "")
+}
+
+fn start_with(kind: &str, files: usize, options: &str) -> Option<Job> {
     (as_root() && mounts::go_private()).then_some(())?;
     let workload = Workload::new(1, program("files/for_a_server")).arg("5").env("FILES", &files.to_string());
     let sandbox = workload.sandbox();
     mount("tmpfs", sandbox.path("work"), "tmpfs", MountFlags::empty(), c"mode=755").unwrap();
     sandbox.make_folder("work");
     sandbox.write("work/in", "old ");
+    sandbox.write(
+        "work/defer",
+        "#!/bin/sh\n../bin/cutline after-commit -- sh -c 'mkdir packed; cat in >packed/in'\necho deferred\n",
+    );
+    std::fs::set_permissions(sandbox.path("work/defer"), PermissionsExt::from_mode(0o755)).unwrap();
     let watcher = sandbox.install(&program("files/other_kind"));
-    let plan = workload.protected().interval("off").options("--shared . --archive archive");
+    let plan =
+        workload.protected().interval("off").options(&format!("--shared . --archive archive {options}"));
     let striping = if kind == STRIPED_LUSTRE { "env STRIPED=1 " } else { "" };
     let mut job =
         plan.launched_by(&format!("{striping}{} {kind} . ../tmp/calls", watcher.display())).start_in(sandbox);
@@ -43,10 +55,13 @@ fn replay(job: &Job, kind: &str, mut after_call: impl FnMut(&str, &Path, &Unsync
             "name" => _ = unsynced.names.insert(path.into()),
             _ => {
                 unsynced.files.remove(path);
-                // Lustre ignores the sync of a directory, and commits it with a new file.
+                // Lustre ignores the sync of a directory, as FUSE may, and commits it with a new file.
                 let is_nameless = line.contains(":VOLATILE:");
-                let directory =
-                    if kind.ends_with(LUSTRE) { path.parent().filter(|_| is_nameless) } else { Some(path) };
+                let directory = if kind.ends_with(LUSTRE) || kind == FUSE {
+                    path.parent().filter(|_| is_nameless)
+                } else {
+                    Some(path)
+                };
                 // A file that names no server goes to the one that its name's hash picks.
                 let server = usize::from(line.contains(":VOLATILE:0x1a:"));
                 let is_elsewhere =
@@ -121,6 +136,23 @@ fn outputs_and_the_archive_are_synced_one_by_one_before_they_count_as_saved() {
         assert_eq!(matching(&names, &["out/", ".piece"]), [""; 0], "{kind}");
         assert!(!names.contains(Path::new("out")), "{kind}");
         unmount(&finish(job));
+    }
+}
+
+/// B3365 and B3361. Neither server honours the sync of a directory, or of the whole file system.
+#[test]
+fn a_commits_mark_and_a_deferred_commands_output_are_synced_by_themselves() {
+    for kind in [FUSE, LUSTRE] {
+        let Some(mut job) = start_with(kind, 2, "--beside ./defer") else { return };
+        job.wait_until("the call", |job| job.stdout().contains("deferred"));
+        job.snapshot_now();
+        let mut has_mark = false;
+        let unsynced = replay(&job, kind, |_, path, _| has_mark |= path.to_string_lossy().contains("holds."));
+        assert!(has_mark && matching(&unsynced.names, &["holds."]).is_empty(), "{kind}");
+        let job = finish(job);
+        assert_eq!(job.sandbox.read("work/packed/in"), "old ");
+        assert_eq!(matching(&replay(&job, kind, |_, _, _| ()).files, &["packed/"]), [""; 0], "{kind}");
+        unmount(&job);
     }
 }
 

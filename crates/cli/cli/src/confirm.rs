@@ -103,7 +103,7 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
         })?;
         if verdict == Verdict::Confirmed {
             // Without this, as on a full disk that the script is about to clear, a loss may stop the run needlessly.
-            let _ = job.places().map(|places| cutline_agent::settled::note_asked(&places, &job.record));
+            let _ = job.places().map(|places| places.note_told(job.record.restore_point()));
             if let Some(last) = last_snapshot.filter(|_| phase != Phase::Finished) {
                 vouching::vouch_in_archive(job.archive()?, before.run.0, Epoch(last.0 + 1))?;
             }

@@ -15,14 +15,7 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// While the job runs, or can be resumed, and if no snapshot before `point` is restored.
 pub fn so_far(places: &Places, record: &Record, point: Epoch) -> io::Result<BTreeSet<PathBuf>> {
-    // Without this, as on a full disk that the script is about to clear, a delivery may stop the run needlessly.
-    let _ = places.note_told(record.incarnation, record.restore_point());
     cutline_files::settled_files(places, point, record.restore_point(), record.incarnation)
-}
-
-/// For `cutline confirm`. A script that asks may take committed files, and no loss stops the run for that.
-pub fn note_asked(places: &Places, record: &Record) -> io::Result<()> {
-    places.note_asked().and(places.note_told(record.incarnation, record.restore_point()))
 }
 
 /// After exit 0: all output files that are still there. None if no node here has kept a list.

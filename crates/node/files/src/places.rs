@@ -107,7 +107,7 @@ impl Places {
         let layout = Layout::find(self);
         let journal = layout.journal(Domain::Shared).filter(|it| it.directory.exists());
         journal.map(|it| it.excluding(layout.excluded())).map_or(Ok(()), |journal| {
-            let outputs = || crate::agent::written_by(&journal, snapshot);
+            let outputs = |which| crate::agent::written_by(&journal, snapshot, which);
             cutline_undo::check_records(&journal, snapshot, last, Some(&outputs))
         })
     }

@@ -22,6 +22,8 @@ pub enum Names {
     OnAnswer,
     /// When a new file in its directory is synced. Syncing the directory itself does nothing.
     ByNewFile,
+    /// When its directory is synced, unless the server has no such operation, which nothing shows. A new file in it helps then.
+    BySyncOrNewFile,
 }
 
 /// What tells a deleted file from the next one that gets its inode number.
@@ -144,9 +146,13 @@ impl Kind {
             GPFS => Self { has_fresh_status: true, has_stable_handles: true, evicts_clients: true, ..SERVER },
             BEEGFS | PANFS | CEPH | WEKA | AFS => SERVER,
             SMB | SMB2 => Self { numbers: Numbers::Bare, ..SERVER },
-            FUSE => {
-                Self { holds_killed_callers: true, forgets_reads: true, keeps_stale_pages: true, ..UNKNOWN }
-            }
+            FUSE => Self {
+                names: Names::BySyncOrNewFile,
+                holds_killed_callers: true,
+                forgets_reads: true,
+                keeps_stale_pages: true,
+                ..UNKNOWN
+            },
             // proc, sysfs, cgroup (two kinds), debugfs, tracefs, devpts, mqueue, anonymous inodes, pipes, sockets.
             0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270 | 0x6462_6720 | 0x7472_6163 | 0x1cd1
             | 0x1980_0202 | 0x0904_1934 | 0x5049_5045 | 0x534f_434b => {

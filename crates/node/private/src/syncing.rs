@@ -1,4 +1,4 @@
-//! Makes the names in a directory durable, in the way that its kind of file system needs.
+//! Makes names and whole file systems durable, in the way that each kind of file system needs.
 
 use crate::kinds::{Kind, Names};
 use rustix::fd::{AsFd, BorrowedFd};
@@ -12,6 +12,7 @@ use std::path::Path;
 /// The number of the server that is to have it may follow, between two colons.
 const NAMELESS: &str = ".\x0c\x13\x14\x12:VOLATILE";
 
+/// For one of cutline's own directories, or one in which the job is not at work. A name may show in it for a moment.
 pub fn sync_directory(path: impl AsRef<Path>) -> io::Result<()> {
     Ok(sync_names(std::fs::File::open(path)?)?)
 }
@@ -19,7 +20,32 @@ pub fn sync_directory(path: impl AsRef<Path>) -> io::Result<()> {
 /// Likewise for a directory that is open for reading.
 pub fn sync_names(directory: impl AsFd) -> Result<()> {
     fsync(&directory)?;
+    match Kind::behind(&directory)? {
+        Kind { names: Names::BySyncOrNewFile, .. } => match sync_nameless(directory.as_fd(), "") {
+            // The names may be what makes room, or lie in a directory that takes no new ones.
+            Err(Errno::NOSPC | Errno::DQUOT | Errno::ACCESS | Errno::PERM | Errno::NOENT | Errno::INVAL) => {
+                Ok(())
+            }
+            synced => synced,
+        },
+        kind => sync_new_file(directory.as_fd(), kind),
+    }
+}
+
+/// Likewise for a directory that the job may be listing or removing, and in which no name must show.
+///
+/// On FUSE these names may become durable only with the next [`sync_names`] on that server, as at a commit.
+pub fn sync_names_unseen(directory: impl AsFd) -> Result<()> {
+    fsync(&directory)?;
     sync_new_file(directory.as_fd(), Kind::behind(&directory)?)
+}
+
+/// Syncs the file system that holds this open file. It makes only system calls.
+#[must_use = "false means that each file and directory still has to be synced by itself"]
+#[allow(clippy::disallowed_methods, reason = "this is the one place that knows where the call counts")]
+pub fn sync_file_system(file: impl AsFd) -> Result<bool> {
+    rustix::fs::syncfs(&file)?;
+    Ok(Kind::behind(file)?.syncs_whole)
 }
 
 /// What has to follow the `fsync` of a directory. A server that commits a new file commits all its earlier changes too.

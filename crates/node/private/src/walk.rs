@@ -4,7 +4,7 @@ use crate::{Missing, Untrusted};
 use rustix::fd::{AsRawFd, OwnedFd};
 use rustix::fs::{
     AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, Stat, chmod, fstat, fstatfs, mkdirat, openat,
-    readlinkat, stat, syncfs, unlinkat,
+    readlinkat, stat, unlinkat,
 };
 use rustix::io::Errno;
 use rustix::process::geteuid;
@@ -146,8 +146,8 @@ fn create(parent: &OwnedFd, name: &OsStr) -> rustix::io::Result<OwnedFd> {
     // A directory whose name is lost in a power cut takes everything in it along.
     let synced = match openat(parent, ".", READ, Mode::empty()) {
         Err(Errno::ACCESS) => openat(&directory, ".", READ, Mode::empty())
-            .and_then(|it| syncfs(&it).and_then(|()| crate::sync_names(&it))),
-        parent => parent.and_then(crate::sync_names),
+            .and_then(|it| crate::sync_file_system(&it).and_then(|_| crate::sync_names(&it))),
+        parent => parent.and_then(crate::sync_names_unseen),
     };
     if synced.is_err() && is_new {
         // The next attempt must make it again, and not take it for durable. If this fails, another process is using it.

@@ -108,7 +108,7 @@ impl Job {
             &self.journal,
             Epoch(0),
             Incarnation(incarnation),
-            (Missing::IsAnError, Some(&|| Ok(Default::default()))),
+            (Missing::IsAnError, Some(&|_| Ok(Default::default()))),
             &permit,
         )
         .map(drop)

@@ -142,7 +142,7 @@ fn run_stock(rig: &Rig, load: &Load) -> Result<Finished> {
 
 /// So that no run pays for what the one before it left in the page cache.
 fn flush(rig: &Rig) -> Result<()> {
-    Ok(rustix::fs::syncfs(fs::File::open(rig.scratch())?)?)
+    Ok(cutline_private::sync_file_system(fs::File::open(rig.scratch())?).map(drop)?)
 }
 
 /// A file that a load waits for, and that its option of the same name gives the path of.

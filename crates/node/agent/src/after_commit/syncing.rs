@@ -4,15 +4,18 @@
 //! synced by a child process of its own, which unlike a thread can be left behind. One is given up only when it has shown
 //! no sign of life for a while, so a slow disk is waited for however long it takes.
 
+use cutline_files::WholeDisks;
+use cutline_private::kinds::Kind;
 use procfs::process::{MountInfo, Process};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString};
+use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// These keep nothing through a power cut. Opening an `autofs` would mount something.
 const NOT_STORED: &str = "autofs binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts devtmpfs efivarfs fusectl hugetlbfs \
@@ -22,12 +25,30 @@ const POLL_DELAY: Duration = Duration::from_millis(5);
 /// The children that have been given up, each with its file system. That is passed over until they have all ended.
 static STUCK: Mutex<Vec<(String, Pid)>> = Mutex::new(Vec::new());
 
-/// Returns the mount points that could not be synced, each with the reason. One that still hangs is named only once.
-pub(super) fn sync_all_mounts(patience: Duration) -> Vec<(PathBuf, String)> {
-    match Process::myself().and_then(|it| it.mountinfo()) {
+/// For a command that `began` then. Returns the places that could not be synced, each with the reason. A mount that still hangs
+/// is named only once.
+///
+/// Some servers ignore the sync of a whole file system. On those, each file that has changed in the `directories` is synced.
+pub(super) fn sync_all(
+    directories: &[&Path],
+    began: SystemTime,
+    patience: Duration,
+) -> Vec<(PathBuf, String)> {
+    let mut troubles = match Process::myself().and_then(|it| it.mountinfo()) {
         Ok(mounts) => sync_mounts(mounts.0, patience),
         Err(error) => vec![("/proc/self/mountinfo".into(), format!("cannot be read ({error})"))],
+    };
+    let is_inside_another = |it: &Path| directories.iter().any(|top| it != *top && it.starts_with(top));
+    for top in BTreeSet::from_iter(directories).into_iter().filter(|it| !is_inside_another(it)) {
+        let needs_it = || File::open(top).is_ok_and(|it| Kind::behind(it).is_ok_and(|it| !it.syncs_whole));
+        if !troubles.iter().any(|it| top.starts_with(&it.0))
+            && needs_it()
+            && let Err(error) = WholeDisks::default().sync_below(top, began)
+        {
+            troubles.push((top.into(), format!("cannot be synced ({error})")));
+        }
     }
+    troubles
 }
 
 /// Whether nobody should wait for this child of the agent.
@@ -155,7 +176,7 @@ fn sync_any(points: &[CString]) -> rustix::io::Result<()> {
     use rustix::fs::{Access, Mode, OFlags};
     let open = |point: &CString| rustix::fs::open(&**point, OFlags::NONBLOCK | OFlags::NOCTTY, Mode::empty());
     match points.iter().find_map(|point| open(point).ok()) {
-        Some(top) => rustix::fs::syncfs(top),
+        Some(top) => cutline_private::sync_file_system(top).map(drop),
         // The user may write below a top that only its owner can read.
         None if points.iter().any(|it| rustix::fs::access(&**it, Access::EXEC_OK).is_ok()) => {
             rustix::fs::sync();

@@ -17,14 +17,6 @@ const NOTED_MAX: usize = 20;
 /// For the sake of a warning alone, a snapshot looks at so many names on average.
 const WARNING_NAMES_MAX: usize = 100;
 
-impl Places {
-    /// Comes before a script hears of `commit`, and so may answer the requests that it has.
-    pub fn note_told(&self, incarnation: Incarnation, commit: Epoch) -> io::Result<()> {
-        let journal = (incarnation.0 > 1).then(|| Layout::find(self).journal(Domain::Shared)).flatten();
-        journal.filter(|it| it.directory.exists()).map_or(Ok(()), |it| it.note_told(commit))
-    }
-}
-
 impl FileManager {
     /// Comes before a snapshot is saved. It fails if a file was taken while it was made again, and warns once if any
     /// other was. The survey is empty if nothing needs it.
@@ -60,9 +52,10 @@ impl FileManager {
             return;
         }
         let is_others = |path: &&RawPath| !path.ancestors().any(|it| names.contains(it));
-        let others = missing.iter().filter(is_others).map(|it| it.to_path_buf()).collect();
+        let others = BTreeSet::from_iter(missing.iter().filter(is_others));
         let find = || {
-            let floor = journal.floor()?;
+            let (floor, told) = (journal.floor()?, outputs::told(journal, None, Epoch(u64::MAX))?);
+            let others = others.iter().filter(|it| !told.contains(**it)).map(|it| it.to_path_buf()).collect();
             let taken = journal.taken_outputs((incarnation.next(), floor), others)?;
             // A commit or the next rollback may have been removing the records.
             self.permit(incarnation)?;
@@ -84,10 +77,10 @@ impl FileManager {
         incarnation: Incarnation,
     ) -> Result<(), RollbackError> {
         let find = || {
-            if !self.places.stops_if_taken || journal.was_asked()? {
+            if !self.places.stops_if_taken {
                 return Ok(BTreeSet::new());
             }
-            let mut outputs = outputs::present_at((domain, journal), epoch)?;
+            let mut outputs = outputs::untold_at((domain, journal), epoch)?;
             outputs.retain(|it| !self.layout.excludes(it));
             journal.taken_outputs((incarnation, epoch), outputs)
         };
@@ -109,7 +102,7 @@ pub(super) fn note_unasked(
     list: &RedoneList,
     lease: Lease,
 ) -> io::Result<bool> {
-    if !places.stops_if_taken || list.is_empty() || journal.was_asked()? {
+    if !places.stops_if_taken || list.is_empty() {
         return Ok(false);
     }
     let (restored, floor) = (journal.last_target()?, journal.floor()?);
@@ -120,11 +113,12 @@ pub(super) fn note_unasked(
     let layout = Layout::find(places);
     let known = super::unasked::journals(&layout).find(|it| it.1.directory == journal.directory);
     let Some((domain, _)) = known else { return Ok(false) };
+    let told = journal.newest_told()?;
     // A commit may be removing the lists and the records. The next look then does this.
     let find =
-        || journal.gone_outputs((incarnation.next(), first), outputs::present_at((domain, journal), first)?);
+        || journal.gone_outputs((incarnation.next(), first), outputs::untold_at((domain, journal), first)?);
     let gone = find().unwrap_or_default();
-    if gone.is_empty() || journal.floor()? != floor || journal.was_asked()? {
+    if gone.is_empty() || journal.floor()? != floor || journal.newest_told()? != told {
         return Ok(true);
     }
     let mut gone = gone.iter().filter(|it| !layout.excludes(it)).take(NOTED_MAX);

@@ -23,9 +23,10 @@ pub(super) fn journals(layout: &Layout) -> impl Iterator<Item = (Domain, Journal
 /// loss may stop the run needlessly.
 pub(super) fn pass_on_asking(layout: &Layout) {
     let mut own = journals(layout).filter(|it| it.0.travels() && it.1.directory.exists()).peekable();
-    let was_asked = || layout.journal(Domain::Shared).is_some_and(|it| it.was_asked().unwrap_or(false));
-    if own.peek().is_some() && was_asked() {
-        own.for_each(|it| drop(it.1.note_asked()));
+    if own.peek().is_some()
+        && let Some(commit) = layout.journal(Domain::Shared).and_then(|it| it.newest_told().ok()?)
+    {
+        own.for_each(|it| drop(it.1.note_told(commit)));
     }
 }
 
@@ -35,16 +36,14 @@ impl FileManager {
         let first = self.roster().blocks.get(&block).map(|it| it.next_epoch);
         let Some(first) = first.filter(|_| self.places.stops_if_taken) else { return };
         let look = |journal: &Journal| {
-            if journal.was_asked()? {
-                return Ok(None);
-            }
             let changes = undo_log::changes(journal, incarnation, block, first..epoch)?;
-            let mut paths = outputs::counted_on(journal, block)?;
+            let mut paths =
+                &outputs::counted_on(journal, block)? - &outputs::told(journal, Some(block), epoch)?;
             paths.extend(changes.names.union(&changes.modified).map(RawPath::from));
             paths.retain(|it| Status::at(it).is_err());
-            io::Result::Ok(Some(paths))
+            io::Result::Ok(paths)
         };
-        let gone = journals(&self.layout).filter_map(|(domain, it)| Some((domain, look(&it).ok()??)));
+        let gone = journals(&self.layout).filter_map(|(domain, it)| Some((domain, look(&it).ok()?)));
         let (gone, mut roster) = (BTreeMap::from_iter(gone), self.roster());
         if roster.incarnation == incarnation {
             roster.blocks.entry(block).and_modify(|it| it.gone_before_cut = Some((epoch, gone)));

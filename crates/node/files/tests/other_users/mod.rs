@@ -166,7 +166,7 @@ fn a_rollback_changes_nothing_through_a_link_that_takes_a_name_at_any_of_its_ste
                 &journal,
                 Epoch(0),
                 Incarnation(2),
-                (Missing::IsAnError, Some(&|| Ok(Default::default()))),
+                (Missing::IsAnError, Some(&|_| Ok(Default::default()))),
                 &exchange,
             );
             assert_eq!((private.tree(), mode(&private.path(""))), before, "{name} at step {step}");

@@ -34,6 +34,11 @@ impl Scene {
         false
     }
 
+    fn can_restore(&mut self) -> bool {
+        self.ranks.clear();
+        self.node.rewind(self.commit).is_ok()
+    }
+
     fn cut_power(&mut self) {
         self.ranks.clear();
         self.stage.lose_power(Duration::ZERO, false);
@@ -142,6 +147,27 @@ fn and_so_is_a_log_with_several_writers_there() {
         scene.obey(&first);
         scene.script(&format!("{LATER}; {script}"));
         assert_eq!(scene.goes_on_with(second), script == "true", "{script}");
+    }
+}
+
+/// B3367.
+#[test]
+fn a_file_system_without_extended_attributes_has_seals_too() {
+    let Some(memory) = Mounted::by("mount -t ramfs none $0") else { return };
+    for (first, script, second) in [
+        ("patch new 0 1", "chmod u+x new", "patch new 1 2"),
+        ("store out; patch out 1 3", "printf X 1<>out", "patch out 2 4"),
+    ] {
+        for script in ["true", script] {
+            let stage = Stage::with_journal_in(memory.0.path(), memory.0.path(), 0);
+            let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", first);
+            scene.script(&format!("{LATER}; {script}"));
+            assert_eq!(
+                scene.ranks[0].survives(second) && scene.can_restore(),
+                script == "true",
+                "{first} | {script}"
+            );
+        }
     }
 }
 

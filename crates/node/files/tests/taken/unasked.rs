@@ -48,6 +48,25 @@ fn they_may_not_be_taken_however_many_commits_come_before_the_marker_does() {
     assert!(!scene.goes_on_with("truncate done"));
 }
 
+/// Twenty commits are enough for the list to be folded.
+#[test]
+fn a_question_excuses_only_the_files_that_its_commit_had_and_that_have_stayed_so() {
+    for (name, may_go) in [("old", true), ("new", false), ("rewritten", false)] {
+        for commits in [1, 20] {
+            let mut scene = Scene::new(Stage::sharing_node, "patch old 0 1; patch rewritten 0 1", "");
+            scene.node.settled(scene.commit);
+            scene.obey("patch new 0 1; append rewritten 2");
+            for _ in 0..commits {
+                scene.obey("append log 1");
+                scene.commit();
+            }
+            scene.obey("truncate done");
+            scene.script(&format!("rm {name}"));
+            if may_go { scene.restore() } else { scene.stops_at(name) }
+        }
+    }
+}
+
 #[test]
 fn nor_may_those_of_a_block_that_has_ended() {
     for name in ["early", "last"] {

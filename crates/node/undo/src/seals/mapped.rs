@@ -6,7 +6,7 @@
 
 pub(crate) mod on_server;
 
-use super::{Act, Broken, Found, InHand, Witness, path, read, take};
+use super::{Act, Broken, Found, InHand, Witness, attribute, path, read, take};
 use crate::identity::{FileId, Inode, kernel_name};
 use crate::journal::Journal;
 use crate::judge::Changes;
@@ -31,7 +31,7 @@ const NAPS: (u32, Duration) = (200, Duration::from_millis(1));
 /// How often a file on a server is looked for. After a restore, its record may come a little later.
 const SEARCHES: u32 = 50;
 /// On the witness of a new file, which has no record that would lead to it.
-const PATH_ATTRIBUTE: &str = "user.path";
+pub(super) const PATH_ATTRIBUTE: &str = "user.path";
 
 /// The length is the one that it has.
 pub(super) fn announce_sealed(witness: &Witness) -> io::Result<()> {
@@ -47,12 +47,7 @@ impl InHand<'_> {
     /// Tells the agent where a new file is.
     pub fn note_path(&self) -> io::Result<()> {
         let path = kernel_name(self.fd)?;
-        Ok(rustix::fs::fsetxattr(
-            &self.witness,
-            PATH_ATTRIBUTE,
-            path.as_os_str().as_bytes(),
-            XattrFlags::empty(),
-        )?)
+        attribute::set(self.witness.as_fd(), PATH_ATTRIBUTE, path.as_os_str().as_bytes(), XattrFlags::empty())
     }
 }
 
@@ -149,7 +144,9 @@ impl Watcher {
             return Ok(());
         }
         let (witness, mut name) = (path(&self.journal, self.incarnation, file), [0; libc::PATH_MAX as usize]);
-        let len = rustix::fs::lgetxattr(&witness, PATH_ATTRIBUTE, &mut name[..]).unwrap_or(0);
+        let opened = Witness::find(&witness, file).ok().flatten();
+        let len =
+            opened.and_then(|it| attribute::get(it.as_fd(), PATH_ATTRIBUTE, &mut name).ok()).unwrap_or(0);
         let new = Inode::expect(OsStr::from_bytes(&name[..len]).as_ref(), file).ok();
         let Some(inode) = new.map_or_else(|| copies::find(&self.journal, file), |it| Ok(Some(it)))? else {
             return Ok(());

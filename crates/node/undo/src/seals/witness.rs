@@ -4,7 +4,7 @@
 //! of a new file is a link to a *pad*, which has an attribute for each of many files. Changing one of those takes longer, so a
 //! file that grows gets a witness of its own. So does one that is mapped, since the agent watches that witness.
 
-use super::{ATTRIBUTE, Act, InHand, Seal, path, take_with};
+use super::{ATTRIBUTE, Act, InHand, Seal, attribute, path, take_with};
 use crate::disk;
 use crate::identity::{FileId, Status};
 use crate::recorder::output::{Kept, Output};
@@ -220,18 +220,12 @@ impl Witness {
     /// Comes after [`seal`](Self::seal).
     pub(super) fn read(&self) -> io::Result<Option<Seal>> {
         let mut bytes = [0; _];
-        match rustix::fs::fgetxattr(self, self.attribute(), &mut bytes[..]) {
-            Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
-            read => Ok(read.map(|_| Some(Seal::decode(bytes)))?),
-        }
+        Ok((attribute::get(self.as_fd(), &self.attribute(), &mut bytes)? > 0).then(|| Seal::decode(bytes)))
     }
 
     pub(super) fn write(&self, seal: Seal) -> io::Result<()> {
         let flags = if self.is_on_pad { XattrFlags::REPLACE } else { XattrFlags::empty() };
-        match rustix::fs::fsetxattr(self, self.attribute(), &seal.encode(), flags) {
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            result => Ok(result?),
-        }
+        attribute::set(self.as_fd(), &self.attribute(), &seal.encode(), flags)
     }
 
     /// For one who is alone. The witness at `path` becomes one that has only this `seal`, which says that the file is in hand.

@@ -2,8 +2,7 @@
 //!
 //! ```text
 //! 0000000000000000.list   the `RedoneList`
-//! 0000000000000000.asked  a script has asked `cutline confirm` or `cutline files --settled`
-//! 0000000000000000.told   the newest commit that a script has heard of that way, once the job has been restored
+//! 0000000000000000.told   the newest commit that a script has heard of, by `confirm`, `files --settled` or `after-commit`
 //! KIND.warned             the user has had that warning
 //! INCARNATION.suspended   that incarnation has ended in a suspension
 //! HASH.entry              a newer version of one of its entries, from a time when the disk was full
@@ -28,7 +27,6 @@ use std::{fs, io};
 
 const LIST: &str = "0000000000000000.list";
 const TOLD: &str = "0000000000000000.told";
-const ASKED: &str = "0000000000000000.asked";
 /// What is no longer than this is stored as a symbolic link. Taking its zeros out adds up to two bytes.
 const LINK_BYTES_MAX: usize = crate::link::TEXT_BYTES_MAX - 2;
 
@@ -99,22 +97,18 @@ impl Journal {
         self.all_in_redone(".taken")?.try_for_each(|it| remove_tree(&it.path))
     }
 
-    /// Durably. From now on, whoever takes a committed file is believed to have waited for it.
-    pub fn note_asked(&self) -> io::Result<()> {
-        if self.was_asked()? { Ok(()) } else { self.write_in_redone(ASKED, &()) }
+    /// Durably. Whoever takes a file that this `commit` has, and that the job has not changed since, is believed to have waited for it.
+    pub fn note_told(&self, commit: Epoch) -> io::Result<()> {
+        if self.newest_told()? >= Some(commit) { Ok(()) } else { self.write_in_redone(TOLD, &commit) }
+    }
+
+    /// None unless a script has ever asked for a commit.
+    pub fn newest_told(&self) -> io::Result<Option<Epoch>> {
+        self.refresh_redone().and_then(|()| self.read_in_redone(TOLD))
     }
 
     pub fn was_asked(&self) -> io::Result<bool> {
-        self.refresh_redone().and_then(|()| Ok(self.read_in_redone::<()>(ASKED)?.is_some()))
-    }
-
-    /// Durably.
-    pub fn note_told(&self, commit: Epoch) -> io::Result<()> {
-        if self.newest_told()? >= commit { Ok(()) } else { self.write_in_redone(TOLD, &commit) }
-    }
-
-    pub fn newest_told(&self) -> io::Result<Epoch> {
-        self.refresh_redone().and_then(|()| Ok(self.read_in_redone(TOLD)?.unwrap_or(Epoch(0))))
+        Ok(self.newest_told()?.is_some())
     }
 
     /// When the job's ranks have stopped for a suspension.

@@ -172,7 +172,7 @@ fn is_in_doubt() -> bool {
 /// The newest commit of which a script has heard, by `cutline confirm` or the like. None if none has ever asked.
 fn newest_told() -> io::Result<Option<Epoch>> {
     match settings().layout.journal(Domain::Shared) {
-        Some(journal) => journal.was_asked()?.then(|| journal.newest_told()).transpose(),
+        Some(journal) => journal.newest_told(),
         // It may have asked on another machine.
         None => Ok(Some(Epoch(page().newest_sealed.load(SeqCst)))),
     }
