@@ -7,6 +7,7 @@ mod kept_logs;
 mod limits;
 mod mapped_memory;
 mod memory;
+mod own_output;
 mod process_habits;
 mod process_state;
 mod redone_output;

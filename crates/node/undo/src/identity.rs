@@ -28,7 +28,7 @@ impl fmt::Display for FileId {
 }
 
 /// A path that can be stored even if it is not UTF-8.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RawPath(OsString);
 
 impl Deref for RawPath {

@@ -9,6 +9,7 @@ use super::step_nodes::{Listed, Usable};
 use crate::arguments::Run;
 use crate::{exit, handover, runtime};
 use anyhow::{Context, ensure};
+use cutline_agent::output::{Destination, complete_output};
 use cutline_agent::{Archive, say};
 use cutline_protocol::Ending;
 use cutline_protocol::signals::Recipients;
@@ -206,7 +207,7 @@ async fn start(run: &Run, nodes: &Usable, steps: &Steps, requests: &mut Requests
     let words = Run::from_words(&run.words).without_option("--cpu-freq").words;
     srun.arg(handover::installed_command());
     srun.args(["run", crate::arguments::TASK_OF, &token]).args(words.iter().map(hide_colon));
-    srun.stderr(their_stderr);
+    srun.env(Destination::VARIABLE, Destination::find().for_tasks()).stderr(their_stderr);
     if let Some(input) = steps.input()? {
         srun.stdin(input);
     }
@@ -277,6 +278,7 @@ async fn attend(
     }
     Ok(Outcome::Ended(
         match (conclude(&verdicts).filter(|code| *code != 0 || is_whole), asked_for, refusal) {
+            (Some(0), ..) if verdicts.iter().any(|it| it.is_the_jobs) => complete(run),
             (Some(code), ..) => code,
             (None, Some(code), None) if code != exit::INTERRUPTED && is_left_running() => {
                 exit::announce(&exit::unconfirmed_suspension())
@@ -288,6 +290,28 @@ async fn attend(
             ))),
         },
     ))
+}
+
+/// For a job that has just ended with 0. Returns the exit code, since zero would say that its output is complete.
+fn complete(run: &Run) -> i32 {
+    let Some(archive) = run.archive.clone().map(Archive) else { return 0 };
+    // The tasks have said so, if the archive has failed.
+    let Ok(Some(record)) = archive.newest_note() else { return 0 };
+    match complete_output(&archive, &record, run.label) {
+        Ok(None) => 0,
+        Ok(Some((file, count))) => {
+            say!(
+                "cutline: {} lacked {count} of the job's lines, which have been added at its end",
+                file.display()
+            );
+            0
+        }
+        Err(error) => exit::announce(&Ending::InDoubt(format!(
+            "the job has ended with 0, but its standard output may lack lines, and cannot be completed ({error}); they are \
+             in the ranks' logs in {}",
+            archive.logs_of(record.job).display()
+        ))),
+    }
 }
 
 fn is_output_held_up() -> bool {

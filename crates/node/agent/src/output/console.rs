@@ -1,5 +1,6 @@
 //! This process's standard output and error: decides what of each batch to write there, and which notices.
 
+use super::completion::DIVERTED;
 use super::kept_logs::LogPlaces;
 use super::pipeline::{Copies, Log};
 use super::redo_notice::RedoNotice;
@@ -211,6 +212,8 @@ impl Console {
         if relayed.is_empty() || !srun::is_gone() {
             return;
         }
+        // The command may have lived on, and then completes its own file. Without this note it does that only after a `>`.
+        (self.logs.archive.as_ref()).map(|it| Request::Note(it.logs_of(job).join(DIVERTED)).ask::<()>());
         for stream in relayed {
             let is_replaced_by =
                 |file: Option<File>| file.is_some_and(|it| sink::replace(stream, &it).is_ok());
@@ -254,7 +257,8 @@ impl Console {
     /// The job may end under another command or coordinator, which must not return 0 either.
     fn note_lost_lines(&mut self) {
         if let Some(job) = self.job.filter(|_| self.owes_note_of_loss) {
-            self.owes_note_of_loss = Request::NoteLostLines(self.directory_of(job)).ask::<()>().is_none();
+            self.owes_note_of_loss =
+                Request::Note(self.directory_of(job).join(LOST_LINES)).ask::<()>().is_none();
         }
     }
 

@@ -22,6 +22,16 @@ const REVIEW_CHUNKS: usize = 16;
 /// How much a full disk may leave in memory before the rank has to wait.
 const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
+/// When a log has noted so many times, it forgets every other one of the older half.
+const TIMES_MAX: usize = 1024;
+
+/// Whole lines of a log, and when the last of them came. That is 0 if it came from a snapshot.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(crate) struct Stretch {
+    pub(crate) unix_us: u64,
+    pub(crate) bytes: Vec<u8>,
+}
+
 pub(crate) struct Log {
     rank: Rank,
     stream: Stream,
@@ -39,6 +49,8 @@ struct State {
     unwritten: Vec<u8>,
     /// Where the last whole line ends.
     whole_bytes: u64,
+    /// Some of its former values, each with the time at which it was reached.
+    times: Vec<(u64, u64)>,
     printed_bytes: u64,
     /// While only committed lines are printed: where the last of them ends.
     committed_bytes: Option<u64>,
@@ -82,6 +94,7 @@ impl Log {
             written_bytes: 0,
             unwritten: Vec::new(),
             whole_bytes: 0,
+            times: Vec::new(),
             printed_bytes: 0,
             committed_bytes: (mode == OutputMode::Committed).then_some(0),
             loaded_bytes: 0,
@@ -137,6 +150,7 @@ impl Log {
         let mut state = self.lock();
         if let Some(last) = bytes.iter().rposition(|&byte| byte == b'\n') {
             state.whole_bytes = state.len_bytes() + last as u64 + 1;
+            state.note_time();
         }
         state.unwritten.extend_from_slice(bytes);
         state.write_out();
@@ -192,6 +206,35 @@ impl Log {
         starts.map(move |start| self.lock().read(start, len_bytes.min(start + CHUNK_BYTES)))
     }
 
+    /// The whole lines from `offset` on, as far as `bytes_max` allows, and whether there are more.
+    pub(crate) fn stretches_from(&self, offset: u64, bytes_max: usize) -> io::Result<(Vec<Stretch>, bool)> {
+        let state = self.lock();
+        let all_end = if state.is_closed { state.len_bytes() } else { state.whole_bytes }.max(offset);
+        let limit = all_end.min(offset.saturating_add(bytes_max as u64));
+        let end =
+            Some(state.line_start(limit)?).filter(|it| limit < all_end && *it > offset).unwrap_or(limit);
+        let last = (end, state.times.last().map_or(0, |it| it.1));
+        let (mut stretches, mut start) = (Vec::new(), offset);
+        for (until, unix_us) in state.times.iter().copied().chain([last]).map(|it| (it.0.min(end), it.1)) {
+            if until > start {
+                stretches.push(Stretch {
+                    unix_us,
+                    bytes: state.read(std::mem::replace(&mut start, until), until)?,
+                });
+            }
+        }
+        Ok((stretches, end < all_end))
+    }
+
+    /// Fails unless its own file is there, and has all of it.
+    pub(crate) fn flush(&self) -> io::Result<()> {
+        let mut state = self.lock();
+        if state.file.is_none() {
+            state.file = Some(create_anew(&state.path)?);
+        }
+        state.try_write_out()
+    }
+
     /// Fails unless all of it is durable in its own file.
     pub(super) fn sync(&self) -> io::Result<()> {
         let mut state = self.lock();
@@ -231,6 +274,7 @@ impl Log {
             self.append(&chunk[..len]);
         }
         let mut state = self.lock();
+        state.times = vec![(state.whole_bytes, 0)];
         state.loaded_bytes = state.line_start(state.len_bytes())?;
         state.printed_bytes = state.line_start(printed_bytes.min(state.len_bytes()))?;
         state.committed_bytes = state.committed_bytes.and(Some(state.printed_bytes));
@@ -290,6 +334,16 @@ fn is_lasting(error: &io::Error) -> bool {
 impl State {
     fn len_bytes(&self) -> u64 {
         self.written_bytes + self.unwritten.len() as u64
+    }
+
+    fn note_time(&mut self) {
+        if self.times.len() == TIMES_MAX {
+            let mut indexes = 0..;
+            self.times.retain(|_| indexes.next().is_some_and(|it| it % 2 == 1 || it >= TIMES_MAX / 2));
+        }
+        let unix_us = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        // A clock that is set back must not change the order of the lines.
+        self.times.push((self.whole_bytes, unix_us.max(self.times.last().map_or(0, |it| it.1))));
     }
 
     fn next_review(&mut self) -> Range<usize> {
@@ -393,6 +447,26 @@ mod tests {
         assert_eq!([print(), print()], [Some(b"day 1\n".into()), None]);
         log.release();
         assert_eq!([print(), print()], [Some(b"day 2\nday".into()), None]);
+    }
+
+    #[test]
+    fn stretches_have_each_whole_line_once_and_in_order_whatever_their_size() {
+        let folder = cutline_fuzz::scratch_folder();
+        let log = Log::create(&folder.path().join("log"), Rank(0), Stream::Out, OutputMode::Committed);
+        let lines = Vec::from_iter((0..3 * TIMES_MAX).map(|day| format!("day {day}\n")));
+        lines.iter().for_each(|line| log.append(line.as_bytes()));
+        log.append(b"half a li");
+        for bytes_max in [3, 1000, usize::MAX] {
+            let (mut all, mut has_more, mut times) = (Vec::new(), true, Vec::new());
+            while has_more {
+                let stretches;
+                (stretches, has_more) = log.stretches_from(all.len() as u64, bytes_max).unwrap();
+                assert!(bytes_max == 3 || stretches.iter().all(|it| it.bytes.ends_with(b"\n")));
+                times.extend(stretches.iter().map(|it| it.unix_us));
+                all.extend(stretches.into_iter().flat_map(|it| it.bytes));
+            }
+            assert!(all == lines.concat().as_bytes() && times.is_sorted(), "{bytes_max}");
+        }
     }
 
     #[test]

@@ -74,15 +74,12 @@ pub(super) struct Copies(Vec<(File, u64)>);
 
 impl Copies {
     pub(super) fn find(sink: BorrowedFd) -> Self {
-        let Some((process, output)) = first_stage(sink) else { return Self::default() };
-        let is_relay = is_named(&process, "srun") && descriptor(&process, output).is_file();
-        let numbers = if is_relay { vec![output.to_string()] } else { files_of_tee(&process) };
-        let open = |number: String| {
-            let file = File::open(process.join("fd").join(number)).ok()?;
+        let open = |link: PathBuf| {
+            let file = File::open(link).ok()?;
             super::sink::sync_name(file.as_fd());
             Some((file, 0))
         };
-        Self(numbers.into_iter().filter_map(open).collect())
+        Self(copies_behind(sink).into_iter().filter_map(open).collect())
     }
 
     /// Call it before lines are written.
@@ -99,6 +96,23 @@ impl Copies {
             }
             let _ = file.sync_data();
         }
+    }
+}
+
+/// The links in `/proc` to the files of [`Copies`].
+pub(super) fn copies_behind(sink: BorrowedFd) -> Vec<PathBuf> {
+    let Some((process, output)) = first_stage(sink) else { return Vec::new() };
+    let is_relay = is_named(&process, "srun") && descriptor(&process, output).is_file();
+    let numbers = if is_relay { vec![output.to_string()] } else { files_of_tee(&process) };
+    numbers.into_iter().map(|number| process.join("fd").join(number)).collect()
+}
+
+/// Waits until the reader of a pipe has emptied it, and its `copy` has stopped growing.
+pub(super) fn wait_until_passed_on(sink: BorrowedFd, copy: &Path) {
+    let mut last = None;
+    let look = || (rustix::io::ioctl_fionread(sink).unwrap_or(0), copy.metadata().map_or(0, |it| it.len()));
+    while super::sink::is_pipe(sink) && last.replace(look()) != last {
+        std::thread::sleep(PATIENCE / 4);
     }
 }
 

@@ -4,19 +4,20 @@ use super::text::Stream;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 use rustix::stdio::{dup2_stderr, dup2_stdout, stderr, stdout};
+use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 /// The sizes that the files behind standard output and error had when the command started. A file that is too small
 /// for what the job has printed has been emptied or replaced, as by the shell's `>`.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct InitialSizes {
     sizes: [Option<Size>; 2],
     /// No other machine prints any of the job's lines.
     is_only_printer: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Size {
     OfFile(u64),
     /// It is looked up when it is needed, since the reader may not have started yet.
@@ -39,10 +40,14 @@ impl InitialSizes {
 
     /// For a machine of a cluster. If it appends to a small file, the other lines are in the other machines' files.
     pub fn unless_appending(self) -> Self {
-        let appends =
-            |it| rustix::fs::fcntl_getfl(descriptor(it)).is_ok_and(|it| it.contains(OFlags::APPEND));
-        let sizes = Stream::BOTH.map(|stream| self.sizes[stream as usize].filter(|_| !appends(stream)));
+        let sizes = Stream::BOTH.map(|it| self.sizes[it as usize].filter(|_| !appends(descriptor(it))));
         Self { sizes, is_only_printer: false }
+    }
+
+    /// For a task whose lines go through `srun` to a command that has measured `theirs`. All tasks print to the same files.
+    pub fn behind(self, theirs: Self) -> Self {
+        let of_file = |index: usize| theirs.sizes[index].filter(|it| matches!(it, Size::OfFile(_)));
+        Self { sizes: [0, 1].map(|index| of_file(index).or(self.sizes[index])), is_only_printer: true }
     }
 
     /// As by the shell's `>`.
@@ -68,6 +73,10 @@ impl InitialSizes {
 
 pub(super) fn descriptor(stream: Stream) -> BorrowedFd<'static> {
     if stream == Stream::Out { stdout() } else { stderr() }
+}
+
+pub(super) fn appends(sink: BorrowedFd) -> bool {
+    rustix::fs::fcntl_getfl(sink).is_ok_and(|it| it.contains(OFlags::APPEND))
 }
 
 /// A file whose server fails may not even say what it is.
@@ -104,4 +113,16 @@ pub(super) fn sync(sink: BorrowedFd) -> Result<(), Errno> {
 pub(super) fn sync_name(sink: BorrowedFd) {
     let path = fs::read_link(format!("/proc/self/fd/{}", sink.as_raw_fd())).ok().filter(|_| is_file(sink));
     let _ = path.and_then(|path| File::open(path.parent()?).ok()).map(|directory| directory.sync_all());
+}
+
+/// B3251.
+#[test]
+fn a_task_goes_by_the_file_of_the_command_that_has_started_it() {
+    let own = InitialSizes { sizes: [Some(Size::BehindPipe); 2], is_only_printer: false };
+    let theirs = super::Destination {
+        sizes: InitialSizes { sizes: [Some(Size::OfFile(0)), None], ..own },
+        files: Vec::new(),
+    };
+    let theirs: super::Destination = serde_json::from_str(&theirs.for_tasks()).unwrap();
+    assert_eq!(Stream::BOTH.map(|it| own.behind(theirs.sizes).of(it, || Some(7))), [Some(0), Some(7)]);
 }

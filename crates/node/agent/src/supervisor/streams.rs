@@ -12,7 +12,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::ptr::{NonNull, null_mut};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -26,6 +26,8 @@ pub(super) struct Streams {
     /// Where each stream stood when this incarnation began.
     start_bytes: [u64; 3],
     forwarder: Forwarder,
+    /// Held while bytes are between a pipe and its log.
+    taking: Mutex<()>,
 }
 
 /// Where a rank's input comes from, and how much of it earlier incarnations have read.
@@ -53,6 +55,7 @@ impl Streams {
             start_bytes: [input.read_bytes, logs[0].len_bytes(), logs[1].len_bytes()],
             outputs: [(watch(out)?, logs[0].clone()), (watch(err)?, logs[1].clone())],
             forwarder,
+            taking: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
         tasks.spawn(streams.clone().pump(0));
@@ -87,7 +90,7 @@ impl Streams {
     }
 
     fn take(&self, output: usize) -> io::Result<()> {
-        let (pipe, log) = &self.outputs[output];
+        let ((pipe, log), _taking) = (&self.outputs[output], self.taking.lock().unwrap());
         let mut bytes = vec![0; (rustix::io::ioctl_fionread(pipe)? as usize).max(1)];
         let len = self.page.counters().0[output + 1].count(|| rustix::io::read(pipe, &mut bytes))?;
         log.append(&bytes[..len]);

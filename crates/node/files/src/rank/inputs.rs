@@ -76,7 +76,9 @@ fn note(result: isize, directory: RawFd, path: &CStr, flags: OFlags) {
     let _shield = CriticalSection::raise();
     // SAFETY: the call that opened it has not returned to the program yet.
     let file = unsafe { BorrowedFd::borrow_raw(result as RawFd) };
-    let Some(version) = version_of(file) else { return };
+    let Some(version) = version_of(file).filter(|_| !super::own_output::is_open_at(result as RawFd)) else {
+        return;
+    };
     let access = match flags & OFlags::RWMODE {
         OFlags::RDONLY => Access::Read,
         OFlags::RDWR if version.bytes > 0 => Access::ReadWrite,

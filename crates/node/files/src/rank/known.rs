@@ -120,5 +120,6 @@ pub(super) fn classify(inode: &Inode<impl AsFd>) -> io::Result<Option<Subject>> 
 /// None for what is not the job's to roll back.
 pub(super) fn domain_of(path: &Path, medium: Medium) -> Option<Domain> {
     let layout = &settings().layout;
-    (medium != Medium::Synthetic && !layout.excludes(path)).then(|| layout.domain(path, medium))
+    (medium != Medium::Synthetic && !layout.excludes(path) && !super::own_output::is_view(path))
+        .then(|| layout.domain(path, medium))
 }

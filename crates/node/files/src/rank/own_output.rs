@@ -1,0 +1,204 @@
+//! Shows the program the command's own output only as far as the surviving work has printed: see [`crate::output_views`].
+//!
+//! Each call is first made as the program has given it. Only if it turns out to be about such a file is its result amended.
+
+#![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
+
+use super::inputs::tell;
+use super::kernel::{Arguments, borrow, nap_ns, raw};
+use super::process::{has_job_ended, page, settings};
+use super::{known, virtual_stat};
+use cutline_guest::{CriticalSection, stack::with_room};
+use cutline_protocol::rank::FromRank;
+use cutline_undo::identity::{Status, kernel_name};
+use libc::*;
+use rustix::fd::RawFd;
+use rustix::fs::{Mode, OFlags};
+use std::ffi::CString;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+
+const POLL_NS: u64 = 500_000;
+
+/// Whether the file at `path` is printed to, and so is nobody's input. Ask behind a shield.
+pub(super) fn is_printed_to(path: &Path) -> bool {
+    settings().output.view_of(path).is_some()
+}
+
+/// Likewise for an open file.
+pub(super) fn is_open_at(fd: RawFd) -> bool {
+    view_for(fd).is_some()
+}
+
+pub(super) fn is_view(path: &Path) -> bool {
+    settings().output.view_at(path).is_some()
+}
+
+/// Takes the `result` of a call, and returns the one for the program. `again` repeats the call.
+#[inline(never)] // Its frame would lie on the program's stack during the call itself too.
+pub(super) fn amend(number: c_long, arguments: Arguments, result: isize, again: impl Fn() -> isize) -> isize {
+    let [a, b, c, ..] = arguments;
+    match number {
+        SYS_openat if result >= 0 && c as c_int & (O_ACCMODE | O_PATH | O_DIRECTORY) == O_RDONLY => {
+            let Some(view) = shielded(|| view_for(result as RawFd)) else { return result };
+            shielded(|| raw(SYS_close, [result as usize, 0, 0, 0, 0, 0]));
+            known::forget(result as RawFd);
+            open(&view, c as c_int & (O_CLOEXEC | O_NONBLOCK)).unwrap_or_else(again)
+        }
+        SYS_fstat | SYS_newfstatat | SYS_statx if result == 0 => {
+            show_status(number, arguments);
+            0
+        }
+        SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_copy_file_range | SYS_splice
+            if result == 0 && update_open(a as RawFd) =>
+        {
+            again()
+        }
+        SYS_sendfile if result == 0 && update_open(b as RawFd) => again(),
+        SYS_lseek if c as c_int >= SEEK_END && update_open(a as RawFd) => again(),
+        _ => result,
+    }
+}
+
+fn shielded<T>(work: impl FnOnce() -> T) -> T {
+    let _shield = CriticalSection::raise();
+    work()
+}
+
+/// The name of the view that stands in for the open file.
+fn view_for(fd: RawFd) -> Option<String> {
+    let output = &settings().output;
+    if output.files.is_empty() && output.rank_files.is_none() {
+        return None;
+    }
+    with_room(|| {
+        let inode = Status::glance(borrow(fd)).ok()?.inode();
+        let printed = output.files.iter().find(|it| it.inode == inode).map(|it| it.view.clone());
+        printed.or_else(|| {
+            output.rank_files.as_ref().and_then(|_| output.view_of(&kernel_name(borrow(fd)).ok()?))
+        })
+    })
+}
+
+/// The name of the view that is open, and a look only if the block has any.
+fn open_view(fd: RawFd) -> Option<String> {
+    let name = || Some(settings().output.view_at(&kernel_name(borrow(fd)).ok()?)?.to_owned());
+    (settings().output.has_any || page().has_views.load(SeqCst)).then(|| with_room(name)).flatten()
+}
+
+fn path_of(view: &str) -> PathBuf {
+    settings().output.directory.join(view)
+}
+
+fn exists(view: &str) -> bool {
+    with_room(|| Status::at(&path_of(view)).is_ok())
+}
+
+/// False unless `fd` is a view.
+fn update_open(fd: RawFd) -> bool {
+    shielded(|| open_view(fd)).is_some_and(|view| update(&view, || ()).is_some())
+}
+
+/// None if the job has ended, after which the real file is complete.
+fn open(view: &str, flags: c_int) -> Option<isize> {
+    update(view, || {
+        page().has_views.store(true, SeqCst);
+        let path = CString::new(path_of(view).into_os_string().into_vec()).expect("a path has no zero byte");
+        let fd = raw(SYS_openat, [AT_FDCWD as usize, path.as_ptr() as usize, flags as usize, 0, 0, 0]);
+        known::forget(fd as RawFd);
+        fd
+    })
+}
+
+/// Waits until the `view` has all that the ranks had printed by now, and runs `work` behind a shield. None if the job has ended.
+fn update<T>(view: &str, work: impl FnOnce() -> T) -> Option<T> {
+    let mut asked: Option<(cutline_protocol::Incarnation, u64, bool)> = None;
+    while !has_job_ended() {
+        let shield = CriticalSection::raise();
+        let (incarnation, tickets) = (settings().incarnation, &page().view_tickets);
+        match asked.filter(|(then, ..)| *then == incarnation) {
+            Some((_, ticket, _)) if tickets.served.load(SeqCst) < ticket => {}
+            Some((.., true)) => return Some(work()),
+            // A later ticket may have been served before the agent has heard of this view.
+            _ => {
+                let (was_there, ticket) = (exists(view), tickets.drawn.fetch_add(1, SeqCst) + 1);
+                with_room(|| tell(&FromRank::ReadsOutput { view: view.into(), ticket }));
+                asked = Some((incarnation, ticket, was_there));
+            }
+        }
+        drop(shield);
+        nap_ns(POLL_NS);
+    }
+    None
+}
+
+/// A printed file and its view both show the first one's status, with the second one's size and time.
+fn show_status(number: c_long, arguments @ [a, b, c, _, e, _]: Arguments) {
+    let buffer = [b, c, e][usize::from(number != SYS_fstat) + usize::from(number == SYS_statx)];
+    // SAFETY: the program passes a terminated string, if any.
+    let is_of_fd = number == SYS_fstat || b == 0 || unsafe { *(b as *const u8) } == 0;
+    let find = || {
+        let view = if is_of_fd { open_view(a as RawFd) } else { view_at_path(number, arguments, buffer) }?;
+        // A look by each of thousands of ranks, as by `ls -l`, is no reason to send them all the job's lines.
+        (page().tree.is_beside.load(SeqCst) || exists(&view)).then_some(view)
+    };
+    let Some(view) = shielded(find) else { return };
+    let show = || {
+        let output = &settings().output;
+        if let Some(real) = output.file_of(&view).filter(|_| is_of_fd) {
+            let path = CString::new(real.into_os_string().into_vec()).expect("a path has no zero byte");
+            let (from, path) = (AT_FDCWD as usize, path.as_ptr() as usize);
+            // If it has gone, the view's own status stays.
+            match number {
+                SYS_statx => raw(SYS_statx, [from, path, 0, arguments[3], buffer, 0]),
+                _ => raw(SYS_newfstatat, [from, path, buffer, 0, 0, 0]),
+            };
+        }
+        let Ok(now) = rustix::fs::stat(path_of(&view)) else { return };
+        if number == SYS_statx {
+            // SAFETY: the call has succeeded, so the kernel has filled in a `statx` there.
+            let stat = unsafe { &mut *(buffer as *mut libc::statx) };
+            (stat.stx_size, stat.stx_blocks) = (now.st_size as u64, now.st_blocks as u64);
+            (stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec) = (now.st_mtime, now.st_mtime_nsec as u32);
+            stat.stx_ctime = stat.stx_mtime;
+            if is_of_fd {
+                let (device, inode) =
+                    virtual_stat::shown((makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino));
+                (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
+                    (major(device), minor(device), inode);
+            }
+        } else {
+            // SAFETY: likewise.
+            let stat = unsafe { &mut *(buffer as *mut libc::stat) };
+            (stat.st_size, stat.st_blocks) = (now.st_size, now.st_blocks);
+            (stat.st_mtime, stat.st_mtime_nsec) = (now.st_mtime, now.st_mtime_nsec as i64);
+            (stat.st_ctime, stat.st_ctime_nsec) = (stat.st_mtime, stat.st_mtime_nsec);
+            if is_of_fd {
+                (stat.st_dev, stat.st_ino) = virtual_stat::shown((stat.st_dev, stat.st_ino));
+            }
+        }
+    };
+    update(&view, || with_room(show));
+}
+
+/// For a look at a path, which has filled in the `buffer`. Most are told apart by the number in it, without another call.
+fn view_at_path(number: c_long, [from, path, ..]: Arguments, buffer: usize) -> Option<String> {
+    // SAFETY: the call has succeeded, so the kernel has read the path and filled in the buffer.
+    let (path, (inode, mode)) = unsafe {
+        let (stat, statx) = (buffer as *const libc::stat, buffer as *const libc::statx);
+        let found = match number {
+            SYS_statx => ((*statx).stx_ino, u32::from((*statx).stx_mode)),
+            _ => ((*stat).st_ino, (*stat).st_mode),
+        };
+        (std::ffi::CStr::from_ptr(path as *const c_char), found)
+    };
+    let output = &settings().output;
+    let is_likely = output.files.iter().any(|it| virtual_stat::shown(it.inode).1 == inode)
+        || (output.rank_files.is_some()
+            && [b"stdout", b"stderr"].iter().any(|it| path.to_bytes().ends_with(*it)));
+    let open =
+        || rustix::fs::openat(borrow(from as RawFd), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let file = (is_likely && mode & S_IFMT == S_IFREG).then(|| with_room(open).ok())??;
+    view_for(rustix::fd::AsRawFd::as_raw_fd(&file))
+}
