@@ -3,7 +3,7 @@
 //! Such a file is not rolled back, so after a restore it has the lines of the lost work. A process of the job that reads it gets a
 //! *view* instead: a file that its agent fills from the ranks' logs, and that is saved with the block.
 
-use cutline_undo::identity::RawPath;
+use cutline_undo::identity::{RawPath, Status};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -30,9 +30,13 @@ pub struct PrintedFile {
 }
 
 impl OutputViews {
-    /// The name of the view for the file at `path`, which has no symbolic links.
+    /// The name of the view for the file at `path`, which has no symbolic links. A mount may show the file in another directory.
     pub(crate) fn view_of(&self, path: &Path) -> Option<String> {
-        let printed = self.files.iter().find(|it| *it.path == *path).map(|it| it.view.clone());
+        let is_it = |it: &&PrintedFile| {
+            it.path.file_name() == path.file_name()
+                && Status::at(path).is_ok_and(|now| now.inode() == it.inode)
+        };
+        let printed = self.files.iter().find(is_it).map(|it| it.view.clone());
         printed.or_else(|| {
             let inside = path.strip_prefix(self.rank_files.as_deref()?).ok()?.to_str()?;
             let (rank, stream) = inside.strip_prefix("1/rank.")?.split_once("/std")?;
@@ -40,12 +44,14 @@ impl OutputViews {
         })
     }
 
-    /// The file that the `view` stands for.
-    pub(crate) fn file_of(&self, view: &str) -> Option<PathBuf> {
-        let printed = self.files.iter().find(|it| it.view == view).map(|it| it.path.to_path_buf());
+    /// The file that the `view` stands for, and its device and number. Of several, it is always the same one.
+    pub(crate) fn file_of(&self, view: &str) -> Option<(PathBuf, (u64, u64))> {
+        let printed =
+            self.files.iter().find(|it| it.view == view).map(|it| (it.path.to_path_buf(), it.inode));
         printed.or_else(|| {
             let (rank, stream) = view.rsplit_once('.')?;
-            Some(self.rank_files.as_ref()?.join(format!("1/{rank}/std{stream}")))
+            let path = self.rank_files.as_ref()?.join(format!("1/{rank}/std{stream}"));
+            Status::at(&path).ok().map(|it| (path, it.inode()))
         })
     }
 

@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -85,8 +84,9 @@ impl Views {
         for new in &config.output_files {
             let old = files.iter().position(|it| it.path == new.path).map(|it| files.remove(it));
             // What an earlier command has printed to a file that has not been emptied is no heading.
-            let heading_bytes = old.map_or(u64::MAX, |it| it.heading_bytes).min(new.heading_bytes);
-            files.push(OutputFile { heading_bytes, ..new.clone() });
+            let mut new = new.clone();
+            new.heading_bytes = old.map_or(u64::MAX, |it| it.heading_bytes).min(new.heading_bytes);
+            files.push(new);
         }
         if files.is_empty() && config.rank_files.is_none() {
             return Ok(OutputViews::default());
@@ -102,12 +102,8 @@ impl Views {
             state.views.insert(view, (log, wanted));
         }
         let here = |file: &OutputFile| {
-            let status = file.path.metadata().ok().filter(|it| it.ino() == file.inode)?;
-            Some(PrintedFile {
-                path: (&file.path).into(),
-                inode: (status.dev(), file.inode),
-                view: view_of(file),
-            })
+            let inode = file.find_here(config.output_files.iter().any(|it| it.path == file.path))?;
+            Some(PrintedFile { path: (&file.path).into(), inode, view: view_of(file) })
         };
         let rank_files = config.rank_files.as_ref().and_then(|it| {
             cutline_private::create_output_directory(&it.directory)

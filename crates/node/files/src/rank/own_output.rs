@@ -74,10 +74,8 @@ fn view_for(fd: RawFd) -> Option<String> {
     }
     with_room(|| {
         let inode = Status::glance(borrow(fd)).ok()?.inode();
-        let printed = output.files.iter().find(|it| it.inode == inode).map(|it| it.view.clone());
-        printed.or_else(|| {
-            output.rank_files.as_ref().and_then(|_| output.view_of(&kernel_name(borrow(fd)).ok()?))
-        })
+        let is_likely = output.rank_files.is_some() || output.files.iter().any(|it| it.inode == inode);
+        is_likely.then(|| output.view_of(&kernel_name(borrow(fd)).ok()?))?
     })
 }
 
@@ -145,38 +143,32 @@ fn show_status(number: c_long, arguments @ [a, b, c, _, e, _]: Arguments) {
     };
     let Some(view) = shielded(find) else { return };
     let show = || {
-        let output = &settings().output;
-        if let Some(real) = output.file_of(&view).filter(|_| is_of_fd) {
+        let (real, inode) = settings().output.file_of(&view).unzip();
+        if let Some(real) = real.filter(|_| is_of_fd) {
             let path = CString::new(real.into_os_string().into_vec()).expect("a path has no zero byte");
             let (from, path) = (AT_FDCWD as usize, path.as_ptr() as usize);
-            // If it has gone, the view's own status stays.
+            // If it has gone, the view's own mode stays.
             match number {
                 SYS_statx => raw(SYS_statx, [from, path, 0, arguments[3], buffer, 0]),
                 _ => raw(SYS_newfstatat, [from, path, buffer, 0, 0, 0]),
             };
         }
         let Ok(now) = rustix::fs::stat(path_of(&view)) else { return };
+        let (device, inode) = virtual_stat::shown(inode.unwrap_or((now.st_dev, now.st_ino)));
         if number == SYS_statx {
             // SAFETY: the call has succeeded, so the kernel has filled in a `statx` there.
             let stat = unsafe { &mut *(buffer as *mut libc::statx) };
+            (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) = (major(device), minor(device), inode);
             (stat.stx_size, stat.stx_blocks) = (now.st_size as u64, now.st_blocks as u64);
             (stat.stx_mtime.tv_sec, stat.stx_mtime.tv_nsec) = (now.st_mtime, now.st_mtime_nsec as u32);
             stat.stx_ctime = stat.stx_mtime;
-            if is_of_fd {
-                let (device, inode) =
-                    virtual_stat::shown((makedev(stat.stx_dev_major, stat.stx_dev_minor), stat.stx_ino));
-                (stat.stx_dev_major, stat.stx_dev_minor, stat.stx_ino) =
-                    (major(device), minor(device), inode);
-            }
         } else {
             // SAFETY: likewise.
             let stat = unsafe { &mut *(buffer as *mut libc::stat) };
-            (stat.st_size, stat.st_blocks) = (now.st_size, now.st_blocks);
+            (stat.st_dev, stat.st_ino, stat.st_size, stat.st_blocks) =
+                (device, inode, now.st_size, now.st_blocks);
             (stat.st_mtime, stat.st_mtime_nsec) = (now.st_mtime, now.st_mtime_nsec as i64);
             (stat.st_ctime, stat.st_ctime_nsec) = (stat.st_mtime, stat.st_mtime_nsec);
-            if is_of_fd {
-                (stat.st_dev, stat.st_ino) = virtual_stat::shown((stat.st_dev, stat.st_ino));
-            }
         }
     };
     update(&view, || with_room(show));
