@@ -192,6 +192,8 @@ fn is_listed(name: &str) -> bool {
 
 #[test]
 fn proc_shows_no_difference_after_a_restore_that_is_not_listed() {
+    // Otherwise whatever anybody mounts meanwhile is a difference.
+    rustix::process::geteuid().is_root().then(cutline_tests::mounts::go_private);
     let workload = Workload::new(1, program("process/settings")).input("input", [7; 8192]);
     let mut job = workload.protected().spares(3).interval("off").start();
     job.prints("all is set");

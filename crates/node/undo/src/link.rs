@@ -24,7 +24,7 @@ const SECOND: char = '+';
 const NAMED_BYTES_MAX: usize = 96;
 
 /// The link by whose absence a journal is known to have lost links.
-const WITNESS: &str = "created";
+pub(crate) const WITNESS: &str = "created";
 
 /// Makes a link that says nothing but that it is there. It takes no block.
 pub fn mark(path: impl AsRef<Path>) -> rustix::io::Result<()> {

@@ -70,8 +70,8 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("", ["job-is-alive" | "coordinator-is-alive" | "given-up-by-fresh" | "replaced-by-fresh"]) => true,
         ("", ["newest-commit"] | ["newest-commit", "new"]) => true,
         ("", ["running" | "serves", one, other]) if is_hash(one) && is_hash(other) => true,
-        ("", ["floor" | "incarnation", number]) => is_number(number),
-        ("", ["epoch" | "marker" | "noted" | "receipts" | "spent" | "undone", one, other])
+        ("", ["floor" | "incarnation" | "links", number]) => is_number(number),
+        ("", ["epoch" | "links" | "marker" | "noted" | "receipts" | "spent" | "undone", one, other])
         | ("lost", [one, other]) => is_number(one) && is_number(other),
         ("disk", ["new-names"] | ["new-names", "id"]) => true,
         ("times", ["lock" | "numbers"] | ["numbers", "draft"]) => true,

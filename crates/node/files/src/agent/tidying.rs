@@ -1,7 +1,7 @@
 //! Notices that a command like `find . -type l -delete` has removed a journal's symbolic links (B984).
 //!
 //! Its records are such links, so no rollback can reach the last commit any more. The next commit needs none of them,
-//! and so the node asks for one at once.
+//! and so the node asks for one at once. The links of a job that has stopped come back from their copy.
 
 use super::file_manager::FileManager;
 use super::roster::Roster;
@@ -9,6 +9,7 @@ use super::undo_log::Journal;
 use crate::page::Page;
 use cutline_protocol::Epoch;
 use std::io;
+use std::path::Path;
 use std::sync::{Mutex, Weak};
 use std::time::Duration;
 
@@ -23,6 +24,18 @@ pub(super) fn look_at(journal: &Journal, roster: &Weak<Mutex<Roster>>) -> Option
     lacks_links().then(|| journal.note_creation_again())?.ok()?;
     roster.upgrade()?.lock().ok()?.tidied = Some(journal.directory.clone());
     Some(())
+}
+
+/// Comes before a command looks at the journals in its working directory.
+pub fn unpack_links_in(directory: &Path) -> io::Result<()> {
+    let Ok(entries) = cutline_undo::disk::entries(directory) else { return Ok(()) };
+    let mut journals = entries.iter().filter(|it| {
+        it.path
+            .file_name()
+            .is_some_and(|name| name.as_encoded_bytes().starts_with(crate::places::HIDDEN_PREFIX.as_bytes()))
+            && it.is_directory()
+    });
+    journals.try_for_each(|it| cutline_undo::link_pack::unpack_links(&it.path).map(drop))
 }
 
 impl FileManager {

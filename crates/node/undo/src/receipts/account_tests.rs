@@ -191,3 +191,25 @@ fn an_edit_that_the_job_has_written_over_shows_in_the_checksum_of_the_old_bytes(
         assert_eq!(!news.unwrap().is_empty(), is_found);
     }
 }
+
+/// B3221.
+#[test]
+fn writes_that_have_returned_take_no_memory_of_their_own_and_one_that_has_failed_is_told_apart() {
+    let (mut account, count) = (Account::default(), 400_000);
+    let write = |account: &mut Account, writer, at: u64, is_made: bool| {
+        let (range, cells) = (16 * at..16 * at + 8, vec![(Checksum::OF_ZEROS, None)]);
+        account.add(writer, Change::Write { range: range.clone(), cells, how: How::default() });
+        is_made.then(|| account.add(writer, Change::Made(range)));
+    };
+    (0..count).for_each(|at| write(&mut account, 1, at, ![7, 8, 9].contains(&at)));
+    // A later write of its own makes up for the first, and another process's does not for the second.
+    write(&mut account, 1, 7, true);
+    write(&mut account, 2, 8, true);
+    account.sort();
+    let unreturned = account.pieces.iter().filter(|it| !account.has_returned(it));
+    assert_eq!(Vec::from_iter(unreturned.map(|it| it.range.start / 16)), [8, 9]);
+    assert!(
+        matches!(account.pieces, Spill::File(_))
+            && account.made.values().map(RangeMap::len).sum::<usize>() == 2
+    );
+}

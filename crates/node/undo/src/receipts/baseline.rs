@@ -110,9 +110,9 @@ pub(super) fn read_into(
     let all = log::numbered(journal, incarnation, PREFIX)?;
     for (snapshot, path) in all.into_iter().filter(|(it, _)| snapshots.contains(it)) {
         let mut changes = Vec::new();
-        for Receipt { file, change } in log::read_log(&journal.rollback_records(incarnation), &path)? {
+        log::read_log(&journal.rollback_records(incarnation), &path, |Receipt { file, change }| {
             changes.push(change);
-            let Some(&Change::Baseline { is_by_rollback }) = changes.last() else { continue };
+            let Some(&Change::Baseline { is_by_rollback }) = changes.last() else { return };
             // After the rollback, the agent may have filled the file from the snapshot. That ends the count of writers.
             let is_valid = checked.get(&file).is_some_and(|it| !is_by_rollback || it.writers.is_some());
             if let Some(account) = accounts.get_mut(&file).filter(|it| is_valid && it.is_empty()) {
@@ -120,7 +120,7 @@ pub(super) fn read_into(
                 changes.drain(..).for_each(|it| account.add(0, it));
             }
             changes.clear();
-        }
+        })?;
     }
     Ok(())
 }

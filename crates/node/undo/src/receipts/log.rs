@@ -16,16 +16,21 @@ use crate::journal::{Journal, remove_tree};
 use crate::parallel;
 use crate::past::Successors;
 use crate::records::Records;
-use crate::remembered::{Logs, Remembered};
+use crate::remembered::Remembered;
 use cutline_protocol::{Block, Epoch, Incarnation, Secret};
 use rustix::fd::{AsFd, AsRawFd, OwnedFd};
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Zeros after the last receipt. They hold the room in which a write is declared made or unknown on a full disk.
 const RESERVE_BYTES: usize = 128;
+const READ_BYTES: usize = 64 << 10;
+/// So much of an epoch's logs is read at once and kept, which takes about three times as much memory.
+const REMEMBERED_BYTES_MAX: u64 = 16 << 20;
 
 pub(crate) struct Log {
     file: Box<dyn AsFd + Send>,
@@ -55,15 +60,24 @@ impl Log {
     }
 }
 
-/// The receipts in the log at `path`, up to the first that is not whole.
-pub(super) fn read_log(records: &Records, path: &Path) -> io::Result<impl Iterator<Item = Receipt> + use<>> {
-    let bytes = unless_absent(Status::fresh(path).and_then(|_| std::fs::read(path)))?.unwrap_or_default();
-    let (key, place, mut at) = (records.key, records.place("receipt"), 0);
-    Ok(std::iter::from_fn(move || {
-        let (len, rest) = bytes[at..].split_first_chunk()?;
-        let body = rest.get(..u32::from_le_bytes(*len) as usize)?;
-        decode(&key, &place, body).ok().inspect(|_| at += 4 + body.len())
-    }))
+/// Hands `take` the receipts in the log at `path`, up to the first that is not whole.
+pub(super) fn read_log(records: &Records, path: &Path, mut take: impl FnMut(Receipt)) -> io::Result<()> {
+    let Some(file) = unless_absent(Status::fresh(path).and_then(|_| File::open(path)))? else {
+        return Ok(());
+    };
+    let (mut file, place, mut body) =
+        (BufReader::with_capacity(READ_BYTES, file), records.place("receipt"), Vec::new());
+    let mut read = |len_bytes: u64, body: &mut Vec<u8>| {
+        body.clear();
+        unless_absent((&mut file).take(len_bytes).read_to_end(body)).map(|it| it == Some(len_bytes as usize))
+    };
+    while read(4, &mut body)?
+        && read(u32::from_le_bytes(body[..].try_into().expect("it has four")).into(), &mut body)?
+        && let Ok(receipt) = decode(&records.key, &place, &body)
+    {
+        take(receipt);
+    }
+    Ok(())
 }
 
 impl Records {
@@ -99,31 +113,50 @@ pub(crate) fn read_into(
     successors: &Successors,
 ) -> io::Result<()> {
     for records in if accounts.is_empty() { &[] } else { epochs } {
-        for (writer, receipts) in read_all(records)?.iter() {
-            for Receipt { file, change } in receipts {
-                if let Some(account) = accounts.get_mut(&successors.of(*file, records.incarnation))
-                    && records.epoch >= account.first_epoch
-                {
-                    account.add_logged((*writer, records.epoch), change.clone());
-                }
+        for_each(records, |writer, Receipt { file, change }| {
+            if let Some(account) = accounts.get_mut(&successors.of(*file, records.incarnation))
+                && records.epoch >= account.first_epoch
+            {
+                account.add_logged((writer, records.epoch), change.clone());
             }
-        }
+        })?;
     }
     accounts.values_mut().for_each(Account::sort);
     Ok(())
 }
 
-/// Each process's receipts of one epoch.
-fn read_all(records: &Records) -> io::Result<Logs<u64, Receipt>> {
+/// One process's receipts of one epoch.
+enum Logged {
+    Read(Vec<Receipt>),
+    /// They would take too much memory, and are read anew each time.
+    At(PathBuf),
+}
+
+/// Hands `take` each process's receipts of one epoch.
+fn for_each(records: &Records, mut take: impl FnMut(u64, &Receipt)) -> io::Result<()> {
     let directory = records.receipts_directory();
-    Remembered::whole(records.remembered.as_deref(), &directory, || {
+    let all = Remembered::whole(records.remembered.as_deref(), &directory, || {
         let logs = parallel::map(&fresh_entries(&directory)?, |block| fresh_entries(&block.path))?;
         let logs =
             logs.iter().flatten().filter_map(|it| Some((u64::from_str_radix(it.name(), 16).ok()?, it)));
+        let read_bytes = AtomicU64::new(0);
         parallel::map(&Vec::from_iter(logs), |(writer, log)| {
-            Ok((*writer, read_log(records, &log.path)?.collect()))
+            let size_bytes = unless_absent(Status::at(&log.path))?.map_or(0, |it| it.size_bytes());
+            let add = |bytes: u64| Some(bytes + size_bytes).filter(|it| *it <= REMEMBERED_BYTES_MAX);
+            if read_bytes.fetch_update(Relaxed, Relaxed, add).is_err() {
+                return Ok((*writer, Logged::At(log.path.clone())));
+            }
+            let mut receipts = Vec::new();
+            read_log(records, &log.path, |it| receipts.push(it)).map(|()| (*writer, Logged::Read(receipts)))
         })
-    })
+    })?;
+    for (writer, logged) in all.iter() {
+        match logged {
+            Logged::Read(receipts) => receipts.iter().for_each(|it| take(*writer, it)),
+            Logged::At(path) => read_log(records, path, |it| take(*writer, &it))?,
+        }
+    }
+    Ok(())
 }
 
 /// The incarnation of the last rollback that was completed.
