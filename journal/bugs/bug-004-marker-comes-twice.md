@@ -44,3 +44,12 @@ The tests are in `files/tests/taken/unasked.rs` and `own_disks.rs`.
 - One question vouches for all scripts of the job.
 
 **Tests.** `committed_files_that_a_script_has_taken_without_asking_stop_the_restore`, and the four after it.
+
+## One question switched the check off (fixed)
+
+**Found by** a review of the known bugs. After one `cutline files --settled`, no removal of a committed file was checked for the rest of the run. A packer that did not ask overwrote its archive with an empty one.
+
+The note now holds the number of the newest commit of which a script has heard, and replaces the two that there were. Only the files that this commit had, in the versions that it had, may be taken (`told` in `outputs.rs`).
+A list that is folded keeps those files in an entry of their own. A script that asks all the time still excuses one beside it that does not, since no removal says who has made it.
+
+It costs one sync for each commit that a script hears of, and a snapshot again looks at the outputs that no script has been told of. The test is `a_question_excuses_only_the_files_that_its_commit_had_and_that_have_stayed_so`.

@@ -46,3 +46,11 @@ Two more ways were thought through. A file under the name that each link leads t
 one more round trip for each record. That is why only the links above have one.
 
 **Found by** independent testing of the files.
+
+## A job script that clears its links (fixed for a job that has stopped by itself)
+
+A review of the known bugs showed that `find . -type l -delete` before `cutline run` lost a suspended run. The last node to leave a journal now copies all of its links into one file (`link_pack.rs`), and the next command
+makes them again if `created` has gone. The copy counts only while no later incarnation has begun. It costs one walk through the journal at each suspension or failure, and a mark for each block.
+
+A job that was killed has no such copy, and nor has one whose last command was refused in its rollback. The first would need every link's making and removal in a log, from some thirty places; that was not built.
+The forms `suspended` and `killed` of `b984_relinking_inputs_loses_a_suspended_run.py` show both sides.

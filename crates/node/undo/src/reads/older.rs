@@ -2,14 +2,14 @@
 //!
 //! A file that was under its name at snapshot 9 is put back by a rollback to 9. Seen from snapshot 8, the same file may be
 //! a delivery under a name that the job had emptied, which no rollback puts back. Redone work writes no log of its own,
-//! so it is the log of the first loss that has to learn this.
+//! so it is the log of the first loss that has to learn this. So it must that a file which was there at snapshot 9 is the job's own.
 
 use super::{Own, hash_at, own_key, rebuilt_key};
 use crate::disk;
 use crate::identity::FileId;
 use crate::journal::Journal;
 use crate::past::Past;
-use crate::record::Key;
+use crate::record::{Key, Write};
 use crate::records::Records;
 use cutline_protocol::Epoch;
 use std::collections::BTreeSet;
@@ -40,6 +40,29 @@ impl Records {
     }
 }
 
+impl Own {
+    /// What the job has done since the `older` snapshot is undone too, and so is no other program's doing.
+    fn add_older(&mut self, older: &Self) {
+        let presumed = Vec::from_iter(older.presumed.iter().filter(|it| !self.has_surely_written(**it)));
+        self.presumed.retain(|it| !older.has_surely_written(*it));
+        self.presumed.extend(presumed);
+        older.files.iter().for_each(|(&file, &found_ns)| self.add_write(Write { file, found_ns }));
+        self.first_writes.extend(&older.first_writes);
+        older.left_ns.iter().for_each(|(file, left_ns)| _ = self.left_ns.entry(*file).or_insert(*left_ns));
+        self.names.extend(&older.names);
+        self.moved.extend(&older.moved);
+        self.made.extend(&older.made);
+        self.recorded.extend(&older.recorded);
+        self.contested =
+            self.contested.as_ref().zip(older.contested.as_ref()).map(|(one, other)| one | other);
+        for (name, file) in &older.emptied {
+            let known = self.emptied.entry(*name).or_default();
+            *known = known.or(*file);
+        }
+        self.perhaps_waiting.extend(&older.perhaps_waiting);
+    }
+}
+
 impl Journal {
     /// Comes before the rollback of `epochs` to `target` changes anything. Durably.
     pub(super) fn revise_findings(&self, epochs: &[Records], target: Epoch) -> io::Result<()> {
@@ -67,11 +90,7 @@ impl Journal {
                     }
                 }
             }
-            for (name, file) in &older.emptied {
-                let known = own.emptied.entry(*name).or_default();
-                *known = known.or(*file);
-            }
-            own.perhaps_waiting.extend(&older.perhaps_waiting);
+            own.add_older(older);
             let key = key_before(std::mem::replace(&mut own.target, target));
             lost.create(&key, &own)?;
             disk::sync(&lost.shard(&key))?;
