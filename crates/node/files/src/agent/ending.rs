@@ -155,8 +155,7 @@ impl FileManager {
     }
 
     /// Comes after all else that this node writes to the journals. The last node to leave each one copies its links.
-    pub fn pack_links(&self, hosted: &[Block]) -> io::Result<()> {
-        let incarnation = self.roster().incarnation;
+    pub fn pack_links(&self, incarnation: Incarnation, hosted: &[Block]) -> io::Result<()> {
         let pack = |(domain, journal): (crate::places::Domain, cutline_undo::Journal)| {
             let is_last = journal.directory.exists()
                 && (domain == crate::places::Domain::Local
