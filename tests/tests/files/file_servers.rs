@@ -145,10 +145,11 @@ fn a_commits_mark_and_a_deferred_commands_output_are_synced_by_themselves() {
     for kind in [FUSE, LUSTRE] {
         let Some(mut job) = start_with(kind, 2, "--beside ./defer") else { return };
         job.wait_until("the call", |job| job.stdout().contains("deferred"));
+        let syncs_of_marks =
+            |job: &Job| job.sandbox.read("tmp/calls").matches("/disk/.\x0c\x13\x14\x12:VOLATILE").count();
+        let before = syncs_of_marks(&job);
         job.snapshot_now();
-        let mut has_mark = false;
-        let unsynced = replay(&job, kind, |_, path, _| has_mark |= path.to_string_lossy().contains("holds."));
-        assert!(has_mark && matching(&unsynced.names, &["holds."]).is_empty(), "{kind}");
+        assert!(syncs_of_marks(&job) > before, "{kind}");
         let job = finish(job);
         assert_eq!(job.sandbox.read("work/packed/in"), "old ");
         assert_eq!(matching(&replay(&job, kind, |_, _, _| ()).files, &["packed/"]), [""; 0], "{kind}");

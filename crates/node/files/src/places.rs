@@ -458,7 +458,11 @@ impl Layout {
 
     /// Those of `--shared` and `--local`.
     pub(crate) fn excludes(&self, path: &Path) -> bool {
-        cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
+        cutline_undo::disk::is_python_cache(path) || self.excludes_by_option(path)
+    }
+
+    pub(crate) fn excludes_by_option(&self, path: &Path) -> bool {
+        self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
     pub(crate) fn excluded(&self) -> impl Iterator<Item = PathBuf> {

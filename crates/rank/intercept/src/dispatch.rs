@@ -5,9 +5,10 @@ use crate::processes::{self, Start};
 use crate::refusal::refuse;
 use crate::table::{self, Action, Group, Row, Rule, Scope};
 use crate::{free_numbers, generated_code, interrupted, left_out, redirection};
-use cutline_guest::CriticalSection;
 use cutline_guest::detour::{Arguments, syscall};
+use cutline_guest::{CriticalSection, probes};
 use libc::c_long;
+use std::ffi::CStr;
 
 /// How the code that made a call goes on.
 pub(crate) enum Outcome {
@@ -57,6 +58,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
         let result = match row.action {
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
             Action::Files if is_ours => (hooks().file_call)(number, arguments),
+            Action::Files if probes::are_renamed() => file_call_on_own_probe(number, arguments),
             Action::Files => redirection::file_call(number, arguments),
             Action::Run(handler) => keeping_errno(|| handler(number, arguments)),
             Action::InPlace => return Outcome::InPlace,
@@ -88,6 +90,24 @@ pub(crate) unsafe fn dispatch_from(stack: usize, number: c_long, mut arguments: 
     }
     // SAFETY: the caller's promise.
     unsafe { dispatch(number, arguments) }
+}
+
+/// # Safety
+/// As for [`dispatch`], and the pointers have been checked.
+#[cold]
+unsafe fn file_call_on_own_probe(number: c_long, mut arguments: Arguments) -> isize {
+    let position = match number {
+        libc::SYS_open | libc::SYS_unlink => Some(0),
+        libc::SYS_openat | libc::SYS_unlinkat => Some(1),
+        _ => None,
+    };
+    // SAFETY: that argument is a path, and its replacement outlives the call.
+    unsafe {
+        let path = position.filter(|it| arguments[*it] != 0);
+        let renamed = path.and_then(|it| Some((it, probes::rename(CStr::from_ptr(arguments[it] as _))?)));
+        renamed.iter().for_each(|(position, path)| arguments[*position] = path.as_ptr() as usize);
+        redirection::file_call(number, arguments)
+    }
 }
 
 /// A system call does not change `errno`, whatever our code has called meanwhile.

@@ -27,7 +27,9 @@ pub(super) fn announce(captured: &Captured, others: Vec<OpenFile>, epoch: Epoch)
 pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
     let describe = |fd: BorrowedFd, whereabouts: &Whereabouts, purpose| match whereabouts {
         Whereabouts::Named(path)
-            if !is_system_file(path.as_os_str().as_bytes()) && !settings().layout.excludes(path) =>
+            if !is_system_file(path.as_os_str().as_bytes())
+                && !settings().layout.excludes(path)
+                && !super::own_output::is_view(path) =>
         {
             let (version, file) = (cached_version_of(fd)?, identify(fd).ok()?);
             Some(OpenFile { path: path.clone().into(), file, version, purpose, is_mapped: false })

@@ -7,6 +7,7 @@ use super::kernel::borrow;
 use super::known::domain_of;
 use super::process::settings;
 use crate::places::Domain;
+use cutline_undo::disk::is_python_cache;
 use cutline_undo::identity::{Inode, Status, kernel_name, moved};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, AtFlags, Mode, OFlags};
@@ -77,6 +78,17 @@ impl Place {
             path,
             domain,
         })))
+    }
+
+    /// For a removal. Python makes its caches again by itself, but a program that removes one expects to find it. On a
+    /// machine's own disk a cache is lost with the machine in any case.
+    pub(super) fn with_pythons_cache(self) -> Self {
+        let (layout, medium) = (&settings().layout, self.directory.file_system.medium());
+        let is_cache = is_python_cache(&self.path)
+            && !layout.excludes_by_option(&self.path)
+            && layout.owner(&self.path).is_none();
+        let cache = is_cache.then(|| layout.domain(&self.path, medium)).filter(|it| *it != Domain::Local);
+        Self { domain: self.domain.or(cache), ..self }
     }
 
     /// The journal that a change of this name needs. None also if the change is going to be refused.

@@ -133,6 +133,39 @@ fn other_files_in_the_directory_of_pythons_cache_are_rolled_back_and_travel() {
     assert!(stage.path("late/__pycache__/notes").exists());
 }
 
+#[test]
+fn a_cache_of_pythons_that_the_lost_work_has_removed_comes_back() {
+    for (is_shared, is_made_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let stage = Stage::with_inputs(0);
+        let mut node = if is_shared { stage.sharing_node() } else { stage.lone_node() };
+        let mut ranks = node.start(1, Epoch(0));
+        let ask = |rank: &mut Rank, orders: &[&str]| {
+            orders.iter().for_each(|order| drop(rank.ask(&order.replace("CACHE", "__pycache__"))));
+        };
+        let making = ["mkdir case", "mkdir case/CACHE", "append case/CACHE/a.pyc code"];
+        ask(&mut ranks[0], &making);
+        ask(&mut ranks[0], &["append case/CACHE/log early"]);
+        let piece = commit(&node, &mut ranks, 1);
+        ask(&mut ranks[0], &["remove case"]);
+        assert!(!stage.path("case").exists());
+        if is_made_again {
+            ask(&mut ranks[0], &making);
+            ask(
+                &mut ranks[0],
+                &["mkdir late", "mkdir late/CACHE", "append late/CACHE/b.pyc code", "remove late/CACHE"],
+            );
+        }
+        drop(ranks);
+
+        node.restore(Epoch(1), &piece).unwrap();
+        assert_eq!(fs::read_to_string(stage.path("case/__pycache__/a.pyc")).unwrap(), "code");
+        assert_eq!(fs::read_to_string(stage.path("case/__pycache__/log")).unwrap(), "early");
+        let names = Vec::from_iter(fs::read_dir(stage.path("case/__pycache__")).unwrap().flatten());
+        assert_eq!(names.len(), 2, "{names:?}");
+        assert!(!stage.path("late").exists());
+    }
+}
+
 fn run_failure(outcome: std::io::Result<()>) -> Option<RunFailure> {
     outcome.err().map(|error| DiskError::run_failure_behind(&error).unwrap_or_else(|| panic!("{error}")))
 }

@@ -87,7 +87,7 @@ impl Version {
 
 /// Whether `file` is a program or a library. Package managers link and unlink those whenever they make or remove an
 /// environment, which leaves the trace of a hidden edit.
-fn is_code(file: &Inode<impl AsFd>) -> bool {
+pub fn is_code(file: &Inode<impl AsFd>) -> bool {
     let mut start = [0; 4];
     let read = open_unseen(&file.magic_link()).and_then(|it| it.read_exact_at(&mut start, 0));
     read.is_ok() && start == *b"\x7fELF"

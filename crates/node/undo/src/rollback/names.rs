@@ -284,10 +284,11 @@ impl<'a> Names<'a> {
         occupant: Occupant,
         is_own: impl Fn(Occupant) -> bool,
     ) -> bool {
+        let is_cache = || occupant.status.is_regular() && disk::is_python_cache(&self.tree.path_of(name));
         // The job has changed nothing at a name that has no record, so a link or a pipe there is somebody else's.
         !occupant.status.is_directory()
             && (self.past.entry(name).is_some() || occupant.status.is_regular())
-            && is_own(occupant)
+            && (is_own(occupant) || is_cache())
     }
 
     /// In a directory that has been [opened up](Self::open_up).

@@ -6,7 +6,7 @@
 
 use crate::calls::{Word, intercept};
 use crate::{symbols, waiting};
-use cutline_guest::{identity, per_thread};
+use cutline_guest::{identity, per_thread, probes};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -57,7 +57,7 @@ intercept!(MPI_File_open(communicator name mode info handle) |real| {
     let index = number.0 * u64::from(this.world.size) + u64::from(this.world.rank.0);
     // Other jobs may open the same file, and Open MPI's own number for a job has only 16 bits.
     told_id().set((FIRST_ID + index.wrapping_add(this.world.job.0) % (1 << 30)) as i32);
-    let result = identity::with_other_pid(id_for, open);
+    let result = identity::with_other_pid(id_for, || probes::with_number(told_id().get(), open));
     if result == 0 {
         // Under a profiler this runs twice, and the inner call's number is the one in use.
         // SAFETY: Open MPI has just stored a pointer there.

@@ -20,7 +20,7 @@ use cutline_guest::stack::with_room;
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
-use cutline_undo::reads::{Change, Own, Read, Version};
+use cutline_undo::reads::{Change, Own, Read, Version, is_code};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,8 +150,9 @@ pub(in super::super) fn watch_restored(
         *used += if fits { read.size_bytes } else { 0 };
         fits
     };
-    // Only a hash tells further growth from an edit.
-    if (fits || settings().grown.contains(&read.file)) && !flags.contains(OFlags::DIRECT) {
+    // Only a hash tells further growth from an edit, or the new link that a package manager gives a library.
+    let is_library = !fits && read.size_bytes <= HASHED_BYTES_MAX[0] && is_code(&Inode::new(fd)?);
+    if (fits || is_library || settings().grown.contains(&read.file)) && !flags.contains(OFlags::DIRECT) {
         read.take_hash(fd)?;
     }
     at_cut.map(|at_cut| super::with(|it| it.check_restored(fd, at_cut))).transpose()?;

@@ -279,12 +279,11 @@ impl<'a> Owners<'a> {
         {
             return Ok(Owner::Other);
         }
-        let ends = Vec::from_iter([then, now].into_iter().flatten().filter(|_| !is_unrecorded));
-        let is_delivery =
-            |it: &End| it.is_filled && self.has_made(it.entry.directory) && !self.may_have_changed(&it.entry);
-        if ends.iter().any(is_delivery) {
+        let [then, now] = [then, now].map(|it| it.filter(|_| !is_unrecorded));
+        if self.is_delivery(then.as_ref(), false)? || self.is_delivery(now.as_ref(), true)? {
             return Ok(Owner::Other);
         }
+        let ends = Vec::from_iter([then, now].into_iter().flatten());
         // The user has chosen to go on as if that file had never been removed.
         let is_refilled = |it: &End| it.is_filled && self.lost.own.is_refilled(&it.entry);
         if ends.iter().any(|it| self.has_changed(&it.entry)) || ends.last().is_some_and(is_refilled) {
@@ -356,10 +355,17 @@ impl<'a> Owners<'a> {
             || self.all_lost.iter().any(|it| it.has_entry(entry))
     }
 
-    fn has_made(&self, directory: FileId) -> bool {
-        self.lost.own.has_made(directory)
-            || self.so_far.has_made(directory)
+    /// Whether `end` has a file in a directory that the job has made, under a name that it has never changed.
+    fn is_delivery(&self, end: Option<&End>, is_now: bool) -> io::Result<bool> {
+        let Some(End { entry, is_filled: true }) = end.filter(|it| !self.may_have_changed(&it.entry)) else {
+            return Ok(false);
+        };
+        let directory = entry.directory;
+        // The rollback may have kept a directory of the lost work in the place of an older one, and put that one's files in it.
+        Ok(self.so_far.has_made(directory)
             || self.handled.has_made(directory)
+            || (self.lost.own.has_made(directory)
+                && !(is_now && self.lost.journal.is_successor(directory)?)))
     }
 
     /// A rank that had not cut yet may have changed its output after the note, and the commit has dropped that record. Nor is
