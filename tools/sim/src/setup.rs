@@ -27,6 +27,8 @@ pub struct Setup {
     pub has_archive: bool,
     /// `--store archive`, which needs one.
     pub stores_in_archive: bool,
+    /// As in a Slurm step, which has an archive too.
+    pub awaits_marks: bool,
     /// See [`cutline_protocol::Rerun::told`].
     pub told: Vec<u64>,
     pub retention: cutline_protocol::Retention,
@@ -74,6 +76,7 @@ impl Setup {
             from: None,
             has_archive: false,
             stores_in_archive: false,
+            awaits_marks: false,
             told: Vec::new(),
             retention: cutline_protocol::Retention { last: 2, hourly: 3, ..Default::default() },
             steps_back: false,
@@ -150,8 +153,9 @@ impl Setup {
             last_claim: note.map(|note| note.claim).unwrap_or_default(),
             heritage: note.cloned().map(Ok),
             resumes_from_disks: false,
-            awaits_marks: false,
+            awaits_marks: self.awaits_marks,
             falls_back_on_archive: false,
+            newest_known: note.map_or(Epoch(0), Record::restore_point),
             shape: self.shape(),
             spares,
             surplus: 0,

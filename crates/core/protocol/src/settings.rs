@@ -62,6 +62,9 @@ pub struct Settings {
     /// If those disks turn out to lack a piece of it, the job goes back to the archive's commit.
     #[serde(default)]
     pub falls_back_on_archive: bool,
+    /// The newest commit that the command has found a trace of. If a ledger is founded on an older one, that is said.
+    #[serde(default)]
+    pub newest_known: Epoch,
     /// The archive's newest claim when this command started.
     pub last_claim: crate::Claim,
     /// The secret of the job that this node would found.

@@ -57,7 +57,7 @@ pub struct NodeReport {
     /// How its share of the last rehearsal has ended.
     pub rehearsed: Option<(Stamp, Result<(), crate::RehearsalFault>)>,
     /// The commit named by the last note that it wrote in the archive, as coordinator.
-    pub noted: Option<Result<Epoch, String>>,
+    pub noted: Option<Result<Epoch, crate::ArchiveFault>>,
     /// The id of the newest signal in that note.
     pub noted_signal: Option<u64>,
     /// The last call of `cutline after-commit` that it was given, in whichever incarnation.

@@ -71,7 +71,11 @@ impl Fence {
             rustix::fs::renameat(journal, &draft, journal, NEWEST_COMMIT)?;
             Ok(cutline_private::sync_names(journal)?)
         };
-        self.journals(record.job).try_for_each(|(_, journal)| with_retries(|| write(&journal)))
+        let mark = |path: &Path| match cutline_private::directory(path, Missing::Fail) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(()),
+            journal => write(&journal?),
+        };
+        self.0.of_job(record.job).journals_among_files().iter().try_for_each(|it| with_retries(|| mark(it)))
     }
 
     /// A newer commit than that of `note`, if one has been marked since.

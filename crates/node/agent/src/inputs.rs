@@ -13,7 +13,7 @@ pub(crate) enum Input {
     Answer(Ticket, Result<LedgerAnswer, Unreadable>),
     Report(Report),
     /// See [`cutline_protocol::Node::handle_mark`].
-    Marked(cutline_protocol::Epoch),
+    Marked(Result<cutline_protocol::Epoch, cutline_protocol::ArchiveFault>),
     /// An answer, and the news that somebody is running the job in it.
     JobIsAlive(Ticket, LedgerAnswer),
     Visit(Request, oneshot::Sender<View>),

@@ -72,7 +72,9 @@ impl Reserved {
 impl StateDirectory {
     fn uses(&self, name: &OsStr) -> bool {
         let Some(name) = name.to_str().map(|it| it.strip_suffix(".new").unwrap_or(it)) else { return false };
-        let are_numbers = |rest: &str| rest.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-');
+        // A block's store has its incarnation after a dot.
+        let are_numbers =
+            |rest: &str| rest.bytes().all(|byte| byte.is_ascii_digit() || b"-.".contains(&byte));
         self.names
             .iter()
             .any(|it| name == it || (it.ends_with('-') && name.strip_prefix(it).is_some_and(are_numbers)))
@@ -99,6 +101,7 @@ mod tests {
         for name in [".cutline-0123456789abcdef/floor.1", ".cutline-fedcba9876543210", "archive/block-12/a"] {
             assert!(reserved.contains(&path(name)), "{name}");
         }
+        assert!(reserved.contains(&path("archive/block-0.1/a")));
         for name in [".cutline-notes", "old/.cutline-fedcba9876543210", "block-1", "archive/block-1.nc"] {
             assert!(!reserved.contains(&path(name)), "{name}");
         }

@@ -17,6 +17,9 @@ pub(crate) struct Archive {
     pub(crate) note: Option<Arc<Record>>,
     pub(super) pieces: BTreeMap<PieceName, Rc<Content>>,
     hidden_from: Vec<Machine>,
+    /// The newest commit that has been marked among the job's files.
+    pub(crate) marked: Epoch,
+    are_marks_refused: bool,
     /// These two only with `--store archive`.
     pub(super) hung_since: Option<std::time::Duration>,
     pub(super) room: super::Room,
@@ -31,6 +34,24 @@ impl Group {
     /// The machine can no longer write pieces there.
     pub fn unmount_archive(&mut self, machine: Machine) {
         self.archive.hidden_from.push(machine);
+    }
+
+    pub fn refuse_marks(&mut self, are_refused: bool) {
+        self.archive.are_marks_refused = are_refused;
+    }
+
+    pub(crate) fn write_mark(&mut self, pid: Pid, snapshot: Epoch) {
+        let writing = self.some_ms(1..300);
+        self.later_with(super::Needs::SharedFiles, pid, writing, move |group| {
+            let mark = if group.archive.are_marks_refused {
+                group.later(pid, secs(2), move |group| group.write_mark(pid, snapshot));
+                Err(full_disk())
+            } else {
+                group.archive.marked = group.archive.marked.max(snapshot);
+                Ok(snapshot)
+            };
+            group.drive(pid, |node, now| node.handle_mark(now, mark));
+        });
     }
 
     /// Ends the allocation without warning, and runs the command on new machines with a new ledger.
@@ -128,6 +149,10 @@ impl Group {
             );
         }
     }
+}
+
+pub(super) fn full_disk() -> ArchiveFault {
+    ArchiveFault { is_full: true, ..ArchiveFault::other("the disk is full".into()) }
 }
 
 fn archived_in(note: &Record) -> Epoch {

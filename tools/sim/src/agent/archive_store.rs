@@ -68,7 +68,7 @@ impl Group {
                 let record = group.process(pid).agent.unwritten_note.take();
                 record.into_iter().for_each(|record| group.finish_note(pid, record));
             } else if group.process(pid).agent.unwritten_note.is_some() {
-                group.report(pid, Report::Noted(Err("the disk is full".into())));
+                group.report(pid, Report::Noted(Err(super::archive::full_disk())));
                 group.later(pid, secs(2), move |group| group.write_newest_note(pid, None));
             }
         });

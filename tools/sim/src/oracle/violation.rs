@@ -8,7 +8,7 @@ use cutline_protocol::{Ending, Epoch, Incarnation, PieceName, Rank};
 pub enum Violation {
     #[error("P1: {name} was committed with {copies} durable copies")]
     TooFewCopies { name: PieceName, copies: usize },
-    #[error("P1: snapshot {snapshot} was announced before the archive had it and its note")]
+    #[error("P1: snapshot {snapshot} was announced before a later allocation could have found it")]
     AnnouncedTooEarly { snapshot: Epoch },
     #[error("P2: rank {to} is saved with {held} words from rank {from}, which is saved having sent {sent}")]
     Orphan { from: Rank, to: Rank, sent: u64, held: u64 },

@@ -195,3 +195,14 @@ fn nothing_settles_before_its_time_and_all_does_after_it_however_often_the_archi
     }
     panic!("nothing has settled");
 }
+
+#[test]
+fn a_new_allocation_names_the_commit_that_it_gives_up() {
+    let mut group = Setup { has_archive: true, ..Setup::of(3, 1) }.running();
+    group.machines().for_each(|machine| group.unmount_archive(machine));
+    group.next_commit();
+    let newest = group.next_commit();
+    group.pass(secs(1));
+    group.move_to_new_allocation();
+    group.next_warning(&format!("snapshot {newest} was committed, but only on the job's last machines"));
+}

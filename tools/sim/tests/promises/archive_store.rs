@@ -144,6 +144,19 @@ fn a_machine_that_was_given_the_other_store_takes_no_part() {
 }
 
 #[test]
+fn a_command_without_the_archive_is_refused_and_leaves_the_ledger_alone() {
+    let mut group = setup(3, 1).running();
+    group.user_request(Machine(0), Then::Suspend);
+    assert_eq!(group.endings(), vec![Ending::Suspended; 4]);
+    let suspended = group.record().cloned();
+    (group.setup.has_archive, group.setup.stores_in_archive) = (false, false);
+    group.start_all();
+    let refusal = group.try_until(secs(60), |_| false).unwrap_err();
+    assert!(refusal.to_string().contains("was started without --archive"), "{refusal}");
+    assert_eq!(group.record().cloned(), suspended);
+}
+
+#[test]
 fn storms_and_sieges_break_no_promise() {
     let threads = std::thread::available_parallelism().map_or(2, usize::from);
     for (kind, count) in

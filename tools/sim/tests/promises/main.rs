@@ -17,6 +17,7 @@ mod handover;
 mod hangs;
 mod hindrances;
 mod limping;
+mod marks;
 mod requests;
 mod restore;
 mod scale;

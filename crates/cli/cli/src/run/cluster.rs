@@ -59,7 +59,8 @@ pub(super) async fn run(
             Err(start_over())
         }
         Departure { ending, job, is_the_jobs, .. } => {
-            if is_the_jobs {
+            // A node that was refused before it found the job does not speak for the others, who may run it without this one.
+            if is_the_jobs && job.is_some() {
                 super::own_step::note_end_of_job();
             }
             Ok((job, exit::conclude(&layout, &ending)))

@@ -81,7 +81,11 @@ pub(super) fn claim(config: &Config, lock: DirLock) -> anyhow::Result<Claim> {
         ));
     }
     // Local nodes keep their undo records in the archive if there is one, and must find them again.
-    let earlier = layout.find_config()?.filter(|earlier| record.is_some() && earlier.is_local());
+    // A cluster's machines may mount it elsewhere, but it may hold the only copy of a commit.
+    let must_agree = |earlier: &Config, record: &Record| {
+        earlier.is_local() || (config.archive.is_none() && record.archive.is_some() && !record.is_over())
+    };
+    let earlier = layout.find_config()?.filter(|earlier| record.iter().any(|it| must_agree(earlier, it)));
     if let Some(earlier) = earlier.map(|earlier| earlier.archive).filter(|earlier| *earlier != config.archive)
     {
         let before =

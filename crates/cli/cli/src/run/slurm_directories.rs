@@ -42,17 +42,23 @@ impl Directories {
         let is_wanted = config.archive.is_some() && !run.fresh;
         let mut earlier = Vec::from_iter(self.siblings().filter(|_| is_wanted).filter_map(find));
         earlier.sort_by_key(|(_, record)| std::cmp::Reverse(record.position()));
-        // With that option the job must not stop for want of a machine, and so is not tried twice either.
-        let is_sure = |record: &&Record| {
-            !record.may_be_running()
-                && (config.is_local() || record.commit.iter().all(|commit| self.has_holders_of(commit)))
-        };
-        let prefers_archive = |record: &&Record| {
+        let is_in_reach =
+            |record: &Record| config.is_local() || record.commit.iter().all(|it| self.has_holders_of(it));
+        // With that option the job must not stop for want of a piece. The coordinator can fall back on an archived commit,
+        // but not on the beginning.
+        let prefers_archive = |record: &Record| {
             let noted = || config.archive.as_ref()?.label().map(|it| it.job.id());
-            run.from == Some(Origin::Archive) && !is_sure(record) && noted() == Some(record.job)
+            let has_fallback = record.archive.iter().any(|it| it.commit.is_some());
+            let is_sure = is_in_reach(record) && (has_fallback || !record.may_be_running());
+            run.from == Some(Origin::Archive) && !is_sure && noted() == Some(record.job)
         };
-        let last = earlier.first().map(|(_, record)| record);
-        config.earlier_record = last.filter(|it| !prefers_archive(it)).cloned();
+        let own = earlier.first().map(|(_, record)| record.clone());
+        // Any node may found the step's ledger, also one that is new or has lost its disk.
+        let of_others = (is_wanted && !config.is_local()).then(|| find_unarchived(config)).flatten();
+        let of_others = of_others.filter(|it| {
+            is_in_reach(it) && own.iter().all(|own| own.job != it.job || own.position() < it.position())
+        });
+        config.earlier_record = of_others.or(own).filter(|it| !prefers_archive(it));
         config.earlier_dirs = earlier.into_iter().map(|(layout, _)| layout).collect();
     }
 
@@ -107,6 +113,14 @@ impl Directories {
         let [job, _restart, _step] = Vec::from_iter(step.split('-'))[..] else { return None };
         Some(job.to_owned())
     }
+}
+
+/// The last record of this command's job, by the archive and the journal, if only the nodes have its commit.
+fn find_unarchived(config: &Config) -> Option<Record> {
+    let note = config.archive.as_ref()?.newest_note().ok()??;
+    let record = config.fence().record_after(&note).unwrap_or(note);
+    let is_alike = record.shape.command == config.settings.shape.command;
+    (is_alike && record.commit.is_some() && !record.is_archived() && !record.is_over()).then_some(record)
 }
 
 /// The commit that a step is to resume from its archive, `in_use`, may turn out to be damaged there.

@@ -54,7 +54,9 @@ impl Coordinator {
         let archived = archive.snapshot();
         match self.own_note() {
             Some(Ok(noted)) if noted == archived => {}
-            Some(Err(reason)) if now >= self.archivist.rest_until => return self.archive_failed(now, reason),
+            Some(Err(fault)) if now >= self.archivist.rest_until => {
+                return self.archive_failed(now, fault.reason);
+            }
             _ => return,
         }
         if self.record.is_commit_unnoted() {
@@ -122,7 +124,7 @@ impl Coordinator {
         self.record.archive.is_some() && self.members.is_new() && self.own_note().is_none()
     }
 
-    pub(super) fn own_note(&self) -> Option<Result<Epoch, String>> {
+    pub(super) fn own_note(&self) -> Option<Result<Epoch, crate::ArchiveFault>> {
         self.members.any_facts_of(self.record.coordinator.life)?.noted.clone()
     }
 

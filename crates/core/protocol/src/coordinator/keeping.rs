@@ -39,10 +39,12 @@ impl Coordinator {
     }
 
     /// Leaves `keep` commits, the newest included, the one that is on its way to the archive, and the last one from
-    /// before a wait that may be a deadlock.
+    /// before a wait that may be a deadlock. The last that was announced stays while the newest awaits its mark.
     pub(super) fn drop_old_commits(&mut self, keep: u32) {
         let archiving = self.archivist.order.as_ref().map(|order| order.snapshot);
         let fallback = self.record.stalls.fallback.map(|(snapshot, _)| snapshot);
+        let is_untold = self.settings.awaits_marks && self.record.commit.iter().any(|it| !it.announced);
+        let keep = keep.max(1 + u32::from(is_untold));
         let mut newer = self.record.older.len() as u32 + 1;
         self.record.older.retain(|commit| {
             newer -= 1;

@@ -88,10 +88,21 @@ impl Node {
                 if let Some(ending) = self.objection(&found) {
                     self.exit(ending);
                 } else if self.election.should_stand(now, self.me(), self.outlook()) {
-                    self.stand(now, Some(found));
+                    self.succeed(now, found);
                 }
             }
         }
+    }
+
+    /// A node without the job's archive may join a running job, but cannot resume one: the archive has to hear of that first.
+    fn succeed(&mut self, now: Time, found: Arc<Record>) {
+        if found.archive.is_some() && !self.settings.has_archive && self.desired_state.is_none() {
+            return self.exit(Ending::Unsupported(format!(
+                "this job has an archive, and {} was started without --archive; resume it with the options that it had",
+                self.me().name
+            )));
+        }
+        self.stand(now, Some(found));
     }
 
     pub(super) fn would_replace(&self, found: &Record) -> bool {

@@ -8,8 +8,9 @@
 
 use super::pieces::number_of;
 use super::{Archive, ArchiveError, remove_subdirectory};
+use crate::runtime::Runtime;
 use cutline_protocol::{Archived, Block, Digest, Epoch, Incarnation, JobId, Keep, Launch, PieceName, Secret};
-use cutline_store::Store;
+use cutline_store::{Store, StoreError};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -63,7 +64,7 @@ impl OwnStores {
     fn make(&self, launch: Launch) -> Result<Store, ArchiveError> {
         let Launch { incarnation, block, .. } = launch;
         let path = self.archive.0.join(format!("block-{block}.{}", incarnation.0));
-        let store = Store::open(&path, self.job, &self.secret)?;
+        let store = Store::open(&path, self.job, &self.secret)?.with_only_copy();
         let (has_removed_earlier, has_checked_runtime) = Default::default();
         let own = OwnStore { store: store.clone(), path, launch, has_removed_earlier, has_checked_runtime };
         self.link_others(&own)?;
@@ -100,12 +101,32 @@ impl OwnStores {
     /// For a piece that has been sealed: makes sure that it is in the job's archive, with the build that can restore it.
     pub(crate) fn confirm(&self, incarnation: Incarnation, block: Block) -> Result<(), ArchiveError> {
         if let Some(own) = self.get(incarnation, block).filter(|_| block == Block(0))
-            && !(own.has_checked_runtime.load(Relaxed) && self.archive.runtime_of(self.job).exists())
+            && !(own.has_checked_runtime.load(Relaxed)
+                && Runtime::open(&self.archive.runtime_of(self.job)).is_ok())
         {
             self.archive.store_runtime(self.job)?;
             own.has_checked_runtime.store(true, Relaxed);
         }
         self.noted().map(drop)
+    }
+
+    /// This node's pieces of the snapshot, each with its length.
+    pub(crate) fn pieces_of(&self, snapshot: Epoch) -> Vec<(PieceName, u64)> {
+        let stores = Vec::from_iter(self.open.lock().unwrap().values().cloned());
+        let describe = |own: &Arc<OwnStore>| {
+            let name = PieceName { snapshot, block: own.launch.block };
+            Some((name, own.store.summary(name)?.bytes))
+        };
+        stores.iter().filter_map(describe).collect()
+    }
+
+    /// Reads a piece, and returns its damage. A store that a later host has taken over is that one's to read, and to remove.
+    pub(crate) fn find_damage(&self, piece: PieceName, bytes_per_second: u64) -> Option<StoreError> {
+        let own = self.open.lock().unwrap().values().find(|own| own.launch.block == piece.block)?.clone();
+        let is_own = |store: &PathBuf| number_of(store) <= own.launch.incarnation.0;
+        let is_latest = || self.archive.stores(piece.block).is_ok_and(|all| all.iter().all(is_own));
+        let error = is_latest().then(|| own.store.verify_paced(piece, bytes_per_second))?.err()?;
+        (matches!(error, StoreError::Damaged { .. }) && is_latest()).then_some(error)
     }
 
     /// What the note offers. Without one of this job, the path may lead below a mount that has been lost.
@@ -208,6 +229,7 @@ mod tests {
     use super::*;
     use cutline_protocol::{Commit, Record};
     use std::io::Read;
+    use std::os::unix::fs::FileExt;
 
     type Piece = (PieceName, Digest);
 
@@ -293,6 +315,34 @@ mod tests {
         heir.tidy(4, 5);
         assert!(!archive.join("block-0.1").exists() && heir.1.pieces() == [newest]);
         assert!(Host::new(archive, 3, Some(newest)).can_read(newest));
+    }
+
+    #[test]
+    fn rot_is_found_in_the_only_copy_and_no_later_piece_inherits_it() {
+        let directory = cutline_fuzz::scratch_folder();
+        let host = Host::new(directory.path(), 1, None);
+        // As a log or a file on the host's own disk is saved.
+        let save = |snapshot, known: Option<[u8; 16]>| {
+            let name = PieceName { snapshot: Epoch(snapshot), block: Block(0) };
+            let draft = host.1.draft(name).unwrap();
+            let mut part = draft.part("image");
+            if !known.is_some_and(|hash| part.repeat(hash)) {
+                part.push(&[7; 1 << 20]).unwrap();
+            }
+            let hash = part.last_hash();
+            part.finish().unwrap();
+            ((name, draft.seal().unwrap()), hash)
+        };
+        let (first, hash) = save(1, None);
+        assert!(host.0.find_damage(first.0, u64::MAX).is_none());
+        let files = fs::read_dir(directory.path().join(format!("block-0.1/{}", record().job))).unwrap();
+        for pack in files.map(|it| it.unwrap().path()).filter(|it| it.extension() == Some("pack".as_ref())) {
+            fs::File::options().write(true).open(pack).unwrap().write_all_at(b"rot", 5000).unwrap();
+        }
+        assert!(host.can_read(save(2, hash).0));
+        assert!(host.0.find_damage(first.0, u64::MAX).is_some());
+        Host::new(directory.path(), 2, None);
+        assert!(host.0.find_damage(first.0, u64::MAX).is_none());
     }
 
     #[test]

@@ -100,6 +100,7 @@ fn resume(config: &mut Config, run: &Run, known: &Record, how: Resume) -> anyhow
     config.settings.vouched = (known.job, how.vouched);
     config.settings.rerun.journaled = how.journaled.map(|it| (known.job, it));
     config.awaited_job = how.awaited_job;
+    config.settings.newest_known = how.newest;
     config.settings.heritage = match &config.archive {
         // No harm if this machine is joining that very run: it then finds a ledger, and founds none.
         Some(archive) if how.may_run_elsewhere && archive.is_in_use(&config.fence())? => {

@@ -36,6 +36,8 @@ pub(super) struct Resume {
     pub(super) may_run_elsewhere: bool,
     /// What an empty ledger is to be founded on, or why none may be. If a ledger turns out to be there, this is not used.
     pub(super) heritage: Option<Result<Record, Refusal>>,
+    /// The newest commit that the archive, or the journal, has heard of.
+    pub(super) newest: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,6 +97,7 @@ pub(super) fn decide(evidence: Evidence) -> anyhow::Result<Decision> {
         journaled,
         awaited_job: note.filter(|note| note.ended().is_none()).map(|note| note.job),
         may_run_elsewhere: here.is_none() && note.is_some_and(Record::may_be_running),
+        newest: note.map_or(Epoch(0), Record::restore_point).max(unnoted.unwrap_or_default()),
         heritage: note.map(|note| inherit(note.clone(), unnoted, options.from, evidence.is_on_disks)),
     })))
 }
