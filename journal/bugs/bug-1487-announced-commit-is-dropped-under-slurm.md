@@ -1,4 +1,4 @@
-# B1487: Under Slurm, a commit that is announced just before all nodes die is dropped (partly fixed)
+# B1487: Under Slurm, a commit that is announced just before all nodes die is dropped (fixed)
 
 **Found by** independent testing of the connectors, under real Slurm.
 
@@ -13,8 +13,9 @@ Each node of the next step takes the marked record in the place of an older one 
 
 **Options.** A mark with only the snapshot's number would have turned the loss into a stop with 65. Holding back the ledger's answer would cost the ranks their lease on a slow file server.
 
-**Cost.** The coordinator decides nothing for two syncs after each commit, and the mark is as large as the record.
+**Cost.** Each commit is announced two syncs later, and the mark is as large as the record. While neither the journal nor the archive takes a commit, no other follows and no restore begins.
 
-**Left.** If the journal takes no mark, or needs over 4 s for it, the commit is announced all the same. The nodes' own records then have to do.
+**The first fix was not enough.** It stopped all decisions meanwhile, and so had to give up after 4 s. It also took a failed mark for one that was made. Now only the announcement
+waits, without a limit, for the mark or the archive's note (`coordinator/marks.rs`). The commit before stays on the nodes until then.
 
-**Test.** `tests/known-issues/fixed/b1487_announced_commit_is_dropped_under_slurm.py`. It imitates Slurm by its variables, and slows renames to widen the window.
+**Test.** `tests/known-issues/fixed/b1487_announced_commit_is_dropped_under_slurm.py`. It imitates Slurm by its variables, and slows renames to widen the window. `tools/sim/tests/promises/marks.rs` has marks that fail.

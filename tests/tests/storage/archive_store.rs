@@ -54,6 +54,30 @@ fn a_commit_outlives_every_machine_of_a_cluster_and_all_that_was_on_them() {
 }
 
 #[test]
+fn two_reboots_that_take_the_ledger_do_not_halt_a_job_that_stores_in_its_archive() {
+    let options = format!("{STORE} --trust-archive --interval off");
+    let mut cluster = Cluster::new(&Workload::new(2, program("ring")), 2, 1).options(&options);
+    (0..3).for_each(|machine| cluster.start(machine));
+    cluster.wait_until("the ranks", |cluster| cluster.all("rank_started").len() == 2);
+    let saved = cluster.cutline(0, "snapshot --json").exits_with(0).json()["snapshot"].as_u64();
+    let members = cluster.etcd_members(3);
+    members[..2].iter().for_each(|&machine| cluster.destroy(machine));
+    members[..2].iter().for_each(|&machine| cluster.start(machine));
+    assert_eq!(cluster.next("restore_finished").snapshot(), saved);
+    cluster.ends_as_a_plain_run();
+}
+
+#[test]
+fn a_purged_runtime_comes_back_with_the_next_commit_in_the_archive() {
+    let (mut job, _) = saved_once(plan());
+    let runtime = job.sandbox.path("archive/cutline-runtime");
+    tree(&runtime).iter().filter(|it| it.is_file()).for_each(|file| std::fs::remove_file(file).unwrap());
+    job.snapshot_now();
+    job.sandbox.run(job.sandbox.cutline().args(["verify", "--dir", "../archive"])).exits_with(0);
+    job.ends_as_a_plain_run();
+}
+
+#[test]
 fn a_job_goes_back_and_changes_its_store_between_runs() {
     let (mut job, older) = saved_once(plan());
     job.cutline("suspend").exits_with(0);

@@ -127,6 +127,18 @@ impl Group {
         self.hardware[machine.0].is_disk_full = is_full;
     }
 
+    /// After the cut, until it is called with `None`.
+    pub fn spoil_pieces(&mut self, machine: Machine, fault: Option<cutline_protocol::SaveFault>) {
+        note!(self, "FAULT   the pieces of {machine} fail with {fault:?}");
+        self.hardware[machine.0].save_fault = fault;
+    }
+
+    /// As above, on all machines, so that the job may stop.
+    pub fn spoil_all_pieces(&mut self, fault: Option<cutline_protocol::SaveFault>) {
+        self.oracle.was_spoilt = true;
+        self.machines().for_each(|machine| self.spoil_pieces(machine, fault));
+    }
+
     pub fn slow_disk(&mut self, machine: Machine, delay: Duration) {
         note!(self, "FAULT   {machine} takes {delay:?} longer to store a piece");
         self.hardware[machine.0].disk_delay = delay;

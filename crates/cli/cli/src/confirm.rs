@@ -9,10 +9,10 @@ use crate::arguments::About;
 use crate::job::{self, Job};
 use crate::nodes::Nodes;
 use crate::progress::Progress;
-use crate::vouching;
+use crate::{handover, slurm_jobs, vouching};
 use anyhow::{Context, bail};
 use cutline_agent::control_socket::Request;
-use cutline_agent::say;
+use cutline_agent::{Archive, say};
 use cutline_protocol::{Ending, Epoch, Incarnation, JobId, Stage, Then, UserRequest};
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -65,12 +65,15 @@ fn judge(before: State, last_snapshot: Option<Epoch>, now: State) -> Option<Verd
     }
 }
 
-pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> anyhow::Result<i32> {
-    if let Some(obstacle) = Job::find(about).ok().and_then(|job| job.find_obstacle()) {
+/// `asked` has yet to be resolved, and may stand for a chain of runs.
+pub(crate) fn confirm(asked: &About, is_urgent: bool, words: &[OsString]) -> anyhow::Result<i32> {
+    let mut current = slurm_jobs::resolved(asked)?;
+    if let Some(obstacle) = Job::find(&current).ok().and_then(|job| job.find_obstacle()) {
         bail!(obstacle);
     }
     let progress = Progress::start("waiting until no rollback can undo the answer".into());
     loop {
+        let about = &current;
         let (before, job) =
             wait_for(about, |state, job| (state.phase != Phase::Unsettled).then_some((state, job)))?;
         if before.phase == Phase::Stopped {
@@ -86,6 +89,11 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
         }
         let seen = Command::new(&words[0]).args(&words[1..]).output();
         let seen = seen.with_context(|| format!("cannot run {}", words[0].display()))?;
+        if let Some(next) = find_next_run(asked, about)? {
+            handover::before_using(&next.dir)?;
+            current = next;
+            continue;
+        }
         let last_snapshot = (before.phase == Phase::Running).then(|| last_snapshot(about)).flatten();
         let (verdict, phase, job) = wait_for(about, |now, job| {
             let verdict = judge(before, last_snapshot, now);
@@ -111,6 +119,13 @@ pub(crate) fn confirm(about: &About, is_urgent: bool, words: &[OsString]) -> any
             return give(about, &seen);
         }
     }
+}
+
+/// The look may have seen the work of a chain's next run. No rank of that runs before its archive has a note.
+fn find_next_run(asked: &About, current: &About) -> anyhow::Result<Option<About>> {
+    let next = slurm_jobs::resolved(asked)?;
+    let has_begun = || Archive(next.dir.clone()).label().is_some() || Job::find(&next).is_ok();
+    Ok((next.dir != current.dir && has_begun()).then_some(next))
 }
 
 /// The last that has begun, as the ledger has it. `None` if the job has stopped.

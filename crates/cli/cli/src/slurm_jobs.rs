@@ -8,8 +8,9 @@ use crate::nodes::Contact;
 use anyhow::{Context, bail};
 use cutline_agent::runtime::Label;
 use cutline_agent::{Archive, Layout, say};
+use cutline_files::Unfinished;
 use cutline_net::Key;
-use cutline_protocol::Secret;
+use cutline_protocol::{JobId, Secret};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::io::{self, Write};
@@ -214,7 +215,11 @@ pub(crate) fn resolved(about: &About) -> anyhow::Result<About> {
 /// The others come with it.
 fn choose(whose: &str, mut entries: Vec<Entry>) -> anyhow::Result<(Entry, Vec<Entry>)> {
     let may_be_running = |entry: &Entry| match (&entry.archive, &entry.contact) {
-        (Some(archive), _) => Archive(archive.clone()).label().is_some_and(|it| it.job.exit_code.is_none()),
+        (Some(archive), _) => Archive(archive.clone()).label().is_some_and(|it| {
+            // A default archive lies in the job's working directory.
+            let folders = entry.working_directory.as_deref().into_iter().chain(archive.parent());
+            it.job.exit_code.is_none() && !is_given_up(it.job.id(), folders)
+        }),
         (None, Some(contact)) => crate::nodes::Nodes::Elsewhere(contact.clone()).visit().is_ok(),
         (None, None) => Layout(entry.dir.clone()).is_in_use(),
     };
@@ -226,6 +231,12 @@ fn choose(whose: &str, mut entries: Vec<Entry>) -> anyhow::Result<(Entry, Vec<En
         bail!("{whose} has several unfinished runs; give one of these with --dir: {names}");
     }
     Ok((entries.remove(running.first().copied().unwrap_or(0)), entries))
+}
+
+/// Whether another run's `--fresh` has left its mark on the job, in one of these folders.
+fn is_given_up<'a>(job: JobId, folders: impl Iterator<Item = &'a Path>) -> bool {
+    let mut folders = folders.map(Path::to_owned).chain(std::env::current_dir()).chain(std::env::home_dir());
+    folders.any(|folder| Unfinished::find_mark_in(&folder, job).is_ok_and(|mark| mark.is_some()))
 }
 
 fn read(number: &str) -> anyhow::Result<Vec<Entry>> {

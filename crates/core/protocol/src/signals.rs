@@ -56,7 +56,7 @@ impl Notes {
         self.0.last().map(|note| note.signal.id)
     }
 
-    pub(crate) fn are_released(&self) -> bool {
+    pub fn are_released(&self) -> bool {
         self.0.iter().all(|note| note.is_released)
     }
 

@@ -83,6 +83,8 @@ pub struct BlockReport {
     pub saving: Option<(Epoch, Saving)>,
     /// A snapshot whose piece the host has no room for. It hands the piece to one peer, and keeps no copy.
     pub relayed: Option<Epoch>,
+    /// How many bytes its last piece has added to the store. About as many travel to a node that has the one before.
+    pub new_bytes: u64,
     /// Why one of its ranks does not get ready for a snapshot.
     pub waiting: Option<Waiting>,
     /// A process or a connection of the program's that cannot be saved, and has kept a rank from its cut.
@@ -164,7 +166,32 @@ pub enum Saving {
     /// Every rank has cut, and has had a marker on every channel that it knows of.
     Counted(Tally),
     Saved(Digest, SnapshotStats),
-    Failed(String),
+    Failed(SaveFault, String),
+}
+
+/// Why a snapshot has failed, as far as the cure depends on that. Of several, the first here counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SaveFault {
+    /// A disk is full or slow. That only delays snapshots, for however long.
+    Delay,
+    /// This node's disk, or its mount of a file system, has failed.
+    Machine,
+    /// Something else, most likely in the program.
+    Other,
+    /// It only follows from what has happened to another rank.
+    Peer,
+}
+
+impl SaveFault {
+    pub fn of(error: &(dyn std::error::Error + 'static)) -> Self {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        let mut kinds = crate::causes(error).filter_map(|it| it.downcast_ref().map(std::io::Error::kind));
+        match kinds.any(|kind| matches!(kind, StorageFull | QuotaExceeded)) {
+            true => Self::Delay,
+            false if crate::is_machine_trouble(error) => Self::Machine,
+            false => Self::Other,
+        }
+    }
 }
 
 /// Something that this incarnation cannot go on from.

@@ -19,6 +19,7 @@
 mod names;
 mod own_stores;
 mod pieces;
+pub(crate) mod signal_names;
 
 pub(crate) use names::{Kind, number_in};
 pub(crate) use own_stores::OwnStores;
@@ -105,6 +106,7 @@ impl Archive {
         crate::kept_files::NAME,
         "logs",
         Kind::Note.prefix(),
+        Kind::Signal.prefix(),
         "printed",
         storage::DIRECTORY,
         KEY,
@@ -257,21 +259,42 @@ impl Archive {
             // Its undo records go now in any case, and without them its pieces only take the room.
             written = self.remove_pieces(record.job).and_then(|()| records::write_durably(&path, record));
         }
-        // A full disk still takes a name, and that is enough to tell the next allocation that it is behind.
-        let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.saved_point().0));
         let mut outdated = self.entries(Kind::Unnoted)?;
         if written.is_ok() {
             outdated.extend(
                 self.notes()?.into_iter().filter(|older| *older < path).chain(self.entries(Kind::Ended)?),
             );
+            outdated.extend(self.entries(Kind::Signal)?);
         } else {
             let _ = fs::remove_file(path.with_extension("new"));
-            cutline_private::create_file(&unnoted)?.sync_all()?;
+            let unnoted = self.leave_name(record)?;
             outdated.retain(|older| *older < unnoted);
         }
         // Only the highest note counts, and the next one tries again to remove these.
         outdated.iter().for_each(|older| _ = fs::remove_file(older));
         written
+    }
+
+    /// A full disk still takes a name, and that is enough to tell whoever reads the note that it is behind.
+    pub(crate) fn leave_name(&self, record: &Record) -> io::Result<PathBuf> {
+        let unnoted = self.0.join(format!("{UNNOTED}{:012}", record.saved_point().0));
+        cutline_private::create_file(&unnoted)?.sync_all().map(|()| unnoted)
+    }
+
+    /// For a note of a job that has ended: whether a later job has begun, has had no room for a note, and has not succeeded.
+    pub fn has_unnoted_successor(&self) -> io::Result<bool> {
+        if self.unnoted_commit()?.is_none() || self.unnoted_end()?.is_some_and(|it| it.exit_code == 0) {
+            return Ok(false);
+        }
+        // A job whose own end has had no room has left such a name itself.
+        let has_ended_by_name = self.notes()?.pop().is_some_and(|note| End::in_name_of(&note).is_some());
+        Ok(!has_ended_by_name || self.is_being_renewed())
+    }
+
+    /// Adds to a `note` that is to be resumed the signal that there was no room or no time to note.
+    pub fn add_unnoted_signal(&self, fence: &Fence, note: &mut Record) -> io::Result<()> {
+        let journals = fence.journal_paths(note.job);
+        journals.iter().chain([&self.0]).try_for_each(|directory| signal_names::add_to(directory, note))
     }
 
     /// Fails if not even an empty file can be made here.
@@ -502,6 +525,18 @@ impl TakeoverWatch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_end_of_one_job_does_not_stand_for_a_later_one_without_a_note() {
+        let (top, first) = (cutline_fuzz::scratch_folder(), Record::clone(&crate::fuzz::some_records()[0]));
+        let (archive, second) = (Archive(top.path().into()), Record { job: JobId(99), ..first.clone() });
+        archive.note(&Record { exit_code: Some(0), ..first }).unwrap();
+        assert!(!archive.has_unnoted_successor().unwrap());
+        archive.leave_name(&second).unwrap();
+        assert!(archive.has_unnoted_successor().unwrap());
+        archive.note_end_by_name(&Record { exit_code: Some(0), ..second }).unwrap();
+        assert!(!archive.has_unnoted_successor().unwrap());
+    }
 
     #[test]
     fn looks_at_an_archive_that_hangs_leave_the_node_its_threads() {

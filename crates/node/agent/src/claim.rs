@@ -119,7 +119,8 @@ impl Owner {
                     "it is not the directory that this run began with; mount that again",
                 ));
             }
-            archive.try_to_claim(claim)?;
+            // Most file systems need a block for the claim's directory, and none for a name.
+            archive.try_to_claim(claim).inspect_err(|_| _ = archive.leave_name(record))?;
             if archive.newest_claim()? != claim {
                 return Ok(Outcome::Ousted);
             }

@@ -78,6 +78,18 @@ impl Fence {
         self.0.of_job(record.job).journals_among_files().iter().try_for_each(|it| with_retries(|| mark(it)))
     }
 
+    /// Returns whether any later run of the job would find that. On a machine's own disk it would not.
+    pub(crate) fn mark_signal(&self, record: &Record) -> bool {
+        let journals = self.journal_paths(record.job);
+        record.working_directory.is_some()
+            && !journals.is_empty()
+            && journals.iter().all(|journal| crate::archive::signal_names::leave(journal, record).is_ok())
+    }
+
+    pub(crate) fn journal_paths(&self, job: JobId) -> Vec<PathBuf> {
+        self.journals(job).map(|(path, _)| path).collect()
+    }
+
     /// A newer commit than that of `note`, if one has been marked since.
     pub fn commit_after(&self, note: &Record) -> Option<Epoch> {
         let read = |(text, _): (String, _)| {

@@ -27,6 +27,8 @@ pub(crate) enum Input {
     Superseded(Box<Successor>),
     /// The job is to go on from the archive, without the ledger that this machine holds.
     LedgerIsObsolete,
+    /// Its members will not come back, and only a new command can give it up.
+    LedgerIsStranded,
 }
 
 #[derive(Clone)]

@@ -15,6 +15,9 @@ pub(crate) fn carry_out(job_context: &JobContext, rehearsal: &Rehearsal) {
 
 /// The files come first, since they take the least time.
 fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), RehearsalFault> {
+    if rehearsal.checks_shared_files {
+        finish_rollback(job_context, rehearsal);
+    }
     if rehearsal.checks_own_files {
         job_context
             .file_manager
@@ -35,6 +38,18 @@ fn check(job_context: &JobContext, rehearsal: &Rehearsal) -> Result<(), Rehearsa
             })
             .map_err(|reason| RehearsalFault { block: None, reason })
     })
+}
+
+/// The last restore may have been cut short, as when the newest commit has turned out to be damaged. The files that it has
+/// left halfway would pass for taken. If it cannot be finished, the checks that follow say what is in the way.
+fn finish_rollback(job_context: &JobContext, rehearsal: &Rehearsal) {
+    let (file_manager, newest) = (&job_context.file_manager, rehearsal.newest);
+    if file_manager.is_halfway_back(newest).unwrap_or(false)
+        && let Err(error) = file_manager.rewind_shared(newest, rehearsal.incarnation)
+    {
+        tracing::warn!("the rollback to snapshot {newest} cannot be finished: {error}");
+    }
+    job_context.pass_on_notices();
 }
 
 fn check_read_inputs(

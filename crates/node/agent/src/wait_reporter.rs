@@ -18,6 +18,9 @@ pub(crate) struct WaitReporter {
     /// When this node last had a coordinator, and last complained of having none.
     led_at: Time,
     nagged_at: Time,
+    polled_at: Time,
+    /// For how long since `led_at` this node has stood still, as in a suspension by the batch system.
+    frozen: Duration,
     ledger_failing_since: Option<Time>,
     short_since: Option<Time>,
     /// Those of this outage, each of which is told once.
@@ -41,6 +44,8 @@ impl WaitReporter {
             name,
             etcd_supervisor,
             led_at: now,
+            polled_at: now,
+            frozen: Duration::ZERO,
             nagged_at: now + GATHERING_EACH * nodes,
             ledger_failing_since: None,
             short_since: None,
@@ -72,8 +77,9 @@ impl WaitReporter {
     }
 
     pub(crate) fn poll_event(&mut self, now: Time, node: &Node) -> Option<Event> {
+        self.count_round(now);
         if node.is_led(now) {
-            (self.led_at, self.nagged_at) = (now, now);
+            (self.led_at, self.nagged_at, self.frozen) = (now, now, Duration::ZERO);
             self.ledger_failing_since.take_if(|_| !node.is_coordinator());
         }
         // Nothing is missing while etcd starts, however slowly. A start that is tried again and again is told.
@@ -101,14 +107,22 @@ impl WaitReporter {
         })
     }
 
+    fn count_round(&mut self, now: Time) {
+        self.frozen += (now - std::mem::replace(&mut self.polled_at, now)).saturating_sub(SILENCE);
+    }
+
     pub(crate) fn unled_for(&self, now: Time) -> Duration {
         now - self.led_at
     }
 
-    /// An election takes none of the user's patience.
+    /// An election takes none of the user's patience, and nor does the time in which this node has stood still.
     pub(crate) fn gives_up(&self, now: Time, settings: &cutline_protocol::Settings) -> Option<Ending> {
-        (now - self.led_at > settings.wait? + settings.timeouts.election())
+        (self.waited(now) > settings.wait? + settings.timeouts.election())
             .then(|| Ending::TooFewMachines(self.state()))
+    }
+
+    fn waited(&self, now: Time) -> Duration {
+        self.unled_for(now).saturating_sub(self.frozen)
     }
 
     fn state(&self) -> String {
@@ -133,4 +147,12 @@ impl WaitReporter {
     fn advise(&self, trouble: String) -> String {
         if self.has_archive { trouble.replace(LAST_RESORT, RESUME_FROM_ARCHIVE) } else { trouble }
     }
+}
+
+#[test]
+fn a_node_that_stands_still_does_not_wait() {
+    let at = |seconds| Time(Duration::from_secs(seconds));
+    let mut reporter = WaitReporter::new(at(0), "n".into(), None, false, 1);
+    (1..=10).chain(1000..=1010).for_each(|second| reporter.count_round(at(second)));
+    assert_eq!(reporter.waited(at(1010)), Duration::from_secs(20) + SILENCE);
 }

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Packs have no header of their own: this version speaks for them too.
-const FORMAT: Format = Format { magic: *b"cutlpiec", version: 3 };
+const FORMAT: Format = Format { magic: *b"cutlpiec", version: 4 };
 
 /// Everything that a piece's digest vouches for.
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -29,8 +29,8 @@ pub(crate) struct Item {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Makeup {
     Whole(Hash),
-    /// Oldest first.
-    Layered(Box<[Layer]>),
+    /// The hash of the text that they are to give, and the layers, oldest first.
+    Layered(Hash, Box<[Layer]>),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -45,10 +45,10 @@ impl Item {
         Item { makeup: Makeup::Whole(hash), kin }
     }
 
-    pub(crate) fn layered(layers: Vec<Layer>, kin: Option<Kin>) -> Item {
+    pub(crate) fn layered(whole: Hash, layers: Vec<Layer>, kin: Option<Kin>) -> Item {
         match layers[..] {
-            [only] => Item::whole(only.hash, kin),
-            _ => Item { makeup: Makeup::Layered(layers.into()), kin },
+            [only] if only.hash == whole => Item::whole(whole, kin),
+            _ => Item { makeup: Makeup::Layered(whole, layers.into()), kin },
         }
     }
 
@@ -57,7 +57,7 @@ impl Item {
     }
 
     pub(crate) fn hashes(&self) -> impl Iterator<Item = Hash> {
-        let layers = if let Makeup::Layered(layers) = &self.makeup { &layers[..] } else { &[] };
+        let layers = if let Makeup::Layered(_, layers) = &self.makeup { &layers[..] } else { &[] };
         self.as_whole().into_iter().chain(layers.iter().map(|layer| layer.hash))
     }
 
@@ -65,13 +65,13 @@ impl Item {
     pub(crate) fn layers(&self, chunk: &[u8]) -> Vec<Layer> {
         match &self.makeup {
             &Makeup::Whole(hash) => vec![Layer { hash, pages: all_pages(chunk) }],
-            Makeup::Layered(layers) => layers.to_vec(),
+            Makeup::Layered(_, layers) => layers.to_vec(),
         }
     }
 
     pub(crate) fn length(&self, length_of: impl Fn(Hash) -> usize) -> usize {
         let any_length = self.hashes().next().map_or(0, length_of);
-        let Makeup::Layered(layers) = &self.makeup else { return any_length };
+        let Makeup::Layered(_, layers) = &self.makeup else { return any_length };
         let pages = layers.iter().fold(0, |pages, layer| pages | layer.pages);
         any_length % PAGE_BYTES + pages.count_ones() as usize * PAGE_BYTES
     }

@@ -17,6 +17,9 @@ pub(crate) struct Archive {
     pub(crate) note: Option<Arc<Record>>,
     pub(super) pieces: BTreeMap<PieceName, Rc<Content>>,
     hidden_from: Vec<Machine>,
+    /// Their mounts hang, since then, or are read-only. These two only with `--store archive`.
+    pub(super) hung_on: BTreeMap<Machine, std::time::Duration>,
+    pub(super) read_only_on: Vec<Machine>,
     /// The newest commit that has been marked among the job's files.
     pub(crate) marked: Epoch,
     are_marks_refused: bool,
@@ -109,9 +112,13 @@ impl Group {
             return Err(ArchiveFault { lost, ..ArchiveFault::other("files are missing".into()) });
         }
         let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
-        for &(name, _) in pieces.iter().filter(|(name, _)| !recorded.holds(name.snapshot)) {
-            let content =
-                self.read_piece(pid, name).ok_or(ArchiveFault::other("the piece cannot be read".into()))?;
+        for &(name, _) in pieces {
+            let content = match self.archive.pieces.get(&name).filter(|_| recorded.holds(name.snapshot)) {
+                Some(content) => content.clone(),
+                None => self
+                    .read_piece(pid, name)
+                    .ok_or(ArchiveFault::other("the piece cannot be read".into()))?,
+            };
             let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
             let is_offered = |snapshot| noted.holds(snapshot) || recorded.holds(snapshot);
             self.archive.pieces.retain(|other, _| is_offered(other.snapshot) || !is_obsolete(other));

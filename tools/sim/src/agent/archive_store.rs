@@ -4,7 +4,7 @@ use super::Needs;
 use crate::disk::Content;
 use crate::group::Pid;
 use crate::{Group, Machine, Violation, secs};
-use cutline_protocol::{Archived, Block, Epoch, Keep, PieceName, Record, Report};
+use cutline_protocol::{ArchiveFault, Archived, Block, Epoch, Keep, PieceName, Record, Report, SaveFault};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -24,6 +24,22 @@ impl Group {
     pub fn set_archive_hung(&mut self, is_hung: bool) {
         note!(self, "FAULT   the archive {}", if is_hung { "hangs" } else { "answers again" });
         self.archive.hung_since = is_hung.then_some(self.now);
+    }
+
+    pub fn hang_mount(&mut self, machine: Machine) {
+        note!(self, "FAULT   the archive's mount hangs on {machine}");
+        self.archive.hung_on.entry(machine).or_insert(self.now);
+    }
+
+    pub fn make_mount_read_only(&mut self, machine: Machine) {
+        self.archive.read_only_on.push(machine);
+        self.spoil_pieces(machine, Some(SaveFault::Machine));
+    }
+
+    pub fn mend_mount(&mut self, machine: Machine) {
+        self.archive.hung_on.remove(&machine);
+        self.archive.read_only_on.retain(|it| *it != machine);
+        self.hardware[machine.0].save_fault = None;
     }
 
     pub fn set_room_in_archive(&mut self, room: Room) {
@@ -64,11 +80,16 @@ impl Group {
         *unwritten = record.or(unwritten.take());
         let writing = self.some_ms(1..300);
         self.later_with(Needs::Archive, pid, writing, move |group| {
-            if group.archive.room != Room::NotEvenForNotes {
+            let is_read_only = group.archive.read_only_on.contains(&group.machine_of(pid));
+            if group.archive.room != Room::NotEvenForNotes && !is_read_only {
                 let record = group.process(pid).agent.unwritten_note.take();
                 record.into_iter().for_each(|record| group.finish_note(pid, record));
             } else if group.process(pid).agent.unwritten_note.is_some() {
-                group.report(pid, Report::Noted(Err(super::archive::full_disk())));
+                let fault = match is_read_only {
+                    true => ArchiveFault::other("the mount is read-only".into()),
+                    false => super::archive::full_disk(),
+                };
+                group.report(pid, Report::Noted(Err(fault)));
                 group.later(pid, secs(2), move |group| group.write_newest_note(pid, None));
             }
         });

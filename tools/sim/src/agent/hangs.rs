@@ -37,7 +37,9 @@ impl Group {
         match needs {
             Needs::Disk => self.hardware[self.machine_of(pid).0].disk_hung_since,
             Needs::SharedFiles => self.shared_hung_since,
-            Needs::Archive => self.archive.hung_since,
+            Needs::Archive => {
+                self.archive.hung_since.or(self.archive.hung_on.get(&self.machine_of(pid)).copied())
+            }
             Needs::Ranks => {
                 // Only the first block writes often enough to meet a file server that hangs.
                 let (shared, agent) = (self.shared_hung_since, &self.process(pid).agent);
@@ -52,7 +54,7 @@ impl Group {
 
     pub(crate) fn look_for_hangs(&mut self, pid: Pid) {
         let (now, timeout) = (self.now, self.setup.rank_timeout);
-        let (archive, shared) = (self.archive.hung_since, self.shared_hung_since);
+        let (archive, shared) = (self.hung_since(Needs::Archive, pid), self.shared_hung_since);
         let agent = &mut self.process(pid).agent;
         agent.waits_for_archive &= archive.is_some();
         let (testimony, in_archive) =

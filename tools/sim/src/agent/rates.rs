@@ -2,7 +2,7 @@
 
 use crate::group::Pid;
 use crate::{Group, Machine};
-use cutline_protocol::{Load, Rank, Rate, Rates, Report};
+use cutline_protocol::{Block, Load, Rank, Rate, Rates, Report};
 use std::time::Duration;
 
 /// What can be slow.
@@ -42,6 +42,20 @@ impl Group {
         note!(self, "rank {rank} has {times} times the work");
         self.imbalance = Some(Imbalance { rank, times, starves_itself });
         self.is_measuring = true;
+    }
+
+    pub fn enlarge(&mut self, block: Block, times: u32) {
+        note!(self, "block {block} has {times} times the state");
+        self.large_block = Some((block, times));
+    }
+
+    pub(super) fn size_of(&self, block: Block) -> u32 {
+        self.large_block.filter(|(large, _)| *large == block).map_or(1, |(_, times)| times)
+    }
+
+    /// How much longer than another this block's piece takes to be copied.
+    pub(super) fn extra_copying_time(&self, block: Block) -> Duration {
+        PIECE_TIME * (self.size_of(block) - 1)
     }
 
     pub(crate) fn times(&self, machine: Machine, part: Part) -> u32 {

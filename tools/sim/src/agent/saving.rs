@@ -7,7 +7,7 @@ use crate::disk::Content;
 use crate::group::Pid;
 use crate::rank::{RankProcess, Saved};
 use cutline_protocol::{
-    BlockNews, Digest, Epoch, Incarnation, PieceName, Saving, SnapshotStats, Step, Waiting,
+    BlockNews, Digest, Epoch, Incarnation, PieceName, SaveFault, Saving, SnapshotStats, Step, Waiting,
 };
 use std::rc::Rc;
 
@@ -114,7 +114,7 @@ impl Group {
         let Some(ranks) = saved.collect::<Option<Vec<Saved>>>() else { return };
         let figures = SnapshotStats {
             pause_us_max: 1000,
-            state_bytes: RANK_BYTES * ranks.len() as u64,
+            state_bytes: RANK_BYTES * ranks.len() as u64 * u64::from(self.size_of(name.block)),
             channel_bytes: ranks.iter().map(|saved| saved.record.len() as u64).sum(),
             ..SnapshotStats::default()
         };
@@ -129,9 +129,17 @@ impl Group {
         self.after_passing(pid, disk, 0.0, move |group| {
             group.later_with(group.store_needs(), pid, writing, move |group| {
                 if group.draft(pid, incarnation, name).is_some() {
-                    let saving = group
-                        .store_piece(pid, content)
-                        .map_or_else(Saving::Failed, |()| Saving::Saved(digest, figures));
+                    let machine = group.machine_of(pid);
+                    let saving = match group.hardware[machine.0].save_fault {
+                        Some(fault) => Saving::Failed(fault, "the piece is spoilt".into()),
+                        None => match group.store_piece(pid, content) {
+                            Ok(()) => Saving::Saved(digest, figures),
+                            Err(full) => Saving::Failed(SaveFault::Delay, full),
+                        },
+                    };
+                    if group.large_block.is_some() {
+                        group.report_block(pid, name.block, BlockNews::NewBytes(figures.state_bytes));
+                    }
                     group.report_saving(pid, incarnation, name, saving);
                 }
             })
@@ -164,7 +172,12 @@ impl Group {
         };
         self.rank(seat)?.close(name.snapshot);
         self.send_markers(seat);
-        self.report_saving(pid, seat.incarnation, name, Saving::Failed("a rank was busy".into()));
+        self.report_saving(
+            pid,
+            seat.incarnation,
+            name,
+            Saving::Failed(SaveFault::Other, "a rank was busy".into()),
+        );
         self.supervisor(pid, seat.incarnation)?.blocks.insert(block, None);
         Some(())
     }
@@ -175,7 +188,7 @@ impl Group {
         let draft = blocks.and_then(|blocks| blocks.get(&name.block)?.as_ref());
         draft.is_some_and(|draft| {
             draft.epoch == name.snapshot
-                && !matches!(draft.reported, Some(Saving::Saved(..) | Saving::Failed(_)))
+                && !matches!(draft.reported, Some(Saving::Saved(..) | Saving::Failed(..)))
         })
     }
 }

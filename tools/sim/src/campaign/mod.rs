@@ -27,6 +27,17 @@ pub const WITH_SIEGE: u64 = 3_000_000_000;
 /// From this one on, all those kinds come again with `--store archive`, and with an archive that hangs or is full.
 pub const IN_ARCHIVE: u64 = 4_000_000_000;
 
+/// From this one on, all those come again in a Slurm step, or with mounts that fail on one machine. Pieces get spoilt too.
+pub const WITH_SPOILING: u64 = 8_000_000_000;
+
+fn has_spoiling(seed: u64) -> bool {
+    seed >= WITH_SPOILING
+}
+
+fn is_in_archive(seed: u64) -> bool {
+    seed % WITH_SPOILING >= IN_ARCHIVE
+}
+
 fn has_hangs(seed: u64) -> bool {
     seed % IN_ARCHIVE >= WITH_HANGS
 }
@@ -120,7 +131,8 @@ fn draw_setup(seed: u64, is_traced: bool) -> Setup {
         pack: dice.u8(..4) == 0,
         keep: dice.u32(1..=2),
         has_archive: dice.u8(..4) <= u8::from(has_siege(seed)) || seed >= IN_ARCHIVE,
-        stores_in_archive: seed >= IN_ARCHIVE,
+        stores_in_archive: is_in_archive(seed),
+        awaits_marks: has_spoiling(seed) && !is_in_archive(seed),
         machines_per_rack: dice.usize(1..=2),
         sees_deaths: dice.u8(..3) == 0,
         steps: dice.u32(8..70) * if has_limps(seed) { 4 } else { 1 },

@@ -3,7 +3,7 @@
 use crate::disk::Disk;
 use crate::{Group, Machine, Mood, Part, Room, Site, Violation, secs};
 use Fault::*;
-use cutline_protocol::{PieceName, Then};
+use cutline_protocol::{PieceName, SaveFault, Then};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +39,9 @@ enum Fault {
     Limp,
     HungArchive,
     FullArchive,
+    SpoiltPieces,
+    BadMount,
+    RefusedMarks,
 }
 
 pub(super) const PARTS: [Part; 3] = [Part::Processor, Part::Disk, Part::Link];
@@ -64,6 +67,10 @@ impl Group {
         }
         if self.setup.stores_in_archive {
             kinds.extend([HungArchive, FullArchive, NewAllocation]);
+        }
+        if super::has_spoiling(self.setup.seed) {
+            let other = if self.setup.stores_in_archive { BadMount } else { RefusedMarks };
+            kinds.extend([SpoiltPieces, other, other]);
         }
         let mut old_disks = Vec::new();
         let faults = self.dice.u64(1..12);
@@ -141,6 +148,17 @@ impl Group {
                 self.slow_down(victim, part, times);
                 return self.after(lasts * 15, move |group| group.slow_down(victim, part, 1));
             }
+            SpoiltPieces => {
+                // One may follow another, on a machine that has no spare.
+                self.oracle.was_spoilt = true;
+                let fault = self.dice.choice([SaveFault::Delay, SaveFault::Machine, SaveFault::Other]);
+                self.spoil_pieces(victim, fault);
+            }
+            BadMount => {
+                self.oracle.was_spoilt = true;
+                self.break_mount(victim);
+            }
+            RefusedMarks => self.refuse_marks(true),
             HungArchive => self.set_archive_hung(true),
             FullArchive => {
                 let some = Room::For(self.dice.usize(..=3) * self.setup.nodes as usize);
@@ -193,6 +211,7 @@ impl Group {
             group.mend(victim);
             match fault {
                 HungFileServer => group.set_shared_files_hung(false),
+                RefusedMarks => group.refuse_marks(false),
                 HungArchive => group.set_archive_hung(false),
                 FullArchive => group.set_room_in_archive(Room::Ample),
                 _ => {}
@@ -201,6 +220,10 @@ impl Group {
                 group.ledger.mood = Mood::Prompt;
             }
         });
+    }
+
+    pub(super) fn break_mount(&mut self, machine: Machine) {
+        if self.dice.bool() { self.hang_mount(machine) } else { self.make_mount_read_only(machine) }
     }
 
     fn partition(&mut self, victim: Machine) {
@@ -232,6 +255,7 @@ impl Group {
     pub(super) fn mend(&mut self, machine: Machine) {
         self.network.lags.remove(&machine);
         self.end_hangs(machine);
+        self.mend_mount(machine);
         let hardware = &mut self.hardware[machine.0];
         (hardware.is_disk_full, hardware.disk_delay) = (false, Duration::ZERO);
         if hardware.ending.is_none() {

@@ -48,6 +48,7 @@ pub(crate) struct Oracle {
     pub(super) may_deadlock: bool,
     pub(crate) was_signalled: bool,
     pub(crate) was_hindered: bool,
+    pub(crate) was_spoilt: bool,
     pub(crate) is_ledger_behind: bool,
 }
 
@@ -72,6 +73,7 @@ impl Oracle {
             may_deadlock: false,
             was_signalled: false,
             was_hindered: false,
+            was_spoilt: false,
             is_ledger_behind: false,
         }
     }
@@ -238,6 +240,7 @@ impl Oracle {
             }
             Ending::InDoubt(reason) if self.was_signalled && reason.contains("before signal") => Ok(()),
             Ending::Unsupported(reason) if self.was_hindered && reason.contains("socket") => Ok(()),
+            Ending::Unsupported(reason) if self.was_spoilt && reason.contains("spoilt") => Ok(()),
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),
             _ => Err(Violation::GaveUp(ending.clone())),
         }

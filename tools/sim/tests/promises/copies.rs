@@ -256,3 +256,28 @@ fn snapshots_that_abort_for_want_of_a_holder_cost_no_commit_even_if_the_power_is
         group.finish();
     }
 }
+
+/// The most copies of the block's piece that are ordered at once, in the next snapshot.
+fn copies_at_once(group: &mut Group, block: Block) -> usize {
+    let (epoch, mut most) = (group.until_step(Step::Prepare), 0);
+    group.until(|group| {
+        let copies = group.orders().into_iter().flat_map(|orders| &orders.copies);
+        most = most.max(copies.filter(|it| it.piece.block == block && it.piece.snapshot == epoch).count());
+        group.committed() >= epoch
+    });
+    most
+}
+
+#[test]
+fn a_large_piece_is_not_taken_for_a_straggler() {
+    let mut group = Setup::of(10, 0).running();
+    group.enlarge(Block(0), 300);
+    assert_eq!(copies_at_once(&mut group, Block(0)), 1);
+}
+
+#[test]
+fn a_piece_whose_copies_are_all_late_gets_only_one_more() {
+    let mut group = Setup::of(10, 0).running();
+    group.slow_down(group.hosts()[0], cutline_sim::Part::Link, 300);
+    assert_eq!(copies_at_once(&mut group, Block(0)), 2);
+}

@@ -12,6 +12,7 @@ mod crowds;
 mod detection;
 mod ending;
 mod exhaustive;
+mod failures;
 mod going_back;
 mod handover;
 mod hangs;

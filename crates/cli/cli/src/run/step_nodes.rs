@@ -91,11 +91,15 @@ impl Usable {
     /// The same job as on all the `allocated` nodes, or the reason why it cannot run. Spares make up for the first losses.
     pub(super) fn fit(&self, run: &Run, allocated: u32) -> Result<Run, String> {
         let (spares, lost) = (run.spares.unwrap_or(0), allocated.saturating_sub(self.count));
-        if lost > spares && (!run.pack || run.placing.implies_count()) {
+        // A node that the layout gives no rank is a spare too. Programs in a container cannot be checked from here.
+        let working = allocated - spares;
+        let find_blocks =
+            || super::configure::check_ranks(run, Some(working)).map(|(_, shape, _)| shape.blocks);
+        let needed = if lost > spares { find_blocks().unwrap_or(working) } else { working };
+        if self.count < needed && (!run.pack || run.placing.implies_count()) {
             return Err(format!(
-                "{lost} of the allocation's {allocated} nodes are lost, and the job needs {}; run the same command in \
-                 a new allocation",
-                allocated - spares
+                "{lost} of the allocation's {allocated} nodes are lost, and the job needs {needed}; run the same command in \
+                 a new allocation"
             ));
         }
         let run = Run::from_words(&run.words);
@@ -106,4 +110,16 @@ impl Usable {
             None => run,
         })
     }
+}
+
+#[test]
+fn a_node_without_ranks_makes_up_for_a_loss() {
+    let fits = |line: &str, count| {
+        let run = Run::from_words(&Vec::from_iter(line.split(' ').map(Into::into)));
+        Usable::all(count).fit(&run, 4).is_ok()
+    };
+    for line in ["--ntasks-per-node 2 -n 6 true", "-n 3 true", "--spares 1 -n 6 true"] {
+        assert!(fits(line, 3) && !fits(line, 2), "{line}");
+    }
+    assert!(!fits("-n 6 true", 3));
 }

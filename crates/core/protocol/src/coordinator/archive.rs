@@ -35,6 +35,8 @@ pub(super) struct ArchiveScheduler {
     trouble: Option<String>,
     /// The couriers have found in the archive all that the record has there.
     is_checked: bool,
+    /// Older snapshots have been dropped since the last order, so its couriers have not removed their pieces.
+    is_pruned: bool,
     /// Those that have failed as couriers, the latest last.
     failed: Vec<AgentInstance>,
     ripening: Option<Ripening>,
@@ -82,7 +84,9 @@ impl Coordinator {
 
     /// A snapshot that no node holds is the job's last hope, and is not struck from the record.
     fn can_check_archive(&self) -> bool {
-        !self.archivist.is_checked && self.record.is_archived() && self.choose_couriers().is_some()
+        (!self.archivist.is_checked || self.archivist.is_pruned)
+            && self.record.is_archived()
+            && self.choose_couriers().is_some()
     }
 
     /// True when stopping now would leave nothing out of the archive that waiting could get into it.
@@ -160,7 +164,7 @@ impl Coordinator {
         self.archivist.orders_given += 1;
         let id = Stamp { term: self.record.term, number: self.archivist.orders_given };
         self.archivist.order = Some(ArchiveOrder { id, snapshot: self.record.restore_point(), couriers });
-        self.archivist.ordered_at = now;
+        (self.archivist.ordered_at, self.archivist.is_pruned) = (now, false);
     }
 
     fn follow_archiving(&mut self, now: Time, order: &ArchiveOrder) {
@@ -203,6 +207,7 @@ impl Coordinator {
                 unannounced,
                 has_warned_of_room: self.archivist.has_warned_of_room,
                 is_checked: true,
+                is_pruned: self.archivist.is_pruned,
                 ripening: self.archivist.ripening,
                 failed: std::mem::take(&mut self.archivist.failed),
                 ..ArchiveScheduler::default()
@@ -253,6 +258,14 @@ impl Coordinator {
         };
         // They would only make the record longer.
         archive.older.iter_mut().for_each(Commit::forget_holders);
+    }
+
+    /// The user wants the room now.
+    pub(super) fn prune_archive(&mut self, now: Time) {
+        if let Some(archive) = self.record.archive.as_mut().filter(|archive| !archive.older.is_empty()) {
+            archive.older.clear();
+            (self.archivist.is_pruned, self.archivist.rest_until) = (true, now);
+        }
     }
 
     /// The newest commit matters more than any history. The room is freed by the next try, once the note has changed.

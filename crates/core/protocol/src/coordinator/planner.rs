@@ -19,6 +19,8 @@ pub(super) struct Draft {
     /// Known once its host has sealed it.
     pub(super) digest: Option<Digest>,
     pub(super) is_relayed: bool,
+    /// Known with the digest: what a node has to fetch that holds the block's last piece, and one that does not.
+    pub(super) bytes: [u64; 2],
 }
 
 pub(super) struct Planner<'a> {
@@ -26,6 +28,7 @@ pub(super) struct Planner<'a> {
     record: &'a Record,
     members: &'a Members,
     holders: Holders<'a>,
+    replicas: usize,
     spread: Spread,
     /// See [`Spread::for_commit`].
     for_commit: Spread,
@@ -50,6 +53,7 @@ impl<'a> Planner<'a> {
             record,
             members,
             holders: members.holders(),
+            replicas: settings.replicas as usize,
             spread: Spread::new(settings, members),
             for_commit: Spread::for_commit(settings, members, copies),
             lasting: Spread::without_leaving(settings, members),
@@ -218,14 +222,26 @@ impl<'a> Planner<'a> {
         surplus
     }
 
-    pub(super) fn are_half_copied(&self, drafts: &[Draft]) -> bool {
-        let copied = drafts.iter().filter(|draft| self.for_commit.is_met_by(self.holders_of(draft))).count();
-        copied > 0 && copied * 2 >= drafts.len()
+    /// Once half of the pieces have their copies: the most bytes that one of those has taken.
+    pub(super) fn bytes_of_copied_half(&self, drafts: &[Draft]) -> Option<u64> {
+        let copied =
+            Vec::from_iter(drafts.iter().filter(|it| self.for_commit.is_met_by(self.holders_of(it))));
+        let bytes = copied.iter().flat_map(|&draft| {
+            let others = self.holders_of(draft).iter().filter(|holder| holder.life != draft.host);
+            others.map(|holder| self.bytes_to_copy(draft, holder))
+        });
+        (!copied.is_empty() && copied.len() * 2 >= drafts.len()).then(|| bytes.max().unwrap_or(0))
     }
 
-    /// Returns false if the piece cannot get its copies. One that takes longer than `patience` keeps going,
-    /// but another is started beside it.
-    pub(super) fn copy_draft(&mut self, draft: &Draft, patience: Duration) -> bool {
+    fn bytes_to_copy(&self, draft: &Draft, to: &Member) -> u64 {
+        let last = self.record.committed_piece(draft.name.block);
+        draft.bytes[usize::from(!last.is_some_and(|piece| self.holders.include(piece, to.life)))]
+    }
+
+    /// Returns false if the piece cannot get its copies. One that takes longer than the `patience` for its bytes keeps
+    /// going, but another is started beside it. All come over the host's one link, so that one is not replaced in its turn,
+    /// unless its own target is known to be slow.
+    pub(super) fn copy_draft(&mut self, draft: &Draft, patience: impl Fn(u64) -> Duration) -> bool {
         let mut expected = self.holders_of(draft).to_vec();
         let Some(host) = self.member(draft.host) else { return false };
         if draft.is_relayed {
@@ -237,11 +253,15 @@ impl<'a> Planner<'a> {
             return false;
         }
         let mut stragglers = Vec::new();
-        for transfer in self.copies.of(draft.name) {
+        for (index, transfer) in self.copies.of(draft.name).iter().enumerate() {
             let has_arrived = expected.iter().any(|holder| holder.life == transfer.order.to);
-            let is_late = draft.digest.is_some() && self.now - transfer.ordered_at > patience;
-            let target = self.member(transfer.order.to).filter(|_| !has_arrived);
-            if is_late { &mut stragglers } else { &mut expected }.extend(target);
+            let Some(target) = self.member(transfer.order.to).filter(|_| !has_arrived) else { continue };
+            let is_late = draft.digest.is_some()
+                && self.now - transfer.ordered_at > patience(self.bytes_to_copy(draft, target))
+                && (index + 1 < self.replicas
+                    || self.members.is_impaired(target.life)
+                    || self.members.hangs(target.life));
+            if is_late { &mut stragglers } else { &mut expected }.push(target);
         }
         while !self.for_commit.is_met_by(&expected) {
             let Some(target) = self.choose(draft.name, host, &expected, &stragglers) else {

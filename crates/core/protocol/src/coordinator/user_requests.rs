@@ -89,6 +89,12 @@ impl Coordinator {
         {
             self.warn(format!("snapshot {newest} is NOT in the archive, which ends at {noted}; it is only on these machines' disks"));
         }
+        if !self.is_suspending()
+            && matches!(self.phase, super::phase::Phase::Running)
+            && !self.is_beyond_saving()
+        {
+            return self.suspend_unsaved(now);
+        }
         self.record.is_suspended = true;
         self.stop(now, Ending::Suspended);
     }
@@ -120,7 +126,7 @@ impl Coordinator {
                 Then::Vouch => self.vouch(),
                 Then::Prune => {
                     self.record.stalls.fallback = None;
-                    self.record.archive.iter_mut().for_each(|it| it.older.clear());
+                    self.prune_archive(now);
                     self.give_up_hung_order(now);
                     self.drop_old_commits(1)
                 }

@@ -19,6 +19,7 @@ pub(crate) enum Kind {
     Note,
     Unnoted,
     Ended,
+    Signal,
     Claim,
     Store,
 }
@@ -29,6 +30,7 @@ impl Kind {
             Self::Note => "note-",
             Self::Unnoted => "unnoted-",
             Self::Ended => "unnoted_end-",
+            Self::Signal => "unnoted_signal-",
             Self::Claim => "claim-",
             Self::Store => "block-",
         }
@@ -48,6 +50,7 @@ impl Kind {
             },
             Self::Unnoted | Self::Claim => is_padded(name),
             Self::Ended => name.split_once('-').is_some_and(|(hash, code)| is_plain(hash) && is_plain(code)),
+            Self::Signal => name.split('-').all(is_plain) && name.split('-').count() == 5,
             Self::Store => name.splitn(2, '.').all(is_plain),
         }
     }
@@ -77,7 +80,12 @@ impl Archive {
 
     /// Removes what cutline has put here, and nothing else.
     pub fn discard(&self) -> io::Result<()> {
-        let files = [self.notes()?, self.entries(Kind::Unnoted)?, self.entries(Kind::Ended)?];
+        let files = [
+            self.notes()?,
+            self.entries(Kind::Unnoted)?,
+            self.entries(Kind::Ended)?,
+            self.entries(Kind::Signal)?,
+        ];
         files.concat().iter().try_for_each(fs::remove_file)?;
         let stores = self.entries(Kind::Store)?;
         for parent in stores.iter().chain(&[self.printed_marks(), self.runtimes()]) {
@@ -117,7 +125,7 @@ fn select(kind: Kind, mut paths: Vec<PathBuf>) -> Vec<PathBuf> {
     paths
 }
 
-fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
+pub(super) fn list(directory: &Path) -> io::Result<Vec<PathBuf>> {
     with_retries(|| fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect())
 }
 

@@ -77,6 +77,12 @@ impl Archive {
         for &piece in pieces.iter().filter(|(name, _)| lost.is_empty() && !recorded.holds(name.snapshot)) {
             self.put_piece(record, piece, from, |it| noted.holds(it) || recorded.holds(it))?;
         }
+        for &(piece, _) in pieces.iter().filter(|(name, _)| lost.is_empty() && recorded.holds(name.snapshot))
+        {
+            self.tidy(record, piece.block, None, &|it| {
+                noted.holds(it) || recorded.holds(it) || it >= piece.snapshot
+            })?;
+        }
         // The mount may have gone meanwhile.
         if !cutline_private::exists(&self.claim_file(record.claim))? {
             return Err(ArchiveError::NotShared(self.0.clone()));
@@ -90,7 +96,16 @@ impl Archive {
         loop {
             match self.newest_note() {
                 Ok(Some(note)) if note.job == record.job && note.term >= record.term => {
-                    return Ok(note.archive.unwrap_or_default());
+                    // The next note frees the room of what has just been dropped, and is on its way.
+                    let is_due = note.position() < record.position() && started.elapsed() < PATIENCE;
+                    let noted = note.archive.unwrap_or_default();
+                    let is_kept =
+                        |it: &Commit| record.archive.iter().any(|archive| archive.holds(it.snapshot));
+                    if !is_due || noted.commits().all(is_kept) {
+                        return Ok(noted);
+                    }
+                    std::thread::sleep(PATIENCE / 20);
+                    continue;
                 }
                 Err(ArchiveError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
                 other => drop(other?),
@@ -124,18 +139,25 @@ impl Archive {
         is_offered: impl Fn(Epoch) -> bool,
     ) -> Result<(), ArchiveError> {
         let (folder, _lock) = self.lock_a_store(piece.0.block)?;
-        let open = |folder: &Path| -> Result<Store, ArchiveError> {
-            let store = Store::open(folder, record.job, &record.secret)?;
-            store.retain(|other| is_offered(other.snapshot) || other.snapshot >= piece.0.snapshot);
-            Ok(store)
-        };
-        for other in self.stores(piece.0.block)?.into_iter().filter(|other| *other != folder) {
-            // This only frees room.
+        let stays = |snapshot| is_offered(snapshot) || snapshot >= piece.0.snapshot;
+        self.tidy(record, piece.0.block, Some(&folder), &stays)?;
+        copy(piece, from, &open_and_tidy(&folder, record, &stays)?)
+    }
+
+    /// Frees room in those of the block's stores that nobody has locked, apart from the caller's `own`.
+    fn tidy(
+        &self,
+        record: &Record,
+        block: Block,
+        own: Option<&Path>,
+        stays: &dyn Fn(Epoch) -> bool,
+    ) -> io::Result<()> {
+        for other in self.stores(block)?.into_iter().filter(|other| Some(&**other) != own) {
             if let Ok(Some(_lock)) = lock(&other, Duration::ZERO) {
-                let _ = open(&other);
+                let _ = open_and_tidy(&other, record, stays);
             }
         }
-        copy(piece, from, &open(&folder)?)
+        Ok(())
     }
 
     /// Takes no lock: no writer touches a piece that is offered.
@@ -163,6 +185,16 @@ impl Archive {
         let try_one = |folder: PathBuf| Some(lock(&folder, PATIENCE).transpose()?.map(|it| (folder, it)));
         folders.find_map(try_one).expect("there is no end of names")
     }
+}
+
+fn open_and_tidy(
+    folder: &Path,
+    record: &Record,
+    stays: &dyn Fn(Epoch) -> bool,
+) -> Result<Store, ArchiveError> {
+    let store = Store::open(folder, record.job, &record.secret)?;
+    store.retain(|piece| stays(piece.snapshot));
+    Ok(store)
 }
 
 /// What follows the block's number in a store's name, or 0.

@@ -9,7 +9,7 @@ use super::end_notice::EndNotice;
 use super::local_view::LocalView;
 use crate::archive::{RENEWAL_PATIENCE, SignsOfLife};
 use crate::inputs::Input;
-use crate::{Archive, Config, clock};
+use crate::{Archive, ArchiveError, Config, clock};
 use cutline_ledger::{EtcdSupervisor, Outlook};
 use cutline_protocol::time::SILENCE;
 use cutline_protocol::{Ending, JobId, Record, Time};
@@ -24,6 +24,7 @@ pub(super) struct ArchiveWatch {
     /// As this command last saw them, and since when.
     last_signs: Option<((SignsOfLife, Vec<SystemTime>), Time)>,
     stranded_since: Option<Time>,
+    short_since: Option<Time>,
 }
 
 impl ArchiveWatch {
@@ -39,6 +40,7 @@ impl ArchiveWatch {
             etcd_supervisor,
             last_signs: None,
             stranded_since: None,
+            short_since: None,
         })
     }
 
@@ -48,7 +50,34 @@ impl ArchiveWatch {
         if let Some((job, ending)) = find_ending(&note, me).filter(|_| me.unled_for > SILENCE) {
             return Some(Input::Missed(job, ending));
         }
+        if self.must_start_over(&note, me) {
+            return Some(Input::LedgerIsStranded);
+        }
         self.is_ledger_obsolete(&note, me)?.then_some(Input::LedgerIsObsolete)
+    }
+
+    /// With `--store archive`, a reboot may take a member's disk, and the archive has every commit. But a command that has
+    /// run the job goes on giving signs of life, and one that has seen those founds no ledger. So both begin anew, with
+    /// all that they have stored, and then decide as any new command does.
+    fn must_start_over(&mut self, note: &Record, me: &LocalView) -> bool {
+        let (settings, now) = (&me.config.settings, clock::now());
+        let is_short = settings.stores_in_archive
+            && note.may_be_running()
+            && me.known.as_ref().is_none_or(|known| known.job == note.job)
+            && self.etcd_supervisor.as_ref().is_some_and(EtcdSupervisor::lacks_members_despite_quorum);
+        // A look may come long after the last, if a coordinator was heard in between.
+        self.short_since =
+            is_short.then(|| self.short_since.filter(|it| now - *it <= me.unled_for).unwrap_or(now));
+        self.short_since.is_some_and(|since| now - since > MEMBERS_PATIENCE * 2)
+            && match &settings.heritage {
+                _ if me.has_taken_part => true,
+                Some(Ok(heritage)) => heritage.position() < note.position(),
+                Some(Err(reason)) => {
+                    *reason == ArchiveError::InUse(self.archive.0.clone()).to_string()
+                        && !self.archive.is_being_renewed()
+                }
+                None => false,
+            }
     }
 
     fn is_ledger_obsolete(&mut self, note: &Record, me: &LocalView) -> Option<bool> {

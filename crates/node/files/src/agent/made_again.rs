@@ -53,9 +53,10 @@ impl FileManager {
             let Some(directory) = full_place(&kept) else { return kept };
             if cut != THE_END {
                 let directory = directory.display();
-                return Err(io::Error::other(format!(
-                    "{directory} is full; make room there for the kept files"
-                )));
+                return Err(io::Error::new(
+                    io::ErrorKind::StorageFull,
+                    format!("{directory} is full; make room there for the kept files"),
+                ));
             }
             if tries % TRIES_PER_WARNING == 0 {
                 self.add_notices(vec![Notice::NoRoom(directory.clone())]);

@@ -129,6 +129,12 @@ impl FileManager {
         Ok(())
     }
 
+    /// Whether the shared files are halfway back to `snapshot`. They then fit no record of the work before it.
+    pub fn is_halfway_back(&self, snapshot: Epoch) -> io::Result<bool> {
+        let journal = self.layout.journal(Domain::Shared).filter(|it| it.directory.exists());
+        journal.map_or(Ok(false), |it| it.has_unfinished_rollback(snapshot))
+    }
+
     /// For every host to do, while no rank runs anywhere. The error is a reason for the user.
     pub fn rehearse(&self, rehearsal: &Rehearsal) -> Result<(), String> {
         self.check_own_disks(rehearsal)?;

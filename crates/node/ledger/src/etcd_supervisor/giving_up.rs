@@ -37,6 +37,17 @@ impl EtcdSupervisor {
     pub fn outlook(&self) -> Outlook {
         self.shared.judge(outlook)
     }
+
+    /// Whether the ledger would be [`Outlook::Stranded`], if nobody here needed it.
+    pub fn lacks_members_despite_quorum(&self) -> bool {
+        self.shared.judge(|cluster_view| {
+            cluster_view.open_membership().is_some_and(|it| {
+                !it.voters.iter().any(|seat| cluster_view.is_serving(seat))
+                    && cluster_view.everyone().count() >= cluster_view.group.quorum
+                    && rejoin::shortage(cluster_view, it).is_some()
+            })
+        })
+    }
 }
 
 fn outlook(cluster_view: &ClusterView) -> Outlook {

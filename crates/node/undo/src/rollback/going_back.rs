@@ -19,6 +19,11 @@ pub fn check_taken_since(journal: &Journal, target: Epoch) -> Result<(), Rollbac
 }
 
 impl Journal {
+    /// Whether a rollback to `target` has begun to change the files, and has not ended.
+    pub fn has_unfinished_rollback(&self, target: Epoch) -> io::Result<bool> {
+        crate::taken::claims::have_any_begun(&self.epochs_from(target)?)
+    }
+
     /// Where the names led that the job has changed since the cut of `target`, if they were directories or symbolic links.
     pub fn former_ways(&self, target: Epoch) -> io::Result<Vec<PathBuf>> {
         let past = Past::read(self, self.epochs_from(target)?, &["name", "location", "inode"])?;

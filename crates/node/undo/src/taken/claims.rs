@@ -16,7 +16,7 @@ use std::path::Path;
 
 /// Makes the claims that processes have died before making. It comes before any attempt has changed a name.
 pub(crate) fn complete(journal: &Journal, past: &Past, tree: &Tree) -> io::Result<()> {
-    if has_begun(past)? {
+    if have_any_begun(&past.epochs)? {
         return Ok(());
     }
     // Each with what its name has led to afterwards, and whether it is the last call there.
@@ -78,8 +78,8 @@ fn begun_key() -> Key {
     Key::of_file(FileId(0), "surveyed")
 }
 
-fn has_begun(past: &Past) -> io::Result<bool> {
-    past.epochs.iter().try_fold(false, |found, it| Ok(found || it.read::<()>(&begun_key())?.is_some()))
+pub(crate) fn have_any_begun(epochs: &[Records]) -> io::Result<bool> {
+    epochs.iter().try_fold(false, |found, it| Ok(found || it.read::<()>(&begun_key())?.is_some()))
 }
 
 /// The records by which the lost work claims each name.

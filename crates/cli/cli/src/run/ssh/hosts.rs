@@ -5,6 +5,9 @@ use anyhow::{Context, bail, ensure};
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
+/// Far more than any job has. A mistyped range could otherwise take all memory.
+const HOSTS_MAX: u64 = 1_000_000;
+
 pub(crate) struct Hosts {
     pub(super) names: Vec<String>,
     /// For those that are written `user@host`.
@@ -41,7 +44,7 @@ impl Hosts {
     fn parse(text: &str) -> anyhow::Result<Self> {
         let (mut names, mut users) = (Vec::new(), BTreeMap::new());
         for line in text.lines().filter_map(|line| line.split('#').next()) {
-            for (user, name) in parse_line(line)? {
+            for (user, name) in parse_line(line, HOSTS_MAX - names.len() as u64)? {
                 users.extend(user.map(|user| (name.clone(), user)));
                 names.push(name);
             }
@@ -53,8 +56,8 @@ impl Hosts {
     }
 }
 
-/// The hosts of one line, each with the user to log in as.
-fn parse_line(line: &str) -> anyhow::Result<Vec<(Option<String>, String)>> {
+/// The hosts of one line, each with the user to log in as. There is `room` for so many.
+fn parse_line(line: &str, room: u64) -> anyhow::Result<Vec<(Option<String>, String)>> {
     crate::user_text::check_encoding(line)?;
     // Open MPI allows `slots = 8`.
     let joined = Vec::from_iter(line.split('=').map(str::trim)).join("=");
@@ -78,11 +81,26 @@ fn parse_line(line: &str) -> anyhow::Result<Vec<(Option<String>, String)>> {
     for item in split_at_commas(list).filter(|it| !it.is_empty()) {
         let (user, host) = item.rsplit_once('@').map_or((user, item), |(user, host)| (Some(user), host));
         let bare = host.split(':').next().filter(|_| host.parse::<std::net::Ipv6Addr>().is_err());
+        ensure!(
+            count_names(host).saturating_add(hosts.len() as u64) <= room,
+            "`{item}` makes more than {HOSTS_MAX} hosts; is a range mistyped?"
+        );
         let named = bare.filter(|_| user != Some("")).and_then(|it| hostlist_parser::parse(it).ok());
         let named = named.with_context(|| format!("`{item}` is not a host or a list of hosts"))?;
         hosts.extend(named.into_iter().map(|name| (user.map(String::from), name)));
     }
     Ok(hosts)
+}
+
+/// At least as many as a name with ranges in brackets stands for.
+fn count_names(pattern: &str) -> u64 {
+    let length = |range: &str| {
+        let number = |text: &str| text.parse::<u64>().unwrap_or(0);
+        let (first, last) = range.split_once('-').unwrap_or_default();
+        number(last).abs_diff(number(first)).saturating_add(1)
+    };
+    let lists = pattern.split('[').skip(1).filter_map(|rest| rest.split(']').next());
+    lists.map(|list| list.split(',').map(length).fold(0, u64::saturating_add)).fold(1, u64::saturating_mul)
 }
 
 /// Not at those in brackets, as in `node[1,3]`.
@@ -115,6 +133,19 @@ mod tests {
         {
             assert!(Hosts::parse(line).is_err(), "{line}");
         }
+    }
+
+    #[test]
+    fn a_range_is_counted_before_it_is_written_out() {
+        for text in [
+            "n[1-999999999]",
+            "n[1-9999][1-9999][1-9999]",
+            "n[1,0-18446744073709551615]",
+            "a[1-600000]\nb[1-600000]",
+        ] {
+            assert!(Hosts::parse(text).is_err_and(|it| it.to_string().contains("mistyped")), "{text}");
+        }
+        assert_eq!(Hosts::parse("r[1-3]n[1,5-8]").unwrap().count(), 15);
     }
 
     #[test]

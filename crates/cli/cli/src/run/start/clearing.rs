@@ -1,7 +1,7 @@
 //! Locks `--dir`, and removes from it and from the archive a job that is over or that the user has discarded.
 
 use super::{identity, rerun};
-use crate::arguments::Run;
+use crate::arguments::{Origin, Run};
 use crate::refusal::Refusal;
 use crate::run::folder::{self, Claim};
 use anyhow::{Context, bail};
@@ -53,6 +53,11 @@ pub(super) fn clear(config: &mut Config, run: &Run, note: Option<Record>) -> any
         if is_superseded(here, note, config) {
             records::forget_ledger(&config.layout)
                 .with_context(|| format!("cannot write in {}", config.layout.0.display()))?;
+            // The later run has got nowhere, and the pieces of its commit are still here.
+            if !note.is_archived() && here.commit.is_some() && here.restore_point() == note.restore_point() {
+                config.settings.resumes_from_disks = true;
+                config.settings.falls_back_on_archive = run.from == Some(Origin::Archive);
+            }
             claim.record = None;
         }
     }

@@ -38,7 +38,7 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
     identity::adopt_moves(config, note.as_ref());
     config.archive_location = config.archive.as_ref().and_then(|it| it.location().ok());
     let is_being_claimed = look_at_claims(config, run, note.as_ref())?;
-    let (note, objection) = match earlier_step::judge(config, note.as_ref(), run.from)? {
+    let (mut note, objection) = match earlier_step::judge(config, note.as_ref(), run.from)? {
         Verdict::Ignore => (note, None),
         Verdict::Resume(record) => {
             config.settings.resumes_from_disks = true;
@@ -49,6 +49,11 @@ pub(super) fn prepare(config: &mut Config, run: &Run) -> anyhow::Result<Start> {
         // This may be the only machine that lacks the mount. It can still join the others.
         Verdict::Refuse(reason) => (note, Some(reason.to_string())),
     };
+    if let Some((note, archive)) = note.as_mut().zip(config.archive.as_ref()).filter(|it| !it.0.is_over()) {
+        archive
+            .add_unnoted_signal(&config.fence(), note)
+            .context("cannot read the archive or the undo journal")?;
+    }
     let start = choose_start(config, run, note)?;
     let rival = config.archive.as_ref().filter(|_| is_being_claimed).map(rerun::running_elsewhere);
     if let Some(reason) = rival.or(objection) {
