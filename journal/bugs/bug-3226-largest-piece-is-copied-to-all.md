@@ -10,4 +10,6 @@
 
 **Cost.** A slow receiver of an unusually large piece is passed over later, at the latest 90 s after it is known to be slow.
 
+**Left.** In the reproducer the one copy takes 41 to 57 s, where the link could do it in 29. Every node sent 40 MB or more of its own meanwhile, most likely the probes of a link that looks slow.
+
 **Test.** `a_large_piece_is_not_taken_for_a_straggler`, and `a_piece_whose_copies_are_all_late_gets_only_one_more`.

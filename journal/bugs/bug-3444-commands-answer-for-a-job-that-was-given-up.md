@@ -6,6 +6,6 @@
 
 **Cause.** Any archive with something to resume outranked a newer one.
 
-**Fix.** One whose job bears the mark of `--fresh` does not.
+**Fix.** One whose job has failed, or bears the mark of `--fresh`, does not. The mark alone was not enough, since `--fresh` leaves none on another command's job.
 
 **Test.** `tests/known-issues/fixed/b3444_commands_answer_for_a_job_that_was_given_up.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A prune has the couriers check the archive, and a check removes what neither the record nor the note offers.
 
-**Test.** `pruning_frees_the_archive_without_a_further_snapshot`, and `tests/known-issues/fixed/b3446_prune_frees_nothing_in_the_archive.py`.
+**Test.** `tests/known-issues/fixed/b3446_prune_frees_nothing_in_the_archive.py`.

@@ -2,8 +2,8 @@
 """A resume is killed in the middle of its rollback. `--from 1` must then go back, and the job must end with the right files."""
 
 import signal
-import time
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))

@@ -4,8 +4,8 @@
 `control`: the refused command is left out."""
 
 import signal
-import time
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))

@@ -6,8 +6,8 @@ The archives are laid out as job.sbatch does it. `control`: confirm is started i
 import os
 import signal
 import subprocess
-import time
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))

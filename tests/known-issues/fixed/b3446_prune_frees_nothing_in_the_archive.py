@@ -3,8 +3,8 @@
 
 `control`: one more snapshot is archived after the prune, which is what removes the old ones."""
 
-import time
 import sys
+import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))

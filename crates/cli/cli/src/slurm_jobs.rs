@@ -218,7 +218,11 @@ fn choose(whose: &str, mut entries: Vec<Entry>) -> anyhow::Result<(Entry, Vec<En
         (Some(archive), _) => Archive(archive.clone()).label().is_some_and(|it| {
             // A default archive lies in the job's working directory.
             let folders = entry.working_directory.as_deref().into_iter().chain(archive.parent());
-            it.job.exit_code.is_none() && !is_given_up(it.job.id(), folders)
+            // The label has no exit code while `--retry` could resume the job.
+            let has_failed = || {
+                Archive(archive.clone()).newest_note().ok().flatten().is_some_and(|it| it.exit_code.is_some())
+            };
+            it.job.exit_code.is_none() && !has_failed() && !is_given_up(it.job.id(), folders)
         }),
         (None, Some(contact)) => crate::nodes::Nodes::Elsewhere(contact.clone()).visit().is_ok(),
         (None, None) => Layout(entry.dir.clone()).is_in_use(),

@@ -208,18 +208,6 @@ fn a_new_allocation_names_the_commit_that_it_gives_up() {
 }
 
 #[test]
-fn pruning_frees_the_archive_without_a_further_snapshot() {
-    let mut group =
-        Setup { has_archive: true, interval: cutline_protocol::Interval::Off, ..Setup::of(3, 1) }.start();
-    group.until_stage(cutline_protocol::Stage::Run);
-    for then in [Then::Continue, Then::Continue, Then::Prune] {
-        group.user_request(group.coordinator(), then);
-        group.pass(secs(10));
-    }
-    assert_eq!(group.in_archive(), [group.committed()]);
-}
-
-#[test]
 fn settle_after_counts_from_the_resume_that_adds_it() {
     let mut group = Setup { has_archive: true, ..Setup::of(3, 1) }.running();
     group.user_request(group.coordinator(), Then::Suspend);

@@ -90,12 +90,21 @@ impl Usable {
 
     /// The same job as on all the `allocated` nodes, or the reason why it cannot run. Spares make up for the first losses.
     pub(super) fn fit(&self, run: &Run, allocated: u32) -> Result<Run, String> {
+        // Programs in a container cannot be checked from here.
+        let count_blocks = |working| Some(super::configure::check_ranks(run, Some(working)).ok()?.1.blocks);
+        self.fit_blocks(run, allocated, count_blocks)
+    }
+
+    /// A node that gets none of the job's blocks is a spare too.
+    fn fit_blocks(
+        &self,
+        run: &Run,
+        allocated: u32,
+        count_blocks: impl FnOnce(u32) -> Option<u32>,
+    ) -> Result<Run, String> {
         let (spares, lost) = (run.spares.unwrap_or(0), allocated.saturating_sub(self.count));
-        // A node that the layout gives no rank is a spare too. Programs in a container cannot be checked from here.
         let working = allocated - spares;
-        let find_blocks =
-            || super::configure::check_ranks(run, Some(working)).map(|(_, shape, _)| shape.blocks);
-        let needed = if lost > spares { find_blocks().unwrap_or(working) } else { working };
+        let needed = (lost > spares).then(|| count_blocks(working)).flatten().unwrap_or(working);
         if self.count < needed && (!run.pack || run.placing.implies_count()) {
             return Err(format!(
                 "{lost} of the allocation's {allocated} nodes are lost, and the job needs {needed}; run the same command in \
@@ -114,12 +123,10 @@ impl Usable {
 
 #[test]
 fn a_node_without_ranks_makes_up_for_a_loss() {
-    let fits = |line: &str, count| {
+    let fits = |line: &str, blocks, count| {
         let run = Run::from_words(&Vec::from_iter(line.split(' ').map(Into::into)));
-        Usable::all(count).fit(&run, 4).is_ok()
+        Usable::all(count).fit_blocks(&run, 4, |_| blocks).is_ok()
     };
-    for line in ["--ntasks-per-node 2 -n 6 true", "-n 3 true", "--spares 1 -n 6 true"] {
-        assert!(fits(line, 3) && !fits(line, 2), "{line}");
-    }
-    assert!(!fits("-n 6 true", 3));
+    assert!(fits("-n 3 model", Some(3), 3) && !fits("-n 3 model", Some(3), 2));
+    assert!(fits("--spares 1 -n 6 model", None, 3) && !fits("-n 6 model", None, 3));
 }

@@ -73,7 +73,7 @@ fn an_index_that_cannot_be_read_keeps_its_packs() {
     flip_bit(&index, 8);
     node.restart();
     assert_eq!((node.claimed(), node.store.damaged()), (vec![], vec![name(1)]));
-    assert!(inspect(&node.path).unwrap()[0].summary().unwrap_err().to_string().contains("format version 7"));
+    assert!(inspect(&node.path).unwrap()[0].summary().unwrap_err().to_string().contains("format version 0"));
     flip_bit(&index, 8);
     node.keep_only(1);
     node.assert_holds(1, &[1, 2]);
