@@ -220,6 +220,20 @@ impl Group {
         }
     }
 
+    /// The fabric brings this machine nothing from the host of the block.
+    pub fn miss_messages(&mut self, machine: Machine, from: Block) {
+        self.oracle.has_lost_fabric = true;
+        let sender = self.shape.ranks_of(from).next().expect("a block has ranks");
+        if let Some(pid) = self.hardware[machine.0].running {
+            self.end_a_rank(pid, |_| RunFailure::Unheard(sender, "the fabric has failed".into()));
+        }
+    }
+
+    /// Its own disk has no room for the files of any block that is loaded there from now on.
+    pub fn fill_own_disk(&mut self, machine: Machine) {
+        self.hardware[machine.0].is_own_disk_full = true;
+    }
+
     pub fn exit_a_rank(&mut self, machine: Machine, code: i32) {
         if let Some(pid) = self.hardware[machine.0].running {
             self.end_a_rank(pid, |rank| RunFailure::Exited(rank, code));

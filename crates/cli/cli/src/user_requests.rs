@@ -161,7 +161,10 @@ pub(crate) fn make(about: &About, then: Then) -> anyhow::Result<i32> {
     };
     drop(progress);
     let snapshot = record.saved_point();
-    if then == Then::Suspend && record.archive.is_some() && !record.is_archived() {
+    // Its pieces may be there without the note that offers them.
+    if then == Then::Suspend
+        && record.archive.as_ref().is_some_and(|it| !record.is_archived() || it.noted != it.snapshot())
+    {
         say!(
             "cutline: suspended at snapshot {snapshot}, but it could not be archived; resume on the same machines"
         );

@@ -83,6 +83,8 @@ pub struct BlockReport {
     pub saving: Option<(Epoch, Saving)>,
     /// A snapshot whose piece the host has no room for. It hands the piece to one peer, and keeps no copy.
     pub relayed: Option<Epoch>,
+    /// It has long waited for room for its files, and cannot be loaded without.
+    pub lacks_room: bool,
     /// How many bytes its last piece has added to the store. About as many travel to a node that has the one before.
     pub new_bytes: u64,
     /// Why one of its ranks does not get ready for a snapshot.
@@ -204,6 +206,8 @@ pub enum RunFailure {
     Interrupted(String),
     /// A [transient](crate::ErrorClass::Transient) error on this node. The job is restored, and the next time elsewhere.
     NodeFailed(String),
+    /// Likewise: the fabric brings it nothing from the node of this rank. The fault may be at either end.
+    Unheard(Rank, String),
     Unsupported(String),
     InDoubt(String),
     /// This node must not run ranks, because of what is on its disks. Another machine may do.

@@ -86,7 +86,8 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
         directories: lasting_directories(config),
         paths: known_paths(config),
-        memory_bytes: system.totalram * u64::from(system.mem_unit) / u64::from(nodes_here),
+        memory_bytes: cutline_image::memory_limit_bytes()
+            / u64::from(nodes_here),
         features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }
 }

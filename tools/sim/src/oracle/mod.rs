@@ -49,6 +49,7 @@ pub(crate) struct Oracle {
     pub(crate) was_signalled: bool,
     pub(crate) was_hindered: bool,
     pub(crate) was_spoilt: bool,
+    pub(crate) has_lost_fabric: bool,
     pub(crate) is_ledger_behind: bool,
 }
 
@@ -74,6 +75,7 @@ impl Oracle {
             was_signalled: false,
             was_hindered: false,
             was_spoilt: false,
+            has_lost_fabric: false,
             is_ledger_behind: false,
         }
     }
@@ -239,6 +241,7 @@ impl Oracle {
                 Ok(())
             }
             Ending::InDoubt(reason) if self.was_signalled && reason.contains("before signal") => Ok(()),
+            Ending::InDoubt(reason) if self.has_lost_fabric && reason.contains("fabric") => Ok(()),
             Ending::Unsupported(reason) if self.was_hindered && reason.contains("socket") => Ok(()),
             Ending::Unsupported(reason) if self.was_spoilt && reason.contains("spoilt") => Ok(()),
             Ending::Unsupported(_) if self.is_ledger_behind => Ok(()),

@@ -1,6 +1,6 @@
 //! Snapshots that keep failing, for whatever reason: the node is replaced, the coordinator resigns, or the job stops.
 
-use cutline_protocol::{Ending, Event, SaveFault, Then};
+use cutline_protocol::{Block, Ending, Event, SaveFault, Then};
 use cutline_sim::{Group, Machine, Room, Setup, campaign, secs};
 
 fn long_job() -> Setup {
@@ -123,6 +123,44 @@ fn the_warning_says_why_no_snapshot_is_opened() {
     let mut group = Setup::of(1, 1).running();
     group.destroy(group.spare());
     group.next_warning("a commit needs 2 nodes, and the job has 1");
+}
+
+#[test]
+fn a_spare_without_room_for_the_files_gives_way_to_another() {
+    let mut group = long_job().running();
+    group.destroy(group.hosts()[1]);
+    group.until_stage(cutline_protocol::Stage::Fetch);
+    let full = group.hosts()[1];
+    group.fill_own_disk(full);
+    group.next_restore();
+    assert!(!group.hosts().contains(&full));
+    group.finish();
+}
+
+#[test]
+fn a_sender_whose_fabric_is_broken_is_moved_once_a_second_receiver_misses_it() {
+    for spares in [1, 2] {
+        let mut group = Setup { spares, ..long_job() }.running();
+        let broken = group.hosts()[1];
+        for _ in 0..3 {
+            group.miss_messages(group.hosts()[0], Block(1));
+            group.next_restore();
+        }
+        assert!(!group.hosts().contains(&broken));
+        group.finish();
+    }
+}
+
+#[test]
+fn a_dead_fabric_stops_the_job_although_snapshots_commit_in_between() {
+    let mut group = long_job().running();
+    for _ in 0..15 {
+        group.miss_messages(group.hosts()[0], Block(1));
+        group.next_restore();
+        group.next_commit();
+    }
+    group.miss_messages(group.hosts()[0], Block(1));
+    assert!(group.endings().iter().all(|it| it.exit_code() == 65));
 }
 
 #[test]

@@ -212,7 +212,10 @@ impl<'a> Status<'a> {
             ranks: record.shape.ranks,
             coordinator: live.map(|_| record.coordinator.name.as_str()),
             snapshot: Some(record.saved_point()).filter(|it| *it > Epoch(0)),
-            archived: record.archive.as_ref().map(|it| it.snapshot().min(record.saved_point())),
+            archived: record.archive.as_ref().map(|it| {
+                (if job.is_from_archive && job.live.is_none() { it.snapshot() } else { it.noted })
+                    .min(record.saved_point())
+            }),
             reach_seconds: older
                 .first()
                 .zip(record.commit.as_ref())

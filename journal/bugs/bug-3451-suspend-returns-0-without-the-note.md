@@ -1,0 +1,11 @@
+# B3451: `suspend` returns 0 for a snapshot that the archive does not offer (fixed)
+
+**Found by** independent testing of the operator's commands.
+
+**How it showed.** The archive became full between the pieces and the note. `suspend` returned 0, and `status` showed the snapshot as archived.
+
+**Cause.** Both went by the pieces.
+
+**Fix.** They go by the note.
+
+**Test.** None in the project, since the window is a race.
