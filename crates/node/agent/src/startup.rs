@@ -69,7 +69,6 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
     let mut nonce = [0; 8];
     rustix::rand::getrandom(&mut nonce, rustix::rand::GetRandomFlags::empty())
         .expect("the kernel has randomness");
-    let system = rustix::system::sysinfo();
     let nodes_here = if config.is_local() { config.working_nodes } else { 1 };
     Member {
         name: identity.name.clone(),
@@ -86,8 +85,7 @@ pub(crate) fn describe(config: &Config, identity: &Identity, channel_address: So
         is_store_in_memory: crate::is_in_memory(&config.layout.node(&identity.name)),
         directories: lasting_directories(config),
         paths: known_paths(config),
-        memory_bytes: cutline_image::memory_limit_bytes()
-            / u64::from(nodes_here),
+        memory_bytes: cutline_image::memory_limit_bytes() / u64::from(nodes_here),
         features: cutline_protocol::Features(cutline_image::Machine::here().feature_words()),
     }
 }
