@@ -81,17 +81,21 @@ impl Forking {
 
     fn become_process(&self, index: usize) -> io::Result<()> {
         let (branch, pid) = (self.tree[index], getpid().as_raw_pid());
-        branch.leads_session.then(setsid).transpose()?;
-        for child in self.children_of(Some(index)) {
-            match (fork()?, self.tree[child].role) {
-                (None, _) => return self.become_process(child),
-                // Its signal must come now, when it is lost. If the program is yet to have one, the image holds that.
-                (Some(pid), Role::Ended(_)) => await_end(pid, WaitIdOptions::NOWAIT)?,
-                (Some(_), _) => {}
+        for is_early in [true, false] {
+            (branch.leads_session && !is_early).then(setsid).transpose()?;
+            for child in
+                self.children_of(Some(index)).filter(|it| self.tree[*it].precedes_session == is_early)
+            {
+                match (fork()?, self.tree[child].role) {
+                    (None, _) => return self.become_process(child),
+                    // Its signal must come now, when it is lost. If the program is yet to have one, the image holds that.
+                    (Some(pid), Role::Ended(_)) => await_end(pid, WaitIdOptions::NOWAIT)?,
+                    (Some(_), _) => {}
+                }
             }
         }
         // Only now, since a child may be in the node's group. Those that are in another join it when they wake.
-        (branch.leads_group && !branch.leads_session).then(|| setpgid(None, None)).transpose()?;
+        (branch.founds_group && !branch.leads_session).then(|| setpgid(None, None)).transpose()?;
         rustix::io::write(&self.roll, [index as i32, pid].map(i32::to_ne_bytes).as_flattened())?;
         let image = match (branch.role, &self.images[index]) {
             (Role::Ended(status), _) => end_with(status),

@@ -6,6 +6,7 @@
 use cutline_files::tree_state;
 use cutline_guest::detour::syscall;
 use cutline_guest::{AGENT_FD, JOURNAL_FD};
+use cutline_protocol::processes::Footprint;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use std::collections::BTreeSet;
 use std::io::Read;
@@ -128,6 +129,10 @@ pub(super) fn status(pid: i32) -> io::Result<Option<Status>> {
     };
     // One that is being reaped has no threads, and no group.
     Ok(Some(status).filter(|_| fields[0] != "X" && field(20) != Ok(0)))
+}
+
+pub(super) fn footprint(pids: impl Iterator<Item = i32>) -> Footprint {
+    Footprint::of(pids.map(|pid| read(format!("/proc/{pid}/statm"))))
 }
 
 pub(super) fn children_of_thread(pid: i32, thread: impl std::fmt::Display) -> io::Result<Vec<i32>> {
