@@ -53,6 +53,10 @@ pub fn plan(all: &[Kin], node_group: i32, node_session: i32) -> Result<Vec<Place
     let is_founder = |it: &Kin| all.iter().any(|other| other.group == it.pid);
     for (index, it) in all.iter().enumerate().filter(|(_, it)| it.group != it.pid) {
         let session = sessions[index][1];
+        // Only its parent could move a process that has ended, and only within its own session.
+        if it.has_ended && it.parent.is_some_and(|parent| sessions[parent][1] != session) {
+            continue;
+        }
         let founder = all.iter().position(|other| other.pid == it.group);
         // A group ends with its last member, so a founder cannot count on one that its own founder leaves too.
         let lasts = |founder: usize| all[founder].group == it.group || !is_founder(it);
@@ -101,9 +105,10 @@ mod tests {
     #[test]
     fn a_child_that_is_older_than_its_parents_session_is_forked_before_that() {
         let all = [(None, 10, NODE), (Some(0), 11, 11), (Some(1), 10, NODE), (Some(1), 11, 11)];
-        let places = plan_of(&all, &[2]).unwrap();
+        let places = plan_of(&all, &[]).unwrap();
         assert_eq!((places[2].precedes_session, places[2].joins), (true, Some(Group::Of(0))));
         assert_eq!((places[3].precedes_session, places[3].joins), (false, Some(Group::Of(1))));
+        assert_eq!(plan_of(&all, &[2]).unwrap()[2].joins, None, "its parent could not move it");
     }
 
     #[test]

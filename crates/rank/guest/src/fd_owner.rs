@@ -1,19 +1,17 @@
 //! Tells the program's descriptors from those that our threads have open for a moment, under the lowest free number.
 //!
 //! Programs name numbers that they know to be free: bash closes each pipe twice, and probes a number before `dup2`.
+//! And a forked child would keep ours for good, and could never be saved.
 //! A descriptor is the program's if the program was given it, if it outlasts `exec`, or if it is open while our threads rest.
 
 use crate::syscall::bare;
-use rustix::fd::{BorrowedFd, IntoRawFd, OwnedFd, RawFd};
-use rustix::fs::{Mode, OFlags, RawDir, fcntl_getfl, fstatfs};
-use std::mem::MaybeUninit;
+use rustix::fd::{OwnedFd, RawFd};
+use rustix::fs::{Mode, OFlags};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 /// Most of our descriptors are gone by then.
 const LOOK_EVERY: Duration = Duration::from_micros(200);
-/// These mean nothing for a file that is only read, so the kernel keeps them as a mark that no program sets.
-const BRIEF: OFlags = OFlags::SYNC.union(OFlags::ASYNC);
 /// Long enough for several looks.
 const REST_MIN: Duration = Duration::from_millis(1);
 
@@ -28,6 +26,8 @@ static TURNS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; _];
 /// These count the calls of [`borrowing_numbers`].
 static LOANS_BEGUN: AtomicU64 = AtomicU64::new(0);
 static LOANS_ENDED: AtomicU64 = AtomicU64::new(0);
+/// The threads that are in [`fork_at_rest`].
+static FORKS: AtomicU64 = AtomicU64::new(0);
 /// The process that has those threads, or 0. A child has descriptors of its own.
 static PROCESS: AtomicI32 = AtomicI32::new(0);
 static IS_REST_WANTED: AtomicBool = AtomicBool::new(false);
@@ -42,6 +42,7 @@ impl OurThread {
             GIVEN.iter().filter(|it| it.load(SeqCst)).for_each(|it| it.store(false, SeqCst));
         }
         TURNS[self as usize].fetch_or(1, SeqCst);
+        await_forks();
     }
 
     /// All that it still has open is [private](crate::private), until it works again.
@@ -51,56 +52,43 @@ impl OurThread {
     }
 }
 
-/// Opens a file of `/proc` or `/sys` for reading. A child that is forked meanwhile does not keep it.
+/// Opens a file of `/proc` or `/sys` for reading.
 pub fn open_briefly(path: impl rustix::path::Arg) -> rustix::io::Result<OwnedFd> {
-    rustix::fs::open(path, BRIEF | OFlags::CLOEXEC, Mode::empty())
+    rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty())
 }
 
-/// What our threads were doing just before a `fork`.
-pub struct Turns([u64; 2]);
+fn is_all_at_rest() -> bool {
+    let loans = LOANS_ENDED.load(SeqCst);
+    let rests = |turn: &AtomicU64| turn.load(SeqCst).is_multiple_of(2);
+    loans == LOANS_BEGUN.load(SeqCst) && (TURNS.iter().all(rests) || !has_our_threads())
+}
 
-impl Turns {
-    pub fn now() -> Self {
-        Self(TURNS.each_ref().map(|turn| turn.load(SeqCst)))
-    }
+/// Runs `fork`, unless a descriptor of ours may be open under a free number. None is opened meanwhile.
+pub fn fork_at_rest(fork: impl FnOnce() -> libc::pid_t) -> Option<libc::pid_t> {
+    FORKS.fetch_add(1, SeqCst);
+    let child = is_all_at_rest().then(fork);
+    FORKS.fetch_sub(1, SeqCst);
+    child
+}
 
-    fn have_rested_since(&self) -> bool {
-        self.0.iter().all(|turn| turn.is_multiple_of(2)) && self.0 == Self::now().0
+/// Comes before each [`fork_at_rest`]. The caller must hold no lock of ours, and be ready for a cut.
+pub fn await_rest() {
+    while !is_all_at_rest() {
+        IS_REST_WANTED.store(true, SeqCst);
+        sleep(LOOK_EVERY);
     }
 }
 
-/// B2741. A child that kept one could never be saved.
-fn close_brief_ones() {
-    const KERNELS_OWN: [i64; 4] =
-        [libc::PROC_SUPER_MAGIC, libc::SYSFS_MAGIC, libc::CGROUP_SUPER_MAGIC, libc::CGROUP2_SUPER_MAGIC];
-    let Ok(list) = rustix::fs::open(c"/proc/self/fd", OFlags::CLOEXEC, Mode::empty()) else { return };
-    let mut room = [MaybeUninit::uninit(); 512];
-    let mut entries = RawDir::new(&list, &mut room);
-    while let Some(Ok(entry)) = entries.next() {
-        let Some(number) = entry.file_name().to_str().ok().and_then(|name| name.parse().ok()) else {
-            continue;
-        };
-        // SAFETY: it is open, and the thread that owns a brief one is not in this process.
-        unsafe {
-            let fd = BorrowedFd::borrow_raw(number);
-            if fcntl_getfl(fd).is_ok_and(|flags| flags.contains(BRIEF))
-                && fstatfs(fd).is_ok_and(|it| KERNELS_OWN.contains(&it.f_type))
-            {
-                rustix::io::close(number);
-            }
-        }
+fn await_forks() {
+    while FORKS.load(SeqCst) != 0 {
+        sleep(LOOK_EVERY);
     }
-    // SAFETY: it is ours. The C library's `close` may be intercepted.
-    unsafe { rustix::io::close(list.into_raw_fd()) };
 }
 
 /// A forked child has none of our threads, nor one that is borrowing numbers.
-pub fn begin_in_child(before: Turns) {
-    if !before.have_rested_since() {
-        close_brief_ones();
-    }
+pub fn begin_in_child() {
     PROCESS.store(0, SeqCst);
-    TURNS.iter().chain([&LOANS_BEGUN, &LOANS_ENDED]).for_each(|it| it.store(0, SeqCst));
+    TURNS.iter().chain([&LOANS_BEGUN, &LOANS_ENDED, &FORKS]).for_each(|it| it.store(0, SeqCst));
 }
 
 fn sleep(time: Duration) {
@@ -135,6 +123,7 @@ pub fn note_closing(fd: RawFd) {
 pub fn borrowing_numbers<T>(work: impl FnOnce() -> T) -> T {
     let _shield = crate::CriticalSection::raise();
     LOANS_BEGUN.fetch_add(1, SeqCst);
+    await_forks();
     let result = work();
     LOANS_ENDED.fetch_add(1, SeqCst);
     result
@@ -168,28 +157,22 @@ mod tests {
     use super::*;
     use rustix::fd::AsRawFd;
 
+    /// The tests share the statics.
+    static TURN: std::sync::Mutex<()> = std::sync::Mutex::new(());
+
     #[test]
-    fn a_child_closes_what_our_threads_had_open_and_keeps_the_same_file_of_the_programs() {
-        let (ours, programs) =
-            (open_briefly("/proc/meminfo").unwrap(), std::fs::File::open("/proc/meminfo").unwrap());
-        // SAFETY: the child makes only system calls.
-        let status = unsafe {
-            let (child, mut status) = (libc::fork(), 0);
-            if child == 0 {
-                let before = Turns::now();
-                OurThread::Checkpointer.work();
-                OurThread::Checkpointer.rest();
-                begin_in_child(before);
-                libc::_exit(i32::from(fcntl_getfl(&ours).is_ok() || fcntl_getfl(&programs).is_err()));
-            }
-            libc::waitpid(child, &mut status, 0);
-            status
-        };
-        assert_eq!(status, 0);
+    fn no_child_is_forked_while_one_of_our_threads_works() {
+        let _turn = TURN.lock();
+        OurThread::Checkpointer.work();
+        assert_eq!(fork_at_rest(|| 7), None);
+        OurThread::Checkpointer.rest();
+        assert_eq!(borrowing_numbers(|| fork_at_rest(|| 7)), None);
+        assert_eq!(fork_at_rest(|| 7), Some(7));
     }
 
     #[test]
     fn a_descriptor_is_proved_once_and_a_childs_close_does_not_undo_that() {
+        let _turn = TURN.lock();
         let file = std::fs::File::open("/dev/null").unwrap();
         let is_known = || GIVEN[file.as_raw_fd() as usize].load(SeqCst);
         OurThread::Checkpointer.work();

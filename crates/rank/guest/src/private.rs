@@ -59,6 +59,22 @@ pub fn mappings() -> Vec<Range<usize>> {
     with_registry(|registry| registry.mappings.iter().map(|(&start, &end)| start..end).collect())
 }
 
+/// Writes to a `memfd` of ours, within its size. Beyond the program's `ulimit -f`, a plain write would end the process.
+pub fn write_at(file: BorrowedFd, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let end = offset + bytes.len() as u64;
+    if getrlimit(Resource::Fsize).current.is_none_or(|limit| end <= limit) {
+        return (io::pwrite(file, bytes, offset)? == bytes.len()).then_some(()).ok_or(io::Errno::NOMEM);
+    } else if end > rustix::fs::fstat(file)?.st_size as u64 {
+        return Err(io::Errno::FBIG);
+    }
+    let (_shield, skipped) = (CriticalSection::raise(), offset as usize % 4096);
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    let mapping = Mapping::new(file, offset - skipped as u64, skipped + bytes.len(), access)?;
+    // SAFETY: the mapping is that long, and the file has its pages.
+    unsafe { mapping.as_ptr().add(skipped).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+    Ok(())
+}
+
 #[derive(Debug)]
 pub struct Fd {
     number: RawFd,
@@ -134,7 +150,7 @@ unsafe impl Sync for Mapping {}
 impl Mapping {
     /// Maps the start of a file, shared with every other process that maps it.
     pub fn shared(file: impl AsFd, len_bytes: usize) -> io::Result<Self> {
-        Self::new(file, len_bytes, ProtFlags::READ | ProtFlags::WRITE)
+        Self::new(file, 0, len_bytes, ProtFlags::READ | ProtFlags::WRITE)
     }
 
     /// Anonymous memory, which has no pages yet, even if the program has asked for all memory to be locked.
@@ -153,15 +169,15 @@ impl Mapping {
 
     /// Keeps a file in existence without taking a descriptor. Its bytes cannot be reached.
     pub fn pin(file: impl AsFd) -> io::Result<Self> {
-        Self::new(file, 1, ProtFlags::empty())
+        Self::new(file, 0, 1, ProtFlags::empty())
     }
 
-    fn new(file: impl AsFd, len_bytes: usize, access: ProtFlags) -> io::Result<Self> {
+    fn new(file: impl AsFd, offset: u64, len_bytes: usize, access: ProtFlags) -> io::Result<Self> {
         // Borrowed, because dropping an `Fd` takes the registry too.
         let file = file.as_fd();
         // SAFETY: the kernel picks an address that nothing else uses.
         Self::register(len_bytes, || unsafe {
-            mmap(null_mut(), len_bytes, access, MapFlags::SHARED, file, 0)
+            mmap(null_mut(), len_bytes, access, MapFlags::SHARED, file, offset)
         })
     }
 

@@ -1,7 +1,7 @@
 //! This crate's share of the program's `fork`.
 
 use crate::continuity::{deadlines, ids};
-use crate::memory::scratch;
+use crate::memory::{scratch, sources};
 use crate::threads::thread::{id_address, robust_list};
 use crate::threads::{lease_stop, park};
 use cutline_guest::detour::syscall;
@@ -10,6 +10,7 @@ use libc::{CLONE_CHILD_CLEARTID, CLONE_CHILD_SETTID, SIGCHLD, pid_t};
 /// Runs `fork` while no other thread holds a lock of this crate's that a child may need.
 pub fn while_locked(fork: impl FnOnce() -> pid_t) -> pid_t {
     let innermost = || crate::capture::while_locked(|| ids::while_locked(|| park::around_fork(fork)));
+    let innermost = || sources::while_locked(innermost);
     scratch::while_locked(|| deadlines::while_locked(|| lease_stop::while_locked(innermost)))
 }
 

@@ -7,8 +7,9 @@ use crate::hooks::hooks;
 use crate::refusal::refuse;
 use crate::{hot_sites, sigsys, user_dispatch};
 use cutline_guest::detour::{Arguments, syscall};
-use cutline_guest::{CriticalSection, identity, pointers};
+use cutline_guest::{CriticalSection, fd_owner, identity, pointers};
 use libc::*;
+use std::cell::Cell;
 
 const CLEAR_SIGHAND: u64 = 1 << 32;
 /// These only say where ids are written, and which signal reports the end.
@@ -87,16 +88,24 @@ fn is_pthread(tls: usize) -> bool {
 
 /// `clone` makes the system call. The kernel does not trap a child's calls until the child asks for that.
 pub(crate) fn fork_with(clone: impl Fn() -> pid_t) -> pid_t {
-    let _shield = CriticalSection::raise();
-    let child = (hooks().around_fork)(&|| {
-        let child = clone();
-        if child == 0 {
-            identity::begin_in_child();
-            hot_sites::stop_rewriting();
-            sigsys::begin_process();
-            user_dispatch::enable_in_this_thread();
+    // Behind a shield it could be keeping our threads from their rest.
+    let may_wait = !CriticalSection::is_raised();
+    loop {
+        may_wait.then(fd_owner::await_rest);
+        let (_shield, is_put_off) = (CriticalSection::raise(), Cell::new(false));
+        let child = (hooks().around_fork)(&|| {
+            let child = if may_wait { fd_owner::fork_at_rest(&clone) } else { Some(clone()) };
+            is_put_off.set(child.is_none());
+            if child == Some(0) {
+                identity::begin_in_child();
+                hot_sites::stop_rewriting();
+                sigsys::begin_process();
+                user_dispatch::enable_in_this_thread();
+            }
+            child.unwrap_or(-EAGAIN)
+        });
+        if !is_put_off.get() {
+            return identity::known_pid_of(child);
         }
-        child
-    });
-    identity::known_pid_of(child)
+    }
 }

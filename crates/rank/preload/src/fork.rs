@@ -4,7 +4,7 @@
 //! program's handlers, whose writes must be journalled, and takes the locks of stdio and `malloc`, whose holders
 //! may be waiting for ours. So this runs around its innermost step.
 
-use cutline_guest::{CriticalSection, fence, private};
+use cutline_guest::{CriticalSection, fd_owner, fence, private};
 
 pub(crate) fn install() {
     // SAFETY: the handler is sound in any forked child.
@@ -18,10 +18,9 @@ pub(crate) fn around(clone: &dyn Fn() -> libc::pid_t) -> libc::pid_t {
     fence::lift(0..usize::MAX);
     // In the order in which they are taken everywhere else.
     let innermost = || private::while_locked(|| crate::HEAP.while_locked(clone));
-    let turns = cutline_guest::fd_owner::Turns::now();
     let child = cutline_files::around_fork(|| cutline_image::fork::while_locked(innermost));
     if child == 0 {
-        cutline_guest::fd_owner::begin_in_child(turns);
+        fd_owner::begin_in_child();
         crate::tree::member::begin_in_child();
         cutline_image::lease_stop::begin_in_child();
     }

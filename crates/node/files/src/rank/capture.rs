@@ -17,6 +17,7 @@ use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
 use rustix::fd::{AsFd, AsRawFd};
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -59,6 +60,19 @@ fn refresh_aliases() -> io::Result<()> {
     present.try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
 }
 
+/// A restore holds the same descriptors as the cut, and a few more for a moment. It is bound by the machine's limit,
+/// which is never below the numbers that we use.
+fn check_spare_descriptors() -> io::Result<()> {
+    const SPARE: usize = 16;
+    if getrlimit(Resource::Nofile).current.is_some_and(|limit| limit <= 1024) {
+        return Ok(());
+    }
+    // Not a copy of the journal's descriptor, since closing that would drop our locks on it.
+    let spare: Result<Vec<_>, _> =
+        (0..SPARE).map(|_| rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())).collect();
+    spare.map(drop).map_err(|_| io::Error::other("a restore would run out of descriptors; raise `ulimit -n`"))
+}
+
 impl Hold {
     /// The rank is frozen, and its program has one thread and one process.
     pub fn note_lone_thread(&mut self) {
@@ -73,6 +87,7 @@ impl Hold {
             return Err(Busy::Append.into());
         }
         let borrowed = std::mem::take(&mut self.borrowed);
+        check_spare_descriptors()?;
         super::children::handle_cut();
         let numbers = borrowed.descriptors.iter().map(AsRawFd::as_raw_fd).collect();
         let mut captured = survey::take(Share::Objects { borrowed: &numbers })?;

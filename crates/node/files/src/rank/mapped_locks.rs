@@ -23,6 +23,11 @@ pub(super) fn note_locking(file: FileId) {
     flag(file).store(true, SeqCst);
 }
 
+/// Whether a process of the rank may have locked the file.
+pub(super) fn may_be_locked(file: FileId) -> bool {
+    flag(file).load(SeqCst)
+}
+
 /// For a program that has exited but stays to be saved: takes away its mappings of the files that may be locked.
 pub(super) fn release() -> io::Result<()> {
     let _shield = CriticalSection::raise();
@@ -45,7 +50,7 @@ pub(super) fn release() -> io::Result<()> {
     Ok(())
 }
 
-fn is_code(view: &views::View) -> bool {
+pub(super) fn is_code(view: &views::View) -> bool {
     !view.is_shared && view.access.contains(ProtFlags::EXEC)
 }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 #[derive(Default)]
 pub(super) struct MappedFile {
@@ -74,6 +74,18 @@ pub(super) fn add(
     Ok((file, earlier.is_none()))
 }
 
+/// Lets go of the files that are no longer mapped, if enough have come since the last time to be worth the search.
+pub(super) fn prune(mapped: &mut BTreeMap<FileId, MappedFile>) -> io::Result<()> {
+    const NEW_FILES_MIN: usize = 16;
+    static FEWEST: AtomicUsize = AtomicUsize::new(0);
+    let fewest = FEWEST.fetch_min(mapped.len(), SeqCst);
+    if mapped.len() >= fewest + NEW_FILES_MIN.max(fewest / 8) {
+        list_all(mapped)?;
+        FEWEST.store(mapped.len(), SeqCst);
+    }
+    Ok(())
+}
+
 /// In the pause. From now on [`list`] leaves out the files of which `is_gone` holds, unless the program could store to one.
 pub(super) fn give_up(
     mapped: &mut BTreeMap<FileId, MappedFile>,
@@ -111,7 +123,7 @@ fn list_all(mapped: &mut BTreeMap<FileId, MappedFile>) -> io::Result<Vec<(View, 
         candidates.push((inode, kernel_name(reader)?, file, reader));
     }
     // A server gives the number of a file that is gone to another, so the name counts first.
-    candidates.sort_by_key(|it| !mapped[&it.2].is_gone);
+    candidates.sort_by_key(|it| (it.0.1, !mapped[&it.2].is_gone));
     // The device in the map is not always the one that `stat` gives, but an inode's kind of name is.
     let is_deleted = |name: &[u8]| name.ends_with(b" (deleted)");
     // Another file system may have an inode of the same number, and the map shows our own tables too.
@@ -120,7 +132,8 @@ fn list_all(mapped: &mut BTreeMap<FileId, MappedFile>) -> io::Result<Vec<(View, 
         named.is_ok_and(|named| named.1 == inode && named.0 != device)
     };
     let view = |Line { addresses, access, is_shared, offset, device, inode, name }| {
-        let mut same_inode = candidates.iter().filter(|it| it.0.1 == inode);
+        let later = &candidates[candidates.partition_point(|it| it.0.1 < inode)..];
+        let mut same_inode = later.iter().take_while(|it| it.0.1 == inode);
         let named = same_inode.clone().find(|it| it.1.as_os_str().as_bytes() == name);
         let exact = named.or_else(|| same_inode.clone().find(|it| it.0.0 == device));
         let &(_, _, file, reader) =
@@ -134,7 +147,8 @@ fn list_all(mapped: &mut BTreeMap<FileId, MappedFile>) -> io::Result<Vec<(View, 
     let map = memory_map::read()?;
     let mut views = Vec::from_iter(Line::all(&map).filter(|line| line.inode != 0).filter_map(view));
     if MOVES_BEGUN.load(SeqCst) == moves_before {
-        for (file, _) in mapped.extract_if(.., |file, _| views.iter().all(|(view, _)| view.file != *file)) {
+        let in_view = BTreeSet::from_iter(views.iter().map(|(view, _)| view.file));
+        for (file, _) in mapped.extract_if(.., |file, _| !in_view.contains(file)) {
             readers::release(file, Reason::Mapped);
         }
     }

@@ -14,7 +14,7 @@ use cutline_guest::{CriticalSection, PARK_SIGNAL};
 use cutline_guest::{JOURNAL_FD, NOTICE_OFFSET, SENDERS};
 use libc::siginfo_t;
 use rustix::io;
-use rustix::process::{Pid, Resource, getppid, getrlimit};
+use rustix::process::{Pid, getppid};
 use rustix::thread::{Timespec, nanosleep};
 
 pub(super) const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGUSR1];
@@ -210,12 +210,11 @@ fn group_of(process: Option<Pid>) -> io::Result<u32> {
 /// Call it before this process sends `signal`. It may have been reaped by the time that the signal is looked at.
 pub(super) fn note_sender(signal: i32) {
     let flag = flag_of(rustix::process::getpid());
-    // A write beyond `ulimit -f` would end this process.
-    let is_allowed = || getrlimit(Resource::Fsize).current.is_none_or(|limit| limit > flag as u64);
-    if SIGNALS.contains(&signal) && is_allowed() {
-        let arguments = [JOURNAL_FD as usize, std::ptr::from_ref(&1u8) as usize, 1, flag];
-        // SAFETY: the call reads one byte. It fails only for a process that has no part in the job.
-        let _ = unsafe { kernel::call(libc::SYS_pwrite64, arguments) };
+    if SIGNALS.contains(&signal) {
+        // SAFETY: the program is kept from closing it.
+        let page = unsafe { rustix::fd::BorrowedFd::borrow_raw(JOURNAL_FD) };
+        // It fails only for a process that has no part in the job.
+        let _ = cutline_guest::private::write_at(page, &[1], flag as u64);
     }
 }
 

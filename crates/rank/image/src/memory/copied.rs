@@ -4,11 +4,13 @@
 //! memory that the clone shares and waits for.
 
 use super::maps::Region;
+use super::pagemap::{STRETCH_BYTES, STRETCH_PAGES, TOUCHED, look_up};
 use super::sources::Sources;
+use super::stream::aligned_pieces;
 use crate::kernel;
 use cutline_guest::fence;
-use cutline_restorer::{PAGE_BYTES, traits};
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+use cutline_restorer::{PAGE_BYTES, WINDOW_BYTES, traits};
+use rustix::mm::{Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap_anonymous, mprotect, munmap};
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -21,12 +23,12 @@ const SPOILT: usize = 1 << 63;
 pub(super) struct Copied {
     copy: Arc<Copy>,
     access: MprotectFlags,
-    sharing: MapFlags,
 }
 
 /// A mapping with room for the bytes of `original`, and after them a page that counts those still missing.
 struct Copy {
     original: Range<usize>,
+    is_shared: bool,
     start: usize,
 }
 
@@ -39,8 +41,10 @@ impl Copied {
         sources: &Sources,
         budget_bytes: &mut usize,
     ) -> io::Result<Option<Self>> {
-        let (copy, access) =
-            (Arc::new(Copy::new(part.clone())?), MprotectFlags::from_bits_retain(region.traits as u32));
+        let (copy, access) = (
+            Arc::new(Copy::new(part.clone(), region.is_shared)?),
+            MprotectFlags::from_bits_retain(region.traits as u32),
+        );
         // A private mapping of a file changes with the file, which no fence would stop.
         if region.is_shared && region.traits & traits::READ != 0 && part.len() > *budget_bytes {
             copy.missing_bytes().store(part.len(), SeqCst);
@@ -52,11 +56,7 @@ impl Copied {
                 return region.why_unreadable(end).map(|_| None).ok_or(rustix::io::Errno::IO.into());
             }
         }
-        Ok(Some(Self {
-            copy,
-            access,
-            sharing: if region.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE },
-        }))
+        Ok(Some(Self { copy, access }))
     }
 
     pub(super) fn range(&self) -> Range<usize> {
@@ -71,23 +71,35 @@ impl Copied {
         self.copy.missing_bytes().load(SeqCst) & SPOILT != 0
     }
 
+    /// The restorer has filled only the pages that are not blank. Each is let go once it has been moved.
     pub(super) fn put_back(&self) -> io::Result<()> {
-        let (range, flags) = (self.range(), self.sharing | MapFlags::FIXED_NOREPLACE);
+        let sharing = if self.copy.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE };
+        let (range, flags) = (self.range(), sharing | MapFlags::FIXED_NOREPLACE | MapFlags::NORESERVE);
+        let (pagemap, mut room) = (kernel::open(c"/proc/self/pagemap")?, [0; STRETCH_PAGES]);
         // SAFETY: the image left this range out, and the kernel refuses if anything else has taken it.
         unsafe {
             let start = mmap_anonymous(range.start as _, range.len(), READ_WRITE, flags)?;
-            start.cast::<u8>().copy_from_nonoverlapping(self.copy.start as _, range.len());
+            for stretch in aligned_pieces(self.copy.start..self.copy.start + range.len(), STRETCH_BYTES) {
+                let pages = stretch.clone().step_by(PAGE_BYTES).zip(look_up(&pagemap, &stretch, &mut room)?);
+                for (page, _) in pages.filter(|(_, entry)| *entry & TOUCHED != 0) {
+                    start
+                        .cast::<u8>()
+                        .add(page - self.copy.start)
+                        .copy_from_nonoverlapping(page as _, PAGE_BYTES);
+                }
+                madvise(stretch.start as _, stretch.len(), Advice::LinuxDontNeed)?;
+            }
             Ok(mprotect(start, range.len(), self.access)?)
         }
     }
 }
 
 impl Copy {
-    fn new(original: Range<usize>) -> io::Result<Self> {
+    fn new(original: Range<usize>, is_shared: bool) -> io::Result<Self> {
         let (len_bytes, flags) = (original.len() + PAGE_BYTES, MapFlags::SHARED | MapFlags::NORESERVE);
         // SAFETY: the kernel picks an unused address.
         let start = unsafe { mmap_anonymous(std::ptr::null_mut(), len_bytes, READ_WRITE, flags)? };
-        Ok(Self { original, start: start as usize })
+        Ok(Self { original, is_shared, start: start as usize })
     }
 
     fn missing_bytes(&self) -> &AtomicUsize {
@@ -102,6 +114,12 @@ impl Copy {
         let into = (self.start + (start - self.original.start)) as *mut u8;
         // SAFETY: these bytes lie within the copy, and each is filled by one thread, once.
         let mut rest = unsafe { std::slice::from_raw_parts_mut(into, end - start) };
+        if self.is_shared {
+            let unread = aligned_pieces(start..end, WINDOW_BYTES).find(|it| {
+                super::holes::read_around(&memory, it.clone(), &mut rest[it.start - start..]).is_err()
+            });
+            return Ok(unread.map_or(end, |it| it.start));
+        }
         while let Ok(count @ 1..) = rustix::io::pread(&memory, &mut *rest, start as u64) {
             (rest, start) = (&mut rest[count..], start + count);
         }

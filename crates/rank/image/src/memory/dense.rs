@@ -144,6 +144,7 @@ impl DenseWatch {
             return true;
         };
         for region in allocated().into_iter().filter(|it| dense.contains(it) && !IS_UNWANTED.load(SeqCst)) {
+            cutline_guest::HAS_ADVISED_REGIONS.store(true, SeqCst);
             // SAFETY: the advice changes no byte.
             let _ = unsafe {
                 call(libc::SYS_madvise, [region.start, region.len(), libc::MADV_HUGEPAGE as usize])

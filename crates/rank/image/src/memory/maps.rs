@@ -49,15 +49,24 @@ impl Region<'_> {
         } else if self.is_memfd(UNREADABLE_NAME) {
             return Some(Unreadable::BeyondItsFile);
         }
-        let mut path = [0; libc::PATH_MAX as usize + 1];
-        path.iter_mut().zip(self.name).for_each(|(to, from)| *to = *from);
-        match CStr::from_bytes_until_nul(&path).map(rustix::fs::stat) {
-            Ok(Ok(file)) if self.is_on_inode_of(&file) => {
+        match self.look_up_name() {
+            Ok(file) if self.is_on_inode_of(&file) => {
                 (self.offset_of(address) >= self.size_bytes_in(&file)?).then_some(Unreadable::BeyondItsFile)
             }
-            Ok(Ok(_) | Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE)) => Some(Unreadable::FileIsGone),
+            Ok(_) | Err(Errno::NOENT | Errno::NOTDIR | Errno::STALE) => Some(Unreadable::FileIsGone),
             _ => self.name.ends_with(b" (deleted)").then_some(Unreadable::FileIsGone),
         }
+    }
+
+    /// `None` if the name no longer leads to the file that is mapped.
+    pub(super) fn status_by_name(&self) -> Option<Stat> {
+        self.look_up_name().ok().filter(|file| self.is_on_inode_of(file))
+    }
+
+    fn look_up_name(&self) -> Result<Stat, Errno> {
+        let mut path = [0; libc::PATH_MAX as usize + 1];
+        path.iter_mut().zip(self.name).for_each(|(to, from)| *to = *from);
+        rustix::fs::stat(CStr::from_bytes_until_nul(&path).map_err(|_| Errno::NAMETOOLONG)?)
     }
 
     /// Only the very file that is mapped can tell where its pages end, and only a regular one.

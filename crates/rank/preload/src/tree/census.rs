@@ -131,6 +131,12 @@ pub(super) fn status(pid: i32) -> io::Result<Option<Status>> {
     Ok(Some(status).filter(|_| fields[0] != "X" && field(20) != Ok(0)))
 }
 
+/// Whether `pid` is a clone that is still at work, whoever its parent is by now.
+pub(super) fn is_writing(pid: i32) -> io::Result<bool> {
+    Ok(read(format!("/proc/{pid}/comm"))? == "cutline-writer\n"
+        && status(pid)?.is_some_and(|it| !it.has_ended))
+}
+
 pub(super) fn footprint(pids: impl Iterator<Item = i32>) -> Footprint {
     Footprint::of(pids.map(|pid| read(format!("/proc/{pid}/statm"))))
 }
