@@ -82,4 +82,4 @@ With threads, the program reached 3 or 4 huge pages first, against 4 and 28. Sma
 
 Independent testing found that a child which is forked while packing has `pagemap` open can never be saved. The same held for every file of `/proc` that the checkpointer reads.
 Making `fork` wait for the checkpointer could deadlock with a freeze. So those files are opened with `O_SYNC | O_ASYNC`, which mean nothing there, and a child that was forked while the checkpointer worked closes all that have that mark.
-The search for the names of open files, once in each snapshot, still opens unmarked descriptors for an instant.
+Other descriptors bore no mark, so this was later replaced: [`fork` now waits](bugs/bug-3110-child-keeps-our-descriptor.md), without a shield, which avoids the deadlock.

@@ -39,3 +39,12 @@ fn a_limit_comes_back_after_a_stay_under_a_lower_one_and_follows_a_higher_one() 
     assert!(outcome.stdout.ends_with("4: 7 32768 131072;\n"), "{}", outcome.stdout);
     assert_eq!(outcome.stderr.matches(WARNING).count(), 1);
 }
+
+/// B3471. No file is near the limit, but their old bytes together are beyond it.
+#[test]
+fn a_journal_beyond_the_programs_limit_stops_the_job_and_kills_nothing() {
+    let script = r#"ulimit -f 200; perl -e 'for (<in.*>) { open F, "+<", $_; print F "b" x 100000; close F }'; exit 0"#;
+    let workload = Workload::new(1, "bash").arg("-c").arg(script);
+    let workload = (0..8).fold(workload, |it, index| it.input(&format!("in.{index}"), "a".repeat(100_000)));
+    workload.protected().interval("off").run().exits_with(2).says("ulimit -f");
+}

@@ -36,12 +36,20 @@ pub struct Place {
 
 /// The error has the index of a process that no restore could place, and words that go on from its name.
 pub fn plan(all: &[Kin], node_group: i32, node_session: i32) -> Result<Vec<Place>, (usize, &'static str)> {
+    // The session that each has to be forked in. The leader of one needs only what its older children need.
+    let mut wanted = Vec::from_iter(all.iter().map(|it| Some(it.session).filter(|id| *id != it.pid)));
+    for (index, it) in all.iter().enumerate().rev() {
+        if let Some(parent) = it.parent.filter(|&parent| wanted[index] != Some(all[parent].pid)) {
+            wanted[parent] = wanted[parent].or(wanted[index]);
+        }
+    }
     let mut places = Vec::<Place>::new();
     // For each, the session that it is forked in, and the one that it ends up in.
     let mut sessions = Vec::<[i32; 2]>::new();
     for (index, it) in all.iter().enumerate() {
         let [older, newer] = it.parent.map_or([node_session; 2], |parent| sessions[parent]);
-        let (leads_session, precedes_session) = (it.session == it.pid, older != newer && it.session == older);
+        let (leads_session, precedes_session) =
+            (it.session == it.pid, older != newer && wanted[index] == Some(older));
         let inherited = if precedes_session { older } else { newer };
         if !leads_session && it.session != inherited && !it.has_ended {
             let what = "it is in another session than its parent, and does not lead that; start it with setsid itself";
@@ -109,6 +117,12 @@ mod tests {
         assert_eq!((places[2].precedes_session, places[2].joins), (true, Some(Group::Of(0))));
         assert_eq!((places[3].precedes_session, places[3].joins), (false, Some(Group::Of(1))));
         assert_eq!(plan_of(&all, &[2]).unwrap()[2].joins, None, "its parent could not move it");
+    }
+
+    #[test]
+    fn so_is_the_leader_of_a_session_whose_child_is_older_than_both() {
+        let places = plan_of(&[(None, 10, 10), (Some(0), 11, 11), (Some(1), NODE, NODE)], &[]).unwrap();
+        assert!(places[1].precedes_session && places[2].precedes_session);
     }
 
     #[test]

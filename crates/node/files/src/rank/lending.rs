@@ -6,14 +6,14 @@
 
 use super::capture::{Hold, find_names};
 use super::captured::{self, CAPTURED, CaptureError, Captured, Whereabouts};
-use super::kernel::{borrow, open_descriptors};
+use super::kernel::borrow;
 use super::process::{hooks, page};
 use super::readers::{self, Reason};
 use super::{aliases, exchanged, inputs, known, locks, mapped_reads, open_files, snapshot, survey};
 use crate::page::OpenFile;
 use crate::places::Domain;
 use cutline_descriptors::{Share, Unsupported, note_socket_pairs, socket_pairs};
-use cutline_guest::private::{self, Fd};
+use cutline_guest::private::Fd;
 use cutline_undo::identity::{FileId, Inode, RawPath, identify};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use serde::{Deserialize, Serialize};
@@ -108,11 +108,9 @@ impl Hold {
         if descriptors.len() != holdings.lent.len() {
             return Err(io::Error::other("it has run out of descriptors; raise `ulimit -n`"));
         }
-        let numbers = open_descriptors()?.into_iter().map(|fd| fd.as_raw_fd());
-        let above = numbers.filter(|fd| !private::is_ours(*fd)).fold(2, RawFd::max) + 1;
         let (borrowed, mut numbers) = (&mut self.borrowed, Vec::new());
         for fd in descriptors {
-            let fd = rustix::io::fcntl_dupfd_cloexec(fd, above)?;
+            let fd = rustix::io::fcntl_dupfd_cloexec(fd, 3)?;
             known::forget(fd.as_raw_fd());
             if known::may_be_file(fd.as_raw_fd()) {
                 aliases::refresh(&Inode::new(fd.as_fd())?)?;
