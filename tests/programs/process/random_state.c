@@ -158,13 +158,16 @@ static long furnish_model(void) {
     for (enum kind kind = SHARED_MAP; kind < KINDS; kind++)
         if (!below(3)) make(kind, 0);
     for (int round = 0; round < 2; round++) {
-        enum kind kind = (enum kind[]){OUTPUT, PIPE, SOCKETS, PRIVATE_MAP, SHARED_MAP}[below(5)];
+        enum kind kind = (enum kind[]){OUTPUT, PIPE, SOCKETS, EVENT, PRIVATE_MAP, SHARED_MAP}[below(6)];
         long count = below(2) ? room - used : below(room - used + 1);
-        for (long i = 0; i < count; i += kind == OUTPUT ? 1 : 2) make(kind, 0);
+        /* Files take the longest to save. */
+        long most = kind == OUTPUT ? 100 : kind == PRIVATE_MAP ? 300 : kind == SHARED_MAP ? 20 : count;
+        count = count < most ? count : most;
+        for (long i = 0; i < count; i += kind == PIPE || kind == SOCKETS ? 2 : 1) make(kind, 0);
         used += count;
     }
-    if (limit_of(RLIMIT_NOFILE) < 2000 && below(2))
-        for (long i = 0; i < 3 * room; i++) munmap(mapped(PAGE, PROT_READ, MAP_SHARED, new_file(0, PAGE, 1)), PAGE);
+    if (limit_of(RLIMIT_NOFILE) <= 1024 && below(2))
+        for (long i = 0; i < 2 * room; i++) munmap(mapped(PAGE, PROT_READ, MAP_SHARED, new_file(0, PAGE, 1)), PAGE);
     return used;
 }
 

@@ -48,3 +48,19 @@ fn a_journal_beyond_the_programs_limit_stops_the_job_and_kills_nothing() {
     let workload = (0..8).fold(workload, |it, index| it.input(&format!("in.{index}"), "a".repeat(100_000)));
     workload.protected().interval("off").run().exits_with(2).says("ulimit -f");
 }
+
+/// B3474.
+#[test]
+fn a_rank_that_has_raised_its_limit_on_addresses_is_restored_under_the_commands_lower_one() {
+    let script = r#"ulimit -Sv unlimited; exec python3 -uc "if 1:
+        import mmap, os, time
+        reserve = mmap.mmap(-1, 64 << 30, mmap.MAP_PRIVATE, 0)
+        print('reserved')
+        while not os.path.exists('$TEST_CUES/hurry'): time.sleep(.02)""#;
+    let plan = Workload::new(1, "bash").arg("-c").arg(script).protected().interval("off");
+    let plan = plan.launched_by(&format!("prlimit --as={}:unlimited", 32_u64 << 30));
+    let mut job = plan.start();
+    job.prints("reserved");
+    resume(&mut job, &plan);
+    job.finish().exits_with(0);
+}

@@ -25,7 +25,8 @@ fn survives(seed: u64) {
 
 #[test]
 fn whatever_is_committed_can_be_restored() {
-    const KEPT: [u64; 4] = [1, 2, 3, 4];
+    // Together these have the states of B3138, B3139, B3148, B3222, B3229, B3320 to B3325, B3470 and B3472.
+    const KEPT: [u64; 4] = [24, 52, 69, 81];
     let range =
         |text: String| text.split_once("..").map(|(first, end)| first.parse().unwrap()..end.parse().unwrap());
     std::env::var("SEEDS")

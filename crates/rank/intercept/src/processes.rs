@@ -7,7 +7,7 @@ use crate::hooks::hooks;
 use crate::refusal::refuse;
 use crate::{hot_sites, sigsys, user_dispatch};
 use cutline_guest::detour::{Arguments, syscall};
-use cutline_guest::{CriticalSection, fd_owner, identity, pointers};
+use cutline_guest::{CriticalSection, delays, fd_owner, identity, pointers};
 use libc::*;
 use std::cell::Cell;
 
@@ -91,7 +91,7 @@ pub(crate) fn fork_with(clone: impl Fn() -> pid_t) -> pid_t {
     // Behind a shield it could be keeping our threads from their rest.
     let may_wait = !CriticalSection::is_raised();
     loop {
-        may_wait.then(fd_owner::await_rest);
+        may_wait.then(|| delays::count(fd_owner::await_rest));
         let (_shield, is_put_off) = (CriticalSection::raise(), Cell::new(false));
         let child = (hooks().around_fork)(&|| {
             let child = if may_wait { fd_owner::fork_at_rest(&clone) } else { Some(clone()) };
