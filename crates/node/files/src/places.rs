@@ -452,6 +452,11 @@ impl Layout {
         self.journal_paths().filter(|(_, journal)| path.starts_with(journal)).last().map(|(domain, _)| domain)
     }
 
+    /// Whether a journal lies somewhere below `directory`.
+    pub(crate) fn holds_journal(&self, directory: &Path) -> bool {
+        self.journal_paths().any(|(_, journal)| journal.starts_with(directory))
+    }
+
     pub(crate) fn reserved(&self) -> &Reserved {
         &self.reserved
     }

@@ -59,6 +59,10 @@ pub struct Kind {
     pub forgets_reads: bool,
     /// A client may keep outdated pages, and `O_DIRECT` gets past them without any alignment.
     pub keeps_stale_pages: bool,
+    /// A client may give a made-up name to a file that is deleted while it is open, and the server forgets one without a name.
+    pub makes_placeholders: bool,
+    /// Any write may bring the error of an earlier one, whose bytes are then lost.
+    pub reports_errors_late: bool,
     /// Zeros that have been written stay data, and do not become a hole.
     pub stores_zeros: bool,
 }
@@ -97,6 +101,8 @@ const UNKNOWN: Kind = Kind {
     holds_killed_callers: false,
     forgets_reads: false,
     keeps_stale_pages: false,
+    makes_placeholders: false,
+    reports_errors_late: false,
     stores_zeros: false,
 };
 
@@ -131,6 +137,8 @@ impl Kind {
                 has_stable_handles: true,
                 has_local_directory_locks: true,
                 keeps_stale_pages: true,
+                makes_placeholders: true,
+                reports_errors_late: true,
                 ..SERVER
             },
             LUSTRE => Self {
@@ -144,9 +152,13 @@ impl Kind {
             GPFS => Self { has_fresh_status: true, has_stable_handles: true, evicts_clients: true, ..SERVER },
             BEEGFS | PANFS | CEPH | WEKA | AFS => SERVER,
             SMB | SMB2 => Self { numbers: Numbers::Bare, ..SERVER },
-            FUSE => {
-                Self { holds_killed_callers: true, forgets_reads: true, keeps_stale_pages: true, ..UNKNOWN }
-            }
+            FUSE => Self {
+                holds_killed_callers: true,
+                forgets_reads: true,
+                keeps_stale_pages: true,
+                makes_placeholders: true,
+                ..UNKNOWN
+            },
             // proc, sysfs, cgroup (two kinds), debugfs, tracefs, devpts, mqueue, anonymous inodes, pipes, sockets.
             0x9fa0 | 0x6265_6572 | 0x0027_e0eb | 0x6367_7270 | 0x6462_6720 | 0x7472_6163 | 0x1cd1
             | 0x1980_0202 | 0x0904_1934 | 0x5049_5045 | 0x534f_434b => {

@@ -246,6 +246,11 @@ impl FileSystem {
         self.is_remote() && !self.kind().evicts_clients
     }
 
+    /// Whether a client may go on using a name that another has changed. A server that evicts clients also calls their names back.
+    pub fn may_keep_old_names(self) -> bool {
+        self.accepts_stale_writes()
+    }
+
     /// Whether nothing but an inode number tells its files apart, with no promise that a free one is not used again.
     pub(crate) fn has_only_numbers(self) -> bool {
         self.kind().numbers == Numbers::Bare
@@ -299,7 +304,8 @@ impl Status {
         Self::ask(CWD, path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC)
     }
 
-    fn ask(directory: BorrowedFd, path: &Path, flags: AtFlags) -> io::Result<Self> {
+    /// With the flags of `statx`.
+    pub fn ask(directory: BorrowedFd, path: &Path, flags: AtFlags) -> io::Result<Self> {
         Ok(Self(rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?))
     }
 

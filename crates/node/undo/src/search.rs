@@ -17,10 +17,7 @@ const ENTRIES_MAX: usize = 20_000;
 pub fn known_name(file: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
     let mut name = kernel_name(file.fd.as_fd())?;
     loop {
-        if file.file_system.is_remote() {
-            // For its effect on the client's cache. If the directory is gone, the next look says so.
-            let _ = Status::fresh(crate::disk::parent(&name));
-        }
+        crate::fresh::ask_about(file.file_system, rustix::fs::CWD, &name);
         if leads_to(&name, file.glance)? {
             return Ok(Some(name).filter(|name| !is_placeholder(name)));
         }

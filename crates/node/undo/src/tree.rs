@@ -4,7 +4,8 @@
 //! enough to start at the roots and to try, in each directory that is found, the names that the records mention.
 
 use crate::attributes::grant_to_owner;
-use crate::disk::{forget_name, unless_absent};
+use crate::disk::unless_absent;
+use crate::fresh::forget_name;
 use crate::identity::{FileId, Inode, Status};
 use crate::parallel;
 use crate::past::Past;
@@ -77,7 +78,7 @@ impl Tree {
                     .get(&directory)
                     .into_iter()
                     .flat_map(BTreeMap::keys)
-                    .for_each(|it| forget_name(&path.join(&**it)));
+                    .for_each(|it| forget_name(rustix::fs::CWD, &path.join(&**it)));
             }
             let changed = past.names.get(&directory).into_iter().flat_map(BTreeMap::keys);
             let names =

@@ -6,6 +6,7 @@
 use crate::attributes::Attributes;
 use crate::bytes;
 use crate::disk::{entries, read_or_zeros};
+use crate::fresh::ask_about;
 use crate::identity::{FileId, Inode, magic_link};
 use crate::journal::Journal;
 use crate::notes::Note;
@@ -197,7 +198,7 @@ impl View {
         }
         let Some(directory) = &self.directories[above] else { return Ok(None) };
         let remote = directory.now.as_ref().filter(|it| it.file_system.is_remote());
-        let is_remote = remote.map(Inode::status).transpose()?.is_some();
+        let is_remote = remote.inspect(|it| ask_about(it.file_system, &it.fd, name.as_ref())).is_some();
         let now =
             directory.now.as_ref().map(|it| Inode::open_in(&it.fd, name.as_ref())).transpose()?.flatten();
         let name = Name { directory: directory.id, name: name.into() };

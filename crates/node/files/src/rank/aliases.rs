@@ -6,16 +6,18 @@
 
 use super::process::{Part, settings};
 use super::{known, recorders};
-use cutline_undo::identity::{FileId, Inode, kernel_name};
-use cutline_undo::search;
+use cutline_undo::disk::parent;
+use cutline_undo::identity::{FileId, Inode, Status, kernel_name};
+use cutline_undo::{fresh, search};
 use rustix::fd::AsFd;
+use rustix::fs::CWD;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub(super) static ALIASES: Part<BTreeMap<FileId, PathBuf>> = Part::new(BTreeMap::new());
-/// The kernel's names that a file server has confirmed for the coming cut. Only the checkpointer uses these.
-pub(super) static CONFIRMED: Part<BTreeSet<(FileId, PathBuf)>> = Part::new(BTreeSet::new());
+/// The names that have been settled for the coming cut, by the file and the kernel's name for it. Only the checkpointer uses these.
+pub(super) static CONFIRMED: Part<BTreeMap<(FileId, PathBuf), PathBuf>> = Part::new(BTreeMap::new());
 
 pub(super) fn forget_confirmed() {
     CONFIRMED.lock().clear();
@@ -24,8 +26,8 @@ pub(super) fn forget_confirmed() {
 /// None if it has lost every name that this process knows.
 pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
     let known = (inode.id, kernel_name(inode.fd.as_fd())?);
-    if CONFIRMED.lock().contains(&known) {
-        return Ok(Some(known.1));
+    if let Some(name) = CONFIRMED.lock().get(&known) {
+        return Ok(Some(name.clone()));
     }
     if let Some(name) = search::known_name(inode)?.filter(|name| settings().layout.owner(name).is_none()) {
         return Ok(Some(name));
@@ -41,16 +43,41 @@ pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
     if is_restored_nameless {
         return Ok(());
     }
-    if let Some(name) = name_of(inode)? {
-        CONFIRMED.lock().extend(subject.is_remote.then_some((inode.id, name)));
+    let Some(name) = name_of(inode)?.map_or_else(|| search_name(inode, subject), |it| Ok(Some(it)))? else {
         return Ok(());
+    };
+    // A file that is being made again is guarded under one name alone, so a restore must not open it by another.
+    let watched = match settings().watched.is_empty() || Status::cached(&inode.fd)?.links() < 2 {
+        true => None,
+        false => recorders::with(subject.domain, |it| it.watched_name(inode))?,
+    };
+    if subject.is_remote || watched.is_some() {
+        let known = kernel_name(inode.fd.as_fd())?;
+        // The program still runs, and may have renamed it since.
+        if known == name || !search::leads_to(&known, inode.glance)? {
+            CONFIRMED.lock().insert((inode.id, known), watched.unwrap_or(name));
+        }
     }
-    if inode.status()?.links() == 0 {
-        return Ok(());
-    }
-    if inode.glance.is_directory() || recorders::journal(subject.domain)?.count_names(inode)?.1 > 0 {
-        let found = search::other_name(inode)?;
-        ALIASES.lock().extend(found.map(|name| (inode.id, name)));
+    Ok(())
+}
+
+fn search_name(inode: &Inode<impl AsFd>, subject: known::Subject) -> io::Result<Option<PathBuf>> {
+    let has_name = inode.status()?.links() > 0
+        && (inode.glance.is_directory() || recorders::journal(subject.domain)?.count_names(inode)?.1 > 0);
+    let found = if has_name { search::other_name(inode)? } else { None };
+    ALIASES.lock().extend(found.clone().map(|name| (inode.id, name)));
+    Ok(found)
+}
+
+/// Has a file server confirm the directories on the way to an open file, which another machine may have renamed. `asked`
+/// are those that it has confirmed for this cut.
+pub(super) fn ask_about_way(inode: &Inode<impl AsFd>, asked: &mut BTreeSet<PathBuf>) -> io::Result<()> {
+    if inode.file_system.may_keep_old_names() {
+        let name = kernel_name(inode.fd.as_fd())?;
+        let can_move = |it: &&Path| !settings().layout.holds_journal(it);
+        for directory in fresh::steps(parent(&name)).filter(can_move).filter(|it| asked.insert(it.into())) {
+            fresh::ask_about(inode.file_system, CWD, directory);
+        }
     }
     Ok(())
 }

@@ -17,6 +17,7 @@ use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
 use rustix::fd::{AsFd, AsRawFd};
 use rustix::fs::{Mode, OFlags};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -56,7 +57,11 @@ fn refresh_aliases() -> io::Result<()> {
     let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
     let mut present =
         links.chain([".".into()]).filter_map(open).filter(|fd| !super::gone::is_gone(fd.as_fd()));
-    present.try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
+    let mut asked = BTreeSet::new();
+    present.try_for_each(|fd| {
+        let inode = Inode::new(fd)?;
+        aliases::ask_about_way(&inode, &mut asked).and_then(|()| aliases::refresh(&inode))
+    })
 }
 
 impl Hold {

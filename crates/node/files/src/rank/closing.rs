@@ -9,7 +9,7 @@ use super::{contents, locks, recorders};
 use cutline_guest::stack::with_room;
 use cutline_guest::{CriticalSection, fd_owner, private};
 use cutline_undo::Progress;
-use cutline_undo::identity::{FileSystem, Inode};
+use cutline_undo::identity::Inode;
 use rustix::fd::{AsRawFd, RawFd};
 use rustix::fs::OFlags;
 use std::io;
@@ -63,7 +63,8 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
             locks::claim(subject, &(0..u64::MAX))?;
         }
         lockable.map_or(Ok(()), |it| super::mapped_locks::note_closing(fd, it.file))?;
-        if let Some(subject) = known::subject(fd)?.filter(|_| is_writable) {
+        let written = known::subject(fd)?.filter(|_| is_writable);
+        if let Some(subject) = written {
             // It may have been open at the cut, and the checkpointer would come too late to pin it.
             let is_unsealed = page().epoch().0 > 0 && page().prepared.load(SeqCst) == page().epoch().0;
             if is_unsealed && is_rank() && recorders::open_output(subject.domain, subject.file).is_none() {
@@ -73,7 +74,7 @@ pub(super) fn closing(fd: RawFd, call: impl Fn() -> isize) -> isize {
             // The program's close must succeed whatever becomes of this. The file then counts as open for longer.
             let _ = end_change(fd, subject);
         }
-        let result = call();
+        let result = contents::fail_if_unsent(written, call());
         if let Some(subject) = was_locked.filter(|_| result != -libc::EBADF as isize) {
             // With the recorder held, since another thread may be reading old bytes through it.
             let _recorders = recorders::RECORDERS.lock();
@@ -140,8 +141,8 @@ fn end_change(fd: RawFd, subject: Subject) -> io::Result<()> {
         // Another thread may be writing through another descriptor.
         if operation::is_the_only_one() {
             contents::record(recorder, borrow(fd), subject)?;
-            // A rollback counts on the bytes of a closed file, which such a server may not even have been sent.
-            if subject.is_remote && FileSystem::behind(borrow(fd))?.answers_early() {
+            // A rollback counts on the bytes of a closed file, which a server may not have been sent, or may refuse.
+            if subject.is_remote {
                 contents::send(borrow(fd), "at the close of a file")?;
             }
             recorder.end_change(subject.file, borrow(fd))?;

@@ -10,9 +10,9 @@ use super::process::{Part, settings};
 use super::{known, operation, own_disk, virtual_stat};
 use cutline_guest::CriticalSection;
 use cutline_undo::Journal;
-use cutline_undo::identity::{FileId, kernel_name};
-use rustix::fd::RawFd;
-use rustix::fs::SeekFrom;
+use cutline_undo::identity::{FileId, Medium, kernel_name};
+use rustix::fd::{AsRawFd, RawFd};
+use rustix::fs::{Mode, OFlags, SeekFrom};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -55,7 +55,7 @@ pub(super) fn read(arguments: Arguments) -> isize {
         start.set(Some(offset));
         if offset == 0 {
             own_disk::note_listing(fd)?;
-            let listing = match read_to_end(fd) {
+            let listing = match read_apart(fd, subject) {
                 Ok(entries) => {
                     let entries = super::input_replay::listing(fd, subject, entries)?;
                     Listing { directory: Some(subject.file), entries, last: 0 }
@@ -161,6 +161,17 @@ pub(super) fn read_to_end(fd: RawFd) -> Result<Vec<u8>, isize> {
             }
         }
     }
+}
+
+/// Likewise, through a descriptor of our own where a client would otherwise keep the listing. That of MooseFS answers the
+/// process's looks from it until the directory is closed, even about a name that the process has changed since.
+fn read_apart(fd: RawFd, subject: known::Subject) -> Result<Vec<u8>, isize> {
+    let may_keep = subject.is_remote && Medium::of(borrow(fd)).is_ok_and(|it| it == Medium::Unknown);
+    let is_readable = || rustix::fs::fcntl_getfl(borrow(fd)).is_ok_and(|it| !it.contains(OFlags::PATH));
+    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let own =
+        (may_keep && is_readable()).then(|| rustix::fs::openat(borrow(fd), c".", flags, Mode::empty()).ok());
+    read_to_end(own.as_ref().and_then(Option::as_ref).map_or(fd, AsRawFd::as_raw_fd))
 }
 
 impl Listings {

@@ -108,9 +108,22 @@ pub(super) fn note_locking(fd: BorrowedFd, file: Option<FileId>) {
     file.into_iter().for_each(super::mapped_locks::note_locking);
     // Without the mark, a restore at worst waits for this process's locks.
     let _ = gates::mark_lock_holder();
+    if file.is_some_and(|it| !readers::is_kept(it, Reason::Locked)) {
+        // Without the note, the lock only outlives this machine.
+        let _ = note_on_server(fd);
+    }
     if let Some(file) = file.filter(|_| owns_memory()) {
         // If the file cannot be read now, nor can its old bytes later, so no descriptor of ours will drop the lock.
         let _ = readers::keep(file, fd, Reason::Locked);
+    }
+}
+
+fn note_on_server(fd: BorrowedFd) -> io::Result<()> {
+    match known::subject(fd.as_raw_fd())?.filter(|it| it.is_remote && it.domain == Domain::Shared) {
+        Some(subject) => {
+            recorders::journal(subject.domain)?.note_locking(settings().incarnation, &Inode::new(fd)?)
+        }
+        None => Ok(()),
     }
 }
 

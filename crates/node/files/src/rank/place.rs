@@ -7,6 +7,7 @@ use super::kernel::borrow;
 use super::known::domain_of;
 use super::process::settings;
 use crate::places::Domain;
+use cutline_undo::fresh;
 use cutline_undo::identity::{Inode, Status, kernel_name, moved};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, AtFlags, Mode, OFlags};
@@ -41,6 +42,25 @@ pub(super) fn is_programs_error(errno: Errno) -> bool {
         .contains(&errno)
 }
 
+/// The inner error is the program's.
+///
+/// A client may have a directory in its cache that another machine has removed and made anew. The kernel would look the
+/// path up again when the server refuses the call, but cannot do that for a call that is made through a descriptor.
+fn open_directory(from: BorrowedFd, path: &Path) -> io::Result<Result<Inode, Errno>> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let open = || match rustix::fs::openat(from, path, flags, Mode::empty()) {
+        Err(errno) if is_programs_error(errno) => Ok(Err(errno)),
+        opened => Inode::new(opened?).map(Ok),
+    };
+    match open()? {
+        Ok(found) if found.file_system.may_keep_old_names() && fresh::is_deleted(found.fd.as_fd()) => {
+            fresh::steps(path).for_each(|it| fresh::forget_name(from, it));
+            open()
+        }
+        found => Ok(found),
+    }
+}
+
 impl Place {
     pub(super) fn find(from: RawFd, path: &Path) -> io::Result<Found> {
         let bytes = path.as_os_str().as_bytes();
@@ -51,14 +71,11 @@ impl Place {
         if ["", ".", ".."].map(OsStr::new).contains(&name) {
             return Ok(Found::Unchangeable);
         }
-        let (above, flags) = (
-            if start == 0 { ".".as_ref() } else { above },
-            OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
-        );
-        let directory = match rustix::fs::openat(borrow(from), above, flags, Mode::empty()) {
-            Err(errno) if is_programs_error(errno) => return Ok(Found::Error(errno)),
-            opened => Inode::new(opened?)?,
-        };
+        let directory =
+            match open_directory(borrow(from), if start == 0 { ".".as_ref() } else { above.as_ref() })? {
+                Ok(directory) => directory,
+                Err(errno) => return Ok(Found::Error(errno)),
+            };
         let path = kernel_name(directory.fd.as_fd())?.join(name);
         let layout = &settings().layout;
         // Below a deleted directory, wherever a restore has put it, the kernel gives the error of a plain run.
@@ -93,7 +110,10 @@ impl Place {
         let look = || Inode::open_in(&self.directory.fd, &self.name);
         match look()? {
             found if found.is_some() == expects_one || !self.directory.file_system.is_remote() => Ok(found),
-            _ => self.directory.status().and_then(|_| look()),
+            _ => {
+                fresh::ask_about(self.directory.file_system, &self.directory.fd, &self.name);
+                look()
+            }
         }
     }
 

@@ -262,8 +262,6 @@ impl Recorder {
 }
 
 fn occupant(directory: &Inode, name: &Name) -> io::Result<Option<FileId>> {
-    if directory.file_system.is_remote() {
-        directory.status()?;
-    }
+    crate::fresh::ask_about(directory.file_system, &directory.fd, &name.name);
     identify_in(&directory.fd, &name.name)
 }

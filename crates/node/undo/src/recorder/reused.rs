@@ -5,12 +5,11 @@
 use super::output::{Due, Output};
 use crate::RollbackError;
 use crate::disk::entries;
-use crate::identity::{FileId, Inode};
+use crate::identity::FileId;
 use crate::journal::Journal;
 use crate::past::Past;
 use crate::record::{Key, Location, Name, Record};
 use cutline_protocol::Epoch;
-use rustix::fd::AsFd;
 use std::io;
 use std::path::Path;
 
@@ -44,12 +43,17 @@ fn deletion_key(directory: FileId) -> Key {
     Key::of_file(directory, "deleted")
 }
 
-/// Comes before a call that would delete `directory`.
-pub(super) fn note_deletion(output: &mut Output, directory: &Inode<impl AsFd>) -> io::Result<()> {
-    let key = deletion_key(directory.id);
-    output.records.create(&key, &())?;
+/// Comes before a call that would delete `directory`. False if an earlier call may have deleted one with its number.
+pub(super) fn note_deletion(output: &mut Output, directory: FileId) -> io::Result<bool> {
+    let key = deletion_key(directory);
+    let is_first = output.records.create(&key, &())?;
     output.sync_entry(&key, Due::BeforeChange);
-    output.settle()
+    output.settle().map(|()| is_first)
+}
+
+/// Comes after the first such call, if it has failed.
+pub(super) fn take_deletion_back(output: &Output, directory: FileId) -> io::Result<()> {
+    output.check_lease().and_then(|()| output.records.remove(&deletion_key(directory))).map(drop)
 }
 
 /// For a rollback that would move the directory at `path` back. Fails if the job may have deleted the one with its

@@ -1,7 +1,7 @@
 //! Other clients of a file server have the names and sizes from before a rollback in their caches.
 
 use super::names::Names;
-use crate::disk::forget_name;
+use crate::fresh::forget_name;
 use crate::identity::{FileId, Inode, RawPath, Status};
 use crate::journal::Journal;
 use crate::record::Key;
@@ -52,7 +52,7 @@ pub fn forget_cached(journal: &Journal, incarnation: Incarnation) -> io::Result<
     let must_ask_for_each = caches_each_name(journal)?;
     for path in paths {
         if must_ask_for_each {
-            forget_name(&path);
+            forget_name(rustix::fs::CWD, &path);
         }
         // The first look may only show the client that the inode it knew is gone.
         if let Err(error) = Status::fresh(&path).or_else(|_| Status::fresh(&path))

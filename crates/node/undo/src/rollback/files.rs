@@ -259,6 +259,11 @@ impl Plan {
         let may_be_read = inode.file_system.accepts_stale_writes()
             && !ownership.is_log(self.id)
             && status.size_bytes() > self.size_bytes();
+        // Some clients report a write's time only seconds after the close, and that would stamp the repaired file.
+        let may_be_restamped = inode.file_system.accepts_stale_writes()
+            && !inode.file_system.kind().has_prompt_times
+            && ownership.has_written(self.id)
+            && !is_shared_log;
         drop(inode);
         let others = match ownership.is_log(self.id) {
             _ if is_moved || needs_fence || !ownership.was_changed(self.id) => Use::None,
@@ -268,7 +273,7 @@ impl Plan {
         if others == Use::Seen {
             self.notice = Some(Notice::InUse(path.clone()));
         }
-        self.is_rebuilt = is_moved || needs_fence || others != Use::None || may_be_read;
+        self.is_rebuilt = is_moved || needs_fence || others != Use::None || may_be_read || may_be_restamped;
         Ok(())
     }
 
