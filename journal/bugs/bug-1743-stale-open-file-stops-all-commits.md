@@ -1,4 +1,4 @@
-# B1743: On NFS, an open file that another client has replaced stopped all commits (fixed for files that are only read)
+# B1743: On NFS, an open file that another client has replaced stopped all commits (fixed, unless the holder has made the file itself since the last snapshot)
 
 **How it showed.** Rank 1 read `restart` and left it open. Rank 0, on another machine, renamed the next one over it. After one more commit, every snapshot was given up with
 `cannot note its open files: Stale file handle`. A plain run is not harmed, since it never uses the descriptor again.
@@ -17,8 +17,11 @@ have taken the write.
 
 **Not chosen.** Stopping with 65 when a restored descriptor is read: NFS 4 still serves the file, so an ordinary loss would have stopped a sound job. Refusing a writable one with 2: the program may be about to close it.
 
-**Left.** No snapshot commits while such a file is open for writing, as Fortran opens a file without `action='read'`, or while a rank's child holds one. This fix has run on FUSE only.
+**The third fix** keeps the server from forgetting the file. The job's rename has pinned it, and each cut at which it is still open gives it a pin in the new epoch. It is then saved like any deleted open file, also for a child.
+A file that is new in its epoch gets no pin when it is removed, so a process that opens one for reading and writing leaves a note, and it then does.
 
-**Test.** `fixed/b1743_open_files_are_gone_from_their_server.py` among the known issues, also with `outage` and `writing`.
+**Left.** Nothing commits while a rank holds a file for writing that another program has removed from another machine. The same goes for a file that is new since the last snapshot, if its holder has created it or can only write to it.
+
+**Test.** `fixed/b1743_open_files_are_gone_from_their_server.py` among the known issues, also with `outage` and `writing`, and `ranks_replace_and_remove_what_the_other_uses_and_holds`, in `make test-nfs`.
 
 **Found by** independent testing on Linux's NFS.

@@ -1,4 +1,4 @@
-# B2833: A file that is open under its other hard link spoils snapshots after a restore (open)
+# B2833: A file that was open under its other hard link spoiled snapshots after a restore (fixed)
 
 **Found by** `wander.py --seed 900143`, one of 248 new seeds. The job was alone, and the same seed had held on 6651ccef.
 
@@ -10,6 +10,6 @@
 A snapshot commits while the remade file `out` is open under its link `x`, a script replaces `x`, and a second node is lost. The job then writes into the script's file.
 By reading, the watch guards only `out`, and so the restore opens whatever is at `x`. We had wrongly assumed that `x` would be guarded like any other open output.
 
-**Not built.** The snapshot could record the watched name for that descriptor, or the watch could cover every name under which the file is open.
+**Fix.** The snapshot has the watched name for such a descriptor, whichever name it was opened by. So a restore opens only a name that the watch guards, and the check at the seal is as strict as before.
 
-**Test.** `tests/generated/wander.py --seed 900143` shows it. That commit also has a quick test.
+**Test.** `a_file_that_is_made_again_can_be_saved_while_it_is_open_under_another_of_its_names`, and `fixed/b2833_file_open_under_its_other_link.py` among the known issues, in which a script replaces the other link.

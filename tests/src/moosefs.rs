@@ -64,8 +64,20 @@ impl MooseFs {
 
     /// Gives the commands that are started on `machine` from now on a client that trusts its caches for an hour.
     pub fn mount_with_lasting_caches(&mut self, cluster: &Cluster, machine: usize) {
+        self.mount_again(
+            cluster,
+            machine,
+            "mfsentrycacheto=3600,mfsdirentrycacheto=3600,mfsattrcacheto=3600",
+        );
+    }
+
+    /// Likewise, but only for the names of directories, which it trusts for a second by default.
+    pub fn mount_with_lasting_directories(&mut self, cluster: &Cluster, machine: usize) {
+        self.mount_again(cluster, machine, "mfsdirentrycacheto=3600");
+    }
+
+    fn mount_again(&mut self, cluster: &Cluster, machine: usize, caches: &str) {
         let (host, view) = (cluster.lan.host(SERVER), self.views.join(machine.to_string()));
-        let caches = "mfsentrycacheto=3600,mfsdirentrycacheto=3600,mfsattrcacheto=3600";
         unmount(&view, UnmountFlags::DETACH).unwrap();
         self.spawn(cluster, machine, &format!("mfsmount -f -H {host} -o {caches} {}", view.display()));
         patiently("a client to mount", || view.join(".masterinfo").exists().then_some(()));

@@ -314,6 +314,36 @@ fn survives_on_a_network_file_system(workload: &Workload) {
     ends_as_a_plain_run(cluster, &moose.views);
 }
 
+/// B3201 to B3203, and B3196.
+#[test]
+fn a_rank_comes_back_in_the_directories_that_another_machine_has_renamed() {
+    if !(as_root() && Lan::can_fail() && mounts::go_private()) {
+        return;
+    }
+    let workload = Workload::new(2, program("files/rotations")).arg("4");
+    let cluster = Cluster::new(&workload, 2, 0).options("--shared . --interval off");
+    let mut moose = MooseFs::start(&cluster, 2);
+    (0..2).for_each(|machine| moose.mount_with_lasting_directories(&cluster, machine));
+    let mut cluster = cluster.with_views(moose.views.clone());
+    (0..2).for_each(|machine| cluster.start(machine));
+    for step in 0..3 {
+        cluster.sandbox.write(format!("cues/step.{step}"), "");
+        cluster.wait_until("the step", |it| it.sandbox.read("stdout").contains(&format!("step {step} ")));
+        (step < 2).then(|| cluster.cutline(cluster.coordinator(), "snapshot").exits_with(0));
+    }
+    assert_eq!(cluster.all("snapshot_aborted"), []);
+    cluster.skip_to_now();
+    let rank = cluster.processes(cluster.machine_of(1), "rotations")[0];
+    rustix::process::kill_process(rank, Signal::KILL).unwrap();
+    cluster.next("restore_finished");
+    // A new client shows what the server has.
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    moose.mount_with_lasting_directories(&cluster, 0);
+    copy_into(&moose.views.join("0"), &cluster.sandbox.path("work"));
+    cluster.ends_as_a_plain_run();
+}
+
 #[test]
 fn confirm_does_not_take_lost_work_from_its_machines_cache() {
     if !(as_root() && Lan::can_fail() && mounts::go_private()) {

@@ -31,6 +31,8 @@ on_both_versions!(
     finished_files_are_archived_from_another_client_before_a_loss,
     a_client_reboots_and_takes_over_from_the_next_that_is_lost,
     two_clients_write_their_rows_of_one_netcdf_4_file,
+    ranks_replace_and_remove_what_the_other_uses_and_holds,
+    writes_that_a_full_server_refuses_late_are_made_again,
 );
 
 /// The snapshot is taken while the ranks write. The steps after it are what a rollback has to undo, and the
@@ -140,6 +142,38 @@ fn two_clients_write_their_rows_of_one_netcdf_4_file(version: NfsVersion) {
         cluster.allow_steps(3);
         cluster.snapshot();
     }
+    cluster.finish_without(&[]);
+    cluster.assert_as_plain();
+}
+
+/// B3340 and B3346 need no failure. B1743 and B3342 show at the snapshots, and B3343 to B3345 after the loss.
+fn ranks_replace_and_remove_what_the_other_uses_and_holds(version: NfsVersion) {
+    let mut cluster = NfsCluster::running(&Workload::new(2, program("files/neighbours")).arg("5"), version);
+    assert_ne!(cluster.client_of(0), cluster.client_of(1));
+    cluster.snapshot();
+    cluster.steps(2);
+    // The first commit removes the pins that the renames have made.
+    (0..3).for_each(|_| drop(cluster.snapshot()));
+    assert_eq!(cluster.all("snapshot_aborted"), []);
+    cluster.steps(1);
+    let victim = cluster.worker();
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+}
+
+/// B3347.
+fn writes_that_a_full_server_refuses_late_are_made_again(version: NfsVersion) {
+    let mut cluster = NfsCluster::running(&Workload::new(2, program("files/neighbours")).arg("7"), version);
+    cluster.steps(4);
+    cluster.snapshot();
+    cluster.steps(1);
+    // What is reserved for root keeps etcd going.
+    cluster.on_server("fallocate -l $(($(stat -f -c '%a * %S' /disk) + 1000000)) /disk/filler");
+    cluster.allow_steps(1);
+    cluster.next("restore_started");
+    cluster.on_server("rm /disk/filler");
     cluster.finish_without(&[]);
     cluster.assert_as_plain();
 }

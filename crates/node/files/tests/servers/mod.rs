@@ -1,5 +1,7 @@
 //! File servers, their clients' caches, and work that is late. FUSE stands for the client.
 
+mod leftovers;
+
 use crate::scripts::Mounted;
 use crate::stage::{self, Node, Rank, Shelf, Stage};
 use cutline_files::RollbackError;

@@ -309,6 +309,8 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
         // SAFETY: no status is asked for.
         ["reap"] => assert!(unsafe { libc::wait(std::ptr::null_mut()) } > 0),
         ["mkdir", name] => std::fs::create_dir(name).unwrap(),
+        ["try", "rmdir", name] => drop(std::fs::remove_dir(name)),
+        ["lock", "shared"] => open[0].lock_shared().unwrap(),
         ["remove", name] => drop(std::fs::remove_file(name).or_else(|_| std::fs::remove_dir_all(name))),
         ["map"] => MAPPED.store(map(&open[0], libc::MAP_SHARED), SeqCst),
         ["map", "privately"] => MAPPED.store(map(&open[0], libc::MAP_PRIVATE), SeqCst),

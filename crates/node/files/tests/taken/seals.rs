@@ -567,3 +567,17 @@ fn redoing_on_a_server_waits_for_an_edit_that_it_cannot_undo() {
     scene.script("printf X 1<>out; printf Y >>out");
     scene.stops_twice_at("out");
 }
+
+/// B2833.
+#[test]
+fn a_file_that_is_made_again_can_be_saved_while_it_is_open_under_another_of_its_names() {
+    for work in
+        ["open one; write 1; link one two; patch two 0 2", "patch one 0 1; link one two; open two; write 2"]
+    {
+        let mut scene = Scene::new(Stage::sharing_node, "", &format!("{work}; write 3"));
+        scene.restore();
+        scene.obey(work);
+        scene.commit();
+        scene.restore();
+    }
+}
