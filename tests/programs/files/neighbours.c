@@ -39,6 +39,7 @@ static void witness_exit(const char *program) {
 
 static void lay_out(void) {
     MUST(mkdir(text("own.%d", rank), 0777) == 0 && mkdir(text("flags.%d", rank), 0777) == 0);
+    MUST(mkdir(text("flags.%d/month", rank), 0777) == 0);
     make(text("own.%d/state", rank), "old");
     if (rank == 1) return;
     for (const char *const *it = (const char *[]){"in", "out", "bin", "run", "held", NULL}; *it; it++) MUST(mkdir(*it, 0777) == 0);
@@ -78,7 +79,9 @@ static void hold_what_is_replaced(void) {
 
 static void signal_and_lock(void) {
     MUST(mkdir(text("flags.%d/done", rank), 0777) == 0);
+    MUST(rename(text("flags.%d/month", rank), text("flags.%d/last", rank)) == 0 && mkdir(text("flags.%d/month", rank), 0777) == 0);
     meet();
+    make(text("flags.%d/month/mean", 1 - rank), "mean");
     MUST(access(text("flags.%d/done", 1 - rank), F_OK) == 0);
     MUST((locked = open("held/locked", O_RDONLY)) >= 0 && flock(locked, LOCK_SH) == 0);
 }

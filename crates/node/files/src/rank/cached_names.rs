@@ -1,14 +1,15 @@
 //! Keeps what cutline has done from misleading a file server's client about the program's paths.
 //!
 //! A client notices that another machine has replaced a file because the old one has gone, but a pin keeps that alive. And
-//! it remembers that a name is free which a rollback has emptied or looked at. Either has moved a time of change, that of the file or
-//! of its directory. So where that time is later than the journal's beginning, the server is asked before the call is made.
+//! it remembers what a rollback has left at a name, which the program may never have used. Either has moved a time of change, that of the
+//! file or of its directory. So where that time is later than the journal's beginning, the server is asked before the call is made.
 
 use super::kernel::{Arguments, as_path, borrow};
 use super::process::{page, settings};
 use super::{former_temporary, inputs, recorders};
 use crate::places::Domain;
 use cutline_guest::{CriticalSection, stack};
+use cutline_undo::disk::parent;
 use cutline_undo::fresh::{ask_about, forget_name, steps};
 use cutline_undo::identity::{FileSystem, Inode, Status, identify};
 use rustix::fd::{BorrowedFd, RawFd};
@@ -124,25 +125,25 @@ impl Server {
 
     /// What is at `path`, once the client has no wrong idea of cutline's making about its last part.
     fn check_step(self, from: BorrowedFd, path: &Path, opens: bool) -> Option<Status> {
-        let look = |path, flags| Status::ask(from, path, flags | AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT);
+        let look =
+            |path, flags| Status::ask(from, path, flags | AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT).ok();
         let cached = || look(path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC);
-        let has_changed = |it: Status| it.changed_ns() >= self.created_ns;
-        match cached() {
-            Ok(found) if found.is_directory() || found.inode().0 != self.device => return Some(found),
-            Ok(found) => {
-                let sync =
-                    if opens && found.is_regular() { AtFlags::STATX_FORCE_SYNC } else { AtFlags::empty() };
-                match look(path, AtFlags::SYMLINK_NOFOLLOW | sync) {
-                    Ok(now) if has_changed(now) => forget_name(from, path),
-                    now => return now.ok(),
-                }
+        let has_changed = |it: &Status| it.changed_ns() >= self.created_ns;
+        let is_here = |it: &Status| it.inode().0 == self.device;
+        if settings().incarnation.0 > 1 {
+            match look(parent(path), AtFlags::STATX_DONT_SYNC).filter(has_changed) {
+                Some(directory) if is_here(&directory) => ask_about(self.file_system, from, path),
+                // It may be another server's.
+                Some(_) => _ = look(parent(path), AtFlags::STATX_FORCE_SYNC),
+                None => {}
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound && settings().incarnation.0 > 1 => {
-                look(path.parent()?, AtFlags::STATX_DONT_SYNC).ok().filter(|it| has_changed(*it))?;
-                ask_about(self.file_system, from, path);
-            }
-            Err(_) => return None,
         }
-        cached().ok()
+        let found = cached()?;
+        if found.is_directory() || !is_here(&found) {
+            return Some(found);
+        }
+        let sync = if opens && found.is_regular() { AtFlags::STATX_FORCE_SYNC } else { AtFlags::empty() };
+        look(path, AtFlags::SYMLINK_NOFOLLOW | sync).filter(has_changed).inspect(|_| forget_name(from, path));
+        cached()
     }
 }

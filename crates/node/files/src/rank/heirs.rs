@@ -35,11 +35,11 @@ pub(super) fn is_hidden(pid: i32) -> bool {
 }
 
 /// Those of all ranks on this machine.
-fn heirs() -> impl Iterator<Item = PathBuf> {
+pub(super) fn heirs() -> impl Iterator<Item = PathBuf> {
     let is_heir = |process: &PathBuf| {
         std::fs::read(process.join("comm")).is_ok_and(|name| name.trim_ascii_end() == HEIR_NAME.to_bytes())
     };
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().map(|it| it.path()).filter(is_heir)
+    cutline_undo::disk::entries("/proc".as_ref()).into_iter().flatten().map(|it| it.path).filter(is_heir)
 }
 
 /// After a call on `path` has failed with `ETXTBSY`.

@@ -76,6 +76,10 @@ impl Place {
                 Ok(directory) => directory,
                 Err(errno) => return Ok(Found::Error(errno)),
             };
+        // Any other client has just checked the directory's names, when it was asked about the directory.
+        if directory.file_system.is_remote() && !directory.file_system.kind().has_fresh_status {
+            fresh::forget_name(&directory.fd, name.as_ref());
+        }
         let path = kernel_name(directory.fd.as_fd())?.join(name);
         let layout = &settings().layout;
         // Below a deleted directory, wherever a restore has put it, the kernel gives the error of a plain run.
