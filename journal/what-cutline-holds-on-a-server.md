@@ -24,7 +24,10 @@ from the cache. So an open costs one more request, and a `stat` of an unchanged 
 | Move a directory that has only placeholders into the journal | Other clients would go on using it under its old name, and lose files there. |
 | **Move the file into the journal, and delete it there** | Chosen. It costs a rename for each deletion. |
 
-A rename over a file cannot be split in that way, since the name must never be free. So it still leaves a placeholder while anybody on the machine holds the old file.
+At first every deletion on NFS and FUSE went that way. A file that was open, and had another name too, then passed for one that a restore had made in the journal, and came back as a copy. An old test on MooseFS showed that.
+So the way is taken only for a last name on NFS, or if an heir or the agent holds the file, which `/proc` tells.
+
+A rename over a file must not leave the name free for a moment. But the client does just that itself if the old file is held, so the rename is split when cutline is the holder (B3461).
 
 ## The server forgets an open file (B1743)
 

@@ -6,6 +6,6 @@
 
 **Cause.** The heir still runs the executable, so the client only renamed it to `.nfs...`.
 
-**Fix.** On NFS and FUSE, a file is moved into the journal and deleted there, so any placeholder lies in the journal.
+**Fix.** On NFS, a file that loses its last name is moved into the journal and deleted there, so any placeholder lies in the journal. On FUSE, and for a file with other names, that is done if an heir or the agent holds it.
 
-**Test.** `a_deleted_file_that_cutline_still_holds_does_not_keep_its_directory`.
+**Test.** `a_program_that_an_heir_still_runs_does_not_keep_its_directory`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [B3341](bug-3341-heir-keeps-the-run-directory.md).
 
-**Test.** `a_deleted_file_that_cutline_still_holds_does_not_keep_its_directory`.
+**Test.** `ranks_replace_and_remove_what_the_other_uses_and_holds`, in `make test-nfs`, in which the program's own descriptor stands for the agent's.

@@ -53,6 +53,13 @@ static void use_what_was_replaced(void) {
     meet(), witness_file("in/forcing"), witness_exit("bin/tool");
     if (rank == 1) make("out/hist", "the second year");
 
+    /* cutline may hold a file in this way, too. */
+    MUST(mkdir(text("input.%d", rank), 0777) == 0);
+    make(text("input.%d/wind", rank), "wind");
+    int held = open(text("input.%d/wind", rank), O_RDONLY);
+    MUST(unlink(text("input.%d/wind", rank)) == 0 && rmdir(text("input.%d", rank)) == 0);
+    witness_open(held);
+
     for (int round = 0; round < 3; round++) {
         if (rank == 0) MUST(mkdir("run/tmp", 0777) == 0);
         meet();

@@ -452,6 +452,11 @@ impl Layout {
         self.journal_paths().filter(|(_, journal)| path.starts_with(journal)).last().map(|(domain, _)| domain)
     }
 
+    /// Whether a file that the kernel knows by `path` is one that a restore has made without a name.
+    pub(crate) fn is_restored_nameless(&self, path: &Path) -> bool {
+        self.owner(path).is_some() && !Journal::is_deleted_inside(path)
+    }
+
     /// Whether a journal lies somewhere below `directory`.
     pub(crate) fn holds_journal(&self, directory: &Path) -> bool {
         self.journal_paths().any(|(_, journal)| journal.starts_with(directory))

@@ -1,8 +1,8 @@
 //! The names, such as `.nfs12ab`, that a client makes up for a file that is deleted while a process on its machine holds it.
 //!
 //! That process may be one of cutline's, or its machine may die, and the name would then keep the job from removing its
-//! directory. So the job's files are deleted inside the journal. Only a rename over an open file still leaves a placeholder
-//! among them, and a rollback removes that.
+//! directory. So such files are deleted inside the journal. A rename over a file that the job has open, for one, still leaves a
+//! placeholder among the job's files, and a rollback removes that.
 
 use crate::disk::{entries, make_directory, parent, unless_absent};
 use crate::identity::{FileId, Inode, RawPath, Status};
@@ -23,6 +23,11 @@ const KIND: &str = "placeholder";
 const OPENED: &str = "opened";
 
 impl Journal {
+    /// Whether the kernel knows a file by `path` because the job has [deleted it](Self::delete_inside) there.
+    pub fn is_deleted_inside(path: &Path) -> bool {
+        parent(path).ends_with(REMOVED)
+    }
+
     /// Takes `name` out of `directory`, and deletes it in the journal. After an error nothing has been changed.
     pub fn delete_inside(
         &self,

@@ -39,8 +39,7 @@ pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
 /// Searches for a name of an open file, if it has one that this process does not know.
 pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
     let Some(subject) = known::classify(inode)? else { return Ok(()) };
-    let is_restored_nameless = settings().layout.owner(&kernel_name(inode.fd.as_fd())?).is_some();
-    if is_restored_nameless {
+    if settings().layout.is_restored_nameless(&kernel_name(inode.fd.as_fd())?) {
         return Ok(());
     }
     let Some(name) = name_of(inode)?.map_or_else(|| search_name(inode, subject), |it| Ok(Some(it)))? else {

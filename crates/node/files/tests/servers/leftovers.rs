@@ -4,6 +4,8 @@ use super::{Client, commit, obey};
 use crate::stage::{Node, Rank, Stage};
 use cutline_protocol::Epoch;
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
 /// Commits after the `saved` orders, and ends the rank after the `lost` ones. Also returns the snapshot.
@@ -22,13 +24,21 @@ fn restore((mut node, piece): (Node, Vec<u8>)) -> (Node, Rank) {
     (node, rank)
 }
 
-/// B3341 and B3348. The test's descriptor stands for that of an heir, or of the agent.
+/// B3341 and B3461. A copy of `cat` stands for the heir.
 #[test]
-fn a_deleted_file_that_cutline_still_holds_does_not_keep_its_directory() {
-    let Some(client) = Client::with("attr_timeout=0") else { return };
-    let (node, _held) = (client.stage.sharing_node(), File::open(client.stage.path("x/a")).unwrap());
-    obey(&mut node.start(1, Epoch(0))[0], "remove x/a; try rmdir x");
-    assert!(!client.on_server("x").exists());
+fn a_program_that_an_heir_still_runs_does_not_keep_its_directory() {
+    for orders in ["remove x/cutline-heir", "rename a x/cutline-heir; remove x/cutline-heir"] {
+        let Some(client) = Client::with("attr_timeout=0") else { return };
+        fs::copy("/bin/cat", client.on_server("x/cutline-heir")).unwrap();
+        let node = client.stage.sharing_node();
+        let mut heir = Command::new(client.stage.path("x/cutline-heir"));
+        let mut heir = heir.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        heir.stdin.as_ref().unwrap().write_all(b"!").unwrap();
+        heir.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        obey(&mut node.start(1, Epoch(0))[0], &format!("{orders}; remove x/a; try rmdir x"));
+        assert!(!client.on_server("x").exists(), "{orders}");
+        heir.wait().unwrap();
+    }
 }
 
 /// B3343.
