@@ -61,6 +61,10 @@ pub struct Kind {
     pub forgets_reads: bool,
     /// A client may keep outdated pages, and `O_DIRECT` gets past them without any alignment.
     pub keeps_stale_pages: bool,
+    /// A client may give a made-up name to a file that is deleted while it is open, and the server forgets one without a name.
+    pub makes_placeholders: bool,
+    /// Any write may bring the error of an earlier one, whose bytes are then lost.
+    pub reports_errors_late: bool,
     /// Zeros that have been written stay data, and do not become a hole.
     pub stores_zeros: bool,
 }
@@ -99,6 +103,8 @@ const UNKNOWN: Kind = Kind {
     holds_killed_callers: false,
     forgets_reads: false,
     keeps_stale_pages: false,
+    makes_placeholders: false,
+    reports_errors_late: false,
     stores_zeros: false,
 };
 
@@ -133,6 +139,8 @@ impl Kind {
                 has_stable_handles: true,
                 has_local_directory_locks: true,
                 keeps_stale_pages: true,
+                makes_placeholders: true,
+                reports_errors_late: true,
                 ..SERVER
             },
             LUSTRE => Self {
@@ -151,6 +159,7 @@ impl Kind {
                 holds_killed_callers: true,
                 forgets_reads: true,
                 keeps_stale_pages: true,
+                makes_placeholders: true,
                 ..UNKNOWN
             },
             // proc, sysfs, cgroup (two kinds), debugfs, tracefs, devpts, mqueue, anonymous inodes, pipes, sockets.
