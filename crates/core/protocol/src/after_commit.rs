@@ -30,8 +30,19 @@ pub enum CallState {
     Running,
     /// With whatever exit code.
     Done,
-    /// It may have been cut short by its machine's shutdown, and is to run again.
+    /// Likewise, but it has changed files on its machine's own disks. It counts once a snapshot after this one has them.
+    Unsaved(Epoch),
+    /// It has been cut short, or its block has gone on elsewhere without its changes. It is to run again.
     Interrupted,
+}
+
+/// A signal by which a machine has been told to stop the job. It limits how long that waits for a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Notice {
+    /// SIGUSR1, which a batch system sends some minutes before the time limit.
+    Warning,
+    /// SIGTERM, which SIGKILL soon follows.
+    Termination,
 }
 
 impl CallId {

@@ -62,6 +62,8 @@ pub struct NodeReport {
     pub noted_signal: Option<u64>,
     /// The last call of `cutline after-commit` that it was given, in whichever incarnation.
     pub call: Option<(CallId, CallState)>,
+    /// The most urgent that it has had.
+    pub notice: Option<crate::after_commit::Notice>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,6 +10,11 @@ use tokio::signal::unix::{self, SignalKind};
 pub const FORWARDED: [Signal; 3] = [Signal::USR2, Signal::ALARM, Signal::URG];
 const RECEIPT: &str = ".told-";
 
+/// Slurm sends these to every process of a step. Beside `srun`, a script or its command would be no part of that.
+pub(crate) fn meant_for_ranks(config: &Config) -> Option<[Signal; 3]> {
+    config.are_ranks_slurm_tasks.then_some(FORWARDED)
+}
+
 /// Listens for them in this process.
 pub struct Forwarded(Vec<(Signal, unix::Signal)>);
 

@@ -63,6 +63,23 @@ impl Journal {
         if leaving == Leaving::Nothing { removed.and(self.remove_set_aside()) } else { removed }
     }
 
+    /// Returns once no epoch below the floor pins a file. Another node may be removing those, or may have died in doing so.
+    pub fn await_spent_pins(&self) -> io::Result<()> {
+        const PATIENCE: Duration = Duration::from_secs(10);
+        let (floor, began) = (self.floor()?, std::time::Instant::now());
+        let is_left = || {
+            Status::fresh(&self.entrance())?;
+            io::Result::Ok(self.all_epochs()?.iter().any(|it| it.epoch < floor))
+        };
+        while is_left()? {
+            if began.elapsed() > PATIENCE {
+                return self.remove_spent(Leaving::Nothing);
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        self.remove_spent_pins()
+    }
+
     /// Whether a rollback has left anything for [`remove_set_aside`](Self::remove_set_aside).
     pub fn has_set_aside(&self) -> bool {
         self.numbered("spent").is_ok_and(|it| !it.is_empty())

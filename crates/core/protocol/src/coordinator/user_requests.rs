@@ -1,13 +1,15 @@
 //! What users have asked for on any node: a snapshot, a suspension, or the draining of a machine.
 
 use super::Coordinator;
+use crate::after_commit::Notice;
 use crate::time::SILENCE;
 use crate::{Ending, Epoch, Step, Then, Time, UserRequest};
 use std::time::Duration;
 
 /// How long a job that is to stop waits for a last snapshot, not counting the time in which one is being written.
 const LAST_SNAPSHOT_PATIENCE: Duration = Duration::from_secs(60);
-/// How long it waits for a command of `cutline after-commit`. After SIGTERM, Slurm leaves a machine 30 s by default.
+/// How long it waits for a command of `cutline after-commit`, once a machine has had a [`Notice`]. After SIGTERM, Slurm
+/// leaves a machine 30 s by default.
 const CALL_PATIENCE: Duration = Duration::from_secs(60);
 const CALL_PATIENCE_AT_SHUTDOWN: Duration = Duration::from_secs(10);
 /// Machines that have SIGTERM within this time have had one notice. SIGKILL may follow too soon for a second snapshot.
@@ -34,6 +36,13 @@ impl Coordinator {
         let too_early = Epoch(self.record.last_snapshot.0 - u64::from(is_open_in_time));
         let new = |after: Epoch| Suspension { after: after.max(too_early), waited: Duration::ZERO };
         self.suspension = asked_after.map(|after| self.suspension.take().unwrap_or_else(|| new(after)));
+    }
+
+    /// A suspension needs a snapshot `after` this one.
+    pub(super) fn suspend_no_sooner_than(&mut self, after: Epoch) {
+        if let Some(suspension) = self.suspension.as_mut().filter(|it| it.after < after) {
+            *suspension = Suspension { after, waited: Duration::ZERO };
+        }
     }
 
     pub(super) fn is_snapshot_wished(&self) -> bool {
@@ -71,8 +80,11 @@ impl Coordinator {
             return;
         }
         if self.is_call_running() {
-            let patience =
-                if self.are_most_shutting_down() { CALL_PATIENCE_AT_SHUTDOWN } else { CALL_PATIENCE };
+            let patience = match self.members.all_facts().filter_map(|facts| facts.notice).max() {
+                None => Duration::MAX,
+                Some(Notice::Warning) => CALL_PATIENCE,
+                Some(Notice::Termination) => CALL_PATIENCE_AT_SHUTDOWN,
+            };
             if self.suspension.as_ref().is_some_and(|it| it.waited < patience) {
                 return;
             }
@@ -130,6 +142,10 @@ impl Coordinator {
                     let host = self.record.hosts.iter().find(|host| host.name == name);
                     let Some(life) = host.map(|host| host.life) else { continue };
                     if self.has_spare_for(now, life) {
+                        // A command whose block moves would have to run again.
+                        if self.is_call_open_on(life) {
+                            continue;
+                        }
                         self.members.drain(life);
                         return self.fence(now, format!("{name} is being drained"));
                     }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::path::{Component, Path};
 
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
@@ -42,6 +42,8 @@ pub(super) struct Listing {
     pub items: Items,
     /// Those of the paths at which there was something before the job.
     pub inputs: BTreeSet<RawPath>,
+    /// Those of them whose file the block has only removed or replaced, so that its other names are as they were.
+    pub unlinked: BTreeSet<RawPath>,
     /// The directories on the way to the items that the block has not made. The next machine may lack them.
     pub parents: Parents,
     /// Likewise of the directory itself.
@@ -136,6 +138,7 @@ mod fuzz {
             peers: [Block(0)].into(),
             items,
             inputs: BTreeSet::new(),
+            unlinked: BTreeSet::new(),
             parents: Parents::new(),
             linked_out: BTreeSet::new(),
             holes: [("a/b".into(), Holes::around(Vec::new(), 3))].into(),

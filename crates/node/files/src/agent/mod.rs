@@ -7,7 +7,7 @@
 //!   `queries` what it can tell.
 //! - `undo_log` is all that the agent knows of the undo journal, and `tree` reads a directory through it.
 //! - `carried` lists the paths that a block has changed, `manifest` and `chunks` store them, and `placing` writes
-//!   them to a disk.
+//!   them to a disk. `commanded` adds what its commands of `after-commit` have changed.
 //! - `disk` notes which blocks a directory holds, and `originals` what it held before the job. `first_use` notices
 //!   when those notes have been deleted.
 //! - `sharing` stops blocks that would see each other's files differently than in a plain run.
@@ -23,6 +23,7 @@
 mod backups;
 mod carried;
 mod chunks;
+mod commanded;
 mod copied_directory;
 mod copier;
 mod disk;

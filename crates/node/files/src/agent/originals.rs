@@ -87,6 +87,16 @@ impl Originals {
         Ok(())
     }
 
+    /// Likewise for paths at which there was nothing, though the journal has no record of that.
+    pub(super) fn add_absent<'a>(&mut self, block: Block, paths: impl Iterator<Item = &'a RawPath>) {
+        for path in paths {
+            self.by_path.entry(path.clone()).or_insert_with(|| {
+                self.is_saved = false;
+                Original { item: Item::Absent, file: None, users: [(block, None)].into(), saved: None }
+            });
+        }
+    }
+
     pub(super) fn note_digests<'a>(&mut self, digests: impl Iterator<Item = (&'a RawPath, Digest)>) {
         for (path, digest) in digests {
             if let Some(original) = self.by_path.get_mut(path) {

@@ -61,9 +61,7 @@ impl<'a> Placer<'a> {
                         && shape.check_owner(present, &path).is_ok()
                 }
                 Item::Symlink(target, _) => fs::read_link(&path).is_ok_and(|it| it == **target),
-                Item::HardLink(first) => {
-                    present.kind() == FileType::RegularFile && placer.is_same(first, present)
-                }
+                Item::HardLink(first) => placer.is_same(first, present),
             };
             if !can_stay {
                 permit().and_then(|()| remove(&path)).map_err(about(&path))?;

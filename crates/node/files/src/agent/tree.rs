@@ -5,6 +5,7 @@ use super::manifest::Shown;
 use super::undo_log::{Contents, Entry, View};
 use crate::places::{Directory, Layout};
 use cutline_protocol::{Epoch, Incarnation};
+use cutline_undo::identity::FileId;
 use rustix::fs::FileType;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -34,7 +35,7 @@ impl<'a> Tree<'a> {
         self.look_up_shown(path).map(|(entry, _)| entry)
     }
 
-    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<Shown>)> {
+    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<(FileId, Shown)>)> {
         match path.parent() {
             Some(parent) if !self.is_directory(parent)? => Ok((Entry::Absent, None)),
             _ => self.view.look_up_shown(&self.root.join(path)),

@@ -145,13 +145,11 @@ impl View {
         self.look_up_shown(path).map(|(entry, _)| entry)
     }
 
-    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<Shown>)> {
+    pub(super) fn look_up_shown(&mut self, path: &Path) -> io::Result<(Entry, Option<(FileId, Shown)>)> {
         let found = self.0.look_up(path)?;
-        let shown = found.as_ref().map(|it| Shown {
-            changed_ns: it.shown.0,
-            number: it.shown.1,
-            born_ns: it.shown.2,
-        });
+        let shown = found
+            .as_ref()
+            .map(|it| (it.id, Shown { changed_ns: it.shown.0, number: it.shown.1, born_ns: it.shown.2 }));
         Ok((found.map_or(Entry::Absent, Entry::from), shown))
     }
 
