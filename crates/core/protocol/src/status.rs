@@ -101,6 +101,21 @@ pub struct BlockReport {
     pub results: Results,
     /// The first of its calls of `cutline after-commit` that is not known to have been run.
     pub next_call: Option<CallId>,
+    /// The commands of `--beside` belong to it.
+    pub has_beside: bool,
+    pub fate: RankFate,
+}
+
+/// What has become of the processes of a block's ranks. Unless all are kept, the job cannot be saved any more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RankFate {
+    /// One that has exited stays as a process.
+    #[default]
+    Kept,
+    /// They have exited, and have been let go for the sake of a child that may be waiting for that.
+    Released,
+    /// Some rank has called `MPI_Abort` with 0, so all are killed and count as having exited with that.
+    Aborted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +166,8 @@ pub enum BlockState {
     Loading,
     Loaded,
     Running,
+    /// Every rank has exited with 0, and a child can still write to their output. Jobs without `--beside` skip this state.
+    AwaitsChildren,
     /// Every rank has exited with 0, and a command of `--beside` runs on. Blocks without one skip this state.
     RanksEnded,
     /// Every rank has exited with 0, but the last output must wait until all blocks have: it is uncommitted, or
@@ -217,6 +234,14 @@ pub enum Then {
     ShutDown,
     /// Note a signal for the ranks. Needs no commit.
     Signal(crate::signals::Signal),
+}
+
+impl RunFailure {
+    /// Whether it may follow from another rank's end.
+    pub(crate) fn is_the_programs(&self) -> bool {
+        const SIGKILL: i32 = 9;
+        matches!(self, Self::Exited(..)) || matches!(self, Self::Signalled(_, signal) if *signal != SIGKILL)
+    }
 }
 
 impl NodeReport {

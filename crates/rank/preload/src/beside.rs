@@ -3,6 +3,9 @@
 //! The agent starts `sh -c COMMAND`, which forks before `main`. The child goes on to be that shell. The parent leads the
 //! tree, waits, and then exits with 0 whatever has become of the command, so it can be saved until the job ends.
 //!
+//! At the job's end the shell gets SIGTERM. Debian's stays as the parent of even a lone `./pack.sh`, and would die of the
+//! signal that was meant for that script's `trap`. So the parent then passes it on to the shell's children, and waits for them.
+//!
 //! A process of the command that starts MPI is alone in its `MPI_COMM_WORLD`, as it is without a launcher.
 
 use crate::{agent, ending};
@@ -29,6 +32,8 @@ const BLOCKED: [i32; 7] =
 static FIRST: AtomicI32 = AtomicI32::new(0);
 /// This is part of every image, so the command has its SIGTERM once, whichever snapshot it comes back from.
 static WAS_TOLD_TO_END: AtomicBool = AtomicBool::new(false);
+/// If the shell dies of that signal, its children become ours.
+static ADOPTS: AtomicBool = AtomicBool::new(false);
 
 /// Whether this process belongs to a command of `--beside`.
 pub(crate) fn is_beside() -> bool {
@@ -54,12 +59,11 @@ pub(crate) fn fork_command() {
         ending::fail(format!("cannot fork: {}", io::Error::last_os_error()));
     }
     FIRST.store(first, SeqCst);
-    let mut status = 0;
-    // SAFETY: the call stores one number.
-    while unsafe { libc::waitpid(first, &mut status, 0) } < 0
-        && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
-    {}
+    let mut status = wait_for(first);
     FIRST.store(0, SeqCst);
+    if libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGTERM && ADOPTS.load(SeqCst) {
+        status = end_adopted().unwrap_or(status);
+    }
     if let Some(failure) = describe_failure(status, WAS_TOLD_TO_END.load(SeqCst)) {
         let _shield = CriticalSection::raise();
         agent::tell(&FromRank::BesideFailed(failure));
@@ -67,12 +71,77 @@ pub(crate) fn fork_command() {
     ending::exit(0)
 }
 
-fn describe_failure(status: i32, was_told_to_end: bool) -> Option<String> {
-    let (code, failure) = match libc::WIFSIGNALED(status) {
-        true => (128 + libc::WTERMSIG(status), format!("died of signal {}", libc::WTERMSIG(status))),
-        false => (libc::WEXITSTATUS(status), format!("failed with exit code {}", libc::WEXITSTATUS(status))),
+fn wait_for(child: i32) -> i32 {
+    let mut status = 0;
+    // SAFETY: the call stores one number.
+    while unsafe { libc::waitpid(child, &mut status, 0) } < 0
+        && io::Error::last_os_error().kind() == io::ErrorKind::Interrupted
+    {}
+    status
+}
+
+/// The shell has died of a SIGTERM that was meant for what it was running. Returns the worst status among that.
+fn end_adopted() -> Option<i32> {
+    let adopted = {
+        let _shield = CriticalSection::raise();
+        let _ = rustix::process::set_child_subreaper(None);
+        let input = |process: &str| std::fs::read_link(format!("/proc/{process}/fd/0")).ok();
+        // The later commands of a pipeline end when their input does.
+        let is_fed = |pid: &i32| {
+            input(&pid.to_string())
+                .is_some_and(|it| it.to_string_lossy().starts_with("pipe:") && Some(it) != input("self"))
+        };
+        let children = children();
+        children.iter().filter(|pid| !is_fed(pid)).for_each(|pid| terminate(*pid));
+        Vec::from_iter(children.into_iter().map(identity::known_pid_of))
     };
-    (code != 0 && !(was_told_to_end && code == 128 + libc::SIGTERM)).then_some(failure)
+    let is_failure = |status: i32| describe_failure(status, true).is_some();
+    adopted
+        .iter()
+        .map(|pid| wait_for(*pid))
+        .reduce(|worst, status| if is_failure(worst) { worst } else { status })
+}
+
+/// By their real ids, and without the clones that write images, which send no signal when they end.
+fn children() -> Vec<i32> {
+    let me = rustix::process::getpid().as_raw_pid();
+    let child = |entry: std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
+        let fields = Vec::from_iter(stat.rsplit_once(')')?.1.split_whitespace());
+        let number = |field: usize| fields.get(field - 3)?.parse::<i32>().ok();
+        entry
+            .file_name()
+            .to_str()?
+            .parse()
+            .ok()
+            .filter(|_| (number(4), number(38)) == (Some(me), Some(libc::SIGCHLD)))
+    };
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(child).collect()
+}
+
+fn terminate(real_pid: i32) {
+    // SAFETY: the call touches no memory.
+    unsafe { detour::syscall(libc::SYS_kill, [real_pid as usize, libc::SIGTERM as usize]) };
+}
+
+/// Whether the command's first process is still the shell, and only stands between us and what its line has started.
+/// A loop is the script itself, and the `tar` that it happens to be running must not be cut short.
+fn is_mere_shell(real_pid: i32) -> bool {
+    let words =
+        |process: &str| std::fs::read_to_string(format!("/proc/{process}/cmdline")).unwrap_or_default();
+    let ours = words("self");
+    let last_command = ours.trim_end_matches([' ', ';', '\n', '\0']).rsplit([';', '\n', '\0']).next();
+    words(&real_pid.to_string()) == ours
+        && last_command.and_then(|it| it.split_whitespace().next()) != Some("done")
+}
+
+fn describe_failure(status: i32, was_told_to_end: bool) -> Option<String> {
+    let signal = libc::WIFSIGNALED(status).then(|| libc::WTERMSIG(status));
+    let code = signal.map_or(libc::WEXITSTATUS(status), |it| 128 + it);
+    let failure = || {
+        signal.map_or_else(|| format!("failed with exit code {code}"), |it| format!("died of signal {it}"))
+    };
+    (code != 0 && !(was_told_to_end && code == 128 + libc::SIGTERM)).then(failure)
 }
 
 /// Gives this process channels to itself. No checkpointer tends them, so snapshots wait until it has ended.
@@ -111,10 +180,12 @@ pub(crate) fn refuse_mpi(reason: &str) -> ! {
 pub(crate) fn tell_to_end() -> bool {
     let first = FIRST.load(SeqCst);
     if first != 0 && !WAS_TOLD_TO_END.swap(true, SeqCst) {
-        // SAFETY: the call touches no memory.
-        unsafe {
-            detour::syscall(libc::SYS_kill, [identity::real_pid(first) as usize, libc::SIGTERM as usize])
-        };
+        let first = identity::real_pid(first);
+        if is_mere_shell(first) {
+            ADOPTS
+                .store(rustix::process::set_child_subreaper(Some(rustix::process::getpid())).is_ok(), SeqCst);
+        }
+        terminate(first);
     }
     first != 0
 }

@@ -207,6 +207,7 @@ async fn start(run: &Run, nodes: &Usable, steps: &Steps, requests: &mut Requests
     srun.arg(handover::installed_command());
     srun.args(["run", crate::arguments::TASK_OF, &token]).args(words.iter().map(hide_colon));
     srun.stderr(their_stderr);
+    cutline_agent::batch_script::keep_variables(&mut srun);
     if let Some(input) = steps.input()? {
         srun.stdin(input);
     }

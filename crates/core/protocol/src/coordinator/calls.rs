@@ -7,7 +7,7 @@ use super::Coordinator;
 use super::phase::Phase;
 use crate::after_commit::{CallId, CallState};
 use crate::time::SILENCE;
-use crate::{AgentInstance, BlockState, Epoch, Interval, RunFailure};
+use crate::{AgentInstance, BlockState, Epoch, Interval, RankFate, RunFailure};
 use std::time::Duration;
 
 /// How long the last calls wait for their snapshot, not counting the time in which one is being written or archived.
@@ -20,7 +20,11 @@ impl Coordinator {
         if let Some((id, after)) = self.unsaved_call() {
             let has_failed =
                 self.members.facts().any(|it| matches!(it.run_failure, Some(RunFailure::Exited(..))));
-            if after < self.lasting_point() || self.have_all_exited() || has_failed {
+            if after < self.lasting_point()
+                || self.have_all_exited()
+                || self.fate() != RankFate::Kept
+                || has_failed
+            {
                 self.record.last_call = Some(id);
                 // The next call may need a snapshot of its own.
                 if self.last_calls_waited < LAST_CALLS_PATIENCE {
@@ -55,7 +59,9 @@ impl Coordinator {
     pub(super) fn call_to_run(&self) -> Option<CallId> {
         // A new coordinator first hears from every node.
         let is_none_running = || self.members.all(|_| true) && !self.is_call_running();
-        self.due_call().filter(|&id| Some(id) > self.record.last_call && is_none_running())
+        // The journal keeps its links to the files of the call's work until that has been vouched for.
+        let is_settled = |id: CallId| !(self.record.settled_point()..self.final_point()).contains(&id.after);
+        self.due_call().filter(|&id| Some(id) > self.record.last_call && is_settled(id) && is_none_running())
     }
 
     /// Whether one is running or could be. The job's end waits for that, whatever its exit code.
@@ -81,6 +87,7 @@ impl Coordinator {
     pub(super) fn may_calls_need_snapshot(&self) -> bool {
         self.next_call().is_some()
             && self.settings.interval != Interval::Off
+            && self.fate() == RankFate::Kept
             && self.last_calls_waited < LAST_CALLS_PATIENCE
     }
 

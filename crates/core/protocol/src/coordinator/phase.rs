@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use crate::{
-    AgentInstance, BlockReport, BlockState, Epoch, Host, NodeReport, Progress, Results, Stage, Time,
+    AgentInstance, BlockReport, BlockState, Epoch, Host, NodeReport, Progress, RankFate, Results, Stage, Time,
 };
 use std::collections::BTreeSet;
 
@@ -78,6 +78,24 @@ impl Coordinator {
         matches!(self.phase, Phase::Running)
             && self.all_blocks(|block| block.state >= BlockState::RanksEnded)
             && !self.all_blocks(|block| block.state > BlockState::RanksEnded)
+    }
+
+    /// The worst that has come to any block's ranks.
+    pub(super) fn fate(&self) -> RankFate {
+        let fates = self.blocks().filter_map(|(_, block)| Some(block?.fate));
+        fates.chain(self.is_aborting.then_some(RankFate::Aborted)).max().unwrap_or_default()
+    }
+
+    /// Ranks are kept for as long as any other is at work, and so needs snapshots.
+    pub(super) fn fate_to_order(&self) -> RankFate {
+        let awaits_only_children = self.all_blocks(|block| block.state >= BlockState::AwaitsChildren)
+            && !self.all_blocks(|block| block.state > BlockState::AwaitsChildren);
+        if awaits_only_children { self.fate().max(RankFate::Released) } else { self.fate() }
+    }
+
+    /// Whether the job has a last pass or deferred commands to come once its ranks have ended.
+    pub(super) fn has_more_than_ranks(&self) -> bool {
+        self.next_call().is_some() || !self.all_blocks(|block| !block.has_beside)
     }
 
     pub(super) fn printed_by_all(&self) -> Epoch {

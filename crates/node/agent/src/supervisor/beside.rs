@@ -4,11 +4,10 @@
 
 use super::SupervisorTask;
 use super::process::{Process, preload};
-use super::shell_line::with_last_exec;
 use crate::Config;
 use crate::inputs::Input;
+use cutline_protocol::Rank;
 use cutline_protocol::rank::ToRank;
-use cutline_protocol::{BlockNews, BlockState, Rank};
 use std::time::Duration;
 use tokio::process::Command;
 
@@ -21,7 +20,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(super) fn command(config: &Config, line: &str) -> Command {
     let mut command = Command::new("/bin/sh");
-    command.arg0("sh").args(["-c", &with_last_exec(line)]).current_dir(&config.working_folder);
+    command.arg0("sh").args(["-c", line]).current_dir(&config.working_folder);
     command.env("LD_PRELOAD", preload(None));
     for name in std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
         if RANK_VARIABLES.iter().any(|start| name.starts_with(start))
@@ -29,6 +28,15 @@ pub(super) fn command(config: &Config, line: &str) -> Command {
         {
             command.env_remove(name);
         }
+    }
+    crate::batch_script::leave_step(command.as_std_mut(), std::env::vars_os().map(|(name, _)| name));
+    if let Some(ignored) = crate::signals::meant_for_ranks(config) {
+        // SAFETY: between `fork` and `exec` this makes only system calls.
+        unsafe {
+            command.pre_exec(move || {
+                Ok(ignored.iter().for_each(|it| _ = libc::signal(it.as_raw(), libc::SIG_IGN)))
+            })
+        };
     }
     command
 }
@@ -42,13 +50,6 @@ impl SupervisorTask {
 
     pub(super) fn is_beside(&self, index: usize) -> bool {
         index >= self.ranks().len()
-    }
-
-    /// For a block that has not finished as a whole.
-    pub(super) fn report_if_ranks_have_ended(&self) {
-        if self.ranks().iter().all(|process| process.has_finished) {
-            self.report(BlockNews::State(BlockState::RanksEnded));
-        }
     }
 
     pub(super) fn end_beside(&mut self) {

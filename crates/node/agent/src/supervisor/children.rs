@@ -55,10 +55,18 @@ pub(super) async fn find(ranks: Vec<RankProcess>) -> Vec<Child> {
     children
 }
 
+pub(super) async fn find_printing(ranks: &[RankProcess]) -> Option<Child> {
+    find(ranks.to_vec()).await.into_iter().find(|child| child.can_print)
+}
+
+/// It is zero for a group that began outside our container.
+pub(super) fn group_of(pid: u32) -> i32 {
+    // SAFETY: the call only reads a number.
+    unsafe { libc::getpgid(pid as i32) }
+}
+
 /// Those that would be in their rank's own process group under `mpirun`, oldest first. Here that group is the node's.
 pub(super) fn in_groups_of(ranks: &[RankProcess]) -> Vec<(Rank, u32)> {
-    // SAFETY: the call only reads a number. It is zero for a group that began outside our container.
-    let group_of = |pid: u32| unsafe { libc::getpgid(pid as i32) };
     let all = candidates().into_iter().filter_map(|pid| inspect(pid, ranks));
     let is_member = |child: &Child| {
         ranks.iter().any(|it| it.rank == child.rank && group_of(it.pid) == group_of(child.pid))
@@ -116,10 +124,6 @@ fn is_the_programs(descriptor: &fs::DirEntry) -> bool {
 }
 
 impl Child {
-    pub(super) fn can_print(&self) -> bool {
-        self.can_print
-    }
-
     pub(super) fn why_no_end(&self) -> String {
         let Self { rank, pid, command, .. } = self;
         format!(

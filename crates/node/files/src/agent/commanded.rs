@@ -169,7 +169,10 @@ impl FileManager {
             return;
         };
         let now = self.take_stamps(domain, directory);
-        let (incarnation, blocks) = (self.roster().incarnation, self.roster().blocks.clone());
+        let (incarnation, blocks) = {
+            let roster = self.roster();
+            (roster.incarnation, roster.blocks.clone())
+        };
         let carried = |it: &Block| blocks.get(it).and_then(|it| it.directories.get(&directory.role));
         let journal = directory.journal();
         // If a commit is just removing these records, a change of the job's is carried as the command's too.

@@ -116,6 +116,7 @@ impl Works {
             }
             // Simulated ranks print nothing, and never hold back.
             Direction::PrintRest
+            | Direction::EndRanks(_)
             | Direction::EndBeside
             | Direction::ForgetCalls(_)
             | Direction::Hurry
