@@ -19,8 +19,8 @@ the signal once in any history. It holds the signal back between being prepared 
 **The end is not the order to print the rest,** which was the first idea. That order ends all snapshots, and a last pass may take an hour.
 
 **A wrong guess: `sh -c ./pack.sh` becomes the script.** Debian's `sh` stays as its parent. It died of the signal, the script's `trap`
-never ran, and the job ended with 0 without the last pass. Only the one test without `exec` showed that. `shell_line.rs` now puts `exec`
-before a last simple command. Signalling all descendants was rejected, since it would cut a running `tar` or `mv` short.
+never ran, and the job ended with 0 without the last pass. Only the one test without `exec` showed that. A parser then put `exec`
+before a last simple command, which [changed the meaning of some lines](deferred-commands.md). Signalling all descendants was rejected, since it would cut a running `tar` or `mv` short.
 
 **MPI in a script** gets a world of one process, with channels that no checkpointer tends. Snapshots wait for such a process.
 Letting it take the lead would have saved it, but only for the first such process.
@@ -39,7 +39,7 @@ The coordinator gives one call its turn at a time, which orders calls across mac
 **The last calls get a snapshot.** Run after the exit code is recorded, they would be lost with their machine. Run before it without a
 commit, they would be repeated after any loss. That is still what happens with `--interval off`, or after 30 s without a snapshot.
 
-**Not solved.** A command that outlasts a suspension's patience is killed and runs again. The simulator makes no calls, so only
+**Not solved.** A command that outlasts the notice of a batch system is killed and runs again. The simulator makes no calls, so only
 system tests hold these rules.
 
 ## Results

@@ -238,3 +238,103 @@ fn a_mount_that_hangs_holds_only_one_command_up() {
     assert_eq!(outcome.unwrap().exits_with(0).stderr.matches("hung does not answer").count(), 1);
     assert!(job.sandbox.path("counted").exists());
 }
+
+/// B3112 and B3106. The command would have gone on as soon as its machine had thawed.
+#[test]
+fn a_machine_that_thaws_does_not_go_on_with_a_command_that_a_spare_has_repeated() {
+    let mut cluster = Cluster::new(&model(), 2, 1).options(OPTIONS).running();
+    cluster.etcd_members(3);
+    ["hold", "1", "2"].iter().for_each(|cue| cluster.sandbox.write(format!("cues/{cue}"), ""));
+    cluster.wait_until("the first command", |cluster| cluster.sandbox.read("begun") == "1\n");
+    let frozen = cluster.machine_of(1);
+    cluster.freeze(frozen);
+    release(&cluster.sandbox);
+    cluster.wait_until("two mails", |cluster| cluster.sandbox.read("mails") == MAILS[..2].concat());
+    cluster.thaw(frozen);
+    cluster.wait_until("its command to end", |cluster| cluster.processes(frozen, "sh").is_empty());
+    cluster.hurry();
+    cluster.exit_with(&cluster.others(frozen), 0);
+    assert_eq!(cluster.sandbox.read("mails"), MAILS.concat());
+}
+
+/// B3102 and B3255.
+#[test]
+fn on_own_disks_a_command_counts_only_once_a_snapshot_has_its_files() {
+    let model = r#"[ $OMPI_COMM_WORLD_RANK = 0 ] && seq 99 >jan && c="../bin/cutline after-commit --" &&
+        $c sh -c 'gzip jan; echo $TMPDIR >>../begun; until [ -e "$TEST_CUES/go" ]; do sleep .02; done' && $c touch ../counted
+        until [ -e "$TEST_CUES/hurry" ]; do sleep .02; done"#;
+    if !(as_root() && mounts::go_private()) {
+        return;
+    }
+    let cluster = Cluster::new(&Workload::new(2, "sh").arg("-c").arg(model), 2, 2).options(OPTIONS);
+    let (mut cluster, views) = cluster.on_own_disks();
+    cluster.etcd_members(3);
+    cluster.wait_until("the command", |cluster| !cluster.sandbox.read("begun").is_empty());
+    cluster.sandbox.write("cues/go", "");
+    cluster.wait_until("the next command", |cluster| cluster.sandbox.path("counted").exists());
+    cluster.kill(cluster.machine_of(0));
+    cluster.is_restored();
+    cluster.hurry();
+    cluster.all_exit_with(0);
+    let view = views.join(cluster.machine_of(0).to_string());
+    assert!(view.join("jan.gz").exists() && !view.join("jan").exists());
+    let begun = cluster.sandbox.read("begun");
+    assert!(begun.lines().count() == 1 && !begun.starts_with("/tmp/cutline-"), "{begun}");
+}
+
+/// B3193 and B3198.
+#[test]
+fn a_command_meets_no_link_of_the_journals_and_needs_no_directory_that_has_gone() {
+    let model = r#"at() { until [ -e "$TEST_CUES/$1" ] || [ -e "$TEST_CUES/hurry" ]; do sleep .02; done; }
+        c="$PWD/../bin/cutline after-commit --"
+        for n in 1 2 3 4; do
+            seq 9999 >hist; echo made $n; at $n
+            mv hist hist.$n; mkdir month; cd month; $c gzip ../hist.$n; cd ..; rmdir month; echo called $n
+        done; at 5"#;
+    let plan = Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS);
+    let mut job = plan.interval("off").options("--archive ../archive").start();
+    for number in 1..=4 {
+        job.prints(&format!("made {number}"));
+        job.snapshot_now();
+        call(&mut job, number);
+        job.snapshot_now();
+        let is_packed = |job: &Job| !job.sandbox.path(format!("work/hist.{number}")).exists();
+        job.wait_until("the command", |job| is_packed(job) || job.stderr().contains("after-commit"));
+        assert!(is_packed(&job), "{}", job.stderr());
+    }
+    job.finish().exits_with(0);
+    assert_eq!(std::fs::read_dir(job.sandbox.path("work")).unwrap().count(), 4);
+}
+
+/// B3375. The command would go on for ever.
+#[test]
+fn sigterm_cuts_a_command_short_sooner_than_sigusr1() {
+    let mut job = plan().start();
+    job.cue("hold");
+    call(&mut job, 1);
+    job.wait_until("the command", |job| job.sandbox.read("begun") == "1\n");
+    job.signal_command(Signal::TERM);
+    job.wait().exits_with(75).says("is cut short after SIGTERM");
+}
+
+/// B3207.
+#[test]
+fn a_directory_that_a_command_has_sent_off_does_not_stop_redone_work() {
+    let model = r#"mkdir jan; : >jan/data; ../bin/cutline after-commit -- sh -c 'until [ -e ../go ]; do sleep .02; done; rm -r jan'
+        until [ -e "$TEST_CUES/hurry" ]; do echo */* >>$TEST_CUES/looks; sleep .1; done"#;
+    let mut job =
+        Workload::new(1, "bash").arg("-c").arg(model).protected().options(OPTIONS).interval("1h").start();
+    let await_looks = |job: &mut Job, count| {
+        let before = job.sandbox.read("cues/looks").lines().count();
+        job.wait_until("more looks", |job| job.sandbox.read("cues/looks").lines().count() >= before + count);
+    };
+    await_looks(&mut job, 1);
+    job.snapshot_now();
+    await_looks(&mut job, 3);
+    job.sandbox.write("go", "");
+    job.wait_until("the command", |job| !job.sandbox.path("work/jan").exists());
+    job.kill_rank(0);
+    job.next("restore_finished");
+    await_looks(&mut job, 3);
+    job.finish().exits_with(0);
+}

@@ -175,3 +175,100 @@ fn it_goes_on_in_the_next_allocation_of_slurm() {
     assert_eq!(sandbox.read("stdout"), "packing\nlast pass\n", "{}", sandbox.read("stderr"));
     assert_each_is_packed_once(&sandbox);
 }
+
+/// B3023. Each packer makes its last pass, whatever else its line has.
+#[test]
+fn the_line_is_the_shells_and_the_signal_reaches_what_that_has_started() {
+    let packer = "trap 'told=yes' TERM; echo waits $1; until [ $told ]; do sleep .05; done; sleep .2; echo $1 >packed.$1";
+    let model = model().input("packer", packer).input("library", "trap 'echo trap >packed.0' EXIT");
+    let lines = [
+        ". ./library; false; sh -c 'exit $0' $? || sh -c :",
+        "cd . && sh packer 1",
+        "sh packer 2 | cat",
+        "sh packer 3 & wait",
+    ];
+    let mut job = lines.iter().fold(model.protected(), |plan, line| plan.beside(line)).start();
+    (1..=3).for_each(|number| job.prints(&format!("waits {number}")));
+    job.fresh_commit();
+    job.kill_rank(1);
+    job.next("restore_finished");
+    assert!(!job.finish().exits_with(0).stderr.contains("--beside"));
+    let packed = String::from_iter((0..=3).map(|number| job.sandbox.read(format!("work/packed.{number}"))));
+    assert_eq!(packed, "trap\n1\n2\n3\n");
+}
+
+/// B3101. One child takes its time, and the other waits for its rank to go.
+#[test]
+fn the_last_pass_comes_after_the_children_of_the_ranks() {
+    for child in
+        ["until [ -e $TEST_CUES/child ]; do sleep .02; done", "while kill -0 $$ 2>&-; do sleep .02; done"]
+    {
+        let model = format!(
+            "[ $OMPI_COMM_WORLD_RANK = 0 ] && exit; echo 1 >count; ({child}; sleep 1; echo 1 >item.1) & echo left"
+        );
+        let model = Workload::new(2, "sh")
+            .arg("-c")
+            .arg(&format!("until [ -e $TEST_CUES/hurry ]; do sleep .02; done; {model}"));
+        let mut job = model.input("packer", PACKER).protected().beside("sh packer").start();
+        job.prints("packing");
+        job.cue("hurry");
+        job.prints("left");
+        job.cue("child");
+        job.wait().exits_with(0);
+        assert_each_is_packed_once(&job.sandbox);
+    }
+}
+
+/// B3109, and with the loss B3194: no snapshot has the file that the last command takes.
+#[test]
+fn mpi_abort_with_0_leads_to_the_last_pass_and_the_last_commands() {
+    let sandbox = model().sandbox();
+    let aborter = sandbox.install(&program("streams/last_words"));
+    let wrapper = format!(
+        "until [ -e $TEST_CUES/hurry ]; do sleep .02; done; {} 0 >/dev/null; exit",
+        aborter.display()
+    );
+    let packer = r#"trap 'told=yes' TERM; echo packing; until [ $told ]; do sleep .05; done
+        mv result packed; echo last pass; while [ -e "$TEST_CUES/hold" ]; do sleep .05; done
+        ../bin/cutline after-commit -- sh -c 'mv packed ../sent; sleep 2'"#;
+    let plan = Workload::new(2, "sh").arg("-c").arg(&wrapper).protected().options("--exclude ../bin");
+    let mut job = plan.interval("off").beside(packer).start_in(sandbox);
+    job.cue("hold");
+    job.prints("packing");
+    job.snapshot_now();
+    job.cue("hurry");
+    job.prints("last pass");
+    job.destroy_node(&job.node_of(1));
+    job.next("restore_finished");
+    std::fs::remove_file(job.sandbox.path("cues/hold")).unwrap();
+    job.wait().exits_with(0);
+    assert_eq!(job.sandbox.read("sent"), "42\n");
+}
+
+/// B3254 and B3255.
+#[test]
+fn under_slurm_it_has_neither_the_steps_signals_nor_its_variables() {
+    let wait = "until [ -e $TEST_CUES/hurry ]; do sleep .05; done";
+    let command = format!(
+        "echo $SLURM_NTASKS_PER_NODE$SLURM_STEP_ID$CUTLINE_SCRIPT_SLURM_JOB_ID. >../begun; {wait}; echo ended >../ended"
+    );
+    let packer = format!("cutline after-commit -- sh command; {wait}; echo $SLURM_STEP_ID. >packed");
+    let ranks = "trap 'touch $TEST_CUES/caught' USR2; until [ -s packed ]; do sleep .05; done 2>&-";
+    let sandbox = model().input("command", &command).input("packer", &packer).input("ranks", ranks).sandbox();
+    let slurm = Slurm::start(&sandbox);
+    let cues = sandbox.path("cues").display().to_string();
+    let run =
+        format!("cutline run --exclude {cues} --shared . --interval 1s --beside 'sh packer' -n 2 sh ranks");
+    sandbox.write("job.sh", format!("#!/bin/sh\nexport TEST_CUES={cues}\n{run}; echo $? >../code\n"));
+    let submit = "sbatch --parsable --nodes=2 --output=../stdout --error=../stderr ../job.sh";
+    let job = slurm.run(submit).exits_with(0).stdout;
+    patiently("the command", || sandbox.path("begun").exists().then_some(()));
+    slurm.run(&format!("scancel --signal=USR2 {job}")).exits_with(0);
+    patiently("the signal", || sandbox.path("cues/caught").exists().then_some(()));
+    sandbox.write("cues/hurry", "");
+    patiently("the end", || {
+        (!sandbox.read("code").is_empty() || sandbox.read("stderr").contains("signal 12")).then_some(())
+    });
+    let found = ["code", "begun", "ended", "work/packed"].map(|it| sandbox.read(it)).concat();
+    assert_eq!(found, "0\n.\nended\n.\n", "{}", sandbox.read("stderr"));
+}

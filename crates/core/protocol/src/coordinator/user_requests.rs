@@ -80,17 +80,17 @@ impl Coordinator {
             return;
         }
         if self.is_call_running() {
-            let patience = match self.members.all_facts().filter_map(|facts| facts.notice).max() {
-                None => Duration::MAX,
-                Some(Notice::Warning) => CALL_PATIENCE,
-                Some(Notice::Termination) => CALL_PATIENCE_AT_SHUTDOWN,
+            let (signal, patience) = match self.members.all_facts().filter_map(|facts| facts.notice).max() {
+                None => return,
+                Some(Notice::Warning) => ("SIGUSR1", CALL_PATIENCE),
+                Some(Notice::Termination) => ("SIGTERM", CALL_PATIENCE_AT_SHUTDOWN),
             };
             if self.suspension.as_ref().is_some_and(|it| it.waited < patience) {
                 return;
             }
-            self.warn(
-                "a command of `cutline after-commit` is cut short, and runs again after the resume".into(),
-            );
+            self.warn(format!(
+                "a command of `cutline after-commit` is cut short after {signal}, and runs again after the resume"
+            ));
         }
         let newest = self.record.saved_point();
         if !self.is_suspending() {

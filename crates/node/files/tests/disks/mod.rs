@@ -1,5 +1,6 @@
 //! Files on machines' own disks, while blocks move and journals are lost.
 
+mod commands;
 mod sharing;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
@@ -516,11 +517,29 @@ fn files_with_several_names_move_from_disk_to_disk_and_back() {
     }
 }
 
+/// B3200.
+#[test]
+fn two_names_of_a_symbolic_link_are_one_link_on_the_next_disk() {
+    use std::os::unix::fs::MetadataExt;
+    let stage = Stage::with_inputs(0);
+    std::os::unix::fs::symlink("a", stage.path("new")).unwrap();
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ["rename new latest", "link latest kept"].iter().for_each(|it| drop(ranks[0].ask(it)));
+    let piece = commit(&node, &mut ranks, 1);
+    stage.replace_disk(0);
+    stage.lone_node().restore(Epoch(1), &piece).unwrap();
+    let [latest, kept] = ["latest", "kept"].map(|it| stage.path(it).symlink_metadata().unwrap());
+    assert!(latest.is_symlink() && latest.ino() == kept.ino());
+}
+
 #[test]
 fn a_block_does_not_move_to_where_an_input_that_it_has_changed_has_another_name() {
     for (orders, has_twin, moves) in [
         (&["append a more"][..], true, false),
-        (&["append new state", "rename new a"], true, false),
+        (&["append new state", "rename new a"], true, true),
+        (&["remove a"], true, true),
+        (&["append a more", "append new state", "rename new a"], true, false),
         (&["append a more", "remove a"], true, false),
         (&["rename a c", "append c more"], true, false),
         (&["append b more", "open a", "read"], true, true),
