@@ -278,8 +278,7 @@ fn on_own_disks_a_command_counts_only_once_a_snapshot_has_its_files() {
     cluster.all_exit_with(0);
     let view = views.join(cluster.machine_of(0).to_string());
     assert!(view.join("jan.gz").exists() && !view.join("jan").exists());
-    let begun = cluster.sandbox.read("begun");
-    assert!(begun.lines().count() == 1 && !begun.starts_with("/tmp/cutline-"), "{begun}");
+    assert_eq!(cluster.sandbox.read("begun"), format!("{}\n", cluster.sandbox.path("tmp").display()));
 }
 
 /// B3193 and B3198.

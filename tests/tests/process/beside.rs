@@ -254,7 +254,7 @@ fn under_slurm_it_has_neither_the_steps_signals_nor_its_variables() {
     );
     let packer = format!("cutline after-commit -- sh command; {wait}; echo $SLURM_STEP_ID. >packed");
     let ranks = "trap 'touch $TEST_CUES/caught' USR2; until [ -s packed ]; do sleep .05; done 2>&-";
-    let sandbox = model().input("command", &command).input("packer", &packer).input("ranks", ranks).sandbox();
+    let sandbox = model().input("command", command).input("packer", packer).input("ranks", ranks).sandbox();
     let slurm = Slurm::start(&sandbox);
     let cues = sandbox.path("cues").display().to_string();
     let run =

@@ -7,6 +7,7 @@
 #![allow(clippy::missing_safety_doc, reason = "the module says it once")]
 
 use super::ids::{getpid, gettid, look_up};
+use super::other_trees::between_cuts;
 use cutline_guest::detour::{Arguments, c_result, syscall};
 use cutline_guest::{CriticalSection, identity};
 use libc::{c_long, pid_t, sigval};
@@ -74,6 +75,25 @@ pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
 
 /// `kill`, which must not reach the agent or other ranks through the process group.
 pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
+    // SAFETY: the caller's arguments.
+    between_cuts(arguments[1] as i32, || sole_target(arguments), || unsafe { kill(number, arguments) })
+}
+
+/// `rt_sigqueueinfo`.
+pub unsafe fn queue_signal(number: c_long, arguments: Arguments) -> isize {
+    // SAFETY: the caller's arguments.
+    between_cuts(
+        arguments[1] as i32,
+        || sole_target(arguments),
+        || unsafe { about_process(number, arguments) },
+    )
+}
+
+fn sole_target([known, ..]: Arguments) -> Option<pid_t> {
+    Some(real_target(known as pid_t)).filter(|real| *real > 0)
+}
+
+unsafe fn kill(number: c_long, arguments: Arguments) -> isize {
     let (_shield, known, signal) = (CriticalSection::raise(), arguments[0] as pid_t, arguments[1] as u32);
     super::notice::note_sender(signal as i32);
     note_signal(real_target(known), signal as i32);
@@ -89,17 +109,19 @@ pub unsafe fn send_signal(number: c_long, arguments: Arguments) -> isize {
 
 /// `pidfd_send_signal`.
 pub unsafe fn send_by_handle(number: c_long, arguments: Arguments) -> isize {
-    let _shield = CriticalSection::raise();
     let target = || {
         let about =
             std::fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", arguments[0] as i32)).ok()?;
         about.lines().find_map(|line| line.strip_prefix("Pid:\t")?.parse().ok()).filter(|pid| *pid > 0)
     };
-    if arguments[1] as i32 == libc::SIGKILL {
-        target().inspect(|pid| note_signal(*pid, libc::SIGKILL));
-    }
-    // SAFETY: the caller's arguments.
-    unsafe { syscall(number, arguments) }
+    between_cuts(arguments[1] as i32, target, || {
+        let _shield = CriticalSection::raise();
+        if arguments[1] as i32 == libc::SIGKILL {
+            target().inspect(|pid| note_signal(*pid, libc::SIGKILL));
+        }
+        // SAFETY: the caller's arguments.
+        unsafe { syscall(number, arguments) }
+    })
 }
 
 /// For a call whose first arguments are the ids of a process and of one of its threads.
@@ -149,5 +171,5 @@ pub extern "C" fn sigqueue(process: pid_t, signal: i32, value: sigval) -> i32 {
     let info = queued(signal, value);
     let arguments = [process as usize, signal as usize, info.as_ptr() as usize, 0, 0, 0];
     // SAFETY: the kernel only reads `info`.
-    c_result(unsafe { about_process(libc::SYS_rt_sigqueueinfo, arguments) }) as i32
+    c_result(unsafe { queue_signal(libc::SYS_rt_sigqueueinfo, arguments) }) as i32
 }

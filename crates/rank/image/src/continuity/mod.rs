@@ -14,6 +14,7 @@ pub mod handlers;
 pub mod host_name;
 pub mod ids;
 pub mod notice;
+pub mod other_trees;
 pub mod pthread;
 pub mod random;
 mod restart;

@@ -209,11 +209,16 @@ fn group_of(process: Option<Pid>) -> io::Result<u32> {
 
 /// Call it before this process sends `signal`. It may have been reaped by the time that the signal is looked at.
 pub(super) fn note_sender(signal: i32) {
+    note_sender_in(JOURNAL_FD, signal);
+}
+
+/// Likewise on the `page` of another tree, for which the signal is meant.
+pub(super) fn note_sender_in(page: i32, signal: i32) {
     let flag = flag_of(rustix::process::getpid());
     // A write beyond `ulimit -f` would end this process.
     let is_allowed = || getrlimit(Resource::Fsize).current.is_none_or(|limit| limit > flag as u64);
     if SIGNALS.contains(&signal) && is_allowed() {
-        let arguments = [JOURNAL_FD as usize, std::ptr::from_ref(&1u8) as usize, 1, flag];
+        let arguments = [page as usize, std::ptr::from_ref(&1u8) as usize, 1, flag];
         // SAFETY: the call reads one byte. It fails only for a process that has no part in the job.
         let _ = unsafe { kernel::call(libc::SYS_pwrite64, arguments) };
     }

@@ -11,7 +11,7 @@ use crate::hooks::hooks;
 use crate::{exec, sigsys};
 use cutline_image::continuity::addressed::{
     about_group, about_leader, about_priority, about_process, about_thread, about_thread_of_process, own_id,
-    send_by_handle, send_signal,
+    queue_signal, send_by_handle, send_signal,
 };
 use cutline_image::continuity::{clocks, deadlines, faults, host_name, random, timerfd, usage, waits};
 
@@ -53,7 +53,7 @@ pub const CALLS: &[Group] = groups! {
 
     Translated, Run(about_thread), "The program keeps its process and thread ids through every restore.": [
         SYS_getpid => Run(own_id), SYS_getppid => Run(own_id), SYS_gettid => Run(own_id),
-        SYS_kill => Run(send_signal), SYS_rt_sigqueueinfo => Run(about_process), SYS_tkill,
+        SYS_kill => Run(send_signal), SYS_rt_sigqueueinfo => Run(queue_signal), SYS_tkill,
         SYS_tgkill => Run(about_thread_of_process), SYS_rt_tgsigqueueinfo => Run(about_thread_of_process),
         SYS_getpgid => Run(about_leader), SYS_getpgrp => Run(about_leader), SYS_getsid => Run(about_leader),
         SYS_sched_getaffinity, SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_getattr,
