@@ -1,6 +1,6 @@
 //! `cutline after-commit`: a command that no rollback could take back runs once, in order, and only for work that stays.
 
-use cutline_tests::{Cluster, Disk, Job, Plan, Sandbox, Signal, Workload, as_root, mounts, patiently};
+use cutline_tests::{Cluster, Disk, Job, Lan, Plan, Sandbox, Signal, Workload, as_root, mounts, patiently};
 
 /// The ranks take turns. At each cue, one mails its number from a directory and with a variable of its own.
 const MODEL: &str = r#"export R=$OMPI_COMM_WORLD_RANK TOP=$PWD/..
@@ -257,6 +257,27 @@ fn a_machine_that_thaws_does_not_go_on_with_a_command_that_a_spare_has_repeated(
     assert_eq!(cluster.sandbox.read("mails"), MAILS.concat());
 }
 
+/// B3106.
+#[test]
+fn nor_does_one_that_is_cut_off() {
+    if !Lan::can_fail() {
+        return;
+    }
+    let mut cluster = Cluster::new(&model(), 2, 1).options(OPTIONS).running();
+    cluster.etcd_members(3);
+    ["hold", "1"].iter().for_each(|cue| cluster.sandbox.write(format!("cues/{cue}"), ""));
+    cluster.wait_until("the first command", |cluster| cluster.sandbox.read("begun") == "1\n");
+    let cut_off = cluster.machine_of(1);
+    cluster.lan.unplug(cut_off);
+    cluster.wait_until("the command again", |cluster| cluster.sandbox.read("begun") == "1\n1\n");
+    release(&cluster.sandbox);
+    cluster.lan.heal();
+    cluster.wait_until("its command to end", |cluster| cluster.processes(cut_off, "sh").is_empty());
+    cluster.hurry();
+    cluster.exit_with(&cluster.others(cut_off), 0);
+    assert_eq!(cluster.sandbox.read("mails"), MAILS.concat());
+}
+
 /// B3102 and B3255.
 #[test]
 fn on_own_disks_a_command_counts_only_once_a_snapshot_has_its_files() {
@@ -286,10 +307,10 @@ fn on_own_disks_a_command_counts_only_once_a_snapshot_has_its_files() {
 fn a_command_meets_no_link_of_the_journals_and_needs_no_directory_that_has_gone() {
     let model = r#"at() { until [ -e "$TEST_CUES/$1" ] || [ -e "$TEST_CUES/hurry" ]; do sleep .02; done; }
         c="$PWD/../bin/cutline after-commit --"
-        for n in 1 2 3 4; do
+        for n in 1 2 3 4 5; do
             seq 9999 >hist; echo made $n; at $n
             mv hist hist.$n; mkdir month; cd month; $c gzip ../hist.$n; cd ..; rmdir month; echo called $n
-        done; at 5"#;
+        done"#;
     let plan = Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS);
     let mut job = plan.interval("off").options("--archive ../archive").start();
     for number in 1..=4 {
@@ -301,8 +322,12 @@ fn a_command_meets_no_link_of_the_journals_and_needs_no_directory_that_has_gone(
         job.wait_until("the command", |job| is_packed(job) || job.stderr().contains("after-commit"));
         assert!(is_packed(&job), "{}", job.stderr());
     }
+    // The last call gets no snapshot.
+    job.prints("made 5");
+    job.snapshot_now();
     job.finish().exits_with(0);
-    assert_eq!(std::fs::read_dir(job.sandbox.path("work")).unwrap().count(), 4);
+    assert!(job.sandbox.path("work/hist.5.gz").exists(), "{}", job.stderr());
+    assert_eq!(std::fs::read_dir(job.sandbox.path("work")).unwrap().count(), 5);
 }
 
 /// B3375. The command would go on for ever.

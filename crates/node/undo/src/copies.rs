@@ -12,6 +12,7 @@ use crate::recorder::pins::{Pinned, synced_mark};
 use crate::records::Records;
 use crate::rollback::ownership::Ownership;
 use cutline_protocol::{Epoch, Incarnation};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -70,6 +71,16 @@ fn path_of(records: &Records, name: &Name) -> io::Result<Option<PathBuf>> {
     Ok(None)
 }
 
+/// The files to which the journal has a link.
+pub fn pinned(journal: &Journal) -> io::Result<BTreeSet<FileId>> {
+    let mut entries = journal.standing_pins()?;
+    for records in journal.epochs_from(Epoch(0))? {
+        entries.extend(records.listing()?);
+    }
+    let file = |it: &disk::Entry| u64::from_str_radix(it.name().strip_suffix(".pin")?, 16).ok().map(FileId);
+    Ok(entries.iter().filter_map(file).collect())
+}
+
 /// Makes the copies that a file has durable, also if the file itself is gone.
 pub fn sync(journal: &Journal, file: FileId) -> io::Result<()> {
     for records in journal.epochs_from(Epoch(0))? {
@@ -102,6 +113,21 @@ impl<'a> Copyable<'a> {
     /// the file. `permit` fails once a rollback may have begun.
     pub fn copy(&self, incarnation: Incarnation, permit: &impl Fn() -> io::Result<()>) -> io::Result<()> {
         self.copy_if(|status| self.was_only_the_jobs(incarnation, status), permit)
+    }
+
+    /// Likewise, also for a file that the job has only renamed, and of which no notes speak.
+    pub fn copy_even_if_unwritten(
+        &self,
+        incarnation: Incarnation,
+        permit: &impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let first = self.pinned.epochs[0].original(self.file.id)?.flatten().map(|it| it.attributes);
+        let is_as_recorded = |now: Status| {
+            first
+                .as_ref()
+                .is_some_and(|it| (it.size_bytes, it.modified) == (now.size_bytes(), now.modified()))
+        };
+        self.copy_if(|now| Ok(is_as_recorded(now) || self.was_only_the_jobs(incarnation, now)?), permit)
     }
 
     /// `is_trusted` is given the file's status just after its last byte was read.

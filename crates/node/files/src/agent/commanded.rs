@@ -79,6 +79,8 @@ impl FileManager {
     /// Comes before the command of `call` starts. The node itself writes the ranks' output below `logs`.
     pub fn begin_command(&self, block: Block, call: CallId, logs: Option<&Path>) -> io::Result<()> {
         self.carried_directories().try_for_each(|(domain, directory)| {
+            // If this fails, the run at worst stops for a file that the command takes.
+            let _ = directory.journal().end_guard_on_chance();
             self.change_note(directory, block, |note| {
                 if note.call.replace(call) != Some(call) {
                     // The last call has come to count, so a snapshot has all that it has done.

@@ -4,6 +4,7 @@
 //! A file is copied when the job has closed it, unless the job is likely to open it again. Within an allowance it is
 //! copied sooner, right after the cut, and then a script may take it in the very instant of the close.
 
+use super::file_manager::FileManager;
 use super::lease_timer::{self, Lease};
 use super::roster::Roster;
 use crate::page::Page;
@@ -54,6 +55,23 @@ pub(super) fn start(roster: Weak<Mutex<Roster>>, journals: Vec<Journal>) {
             }
         }
     });
+}
+
+impl FileManager {
+    /// For the last commands of `after-commit`, if no commit has come to remove the pins of their files.
+    pub fn replace_pins(&self, incarnation: Incarnation) -> io::Result<()> {
+        let permit = || self.permit(incarnation);
+        let replace = |journal: &Journal, file: FileId| {
+            let Some(inode) = copies::find(journal, file)? else { return Ok(()) };
+            let Some(copyable) = Copyable::of(journal, &inode)? else { return Ok(()) };
+            copyable.copy_even_if_unwritten(incarnation, &permit).and_then(|()| copyable.unpin(&permit))
+        };
+        self.layout.journals().filter(|(_, it)| it.directory.exists()).try_for_each(|(_, journal)| {
+            let replace_all =
+                || copies::pinned(&journal)?.into_iter().try_for_each(|it| replace(&journal, it));
+            self.through_lapses(incarnation, &journal, replace_all)
+        })
+    }
 }
 
 struct Copier {

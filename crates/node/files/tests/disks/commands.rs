@@ -56,6 +56,30 @@ fn a_commands_changes_outlast_a_restore_in_place_and_travel_with_the_next_snapsh
     }
 }
 
+/// B3480. All files that have come to a spare are guarded against other programs.
+#[test]
+fn a_command_may_take_a_file_that_has_just_come_to_a_spare() {
+    for is_restored_again in [false, true] {
+        let stage = Stage::with_inputs(0);
+        let (first, ranks, piece) = with_output(&stage);
+        drop(ranks);
+        stage.replace_disk(0);
+        let mut node = stage.lone_node().catch_up_with(&first);
+        node.restore(Epoch(1), &piece).unwrap();
+        let mut ranks = node.start(1, Epoch(1));
+        node.settled(Epoch(1));
+        begin(&node, 1);
+        shell(&stage, "gzip jan");
+        node.file_manager.end_command(Block(0)).unwrap();
+        if is_restored_again {
+            drop(ranks);
+            node.restore(Epoch(1), &piece).unwrap();
+            ranks = node.start(1, Epoch(1));
+        }
+        commit(&node, &mut ranks, 2);
+    }
+}
+
 #[test]
 fn neither_the_jobs_own_work_nor_its_log_passes_for_a_commands() {
     let stage = Stage::with_inputs(0);
