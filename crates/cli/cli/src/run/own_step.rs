@@ -208,6 +208,7 @@ async fn start(run: &Run, nodes: &Usable, steps: &Steps, requests: &mut Requests
     srun.arg(handover::installed_command());
     srun.args(["run", crate::arguments::TASK_OF, &token]).args(words.iter().map(hide_colon));
     srun.env(Destination::VARIABLE, Destination::find().for_tasks()).stderr(their_stderr);
+    cutline_agent::batch_script::keep_variables(&mut srun);
     if let Some(input) = steps.input()? {
         srun.stdin(input);
     }
