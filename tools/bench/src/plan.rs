@@ -53,6 +53,9 @@ pub struct Forecast {
     /// A folder on the disk that would hold the snapshots
     #[arg(long, default_value = ".")]
     dir: PathBuf,
+    /// This directory is a copy that the trial may spoil, so it needs no user namespace
+    #[arg(long)]
+    disposable: bool,
     /// Answer in JSON
     #[arg(long)]
     json: bool,
@@ -101,7 +104,7 @@ pub fn plan(forecast: &Forecast) -> Result<()> {
     let mut options = Defaults::parse_from(["bench"]).options;
     (options.ranks, options.nodes, options.dir) = (forecast.ranks.into(), 1, forecast.dir.clone());
     let rig = Rig::new(&options)?;
-    let load = rig.in_copy(&forecast.words)?;
+    let load = rig.in_copy(&forecast.words, forecast.disposable)?;
     let mut estimate = measure(&rig, &load, forecast)
         .context("the trial did not get through; the program must run for twice --trial")?;
     estimate.conclude(&rig, forecast)?;

@@ -4,7 +4,8 @@
 //! missed its end, and lets it tell that machine how the job ended.
 
 use crate::{Layout, records};
-use cutline_protocol::{EndedJob, LastHosts};
+use cutline_protocol::{EndedJob, JobId, LastHosts, Record};
+use cutline_protocol::moves::Moves;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -21,6 +22,9 @@ pub struct Entry {
     /// What [`script`] was for the command that saw the end.
     #[serde(default)]
     pub script: Option<u64>,
+    /// Which copy of the job it was, if it had been moved. See [`Moves::name_of`].
+    #[serde(default)]
+    pub name: Option<JobId>,
 }
 
 /// Names the script that has started this command: its process group, in this boot of this machine. A command that is
@@ -62,6 +66,18 @@ pub fn age(layout: &Layout) -> Option<std::time::Duration> {
     Some(std::fs::metadata(layout.ended_jobs()).ok()?.modified().ok()?.elapsed().unwrap_or_default())
 }
 
+/// Whether the list has the end of another copy of the job, which says nothing about this one.
+pub fn has_other_copy(layout: &Layout, record: &Record) -> io::Result<bool> {
+    let name = Moves::name_of(record.moves.as_ref(), record.job);
+    Ok(read(layout)?.iter().any(|it| it.ended.job == record.job && it.name.unwrap_or(record.job) != name))
+}
+
+/// Durably.
+pub fn forget(layout: &Layout, job: JobId) -> io::Result<()> {
+    let entries = Vec::from_iter(read(layout)?.into_iter().filter(|it| it.ended.job != job));
+    records::replace_durably(&layout.ended_jobs(), &serde_json::to_vec(&entries)?)
+}
+
 /// Durably. Call it while the job's record and the ledger's files are still in `--dir`.
 pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
     let mut entries = read(layout)?;
@@ -76,6 +92,7 @@ pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
         }
     }
     let last = records::newest_on_disk(layout)?.filter(|it| it.job == ended.job);
+    let name = last.as_ref().and_then(|it| Some(it.moves.as_ref()?.present().name));
     // A run that has left no files, such as a plot between two segments, says nothing about the older ones.
     let has_older_files = !last_hosts(layout)?.left.blocks.is_empty();
     if let Some(hosts) =
@@ -83,7 +100,7 @@ pub fn add(layout: &Layout, ended: EndedJob) -> io::Result<()> {
     {
         records::replace_durably(&layout.last_hosts(), &serde_json::to_vec(&hosts)?)?;
     }
-    entries.push(Entry { ended, ledger, script: script() });
+    entries.push(Entry { ended, ledger, script: script(), name });
     let newest = &entries[entries.len().saturating_sub(ENTRIES_MAX)..];
     records::replace_durably(&layout.ended_jobs(), &serde_json::to_vec(newest)?)
 }

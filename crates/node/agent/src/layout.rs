@@ -21,6 +21,7 @@ impl Layout {
         "exit-code-returned",
         "given-up",
         "holders",
+        "hosts.home",
         "hosts.key",
         "hosts.name",
         "journal",
@@ -163,6 +164,11 @@ impl Layout {
     /// What the job's folders on its ssh hosts are named after. It outlives `--fresh`, so that they are used again.
     pub fn hosts_name(&self) -> PathBuf {
         self.0.join("hosts.name")
+    }
+
+    /// Says in which directory that name was drawn, since a copy must draw its own.
+    pub fn hosts_home(&self) -> PathBuf {
+        self.0.join("hosts.home")
     }
 
     pub fn embedded_ledger(&self) -> PathBuf {

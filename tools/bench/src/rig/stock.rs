@@ -21,7 +21,7 @@ pub(crate) fn run(load: &Load) -> Result<Finished> {
 }
 
 pub(crate) fn start(load: &Load) -> Result<Job> {
-    let (ssh, sessions) = (load.scratch.join("local-ssh"), TempDir::new_in(&load.sessions)?);
+    let (ssh, sessions) = (load.private.join("local-ssh"), TempDir::new_in(&load.sessions)?);
     if !ssh.exists() {
         fs::write(&ssh, LOCAL_SSH)?;
         fs::set_permissions(&ssh, Permissions::from_mode(0o755))?;

@@ -145,7 +145,7 @@ pub(super) fn discard(layout: &Layout) -> anyhow::Result<()> {
     remove_job(layout).with_context(|| format!("cannot discard the job in {}", layout.0.display()))
 }
 
-fn remove_job(layout: &Layout) -> io::Result<()> {
+pub(super) fn remove_job(layout: &Layout) -> io::Result<()> {
     keep_set_aside(layout)?;
     // The record goes last. If this is cut short, the next command finds it and empties the directory again.
     layout.job_files().iter().rev().try_for_each(|path| layout.remove(path))?;

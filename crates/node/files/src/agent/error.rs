@@ -56,6 +56,11 @@ pub enum DiskError {
          tell whether those should change too; start again with --fresh and a plain copy of the file"
     )]
     LinkedInput(PathBuf),
+    #[error(
+        "the job has been moved from {0}, and that name no longer leads to it; see whether the job has left files \
+         there, set the name free, and resume"
+    )]
+    OldName(PathBuf),
     #[error("a rank of block {block} {}", refusal_of_write(path))]
     Outside { block: Block, path: PathBuf },
 }
@@ -80,6 +85,7 @@ impl DiskError {
             | Self::Seen { .. }
             | Self::Parted { .. }
             | Self::Joined { .. }
+            | Self::OldName(_)
             | Self::LinkedInput(_) => RunFailure::InDoubt(self.to_string()),
         }
     }

@@ -2,7 +2,7 @@
 
 use super::{Entry, Kept, Own, Read};
 use crate::disk::{open_unseen, unless_absent};
-use crate::identity::{Inode, Status};
+use crate::identity::{FileId, Inode, Status};
 use crate::journal::Journal;
 use crate::past::Past;
 use cutline_protocol::Epoch;
@@ -13,6 +13,17 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_128;
+
+/// Only the replay of inputs gives these to redone work as they were.
+#[derive(Default)]
+pub struct Received {
+    /// The names at which the job has read a file that had come after it had emptied them.
+    pub used_up: Vec<PathBuf>,
+    /// Such files that are still there.
+    pub waiting: BTreeSet<FileId>,
+    /// What it has read and left alone.
+    pub inputs: Vec<Read>,
+}
 
 impl Journal {
     /// The first file that the work of these `epochs` has read or linked, and whose bytes can no longer be had: no rollback puts
@@ -48,6 +59,36 @@ impl Journal {
             }
         }
         Ok(None)
+    }
+
+    /// What the work since the cut of `target` has had from other programs. No rank may be running.
+    pub fn received_since(&self, target: Epoch) -> io::Result<Received> {
+        let past = Past::read(self, self.epochs_from(target)?, &Own::KINDS)?;
+        let own = Own::of(self, &past, false)?;
+        self.refresh_lost()?;
+        let waiting = own.emptied.values().flatten().copied().collect();
+        let mut received = Received { waiting, ..Received::default() };
+        for records in past.epochs.iter().chain(&self.all_lost()?).filter(|it| it.epoch >= target) {
+            let own_then = records.own()?.unwrap_or_default();
+            received.waiting.extend(own_then.emptied.values().flatten());
+            for log in records.logs()? {
+                for Entry { read, .. } in records.parse_reads(&log)? {
+                    let is_file = FileType::from_raw_mode(read.mode).is_file();
+                    if !is_file || read.is_own || !matches!(read.kept, Kept::No | Kept::Copy | Kept::Pin | Kept::Source) {
+                        continue;
+                    }
+                    let is_put_back = |own: &Own| {
+                        own.has_written(read.file) || own.has_moved(read.name()) || own.has_moved(&read.real)
+                    };
+                    if [&own, &own_then].iter().any(|it| it.deliveries.contains(&read.file)) {
+                        received.used_up.push(read.name().into());
+                    } else if !(is_put_back(&own) || is_put_back(&own_then) || read.kept == Kept::Source) {
+                        received.inputs.push(read);
+                    }
+                }
+            }
+        }
+        Ok(received)
     }
 
     /// The pins of the files that the job has renamed, linked or removed since the cut of `target`, and has not written.

@@ -97,6 +97,13 @@ fn resume(config: &mut Config, run: &Run, known: &Record, how: Resume) -> anyhow
             Some(snapshot)
         }
     };
+    let shared = config.places_with_key(known.job, &known.secret, "").claim_temporary();
+    if let Some(directory) = shared.context("cannot write in $TMPDIR")? {
+        bail!(Refusal::usage(
+            format!("another copy of this job uses {} as its $TMPDIR, with the same process ids", directory.display()),
+            "set TMPDIR to a directory of this copy's own",
+        ));
+    }
     config.settings.vouched = (known.job, how.vouched);
     config.settings.rerun.journaled = how.journaled.map(|it| (known.job, it));
     config.awaited_job = how.awaited_job;
