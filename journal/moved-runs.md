@@ -1,5 +1,7 @@
 # Moving and copying a suspended run
 
+The translation of paths that is described here has since been deleted, and the checks have become stricter. See [old names](old-names.md).
+
 ## The problem
 A run in a copied or renamed directory was refused. Three things tie it to its place: the ranks hold full paths in their
 memory, the undo journal knows files by inode number and keeps old versions as hard links, and the record names the directory.

@@ -1,9 +1,9 @@
-# B2720: What the check of a copied run does not show (open)
+# B2720: Damage in a copied run goes unnoticed (fixed)
 
-Known from the [design](../moved-runs.md), and not seen in a run.
+**Found by** reading the [design](../moved-runs.md), and later shown with one byte of 300 MiB.
 
-- A suspension hashes at most 256 MiB of output, for at most two seconds. Other output is known by its size and time, so a copy that has spoilt the bytes and kept both passes.
-- An input that the job has not read only has to be there and no shorter, since the members of an ensemble may differ in it.
-- A program that has remembered the inode number of a closed file finds another in a copy.
+**Cause.** Output beyond 256 MiB was known by its size and time, unread inputs only by their size, and closed files got new inode numbers.
 
-`rsync -c` or `diff -r` after the copying covers the first two.
+**Fix.** Output without a checksum is compared with the original, or needs `--resume`. An input that has its old size and time must have its old checksum, and the old numbers are shown. Unread inputs beyond 256 MiB still have no checksum.
+
+**Test.** `output_without_a_checksum_passes_only_as_itself_or_beside_its_original` in `agent/moving/checking.rs`, and `a_copy_that_is_not_whole_is_refused_by_name_and_nothing_is_changed` in `tests/tests/lifecycle/moving.rs`.

@@ -748,3 +748,49 @@ fn the_ranks_own_output_files_follow_no_other_users_link() {
         }
     }
 }
+
+#[test]
+fn a_moved_job_is_refused_if_another_user_has_its_old_name_or_the_directory_above() {
+    if as_root() {
+        let workload = Workload::new(1, "sh")
+            .arg("-c")
+            .arg("echo begun; until [ -e $TEST_CUES/hurry ]; do sleep .02; done");
+        let (sandbox, plan) = (workload.sandbox(), workload.protected().options("--dir .cutline"));
+        let (above, old) = (sandbox.path("scratch/mine"), sandbox.make_folder("scratch/mine/run"));
+        set_mode(&sandbox.path("scratch"), 0o1777);
+        let mut job = plan.clone().launched_by("env -C ../scratch/mine/run").start_in(sandbox);
+        job.prints("begun");
+        job.signal_command(Signal::USR1);
+        job.wait().exits_with(75);
+        fs::rename(&old, job.sandbox.path("work")).unwrap();
+        let mut is_refused = |words| {
+            job.run_instead(&plan);
+            job.wait().exits_with(2).says(words);
+        };
+        symlink("../../work", &old).and_then(|()| lchown(&old, OTHER_USER, OTHER_USER)).unwrap();
+        is_refused("run belongs to another user");
+        fs::remove_file(&old).and_then(|()| lchown(&above, OTHER_USER, OTHER_USER)).unwrap();
+        set_mode(&above, 0o777);
+        is_refused("mine belongs to another user");
+        fs::remove_dir(&above).unwrap();
+        job.run_again();
+        job.finish().exits_with(0);
+    }
+}
+
+#[test]
+fn a_trial_keeps_nothing_that_is_run_where_others_can_exchange_it() {
+    let sandbox = Sandbox::default();
+    set_mode(&sandbox.make_folder("disk"), 0o777);
+    // The trial's folders are closed, so only the trial itself can list them.
+    let model = "find ../disk -mindepth 2 -maxdepth 3 >>../found; while sleep 0.05; do echo step; done";
+    let mut plan = sandbox.cutline();
+    set_mode(&sandbox.path(""), 0o755);
+    plan.args(["plan", "--trial", "2s", "--dir", "../disk", "-n", "2", "sh", "-c", model]);
+    sandbox.run(plan.current_dir(sandbox.path("work"))).exits_with(0);
+    let found = sandbox.read("found");
+    let is_state = |path: &str| {
+        path.ends_with("/state") || path.rsplit('/').next().is_some_and(|it| it.starts_with("job-"))
+    };
+    assert!(!found.is_empty() && found.lines().all(is_state), "{found}");
+}

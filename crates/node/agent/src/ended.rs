@@ -4,8 +4,8 @@
 //! missed its end, and lets it tell that machine how the job ended.
 
 use crate::{Layout, records};
-use cutline_protocol::{EndedJob, JobId, LastHosts, Record};
 use cutline_protocol::moves::Moves;
+use cutline_protocol::{EndedJob, JobId, LastHosts, Record};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io;

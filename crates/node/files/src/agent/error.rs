@@ -57,8 +57,8 @@ pub enum DiskError {
     )]
     LinkedInput(PathBuf),
     #[error(
-        "the job has been moved from {0}, and that name no longer leads to it; see whether the job has left files \
-         there, set the name free, and resume"
+        "the job has been moved from {0}, and that name no longer leads to it; rename whatever has it now, \
+         and resume"
     )]
     OldName(PathBuf),
     #[error("a rank of block {block} {}", refusal_of_write(path))]

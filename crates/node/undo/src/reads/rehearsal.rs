@@ -74,7 +74,10 @@ impl Journal {
             for log in records.logs()? {
                 for Entry { read, .. } in records.parse_reads(&log)? {
                     let is_file = FileType::from_raw_mode(read.mode).is_file();
-                    if !is_file || read.is_own || !matches!(read.kept, Kept::No | Kept::Copy | Kept::Pin | Kept::Source) {
+                    if !is_file
+                        || read.is_own
+                        || !matches!(read.kept, Kept::No | Kept::Copy | Kept::Pin | Kept::Source)
+                    {
                         continue;
                     }
                     let is_put_back = |own: &Own| {

@@ -14,7 +14,12 @@ const FLAWS_NAMED_MAX: usize = 5;
 
 impl State {
     /// Whether `--dir` and the archive are this copy's alone. If it `is_only`, what the job had outside its directory is.
-    pub(super) fn check_is_own(&self, record: &Record, arrival: &Arrival, is_only: bool) -> anyhow::Result<()> {
+    pub(super) fn check_is_own(
+        &self,
+        record: &Record,
+        arrival: &Arrival,
+        is_only: bool,
+    ) -> anyhow::Result<()> {
         let (list, from) = (&arrival.list, arrival.list.root.display());
         let name = Moves::name_of(record.moves.as_ref(), record.job);
         let is_originals = |it: &PathBuf| {
@@ -30,15 +35,23 @@ impl State {
             if is_in_other || (!is_only && is_originals(&place)) {
                 let or = if is_in_other { "" } else { ", or add --resume if the original has gone" };
                 bail!(Refusal::usage(
-                    format!("this is a copy of the job in {from}, and {} belongs to that one", place.display()),
+                    format!(
+                        "this is a copy of the job in {from}, and {} belongs to that one",
+                        place.display()
+                    ),
                     format!("give this one a copy of it with --archive or --dir{or}"),
                 ));
             }
             let layout = Layout(place);
             let mut rewritten = [layout.config(), layout.embedded_ledger(), layout.lock()].into_iter();
-            if let Some(file) = rewritten.find(|it| it.metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1)) {
+            if let Some(file) =
+                rewritten.find(|it| it.metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1))
+            {
                 bail!(Refusal::usage(
-                    format!("{} is a hard link, through which this job would change the one in {from}", file.display()),
+                    format!(
+                        "{} is a hard link, through which this job would change the one in {from}",
+                        file.display()
+                    ),
                     COPY_AGAIN,
                 ));
             }
@@ -46,10 +59,16 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn check_may_move(&self, record: &Record, arrival: &Arrival, is_only: bool) -> anyhow::Result<()> {
+    pub(super) fn check_may_move(
+        &self,
+        record: &Record,
+        arrival: &Arrival,
+        is_only: bool,
+    ) -> anyhow::Result<()> {
         let (list, from) = (&arrival.list, arrival.list.root.display());
         let is_of_record = (list.incarnation, list.snapshot) == (record.incarnation, record.restore_point());
-        if !record.is_suspended || !is_of_record
+        if !record.is_suspended
+            || !is_of_record
             || arrival.is_outdated().context("cannot read the undo journal")?
         {
             bail!(Refusal::not_intact(

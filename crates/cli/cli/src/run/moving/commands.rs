@@ -42,7 +42,8 @@ pub(crate) fn check_none_is_stranded(config: &Config, is_fresh: bool) -> anyhow:
 pub(crate) fn follow_name(name: impl Fn(&dyn Fn(&OsStr) -> OsString) -> PathBuf) -> PathBuf {
     let follow = |name: PathBuf| {
         // Another user's link stays in the way, where it is refused as in any other path.
-        let is_own = name.symlink_metadata().is_ok_and(|it| cutline_private::check_owner(it.uid(), &name).is_ok());
+        let is_own =
+            name.symlink_metadata().is_ok_and(|it| cutline_private::check_owner(it.uid(), &name).is_ok());
         name.read_link()
             .ok()
             .filter(|_| is_own)
@@ -72,3 +73,19 @@ fn spell_as_then(arrival: &Arrival, text: &OsStr) -> OsString {
     OsString::from_vec(replace_directories(text.as_bytes(), &[(&spelling, &then), (&here, &root)]))
 }
 
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_users_own_link_leads_to_another_archive() {
+        let top = tempfile::tempdir().unwrap();
+        let [link, other] = ["1", "2"].map(|it| top.path().join(format!(".cutline.archive-{it}")));
+        std::os::unix::fs::symlink(&other, &link).unwrap();
+        assert_eq!(follow_name(|_| link.clone()), other);
+        // Only root can stand in for another user.
+        if std::os::unix::fs::lchown(&link, Some(54_321), None).is_ok() {
+            assert_eq!(follow_name(|_| link.clone()), link);
+        }
+    }
+}

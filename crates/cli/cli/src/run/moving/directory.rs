@@ -29,7 +29,9 @@ impl State {
     /// Empties `--dir` of what only looks like the archive's job, which is then resumed from there.
     pub(super) fn release_directory(&self, root: &Path, is_only: bool) -> anyhow::Result<()> {
         let Some(layout) = self.layout.as_ref().filter(|_| self.archive.is_some()) else { return Ok(()) };
-        let is_in_root = |it: &Record| it.working_directory.as_ref().is_some_and(|it| require_directory(root, it.as_ref()).is_ok());
+        let is_in_root = |it: &Record| {
+            it.working_directory.as_ref().is_some_and(|it| require_directory(root, it.as_ref()).is_ok())
+        };
         let Some(note) = self.record().filter(is_in_root) else { return Ok(()) };
         let unwritable = || format!("cannot write in {}", layout.0.display());
         let look = || {
@@ -47,7 +49,10 @@ impl State {
             Owner::FormerSelf => {
                 // The directories and the ports of hosts that ssh reaches follow from the second and the third.
                 let stale = [layout.config(), layout.hosts_name(), layout.local_key()];
-                stale.iter().try_for_each(|it| folder::remove(it)).and_then(|()| records::forget_ledger(layout))
+                stale
+                    .iter()
+                    .try_for_each(|it| folder::remove(it))
+                    .and_then(|()| records::forget_ledger(layout))
             }
             Owner::Nobody => {
                 let stale = [layout.exit_code_pending(), layout.exit_code_returned(), layout.hosts_name()];
@@ -59,17 +64,28 @@ impl State {
             )),
         }
         .with_context(unwritable)?;
-        has_other_end().then(|| ended::forget(layout, note.job)).transpose().map(drop).with_context(unwritable)
+        has_other_end()
+            .then(|| ended::forget(layout, note.job))
+            .transpose()
+            .map(drop)
+            .with_context(unwritable)
     }
 }
 
 /// `here` is the record in `--dir`, and `note` that in the archive of the job in `root`.
-fn find_owner(layout: &Layout, (here, note): (&Record, &Record), root: &Path, is_only: bool) -> anyhow::Result<Owner> {
+fn find_owner(
+    layout: &Layout,
+    (here, note): (&Record, &Record),
+    root: &Path,
+    is_only: bool,
+) -> anyhow::Result<Owner> {
     let name = |it: &Record| Moves::name_of(it.moves.as_ref(), it.job);
     let was_in_root = here.working_directory.as_ref().is_none_or(|it| Path::new(it) == root);
     if here.job != note.job {
         // A later job of one copy counts that number among the finished ones.
-        let is_misjudged = note.earlier_job(here.job).is_some() && !here.is_over() && here.working_directory != note.working_directory;
+        let is_misjudged = note.earlier_job(here.job).is_some()
+            && !here.is_over()
+            && here.working_directory != note.working_directory;
         return Ok(if is_misjudged && !was_in_root { Owner::OtherCopy } else { Owner::Usual });
     }
     if here.moves == note.moves || (here.is_over() && note.is_over()) {
@@ -77,15 +93,25 @@ fn find_owner(layout: &Layout, (here, note): (&Record, &Record), root: &Path, is
     }
     let homes = |it: &Record| it.moves.clone().map(|it| it.homes).unwrap_or_default();
     let is_ancestor = homes(note).starts_with(&homes(here));
-    let has_come_along = layout.find_config()?.is_some_and(|it| require_directory(&layout.0, &it.layout.0).is_err())
-        && !Arrival::is_in_other_run(&layout.0.canonicalize()?, root, name(here));
+    let has_come_along =
+        layout.find_config()?.is_some_and(|it| require_directory(&layout.0, &it.layout.0).is_err())
+            && !Arrival::is_in_other_run(&layout.0.canonicalize()?, root, name(here));
     let is_saved = here.is_suspended && here.is_archived();
     let is_inside = layout.0.canonicalize()?.starts_with(root);
     Ok(match () {
         () if here.is_over() => Owner::Nobody,
         // The archive is the older of the two, which the start decision refuses.
-        () if was_in_root && homes(here).starts_with(&homes(note)) && name(here) == name(note) => Owner::Usual,
-        () if is_ancestor && (name(here) == name(note) || has_come_along || is_inside || (is_saved && (is_only || was_in_root))) => Owner::FormerSelf,
+        () if was_in_root && homes(here).starts_with(&homes(note)) && name(here) == name(note) => {
+            Owner::Usual
+        }
+        () if is_ancestor
+            && (name(here) == name(note)
+                || has_come_along
+                || is_inside
+                || (is_saved && (is_only || was_in_root))) =>
+        {
+            Owner::FormerSelf
+        }
         () if was_in_root && is_saved => Owner::Nobody,
         () => Owner::OtherCopy,
     })
@@ -114,4 +140,27 @@ pub(crate) fn disown_hosts_of_original(layout: &Layout) -> io::Result<()> {
         std::fs::rename(draft, home)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_copied_directory_gives_up_its_folders_on_the_hosts() {
+        let top = tempfile::tempdir().unwrap();
+        let [first, copy, renamed] = ["first", "copy", "renamed"].map(|it| Layout(top.path().join(it)));
+        cutline_private::create_file(&first.local_key())
+            .and(cutline_private::create_file(&first.hosts_name()))
+            .unwrap();
+        disown_hosts_of_original(&first).unwrap();
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([&first.0, &copy.0]).status().unwrap().success()
+        );
+        std::fs::rename(&first.0, &renamed.0).unwrap();
+        for (layout, keeps) in [(copy, false), (renamed, true)] {
+            disown_hosts_of_original(&layout).unwrap();
+            assert_eq!([layout.hosts_name(), layout.local_key()].map(|it| it.exists()), [keeps; 2]);
+        }
+    }
 }

@@ -7,6 +7,7 @@
 mod checks;
 mod commands;
 mod directory;
+mod note;
 mod old_names;
 
 use super::start::identity::require_directory;
@@ -38,7 +39,9 @@ pub(super) struct Stay {
 
 impl Drop for Stay {
     fn drop(&mut self) {
-        let is_new = |now: &Record| self.first.as_ref().is_none_or(|it| (it.job, it.position()) != (now.job, now.position()));
+        let is_new = |now: &Record| {
+            self.first.as_ref().is_none_or(|it| (it.job, it.position()) != (now.job, now.position()))
+        };
         if !self.may_be_late && self.state.record().is_some_and(|now| !now.may_be_running() && is_new(&now)) {
             self.lease.end_those_of_job();
         }
@@ -46,16 +49,27 @@ impl Drop for Stay {
 }
 
 /// `dir` is `None` in a Slurm step, whose directories are new, and for the command that `starts_step`.
-pub(super) fn take_in(run: &Run, (dir, archive): (Option<&Path>, Option<&Path>), starts_step: bool) -> anyhow::Result<Option<Stay>> {
+pub(super) fn take_in(
+    run: &Run,
+    (dir, archive): (Option<&Path>, Option<&Path>),
+    starts_step: bool,
+) -> anyhow::Result<Option<Stay>> {
     let Ok(root) = std::env::current_dir() else { return Ok(None) };
     let absolute = |path: Option<&Path>| path.map(std::path::absolute).transpose();
     let state = State { layout: absolute(dir)?.map(Layout), archive: absolute(archive)?.map(Archive) };
     // ssh refuses its own settings in a user namespace.
     let may_share = super::ssh::Hosts::find(run)?.is_none();
-    let job = state.archive.as_ref().map(|it| &it.0).or(state.layout.as_ref().map(|it| &it.0)).cloned().unwrap_or_default();
+    let job = state
+        .archive
+        .as_ref()
+        .map(|it| &it.0)
+        .or(state.layout.as_ref().map(|it| &it.0))
+        .cloned()
+        .unwrap_or_default();
     let lead = |names: OldNames| names.lead(&job, starts_step);
     let mut lease = None;
-    while let Some((record, arrival)) = (!run.fresh).then(|| state.find_arrival(&root)).transpose()?.flatten() {
+    while let Some((record, arrival)) = (!run.fresh).then(|| state.find_arrival(&root)).transpose()?.flatten()
+    {
         super::configure::check_names(run)?;
         let moves = add_home(&record, &arrival)?;
         let names = OldNames::find(Some(&moves), &root, may_share);
@@ -70,7 +84,8 @@ pub(super) fn take_in(run: &Run, (dir, archive): (Option<&Path>, Option<&Path>),
         match DirLock::take(&state.lock_directory()) {
             // Another node of the job may have done it all meanwhile.
             Ok(_lock) if state.find_arrival(&root)?.is_some_and(|(_, it)| it.journal == arrival.journal) => {
-                let arrival = Arrival { earlier: moves.former_paths().map(PathBuf::from).collect(), ..arrival };
+                let arrival =
+                    Arrival { earlier: moves.former_paths().map(PathBuf::from).collect(), ..arrival };
                 if !arrival.is_checked() {
                     state.check_may_move(&record, &arrival, is_only)?;
                     state.check_snapshot(&record)?;
@@ -222,4 +237,3 @@ fn add_home(record: &Record, arrival: &Arrival) -> anyhow::Result<Moves> {
     }
     Ok(moves)
 }
-

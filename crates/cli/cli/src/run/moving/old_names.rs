@@ -8,6 +8,7 @@
 //! If the user has made the directory `NAME.switch`, each copy makes the link in a mount namespace of its own, so that
 //! they can run side by side. journal/old-names.md has the reasons.
 
+use super::note::Note;
 use crate::refusal::Refusal;
 use crate::run::start::identity::require_directory;
 use anyhow::{Context, bail};
@@ -20,13 +21,11 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 
 const HERE: &str = "here";
-/// Has the old paths for the directory's later jobs, which may find them in its files.
-const NOTE: &str = ".cutline.old-names";
 
 pub(super) struct OldNames {
     root: PathBuf,
@@ -39,7 +38,8 @@ impl OldNames {
     /// For the job with these `moves`, or a later one in `root`. Nothing is changed.
     pub(super) fn find(moves: Option<&Moves>, root: &Path, may_share: bool) -> anyhow::Result<Self> {
         let own = BTreeSet::from_iter(moves.into_iter().flat_map(Moves::former_paths).map(String::from));
-        let paths = &own | &read_note(root).with_context(|| format!("cannot read {NOTE}"))?;
+        let note = Note::of(root);
+        let paths = &own | &note.read().with_context(|| format!("cannot read {}", note.path.display()))?;
         let mut names = Self { root: root.into(), paths: paths.clone(), ends: Vec::new() };
         for path in paths {
             let Err(error) = names.add(path.as_ref(), may_share) else { continue };
@@ -50,7 +50,7 @@ impl OldNames {
                 true => Refusal::usage(format!("the job knows its directory as {path}, and {cause}"), hint),
                 false => Refusal::usage(
                     format!("an earlier job knew this directory as {path}, and {cause}"),
-                    format!("{hint}; or remove {NOTE}, if no file here has that path in it"),
+                    format!("{hint}; or remove {}, if no file here has that path in it", note.path.display()),
                 ),
             });
         }
@@ -59,7 +59,9 @@ impl OldNames {
 
     fn add(&mut self, path: &Path, may_share: bool) -> anyhow::Result<()> {
         let end = end_of(path, &self.root)?;
-        if self.ends.iter().any(|(known, _)| *known == end) || (!is_reserved(&end) && self.is_reached_by(&end)) {
+        if self.ends.iter().any(|(known, _)| *known == end)
+            || (!is_reserved(&end) && self.is_reached_by(&end))
+        {
             return Ok(());
         }
         let name = end.display();
@@ -67,14 +69,18 @@ impl OldNames {
             let hint = match path.is_symlink() {
                 true => "remove that link".into(),
                 false => format!(
-                    "rename it, as with `mv {name} {name}.0`, and for copies that run side by side, also `mkdir {name}.switch`"
+                    "rename it while no job runs there, as with `mv {name} {name}.0`, and for copies that run side by side, also `mkdir {name}.switch`"
                 ),
             };
             bail!(Refusal::usage("that is another one", hint));
         }
-        let (link, is_asked) = (door_of(&end).join(HERE), cutline_private::is_own_directory(&end.with_added_extension("switch")));
+        let (link, is_asked) = (
+            door_of(&end).join(HERE),
+            cutline_private::is_own_directory(&end.with_added_extension("switch")),
+        );
         unless_absent(cutline_private::check_directory(&door_of(&end)))?;
-        let is_shared = is_asked && may_share && !self.is_reached_by(&link) && cutline_private::are_namespaces_allowed();
+        let is_shared =
+            is_asked && may_share && !self.is_reached_by(&link) && cutline_private::are_namespaces_allowed();
         if !is_shared && link.try_exists()? && !self.is_reached_by(&link) {
             bail!(in_use(&end));
         }
@@ -106,11 +112,18 @@ impl OldNames {
                 )
             })?;
         }
-        let ends = |is_shared| self.ends.iter().filter(move |it| it.1 == is_shared && !starts_step).map(|it| &it.0);
+        let ends =
+            |is_shared| self.ends.iter().filter(move |it| it.1 == is_shared && !starts_step).map(|it| &it.0);
         for end in ends(false) {
-            if !lease.take(door_of(end)).with_context(|| format!("cannot write in {}", door_of(end).display()))? {
+            if !lease
+                .take(door_of(end))
+                .with_context(|| format!("cannot write in {}", door_of(end).display()))?
+            {
                 let Refusal { cause, hint, .. } = in_use(end);
-                bail!(Refusal::usage(format!("the job knows its directory as {}, and {cause}", end.display()), hint));
+                bail!(Refusal::usage(
+                    format!("the job knows its directory as {}, and {cause}", end.display()),
+                    hint
+                ));
             }
         }
         if ends(true).next().is_some() {
@@ -122,19 +135,9 @@ impl OldNames {
             })
             .context("cannot make a mount namespace for this copy")?;
         }
-        self.write_note().with_context(|| format!("cannot write {NOTE}"))?;
+        let note = Note::of(&self.root);
+        note.write(&self.paths).with_context(|| format!("cannot write {}", note.path.display()))?;
         Ok(lease)
-    }
-
-    fn write_note(&self) -> io::Result<()> {
-        if read_note(&self.root)? == self.paths {
-            return Ok(());
-        }
-        let directory = self.root.join(NOTE);
-        let draft = directory.join(format!("{:016x}", RandomState::new().hash_one(())));
-        let mut file = cutline_private::create_file(&draft)?;
-        file.write_all(&serde_json::to_vec(&self.paths)?).and_then(|()| file.sync_data())?;
-        fs::rename(draft, directory.join("list")).and_then(|()| cutline_private::sync_directory(&directory))
     }
 }
 
@@ -159,19 +162,26 @@ impl Lease {
         cutline_private::create_file(&door.join(&self.own))?;
         self.doors.push(door);
         // A command has been killed, and its directory has been moved or removed since.
-        let is_stale = |target: PathBuf| target != self.root && (target.is_symlink() || target.try_exists().is_ok_and(|it| !it));
+        let is_stale = |target: PathBuf| {
+            target != self.root && (target.is_symlink() || target.try_exists().is_ok_and(|it| !it))
+        };
         if link.read_link().is_ok_and(is_stale) {
             unless_absent(fs::remove_file(&link))?;
         }
         match symlink(&self.root, &link) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(require_directory(&self.root, &link).is_ok()),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                Ok(require_directory(&self.root, &link).is_ok())
+            }
             made => made.map(|()| true),
         }
     }
 
     /// For a job that has stopped. Its commands that were killed have left their marks.
     pub(super) fn end_those_of_job(&self) {
-        self.doors.iter().flat_map(|door| marks(door, &self.of_job).unwrap_or_default()).for_each(|it| _ = fs::remove_file(it));
+        self.doors
+            .iter()
+            .flat_map(|door| marks(door, &self.of_job).unwrap_or_default())
+            .for_each(|it| _ = fs::remove_file(it));
     }
 }
 
@@ -179,9 +189,14 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         for door in &self.doors {
-            let (link, is_unused) = (door.join(HERE), || marks(door, &self.of_root).is_ok_and(|it| it.is_empty()));
+            let (link, is_unused) =
+                (door.join(HERE), || marks(door, &self.of_root).is_ok_and(|it| it.is_empty()));
             let _ = fs::remove_file(door.join(&self.own));
-            if is_unused() && link.read_link().is_ok_and(|it| it == self.root) && fs::remove_file(&link).is_ok() && !is_unused() {
+            if is_unused()
+                && link.read_link().is_ok_and(|it| it == self.root)
+                && fs::remove_file(&link).is_ok()
+                && !is_unused()
+            {
                 // Another command has come in that instant.
                 let _ = symlink(&self.root, &link);
             }
@@ -191,7 +206,9 @@ impl Drop for Lease {
 
 fn marks(door: &Path, start: &str) -> io::Result<Vec<PathBuf>> {
     let all = cutline_undo::disk::entries(door)?.into_iter().map(|it| it.path);
-    Ok(all.filter(|it| it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes()))).collect())
+    Ok(all
+        .filter(|it| it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes())))
+        .collect())
 }
 
 fn in_use(end: &Path) -> Refusal {
@@ -203,12 +220,19 @@ fn in_use(end: &Path) -> Refusal {
     };
     Refusal::usage(
         format!("the copy in {} is using that name", holder.display()),
-        format!("wait until it has stopped, or remove {} if it has been killed; {side_by_side}", link.display()),
+        format!(
+            "wait until it has stopped, or remove {} if it has been killed; {side_by_side}",
+            link.display()
+        ),
     )
 }
 
-fn door_of(end: &Path) -> PathBuf {
-    end.with_file_name(OsString::from_iter([".".as_ref(), end.file_name().unwrap_or_default(), ".cutline".as_ref()]))
+pub(super) fn door_of(end: &Path) -> PathBuf {
+    end.with_file_name(OsString::from_iter([
+        ".".as_ref(),
+        end.file_name().unwrap_or_default(),
+        ".cutline".as_ref(),
+    ]))
 }
 
 /// It is relative, so that it outlasts a renaming of the directory above.
@@ -243,7 +267,12 @@ fn end_of(path: &Path, root: &Path) -> io::Result<PathBuf> {
         let Some(link) = link.filter(|it| *it != path || !is_reserved(it)) else {
             let above = parent(&path).canonicalize().unwrap_or_else(|_| parent(&path).into());
             let end = path.file_name().map_or_else(|| path.canonicalize(), |name| Ok(above.join(name)))?;
-            return end.ancestors().skip(1).filter(|it| !root.starts_with(it)).try_for_each(check_not_seized).map(|()| end.clone());
+            return end
+                .ancestors()
+                .skip(1)
+                .filter(|it| !root.starts_with(it))
+                .try_for_each(check_not_seized)
+                .map(|()| end.clone());
         };
         path = moved(&path, link, &link.with_file_name(link.read_link()?)).expect("it begins with the link");
     }
@@ -255,10 +284,4 @@ fn check_not_seized(directory: &Path) -> io::Result<()> {
     let Some(status) = unless_absent(directory.symlink_metadata())? else { return Ok(()) };
     let is_open = parent(directory).metadata()?.mode() & 0o002 != 0;
     if is_open { cutline_private::check_owner(status.uid(), directory) } else { Ok(()) }
-}
-
-fn read_note(root: &Path) -> io::Result<BTreeSet<String>> {
-    let directory = root.join(NOTE);
-    let bytes = cutline_private::is_own_directory(&directory).then(|| unless_absent(cutline_private::read_file(&directory.join("list"))));
-    bytes.transpose()?.flatten().map_or(Ok(BTreeSet::new()), |it| Ok(serde_json::from_slice(&it)?))
 }

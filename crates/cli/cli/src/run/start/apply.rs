@@ -100,7 +100,10 @@ fn resume(config: &mut Config, run: &Run, known: &Record, how: Resume) -> anyhow
     let shared = config.places_with_key(known.job, &known.secret, "").claim_temporary();
     if let Some(directory) = shared.context("cannot write in $TMPDIR")? {
         bail!(Refusal::usage(
-            format!("another copy of this job uses {} as its $TMPDIR, with the same process ids", directory.display()),
+            format!(
+                "another copy of this job uses {} as its $TMPDIR, with the same process ids",
+                directory.display()
+            ),
             "set TMPDIR to a directory of this copy's own",
         ));
     }

@@ -19,7 +19,9 @@ impl FileManager {
         let strict = journal.clone().stopping_if_taken(true).excluding(self.layout.excluded());
         let written = || outputs::written_by(journal, list.snapshot);
         cutline_undo::check_taken_since(journal, list.snapshot)
-            .and_then(|()| cutline_undo::check_records(&strict, list.snapshot, list.incarnation, Some(&written)))
+            .and_then(|()| {
+                cutline_undo::check_records(&strict, list.snapshot, list.incarnation, Some(&written))
+            })
             .map_err(|error| match error {
                 RollbackError::Taken(_) => io::Error::other(error.cause()),
                 error => io::Error::other(without_advice(&error)),
@@ -29,15 +31,27 @@ impl FileManager {
         let inputs = Vec::from_iter(received.inputs.iter().filter(|it| is_guarded(&&*it.real)));
         let changed = inputs.iter().filter(|read| {
             // One that only grows is as good as it was.
-            let is_as_read = |now: Status| now.modified_ns() == read.modified_ns || now.size_bytes() > read.size_bytes;
+            let is_as_read =
+                |now: Status| now.modified_ns() == read.modified_ns || now.size_bytes() > read.size_bytes;
             identity_of(&read.real) != Some(read.file) || !Status::at(&read.real).is_ok_and(is_as_read)
         });
-        let names = if received.waiting.is_empty() { Default::default() } else { journal.changed_since(list.snapshot)?.paths };
-        let waiting = names.iter().filter(|it| identity_of(it).is_some_and(|it| received.waiting.contains(&it)));
-        let mut delivered = received.used_up.iter().chain(waiting).map(|it| &**it).chain(changed.map(|it| &*it.real));
+        let names = if received.waiting.is_empty() {
+            Default::default()
+        } else {
+            journal.changed_since(list.snapshot)?.paths
+        };
+        let waiting =
+            names.iter().filter(|it| identity_of(it).is_some_and(|it| received.waiting.contains(&it)));
+        let mut delivered =
+            received.used_up.iter().chain(waiting).map(|it| &**it).chain(changed.map(|it| &*it.real));
         if let Some(path) = delivered.find(is_guarded) {
-            return Err(io::Error::other(format!("another program has changed {} while it stopped", path.display())));
+            return Err(io::Error::other(format!(
+                "another program has changed {} while it stopped",
+                path.display()
+            )));
         }
-        Ok(Vec::from_iter(inputs.iter().filter(|it| it.real.starts_with(&list.root)).map(|it| it.real.to_path_buf())))
+        Ok(Vec::from_iter(
+            inputs.iter().filter(|it| it.real.starts_with(&list.root)).map(|it| it.real.to_path_buf()),
+        ))
     }
 }

@@ -4,6 +4,7 @@
 //! machines each block has a directory of its own. On one, the real `$TMPDIR` belongs to the first copy that comes, until that is over.
 
 use super::Arrival;
+use crate::agent::copied_directory::is_same;
 use crate::agent::undo_log::unless_absent;
 use crate::places::{Domain, HIDDEN_PREFIX, Layout, Places};
 use cutline_protocol::JobId;
@@ -27,7 +28,8 @@ impl Places {
     pub fn claim_temporary(&self) -> io::Result<Option<PathBuf>> {
         let Some(job) = self.moved_job() else { return Ok(None) };
         let layout = Layout::find(self);
-        let (Some(journal), Some(temporary)) = (layout.journal(Domain::Shared), &layout.real_temporary) else {
+        let (Some(journal), Some(temporary)) = (layout.journal(Domain::Shared), &layout.real_temporary)
+        else {
             return Ok(None);
         };
         let Some(path) = temporary.path.as_deref().filter(|it| it.is_dir()) else { return Ok(None) };
@@ -63,7 +65,9 @@ fn is_lapsed(link: &Path) -> bool {
 }
 
 fn claim(link: &Path, journal: &Path) -> io::Result<bool> {
-    if is_lapsed(link) {
+    // The run may have been renamed since it made the link.
+    let is_outdated = link.read_link().is_ok_and(|it| it != journal) && is_same(link, journal);
+    if is_lapsed(link) || is_outdated {
         unless_absent(std::fs::remove_file(link))?;
     }
     match std::os::unix::fs::symlink(journal, link) {
