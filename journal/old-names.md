@@ -27,6 +27,8 @@ Only the third loses no data. `spinup` leads to `.spinup.cutline/here`, and `her
 Locks were rejected for that, since Lustre's may hold on one client only. After a kill the link leads to the run until the job next stops.
 While a command runs, the old name is a way to the run, and nothing short of a namespace changes that. If the name is taken away then, the next snapshot or the end stops the job with 65.
 
+Since the name goes dead, the job's own symbolic links that hold it are given the new path, at the move or when they are made. Either text leads to the same file then.
+
 The note for later jobs first lay in the run's directory, where ten tests found it as a file that `mpirun` does not leave. It now lies beside the directory.
 
 ## Ensembles, and sites without user namespaces

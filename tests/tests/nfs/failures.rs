@@ -25,6 +25,7 @@ macro_rules! on_both_versions {
 
 on_both_versions!(
     a_client_is_killed,
+    a_run_is_renamed_and_copied_behind_the_clients_caches,
     a_frozen_client_wakes_while_the_job_goes_on_without_it,
     a_client_that_was_cut_off_returns_after_the_end,
     the_server_restarts_and_then_a_client_is_lost,
@@ -58,6 +59,25 @@ fn a_client_is_killed(version: NfsVersion) {
     cluster.assert_as_plain();
     // B2782
     assert!(!cluster.stderr().contains("open or locked"));
+}
+
+fn a_run_is_renamed_and_copied_behind_the_clients_caches(version: NfsVersion) {
+    let model = r#"top=$PWD; for n in $(seq 0 11); do until [ -e $TEST_CUES/step.$n ] || [ -e $TEST_CUES/hurry ]; do sleep .5; done
+        echo $n >>$top/log.$PMI_RANK; echo "step $n "; done"#;
+    let mut cluster =
+        NfsCluster::running_in("first", &Workload::new(2, "bash").arg("-ec").arg(model), version);
+    cluster.move_to("second", "mv first second");
+    cluster.steps(2);
+    cluster.move_to("member", "cp -a second member; mv second original; mkdir second.switch");
+    let survey = "cd original; find . -type f -exec cksum {} + | sort";
+    let (before, victim) = (cluster.on_server(survey), cluster.worker());
+    cluster.snapshot();
+    cluster.steps(2);
+    cluster.kill(victim);
+    cluster.is_restored();
+    cluster.finish_without(&[victim]);
+    cluster.on_server("seq 0 11 | cmp member/log.0 && cmp member/log.0 member/log.1");
+    assert_eq!(before, cluster.on_server(survey));
 }
 
 fn a_frozen_client_wakes_while_the_job_goes_on_without_it(version: NfsVersion) {

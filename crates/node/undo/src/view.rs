@@ -6,7 +6,7 @@
 use crate::attributes::Attributes;
 use crate::bytes;
 use crate::disk::{entries, read_or_zeros};
-use crate::identity::{FileId, Inode, magic_link};
+use crate::identity::{FileId, Inode, Status, magic_link};
 use crate::journal::Journal;
 use crate::notes::Note;
 use crate::parallel::lock;
@@ -273,6 +273,13 @@ impl View {
             }
         }
         Ok(is_directory && !deleted.contains(&id))
+    }
+
+    /// [`Contents::shown`] for a file that the job has not changed since the cut. This reads no records.
+    pub fn shown_now(&self, file: &Inode, now: Status) -> (u64, u64, Option<u64>) {
+        let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
+        let born_ns = numbers.birth((now.inode().1, now.born_ns()));
+        (self.journal.shown_changed_ns(file, now), numbers.shown(file.id, now.inode()), born_ns)
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {

@@ -15,7 +15,7 @@ use anyhow::{Context, bail};
 use cutline_private::Missing;
 use cutline_protocol::moves::Moves;
 use cutline_undo::disk::{parent, unless_absent};
-use cutline_undo::identity::{hash_path, moved};
+use cutline_undo::identity::{Status, hash_path, moved};
 use rustix::mount::{MountFlags, mount};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -79,6 +79,7 @@ impl OldNames {
             cutline_private::is_own_directory(&end.with_added_extension("switch")),
         );
         unless_absent(cutline_private::check_directory(&door_of(&end)))?;
+        refresh(&link);
         let is_shared =
             is_asked && may_share && !self.is_reached_by(&link) && cutline_private::are_namespaces_allowed();
         if !is_shared && link.try_exists()? && !self.is_reached_by(&link) {
@@ -204,7 +205,13 @@ impl Drop for Lease {
     }
 }
 
+/// A network client may remember what a name was before another machine changed it.
+fn refresh(path: &Path) {
+    Vec::from_iter(path.ancestors().skip(1)).into_iter().rev().for_each(|it| _ = Status::fresh(it));
+}
+
 fn marks(door: &Path, start: &str) -> io::Result<Vec<PathBuf>> {
+    Status::fresh(door)?;
     let all = cutline_undo::disk::entries(door)?.into_iter().map(|it| it.path);
     Ok(all
         .filter(|it| it.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(start.as_bytes())))
@@ -260,6 +267,7 @@ fn reserve(end: &Path) -> io::Result<()> {
 fn end_of(path: &Path, root: &Path) -> io::Result<PathBuf> {
     let mut path = path.to_path_buf();
     for _ in 0..cutline_undo::reads::LINKS_MAX {
+        refresh(&path);
         let link = Vec::from_iter(path.ancestors()).into_iter().rev().find(|it| it.is_symlink());
         if let Some(link) = link {
             cutline_private::check_owner(link.symlink_metadata()?.uid(), link)?;
