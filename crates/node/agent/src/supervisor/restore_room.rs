@@ -4,7 +4,7 @@
 
 use super::{Process, SupervisorTask};
 use cutline_protocol::processes::Footprint;
-use cutline_protocol::{Epoch, RunFailure, Saving};
+use cutline_protocol::{Epoch, RunFailure, SaveFault, Saving};
 
 /// A child that is about to call `exec` passes, so a job that has no commit is refused only after so many in a row.
 const MISFITS_MAX: u32 = 3;
@@ -45,7 +45,7 @@ impl SupervisorTask {
         if !self.has_commit && self.misfits >= MISFITS_MAX {
             self.report_run_failure(RunFailure::Unsupported(reason.clone()));
         }
-        self.report_saving(epoch, Saving::Failed(reason));
+        self.report_saving(epoch, Saving::Failed(SaveFault::Other, reason));
     }
 }
 

@@ -51,7 +51,7 @@ pub(super) fn find(
         if has_read_lock(&now, id) {
             let listed = match &listed {
                 Some(listed) => listed,
-                None => listed.insert(outputs()?),
+                None => listed.insert(outputs(super::Listing::All)?),
             };
             held.extend(listed.contains(&*path).then(|| (id, RawPath::from(&now))));
         }

@@ -17,7 +17,7 @@ impl FileManager {
     /// Returns the files in the job's directory that the redone work is going to read again.
     pub(super) fn check_lost_work(&self, journal: &Journal, list: &MovingList) -> io::Result<Vec<PathBuf>> {
         let strict = journal.clone().stopping_if_taken(true).excluding(self.layout.excluded());
-        let written = || outputs::written_by(journal, list.snapshot);
+        let written = |which| outputs::written_by(journal, list.snapshot, which);
         cutline_undo::check_taken_since(journal, list.snapshot)
             .and_then(|()| {
                 cutline_undo::check_records(&strict, list.snapshot, list.incarnation, Some(&written))
