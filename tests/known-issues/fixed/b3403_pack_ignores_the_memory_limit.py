@@ -3,7 +3,10 @@
 under Slurm's `--mem`, that holds one rank with its snapshot, but not two. So the restore must be refused until a machine comes.
 
 `control` raises the limit, so that two ranks fit. It makes control groups below its own, and removes them."""
-import os, sys, tempfile, time
+import os
+import sys
+import tempfile
+
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from cluster import *
 from rig import broken, held

@@ -6,10 +6,12 @@ HDF5 do. Both do so ten times a second, and A loses up to four nodes. A must be 
 
 `control`: B reads a copy of its own.
 """
-import os, sys, time
+import os
+import sys
+import time
 
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from rig import Job, Plain, broken, build, fresh, held, void
+from rig import Job, broken, build, fresh, held, void
 
 os.environ["HOME"], cues, data = str(fresh()), fresh(), fresh()
 forcing, theirs = data / "forcing", data / ("copy" if "control" in sys.argv else "forcing")
@@ -38,7 +40,7 @@ a, b = Job(*line), Job(options, f"-n 2 {program} {theirs} {cues}/end")
 a.until(lambda: all(it.out.read_text().count("started") == 2 for it in (a, b))) and a.ask("snapshot").returncode == 0 or void(a.said())
 for loss in range(4):
     time.sleep(2), a.destroy(a.rank(0)["node"])
-    if not a.until(lambda: a.events("restore_finished")[loss:] and a.events("redundancy_restored")[loss:], 30):
+    if not a.until(lambda loss=loss: a.events("restore_finished")[loss:] and a.events("redundancy_restored")[loss:], 30):
         break
 print(f"{loss + 1} losses")
 (cues / "end").touch()

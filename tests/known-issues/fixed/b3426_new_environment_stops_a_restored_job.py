@@ -6,7 +6,10 @@ Then somebody clones the environment by hard links. No byte, size, mode or time 
 
 `control`: the libraries have 1 MB each.
 """
-import os, shutil, subprocess, sys
+import os
+import shutil
+import subprocess
+import sys
 
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 from rig import Job, broken, build, fresh, held, void

@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import lab, rig  # noqa: E401, E402
+import lab
+import rig
 
 MODEL = lab.python(f"""
 import shutil

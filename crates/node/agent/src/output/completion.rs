@@ -7,7 +7,7 @@ use super::text::Stream;
 use super::{pipeline, sink, srun};
 use crate::Archive;
 use cutline_protocol::{Incarnation, Record};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::os::fd::AsFd;
@@ -39,17 +39,25 @@ pub fn complete_output(
         return Ok(None);
     }
     pipeline::wait_until_passed_on(out, &file.path);
-    let mut printed = Lines::of(File::open(&file.path)?)?;
-    let (mut output, mut count) = (BufWriter::new(File::from(out.try_clone_to_owned()?)), 0);
+    let mut ranks = Vec::new();
     for rank in 0.. {
-        let log = match File::open(logs.join(format!("rank-{rank}.out"))) {
+        let path = logs.join(format!("rank-{rank}.out"));
+        match path.metadata() {
             // The scripts of `--beside` follow the ranks. Of logs that are not here the user has been told.
             Err(error) if error.kind() == io::ErrorKind::NotFound && rank >= record.shape.ranks => break,
             Err(error) if error.kind() == io::ErrorKind::NotFound && !was_diverted => continue,
-            log => log?,
+            found => found?,
         };
-        let label = if is_labelled { format!("{rank}: ") } else { String::new() };
-        count += printed.write_missing(log, &label, &mut output)?;
+        ranks.push((path, if is_labelled { format!("{rank}: ") } else { String::new() }));
+    }
+    let mut open_ends = BTreeSet::new();
+    for (path, label) in &ranks {
+        open_ends.extend(open_end(File::open(path)?, label)?);
+    }
+    let mut printed = Lines::of(File::open(&file.path)?, &open_ends)?;
+    let (mut output, mut count) = (BufWriter::new(File::from(out.try_clone_to_owned()?)), 0);
+    for (path, label) in &ranks {
+        count += printed.write_missing(File::open(path)?, label, &mut output)?;
     }
     output.flush()?;
     sink::sync(output.get_ref().as_fd())?;
@@ -63,10 +71,17 @@ struct Lines {
 }
 
 impl Lines {
-    fn of(file: impl io::Read) -> io::Result<Self> {
+    /// A line that follows one of the `open_ends` counts by itself too.
+    fn of(file: impl io::Read, open_ends: &BTreeSet<Vec<u8>>) -> io::Result<Self> {
+        let lengths = BTreeSet::from_iter(open_ends.iter().map(Vec::len));
         let mut this = Self { counts: HashMap::new(), ends_inside_a_line: false };
         for_each_line(file, "", |line| {
-            *this.counts.entry(xxh3_128(line)).or_default() += 1;
+            let mut rest = Some(line);
+            while let Some(line) = rest {
+                *this.counts.entry(xxh3_128(line)).or_default() += 1;
+                let mut splits = lengths.iter().rev().filter_map(|it| line.split_at_checked(*it));
+                rest = splits.find(|(start, _)| open_ends.contains(*start)).map(|(_, rest)| rest);
+            }
             this.ends_inside_a_line = !line.ends_with(b"\n");
             Ok(())
         })?;
@@ -97,6 +112,16 @@ impl Lines {
     }
 }
 
+/// The last line of a `log`, if that has no end.
+fn open_end(log: impl io::Read, label: &str) -> io::Result<Option<Vec<u8>>> {
+    let mut last = None;
+    for_each_line(log, label, |line| {
+        last = (!line.ends_with(b"\n")).then(|| line.to_vec());
+        Ok(())
+    })?;
+    Ok(last)
+}
+
 fn for_each_line(
     file: impl io::Read,
     label: &str,
@@ -117,8 +142,10 @@ fn each_line_is_added_as_often_as_it_is_missing() {
         ("a\nlost work\n", ["a\nb\n", "a\n"], "b\na\n"),
         ("a\nb", ["a\nbc\nd", ""], "\nbc\nd"),
         ("a\nb\nend of aend of b", ["a\nend of a", "b\nend of b"], ""),
+        ("a\ndoneb\n", ["a\nb\n", "done"], ""),
     ] {
-        let (mut lines, mut output) = (Lines::of(printed.as_bytes()).unwrap(), Vec::new());
+        let open_ends = logs.iter().filter_map(|it| open_end(it.as_bytes(), "").unwrap()).collect();
+        let (mut lines, mut output) = (Lines::of(printed.as_bytes(), &open_ends).unwrap(), Vec::new());
         logs.iter().for_each(|log| _ = lines.write_missing(log.as_bytes(), "", &mut output).unwrap());
         assert_eq!(output, added.as_bytes(), "{printed:?}");
     }

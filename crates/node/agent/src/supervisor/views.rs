@@ -13,7 +13,7 @@ use crate::worker::JobContext;
 use cutline_files::{OutputViews, PrintedFile, rank_of_view};
 use cutline_protocol::{Block, Launch, Rank};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
@@ -23,6 +23,7 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 
 pub(super) const PART: &str = "views";
+const EMPTY: &str = "empty";
 /// While the views stand still, or the disk is full.
 const POLL_DELAY: Duration = Duration::from_millis(2);
 
@@ -101,9 +102,12 @@ impl Views {
             log.flush()?;
             state.views.insert(view, (log, wanted));
         }
+        // As in a run that has never stopped, the first of several commands' files has all the lines.
+        let mut shown = BTreeSet::new();
         let here = |file: &OutputFile| {
             let inode = file.find_here(config.output_files.iter().any(|it| it.path == file.path))?;
-            Some(PrintedFile { path: (&file.path).into(), inode, view: view_of(file) })
+            let view = if shown.insert(file.streams) { view_of(file) } else { EMPTY.into() };
+            Some(PrintedFile { path: (&file.path).into(), inode, view })
         };
         let rank_files = config.rank_files.as_ref().and_then(|it| {
             cutline_private::create_output_directory(&it.directory)
@@ -120,7 +124,7 @@ impl Views {
         Ok(told)
     }
 
-    /// Comes before the block is prepared for a snapshot.
+    /// Comes before the news that the block is prepared for a snapshot.
     pub(super) fn stand_still(&self) -> (Standstill, SavedViews, Parts) {
         let mut state = self.lock();
         state.standstills += 1;
@@ -235,6 +239,7 @@ impl State {
             (None, Some((rank, is_error))) => {
                 Wanted { streams: [!is_error, is_error], only_rank: Some(Rank(rank)), ..Wanted::default() }
             }
+            (None, None) if view == EMPTY => Wanted::default(),
             (None, None) => return Err(io::ErrorKind::InvalidInput.into()),
         };
         let log = self.create(view);

@@ -4,6 +4,7 @@
 
 #![allow(non_upper_case_globals, reason = "the names of system calls are the C library's")]
 
+use super::input_replay::{is_written_by_job, monotonic_ns};
 use super::inputs::tell;
 use super::kernel::{Arguments, borrow, nap_ns, raw};
 use super::process::{has_job_ended, page, settings};
@@ -17,13 +18,23 @@ use rustix::fs::{Mode, OFlags};
 use std::ffi::CString;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 const POLL_NS: u64 = 500_000;
+/// A launcher takes about so long to pass a line on.
+const FRESH_NS: u64 = 100_000_000;
+
+/// When an update has last brought this process new lines, or 0 if it has met their end since.
+static FILLED_NS: AtomicU64 = AtomicU64::new(0);
 
 /// Whether the file at `path` is printed to, and so is nobody's input. Ask behind a shield.
 pub(super) fn is_printed_to(path: &Path) -> bool {
-    settings().output.view_of(path).is_some()
+    view_of(path).is_some()
+}
+
+/// A view has only what is printed. So once the job has written to the file itself, that is an output like any other.
+fn view_of(path: &Path) -> Option<String> {
+    settings().output.view_of(path).filter(|_| !is_written_by_job(path).unwrap_or(false))
 }
 
 /// Likewise for an open file.
@@ -51,14 +62,25 @@ pub(super) fn amend(number: c_long, arguments: Arguments, result: isize, again: 
             0
         }
         SYS_read | SYS_pread64 | SYS_readv | SYS_preadv | SYS_preadv2 | SYS_copy_file_range | SYS_splice
-            if result == 0 && update_open(a as RawFd) =>
+            if result == 0 =>
         {
-            again()
+            read_at_end(a as RawFd, again)
         }
-        SYS_sendfile if result == 0 && update_open(b as RawFd) => again(),
+        SYS_sendfile if result == 0 => read_at_end(b as RawFd, again),
         SYS_lseek if c as c_int >= SEEK_END && update_open(a as RawFd) => again(),
         _ => result,
     }
+}
+
+/// Lines that have only just come are followed by a real end. A program that prints what it reads would never meet one.
+fn read_at_end(fd: RawFd, again: impl Fn() -> isize) -> isize {
+    let Some(view) = shielded(|| open_view(fd)) else { return 0 };
+    let is_fresh = monotonic_ns().wrapping_sub(FILLED_NS.swap(0, SeqCst)) < FRESH_NS;
+    let result = if !is_fresh && update(&view, || ()).is_some() { again() } else { 0 };
+    if result > 0 {
+        FILLED_NS.store(monotonic_ns(), SeqCst);
+    }
+    result
 }
 
 fn shielded<T>(work: impl FnOnce() -> T) -> T {
@@ -75,7 +97,7 @@ fn view_for(fd: RawFd) -> Option<String> {
     with_room(|| {
         let inode = Status::glance(borrow(fd)).ok()?.inode();
         let is_likely = output.rank_files.is_some() || output.files.iter().any(|it| it.inode == inode);
-        is_likely.then(|| output.view_of(&kernel_name(borrow(fd)).ok()?))?
+        is_likely.then(|| view_of(&kernel_name(borrow(fd)).ok()?))?
     })
 }
 
@@ -102,6 +124,7 @@ fn update_open(fd: RawFd) -> bool {
 fn open(view: &str, flags: c_int) -> Option<isize> {
     update(view, || {
         page().has_views.store(true, SeqCst);
+        FILLED_NS.store(monotonic_ns(), SeqCst);
         let path = CString::new(path_of(view).into_os_string().into_vec()).expect("a path has no zero byte");
         let fd = raw(SYS_openat, [AT_FDCWD as usize, path.as_ptr() as usize, flags as usize, 0, 0, 0]);
         known::forget(fd as RawFd);

@@ -228,7 +228,7 @@ pub(in super::super) fn check_all() -> io::Result<()> {
 }
 
 /// None if the file is excluded.
-fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>> {
+pub(super) fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>> {
     let domain = known::domain_of(&kernel_name(file.fd.as_fd())?, file.file_system.medium());
     Ok(domain.map(|it| settings().layout.nearest(it).1))
 }

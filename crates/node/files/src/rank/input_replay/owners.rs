@@ -92,6 +92,14 @@ pub(super) fn may_ever_have_written(journal: &Journal, file: FileId) -> io::Resu
         || has_handled(journal, file)?)
 }
 
+/// Whether the job has changed the bytes of the file at `path`, in work that still counts.
+pub(in super::super) fn is_written_by_job(path: &Path) -> io::Result<bool> {
+    let Some(file) = Inode::open(path)? else { return Ok(false) };
+    let Some(journal) = edits::journal_of(&file)? else { return Ok(false) };
+    Ok(edits::is_being_written(&journal, file.id)?
+        || handling_of(&journal, file.id)? == Some(Handling::Written))
+}
+
 pub(super) fn has_outputs_in(journal: &Journal, path: &Path) -> io::Result<bool> {
     outputs_in(journal).map(|all| has_any_in(&all, path))
 }
