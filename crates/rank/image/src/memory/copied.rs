@@ -45,6 +45,10 @@ impl Copied {
             Arc::new(Copy::new(part.clone(), region.is_shared)?),
             MprotectFlags::from_bits_retain(region.traits as u32),
         );
+        // Memory that has been stretched beyond its size has no pages there, and those would pass for holes.
+        if region.is_shared {
+            rustix::io::pread(kernel::open(c"/proc/thread-self/mem")?, &mut [0], part.end as u64 - 1)?;
+        }
         // A private mapping of a file changes with the file, which no fence would stop.
         if region.is_shared && region.traits & traits::READ != 0 && part.len() > *budget_bytes {
             copy.missing_bytes().store(part.len(), SeqCst);
@@ -74,11 +78,13 @@ impl Copied {
     /// The restorer has filled only the pages that are not blank. Each is let go once it has been moved.
     pub(super) fn put_back(&self) -> io::Result<()> {
         let sharing = if self.copy.is_shared { MapFlags::SHARED } else { MapFlags::PRIVATE };
-        let (range, flags) = (self.range(), sharing | MapFlags::FIXED_NOREPLACE | MapFlags::NORESERVE);
+        let (range, flags) = (self.range(), sharing | MapFlags::FIXED_NOREPLACE);
         let (pagemap, mut room) = (kernel::open(c"/proc/self/pagemap")?, [0; STRETCH_PAGES]);
         // SAFETY: the image left this range out, and the kernel refuses if anything else has taken it.
         unsafe {
-            let start = mmap_anonymous(range.start as _, range.len(), READ_WRITE, flags)?;
+            let map = |flags| mmap_anonymous(range.start as _, range.len(), READ_WRITE, flags);
+            // The kernel may refuse to promise all of a mapping that is mostly holes.
+            let start = map(flags).or_else(|_| map(flags | MapFlags::NORESERVE))?;
             for stretch in aligned_pieces(self.copy.start..self.copy.start + range.len(), STRETCH_BYTES) {
                 let pages = stretch.clone().step_by(PAGE_BYTES).zip(look_up(&pagemap, &stretch, &mut room)?);
                 for (page, _) in pages.filter(|(_, entry)| *entry & TOUCHED != 0) {
