@@ -1,5 +1,6 @@
 //! Files on machines' own disks, while blocks move and journals are lost.
 
+mod commands;
 mod sharing;
 
 use crate::stage::{self, Node, Rank, Shelf, Stage};
@@ -131,6 +132,39 @@ fn other_files_in_the_directory_of_pythons_cache_are_rolled_back_and_travel() {
     }
     assert!(stage.path("case/__pycache__/a.cpython-311.pyc.1403").exists());
     assert!(stage.path("late/__pycache__/notes").exists());
+}
+
+#[test]
+fn a_cache_of_pythons_that_the_lost_work_has_removed_comes_back() {
+    for (is_shared, is_made_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let stage = Stage::with_inputs(0);
+        let mut node = if is_shared { stage.sharing_node() } else { stage.lone_node() };
+        let mut ranks = node.start(1, Epoch(0));
+        let ask = |rank: &mut Rank, orders: &[&str]| {
+            orders.iter().for_each(|order| drop(rank.ask(&order.replace("CACHE", "__pycache__"))));
+        };
+        let making = ["mkdir case", "mkdir case/CACHE", "append case/CACHE/a.pyc code"];
+        ask(&mut ranks[0], &making);
+        ask(&mut ranks[0], &["append case/CACHE/log early"]);
+        let piece = commit(&node, &mut ranks, 1);
+        ask(&mut ranks[0], &["remove case"]);
+        assert!(!stage.path("case").exists());
+        if is_made_again {
+            ask(&mut ranks[0], &making);
+            ask(
+                &mut ranks[0],
+                &["mkdir late", "mkdir late/CACHE", "append late/CACHE/b.pyc code", "remove late/CACHE"],
+            );
+        }
+        drop(ranks);
+
+        node.restore(Epoch(1), &piece).unwrap();
+        assert_eq!(fs::read_to_string(stage.path("case/__pycache__/a.pyc")).unwrap(), "code");
+        assert_eq!(fs::read_to_string(stage.path("case/__pycache__/log")).unwrap(), "early");
+        let names = Vec::from_iter(fs::read_dir(stage.path("case/__pycache__")).unwrap().flatten());
+        assert_eq!(names.len(), 2, "{names:?}");
+        assert!(!stage.path("late").exists());
+    }
 }
 
 fn run_failure(outcome: std::io::Result<()>) -> Option<RunFailure> {
@@ -516,11 +550,29 @@ fn files_with_several_names_move_from_disk_to_disk_and_back() {
     }
 }
 
+/// B3200.
+#[test]
+fn two_names_of_a_symbolic_link_are_one_link_on_the_next_disk() {
+    use std::os::unix::fs::MetadataExt;
+    let stage = Stage::with_inputs(0);
+    std::os::unix::fs::symlink("a", stage.path("new")).unwrap();
+    let node = stage.lone_node();
+    let mut ranks = node.start(1, Epoch(0));
+    ["rename new latest", "link latest kept"].iter().for_each(|it| drop(ranks[0].ask(it)));
+    let piece = commit(&node, &mut ranks, 1);
+    stage.replace_disk(0);
+    stage.lone_node().restore(Epoch(1), &piece).unwrap();
+    let [latest, kept] = ["latest", "kept"].map(|it| stage.path(it).symlink_metadata().unwrap());
+    assert!(latest.is_symlink() && latest.ino() == kept.ino());
+}
+
 #[test]
 fn a_block_does_not_move_to_where_an_input_that_it_has_changed_has_another_name() {
     for (orders, has_twin, moves) in [
         (&["append a more"][..], true, false),
-        (&["append new state", "rename new a"], true, false),
+        (&["append new state", "rename new a"], true, true),
+        (&["remove a"], true, true),
+        (&["append a more", "append new state", "rename new a"], true, false),
         (&["append a more", "remove a"], true, false),
         (&["rename a c", "append c more"], true, false),
         (&["append b more", "open a", "read"], true, true),
