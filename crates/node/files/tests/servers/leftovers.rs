@@ -99,6 +99,23 @@ fn the_time_that_a_client_reports_late_does_not_reach_the_restored_file() {
     }
 }
 
+/// B3462.
+#[test]
+fn an_open_output_that_has_lost_the_only_name_that_the_job_has_used_comes_back_under_all() {
+    let Some(client) = Client::with("attr_timeout=0") else { return };
+    fs::hard_link(client.on_server("b"), client.on_server("x/far")).unwrap();
+    let (before, twins) = (client.stage.tree(), client.stage.twins());
+    let (node, piece) = lose(&client.stage, "stat a", "edit b; put 0 lost; remove b");
+    // That file system removes its placeholder only some time after the rank's end.
+    let is_placeholder = |it: fs::DirEntry| cutline_undo::search::is_placeholder(&it.path());
+    while fs::read_dir(client.on_server("")).unwrap().flatten().any(is_placeholder) {
+        std::thread::yield_now();
+    }
+    restore((node, piece));
+    client.stage.assert_tree(&before, "after the rollback");
+    assert_eq!(client.stage.twins(), twins);
+}
+
 /// B3205.
 #[test]
 fn a_directory_whose_removal_has_failed_is_moved_back() {

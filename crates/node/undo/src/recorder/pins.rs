@@ -7,7 +7,7 @@
 use crate::disk::{
     is_first, open_or_create, open_uncached, parent, read_or_zeros, unless_absent, write_all_at,
 };
-use crate::identity::{FileId, FileSystem, Inode, kernel_name};
+use crate::identity::{FileId, FileSystem, Inode};
 use crate::journal::Journal;
 use crate::record::Key;
 use crate::records::Records;
@@ -53,11 +53,7 @@ pub(crate) struct Pinned {
 impl Pinned {
     /// None unless the file is recorded and has at most one name. A copy could not stand for the others.
     pub(crate) fn find(journal: &Journal, file: &Inode<impl AsFd>) -> io::Result<Option<Self>> {
-        let (status, mut name_count) = journal.count_names(file)?;
-        // The agent opens a file by its pin, which that count takes for one more link of the journal's.
-        if kernel_name(file.fd.as_fd())?.starts_with(&journal.directory) {
-            name_count = status.links() - journal.count_pins(file, status.links())?;
-        }
+        let (status, name_count) = journal.count_names(file)?;
         let (mut epochs, mut len_bytes) = (Vec::new(), 0);
         for records in journal.epochs_from(Epoch(0))? {
             match records.original(file.id)?.flatten() {

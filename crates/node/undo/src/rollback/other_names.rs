@@ -30,11 +30,15 @@ pub(super) fn record(
     // By device and inode number: how many names each has, and those that have been found.
     let (mut sought, mut start) = (BTreeMap::<_, (usize, Vec<PathBuf>)>::new(), None);
     for plan in plans.iter().filter(|it| it.has_unknown_names() && ownership.was_left_open(it.id)) {
-        let Some((name, _)) = names.tree.occupants.iter().find(|(_, it)| it.id == plan.id) else { continue };
-        let path = names.tree.path_of(name);
-        if let Some(file) = Inode::open(&path)?.filter(|it| it.file_system.accepts_stale_writes()) {
+        let present = names.tree.occupants.iter().find(|(_, it)| it.id == plan.id);
+        let present = present.map(|(name, _)| names.tree.path_of(name));
+        // The job may have removed the only name that it has used.
+        let mut ways =
+            present.iter().cloned().chain(names.past.epochs.iter().flat_map(|it| it.pins(plan.id)));
+        let file = ways.find_map(|it| Inode::expect(&it, plan.id).ok());
+        if let Some(file) = file.filter(|it| it.file_system.accepts_stale_writes()) {
             sought.insert(file.glance.inode(), (journal.count_names(&file)?.1 as usize, Vec::new()));
-            start.get_or_insert(path);
+            start.get_or_insert(present.unwrap_or_else(|| plan.path(names)));
         }
     }
     let (Some(start), sought) = (start, RefCell::new(sought)) else { return Ok(false) };
