@@ -57,11 +57,13 @@ pub struct NodeReport {
     /// How its share of the last rehearsal has ended.
     pub rehearsed: Option<(Stamp, Result<(), crate::RehearsalFault>)>,
     /// The commit named by the last note that it wrote in the archive, as coordinator.
-    pub noted: Option<Result<Epoch, String>>,
+    pub noted: Option<Result<Epoch, crate::ArchiveFault>>,
     /// The id of the newest signal in that note.
     pub noted_signal: Option<u64>,
     /// The last call of `cutline after-commit` that it was given, in whichever incarnation.
     pub call: Option<(CallId, CallState)>,
+    /// The most urgent that it has had.
+    pub notice: Option<crate::after_commit::Notice>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,6 +85,10 @@ pub struct BlockReport {
     pub saving: Option<(Epoch, Saving)>,
     /// A snapshot whose piece the host has no room for. It hands the piece to one peer, and keeps no copy.
     pub relayed: Option<Epoch>,
+    /// It has long waited for room for its files, and cannot be loaded without.
+    pub lacks_room: bool,
+    /// How many bytes its last piece has added to the store. About as many travel to a node that has the one before.
+    pub new_bytes: u64,
     /// Why one of its ranks does not get ready for a snapshot.
     pub waiting: Option<Waiting>,
     /// A process or a connection of the program's that cannot be saved, and has kept a rank from its cut.
@@ -99,6 +105,21 @@ pub struct BlockReport {
     pub results: Results,
     /// The first of its calls of `cutline after-commit` that is not known to have been run.
     pub next_call: Option<CallId>,
+    /// The commands of `--beside` belong to it.
+    pub has_beside: bool,
+    pub fate: RankFate,
+}
+
+/// What has become of the processes of a block's ranks. Unless all are kept, the job cannot be saved any more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RankFate {
+    /// One that has exited stays as a process.
+    #[default]
+    Kept,
+    /// They have exited, and have been let go for the sake of a child that may be waiting for that.
+    Released,
+    /// Some rank has called `MPI_Abort` with 0, so all are killed and count as having exited with that.
+    Aborted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +170,8 @@ pub enum BlockState {
     Loading,
     Loaded,
     Running,
+    /// Every rank has exited with 0, and a child can still write to their output. Jobs without `--beside` skip this state.
+    AwaitsChildren,
     /// Every rank has exited with 0, and a command of `--beside` runs on. Blocks without one skip this state.
     RanksEnded,
     /// Every rank has exited with 0, but the last output must wait until all blocks have: it is uncommitted, or
@@ -164,7 +187,32 @@ pub enum Saving {
     /// Every rank has cut, and has had a marker on every channel that it knows of.
     Counted(Tally),
     Saved(Digest, SnapshotStats),
-    Failed(String),
+    Failed(SaveFault, String),
+}
+
+/// Why a snapshot has failed, as far as the cure depends on that. Of several, the first here counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SaveFault {
+    /// A disk is full or slow. That only delays snapshots, for however long.
+    Delay,
+    /// This node's disk, or its mount of a file system, has failed.
+    Machine,
+    /// Something else, most likely in the program.
+    Other,
+    /// It only follows from what has happened to another rank.
+    Peer,
+}
+
+impl SaveFault {
+    pub fn of(error: &(dyn std::error::Error + 'static)) -> Self {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        let mut kinds = crate::causes(error).filter_map(|it| it.downcast_ref().map(std::io::Error::kind));
+        match kinds.any(|kind| matches!(kind, StorageFull | QuotaExceeded)) {
+            true => Self::Delay,
+            false if crate::is_machine_trouble(error) => Self::Machine,
+            false => Self::Other,
+        }
+    }
 }
 
 /// Something that this incarnation cannot go on from.
@@ -177,6 +225,8 @@ pub enum RunFailure {
     Interrupted(String),
     /// A [transient](crate::ErrorClass::Transient) error on this node. The job is restored, and the next time elsewhere.
     NodeFailed(String),
+    /// Likewise: the fabric brings it nothing from the node of this rank. The fault may be at either end.
+    Unheard(Rank, String),
     Unsupported(String),
     InDoubt(String),
     /// This node must not run ranks, because of what is on its disks. Another machine may do.
@@ -215,6 +265,14 @@ pub enum Then {
     ShutDown,
     /// Note a signal for the ranks. Needs no commit.
     Signal(crate::signals::Signal),
+}
+
+impl RunFailure {
+    /// Whether it may follow from another rank's end.
+    pub(crate) fn is_the_programs(&self) -> bool {
+        const SIGKILL: i32 = 9;
+        matches!(self, Self::Exited(..)) || matches!(self, Self::Signalled(_, signal) if *signal != SIGKILL)
+    }
 }
 
 impl NodeReport {

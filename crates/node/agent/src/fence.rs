@@ -71,7 +71,23 @@ impl Fence {
             rustix::fs::renameat(journal, &draft, journal, NEWEST_COMMIT)?;
             Ok(cutline_private::sync_names(journal)?)
         };
-        self.journals(record.job).try_for_each(|(_, journal)| with_retries(|| write(&journal)))
+        let mark = |path: &Path| match cutline_private::directory(path, Missing::Fail) {
+            Err(absent) if absent.kind() == io::ErrorKind::NotFound => Ok(()),
+            journal => write(&journal?),
+        };
+        self.0.of_job(record.job).journals_among_files().iter().try_for_each(|it| with_retries(|| mark(it)))
+    }
+
+    /// Returns whether any later run of the job would find that. On a machine's own disk it would not.
+    pub(crate) fn mark_signal(&self, record: &Record) -> bool {
+        let journals = self.journal_paths(record.job);
+        record.working_directory.is_some()
+            && !journals.is_empty()
+            && journals.iter().all(|journal| crate::archive::signal_names::leave(journal, record).is_ok())
+    }
+
+    pub(crate) fn journal_paths(&self, job: JobId) -> Vec<PathBuf> {
+        self.journals(job).map(|(path, _)| path).collect()
     }
 
     /// A newer commit than that of `note`, if one has been marked since.

@@ -107,7 +107,7 @@ impl Places {
         let layout = Layout::find(self);
         let journal = layout.journal(Domain::Shared).filter(|it| it.directory.exists());
         journal.map(|it| it.excluding(layout.excluded())).map_or(Ok(()), |journal| {
-            let outputs = || crate::agent::written_by(&journal, snapshot);
+            let outputs = |which| crate::agent::written_by(&journal, snapshot, which);
             cutline_undo::check_records(&journal, snapshot, last, Some(&outputs))
         })
     }
@@ -468,7 +468,11 @@ impl Layout {
 
     /// Those of `--shared` and `--local`.
     pub(crate) fn excludes(&self, path: &Path) -> bool {
-        cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
+        cutline_undo::disk::is_python_cache(path) || self.excludes_by_option(path)
+    }
+
+    pub(crate) fn excludes_by_option(&self, path: &Path) -> bool {
+        self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
     pub(crate) fn excluded(&self) -> impl Iterator<Item = PathBuf> {

@@ -22,6 +22,8 @@ pub enum Names {
     OnAnswer,
     /// When a new file in its directory is synced. Syncing the directory itself does nothing.
     ByNewFile,
+    /// When its directory is synced, unless the server has no such operation, which nothing shows. A new file in it helps then.
+    BySyncOrNewFile,
 }
 
 /// What tells a deleted file from the next one that gets its inode number.
@@ -153,6 +155,7 @@ impl Kind {
             BEEGFS | PANFS | CEPH | WEKA | AFS => SERVER,
             SMB | SMB2 => Self { numbers: Numbers::Bare, ..SERVER },
             FUSE => Self {
+                names: Names::BySyncOrNewFile,
                 holds_killed_callers: true,
                 forgets_reads: true,
                 keeps_stale_pages: true,
