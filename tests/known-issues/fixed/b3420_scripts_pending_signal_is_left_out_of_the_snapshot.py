@@ -6,7 +6,9 @@ A snapshot commits while the model is still in its step, and then a node is lost
 
 `control`: the same with SIGUSR2. `noloss`: SIGUSR1 and the snapshot, but no loss.
 """
-import os, sys, time
+import os
+import sys
+import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))

@@ -7,7 +7,9 @@ The model keeps writing a field of 64 MB, so its cut often comes some millisecon
 
 `control`: the script is stopped before the snapshot, so no signal is sent during the cut.
 """
-import os, sys, time
+import os
+import sys
+import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))

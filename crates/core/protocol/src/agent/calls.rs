@@ -19,7 +19,8 @@ impl Agent {
     /// Comes before the node turns to a new incarnation.
     pub(super) fn review_turn(&mut self, desired_state: &DesiredState, work: &mut impl FnMut(Task)) {
         let (Some(turn), record) = (&mut self.turn, &desired_state.record) else { return };
-        let is_host = record.hosts[turn.block.0 as usize].life == self.facts.member.life;
+        let is_host =
+            record.hosts.get(turn.block.0 as usize).is_some_and(|it| it.life == self.facts.member.life);
         // No call is given out until its restore has been counted.
         let has_taken_part = record.incarnation == self.facts.incarnation && self.begun == Stage::Run;
         if is_host && record.history.restores <= turn.restores + u64::from(has_taken_part) {

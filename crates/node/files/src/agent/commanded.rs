@@ -56,6 +56,10 @@ impl Commanded {
         self.paths.contains_key(path)
     }
 
+    pub(super) fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.paths.keys().map(|it| &**it)
+    }
+
     /// The paths at which there was nothing before the job.
     pub(super) fn made(&self) -> impl Iterator<Item = &RawPath> {
         self.paths.iter().filter(|(_, is_input)| !**is_input).map(|(path, _)| path)

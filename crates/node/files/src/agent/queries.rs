@@ -143,14 +143,23 @@ impl FileManager {
         self.roster().uses(block)
     }
 
-    /// All paths in this machine's own directories that the job has changed so far. What lies below a directory that
+    /// All paths in this machine's own directories that the job or its commands have changed so far. What lies below a directory that
     /// has been made or renamed need not be listed.
     pub fn changed_paths(&self) -> io::Result<ChangedPaths> {
         let (incarnation, mut paths) = (self.roster().incarnation, BTreeSet::new());
         let mut directories = BTreeSet::new();
         for directory in self.layout.directories.iter().filter(|directory| !directory.role.is_temporary()) {
             let (journal, disk) = (directory.journal(), Disk::of(&directory.journal()));
+            let mut listed = Vec::new();
             for block in disk.running(incarnation)? {
+                // Another node may be changing the notes of its own blocks.
+                let is_ours = self.roster().blocks.contains_key(&block);
+                let note = if is_ours {
+                    self.commanded(directory, block)?
+                } else {
+                    self.commanded_so_far(directory, block)?
+                };
+                listed.extend(note.paths().map(|path| directory.path.join(path)));
                 let changes = undo_log::changes(&journal, incarnation, block, Epoch(0)..Epoch(u64::MAX))?;
                 paths.extend(
                     changes.names.into_iter().chain(changes.modified.into_iter().filter(|it| !it.is_dir())),
@@ -158,7 +167,7 @@ impl FileManager {
             }
             // Afterwards, since a commit drops records only once this list has their paths.
             let originals = Originals::read(&disk)?;
-            for path in originals.paths().map(|path| directory.path.join(path)) {
+            for path in originals.paths().map(|path| directory.path.join(path)).chain(listed) {
                 if path.is_dir() { &mut directories } else { &mut paths }.insert(path);
             }
         }

@@ -70,6 +70,11 @@ fn a_command_may_take_a_file_that_has_just_come_to_a_spare() {
         node.settled(Epoch(1));
         begin(&node, 1);
         shell(&stage, "gzip jan");
+        let changed = node.file_manager.changed_paths().unwrap().trees;
+        assert!(
+            changed.iter().any(|it| it.ends_with("jan.gz")),
+            "it would pass for an input of this machine's"
+        );
         node.file_manager.end_command(Block(0)).unwrap();
         if is_restored_again {
             drop(ranks);
