@@ -13,7 +13,7 @@ pub(crate) enum Input {
     Answer(Ticket, Result<LedgerAnswer, Unreadable>),
     Report(Report),
     /// See [`cutline_protocol::Node::handle_mark`].
-    Marked(cutline_protocol::Epoch),
+    Marked(Result<cutline_protocol::Epoch, cutline_protocol::ArchiveFault>),
     /// An answer, and the news that somebody is running the job in it.
     JobIsAlive(Ticket, LedgerAnswer),
     Visit(Request, oneshot::Sender<View>),
@@ -27,6 +27,8 @@ pub(crate) enum Input {
     Superseded(Box<Successor>),
     /// The job is to go on from the archive, without the ledger that this machine holds.
     LedgerIsObsolete,
+    /// Its members will not come back, and only a new command can give it up.
+    LedgerIsStranded,
 }
 
 #[derive(Clone)]

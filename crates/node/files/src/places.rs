@@ -107,7 +107,7 @@ impl Places {
         let layout = Layout::find(self);
         let journal = layout.journal(Domain::Shared).filter(|it| it.directory.exists());
         journal.map(|it| it.excluding(layout.excluded())).map_or(Ok(()), |journal| {
-            let outputs = || crate::agent::written_by(&journal, snapshot);
+            let outputs = |which| crate::agent::written_by(&journal, snapshot, which);
             cutline_undo::check_records(&journal, snapshot, last, Some(&outputs))
         })
     }
@@ -452,13 +452,27 @@ impl Layout {
         self.journal_paths().filter(|(_, journal)| path.starts_with(journal)).last().map(|(domain, _)| domain)
     }
 
+    /// Whether a file that the kernel knows by `path` is one that a restore has made without a name.
+    pub(crate) fn is_restored_nameless(&self, path: &Path) -> bool {
+        self.owner(path).is_some() && !Journal::is_deleted_inside(path)
+    }
+
+    /// Whether a journal lies somewhere below `directory`.
+    pub(crate) fn holds_journal(&self, directory: &Path) -> bool {
+        self.journal_paths().any(|(_, journal)| journal.starts_with(directory))
+    }
+
     pub(crate) fn reserved(&self) -> &Reserved {
         &self.reserved
     }
 
     /// Those of `--shared` and `--local`.
     pub(crate) fn excludes(&self, path: &Path) -> bool {
-        cutline_undo::disk::is_python_cache(path) || self.rule(path, |_| true) == Some(Rule::Excluded)
+        cutline_undo::disk::is_python_cache(path) || self.excludes_by_option(path)
+    }
+
+    pub(crate) fn excludes_by_option(&self, path: &Path) -> bool {
+        self.rule(path, |_| true) == Some(Rule::Excluded)
     }
 
     pub(crate) fn excluded(&self) -> impl Iterator<Item = PathBuf> {

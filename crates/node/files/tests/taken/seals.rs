@@ -34,6 +34,11 @@ impl Scene {
         false
     }
 
+    fn can_restore(&mut self) -> bool {
+        self.ranks.clear();
+        self.node.rewind(self.commit).is_ok()
+    }
+
     fn cut_power(&mut self) {
         self.ranks.clear();
         self.stage.lose_power(Duration::ZERO, false);
@@ -142,6 +147,27 @@ fn and_so_is_a_log_with_several_writers_there() {
         scene.obey(&first);
         scene.script(&format!("{LATER}; {script}"));
         assert_eq!(scene.goes_on_with(second), script == "true", "{script}");
+    }
+}
+
+/// B3367.
+#[test]
+fn a_file_system_without_extended_attributes_has_seals_too() {
+    let Some(memory) = Mounted::by("mount -t ramfs none $0") else { return };
+    for (first, script, second) in [
+        ("patch new 0 1", "chmod u+x new", "patch new 1 2"),
+        ("store out; patch out 1 3", "printf X 1<>out", "patch out 2 4"),
+    ] {
+        for script in ["true", script] {
+            let stage = Stage::with_journal_in(memory.0.path(), memory.0.path(), 0);
+            let mut scene = Scene::on(stage, Stage::sharing_node, "patch out 0 12", first);
+            scene.script(&format!("{LATER}; {script}"));
+            assert_eq!(
+                scene.ranks[0].survives(second) && scene.can_restore(),
+                script == "true",
+                "{first} | {script}"
+            );
+        }
     }
 }
 
@@ -566,4 +592,18 @@ fn redoing_on_a_server_waits_for_an_edit_that_it_cannot_undo() {
     let scene = Scene::on(stage, Stage::sharing_node, "patch out 199999 1", "edit out; put 199999 2");
     scene.script("printf X 1<>out; printf Y >>out");
     scene.stops_twice_at("out");
+}
+
+/// B2833.
+#[test]
+fn a_file_that_is_made_again_can_be_saved_while_it_is_open_under_another_of_its_names() {
+    for work in
+        ["open one; write 1; link one two; patch two 0 2", "patch one 0 1; link one two; open two; write 2"]
+    {
+        let mut scene = Scene::new(Stage::sharing_node, "", &format!("{work}; write 3"));
+        scene.restore();
+        scene.obey(work);
+        scene.commit();
+        scene.restore();
+    }
 }
