@@ -25,7 +25,7 @@ The price is that `cp -a spinup member` alone no longer resumes. The message and
 
 Only the third loses no data. `spinup` leads to `.spinup.cutline/here`, and `here` exists while a command runs. Each command leaves a mark beside it, and the last one to go removes it.
 Locks were rejected for that, since Lustre's may hold on one client only. After a kill the link leads to the run until the job next stops.
-While a command runs, the old name is a way to the run, and nothing short of a namespace changes that. If the name is taken away then, the next snapshot or the end stops the job with 65.
+While a command runs, the old name is a way to the run, and nothing short of a namespace changes that. If the name is taken away then, the next snapshot or the end notices. The job is rolled back, which cleans the other directory, and stops with 65.
 
 Since the name goes dead, the job's own symbolic links that hold it are given the new path, at the move or when they are made. Either text leads to the same file then.
 
@@ -34,6 +34,7 @@ The note for later jobs first lay in the run's directory, where ten tests found 
 ## Ensembles, and sites without user namespaces
 Making `here` is one atomic step, so copies take turns without any further command. With `spinup.switch`, each makes `here` on a tmpfs in its own mount namespace.
 That is only on request: in a user namespace a set-gid program lost its group, root and strangers both appeared as 65534, and `cp -p` gave other groups.
+The namespace is made after the move, since a file server's lock has a thread, with which the kernel refuses it; the test on NFS found that.
 If a child finds namespaces forbidden, the copies take turns. `plan` then stops, unless `--disposable` says that the user has made a copy. Its trials lie beside that copy, so that `../input` needs no translation.
 
 All copies have the same process ids. A directory of its own behind the path of `$TMPDIR` was rejected, since it hides what a script has staged there.

@@ -14,11 +14,17 @@ fn await_nth(sandbox: &Sandbox, count: usize, kind: &str) -> Event {
 }
 
 fn submit(slurm: &Slurm, sandbox: &Sandbox) -> String {
+    submit_in(slurm, sandbox, "work")
+}
+
+fn submit_in(slurm: &Slurm, sandbox: &Sandbox, directory: &str) -> String {
+    let place = sandbox.make_folder(directory).display().to_string();
     sandbox.write("job.sbatch", std::fs::read(repository().join("examples/slurm/job.sbatch")).unwrap());
     sandbox.write("model.sh", MODEL);
     let run = "../job.sbatch --shared . --events ../events --spares 1 --interval 1s -n 3 sh ../model.sh";
-    let job =
-        slurm.run(&format!("env SEGMENTS=2 sbatch --parsable --nodes=4 -o ../stdout -e ../stderr {run}"));
+    let job = slurm.run(&format!(
+        "env -C {place} PWD={place} SEGMENTS=2 sbatch --parsable --nodes=4 -o ../stdout -e ../stderr {run}"
+    ));
     job.exits_with(0).stdout.trim().to_owned()
 }
 
@@ -76,13 +82,14 @@ fn a_cancelled_chain_goes_on_in_a_copy_of_its_directory_by_the_same_submission()
     let sandbox = Sandbox::default();
     let slurm = Slurm::start(&sandbox);
     sandbox.write("cues/1", "");
-    let job = submit(&slurm, &sandbox);
-    patiently("the second segment", || sandbox.path("work/begun2").exists().then_some(()));
+    let job = submit_in(&slurm, &sandbox, "first");
+    patiently("the second segment", || sandbox.path("first/begun2").exists().then_some(()));
     slurm.run(&format!("cutline snapshot --job {job}")).exits_with(0);
     slurm.run(&format!("scancel {job}")).exits_with(0);
     await_end(&slurm);
 
-    slurm.run("cp -a . ../copy").exits_with(0);
+    slurm.run("cp -a ../first ../copy").exits_with(0);
+    slurm.run("mv ../first ../original").exits_with(0);
     sandbox.write("cues/2", "");
     let run = "../job.sbatch --shared . --events ../events --spares 1 --interval 1s -n 3 sh ../model.sh";
     let pwd = sandbox.path("copy").display().to_string();
@@ -92,8 +99,8 @@ fn a_cancelled_chain_goes_on_in_a_copy_of_its_directory_by_the_same_submission()
     await_end(&slurm);
     assert_eq!(sandbox.read("copy/log"), "begins\nends\nbegins\nends\n", "{}", sandbox.read("stderr"));
     assert_eq!(sandbox.read("copy/ended2"), "1\n2\n");
-    assert_eq!(sandbox.read("work/log"), "begins\nends\nbegins\n");
-    assert!(!sandbox.path("work/ended2").exists());
+    assert_eq!(sandbox.read("original/log"), "begins\nends\nbegins\n");
+    assert!(!sandbox.path("original/ended2").exists());
     let status = slurm.run("env -C ../copy cutline status --json").json();
     assert_eq!((&status["exit_code"], &status["segments"]), (&0.into(), &2.into()));
 }

@@ -61,6 +61,9 @@ pub enum DiskError {
          and resume"
     )]
     OldName(PathBuf),
+    /// The restore takes back what the job has done by that name, and then stops at the name.
+    #[error("the job's old name {0} has been taken from it")]
+    OldNameLost(PathBuf),
     #[error("a rank of block {block} {}", refusal_of_write(path))]
     Outside { block: Block, path: PathBuf },
 }
@@ -76,6 +79,7 @@ impl DiskError {
             Self::Unclean { .. } | Self::Taken { .. } | Self::NoDirectory { .. } => {
                 RunFailure::Unusable(self.to_string())
             }
+            Self::OldNameLost(_) => RunFailure::Interrupted(self.to_string()),
             Self::Outside { .. } => RunFailure::Unsupported(self.to_string()),
             Self::SharedAndUnclean(cause) if !cause.needs_attention() => {
                 RunFailure::NodeFailed(self.to_string())

@@ -3,7 +3,7 @@
 use super::{COPY_AGAIN, State};
 use crate::refusal::Refusal;
 use anyhow::{Context, bail};
-use cutline_agent::{Layout, records};
+use cutline_agent::{Archive, Layout, records};
 use cutline_files::{Arrival, Flaw};
 use cutline_protocol::moves::Moves;
 use cutline_protocol::{PieceName, Record};
@@ -67,8 +67,13 @@ impl State {
     ) -> anyhow::Result<()> {
         let (list, from) = (&arrival.list, arrival.list.root.display());
         let is_of_record = (list.incarnation, list.snapshot) == (record.incarnation, record.restore_point());
-        if !record.is_suspended
-            || !is_of_record
+        // An attempt that has failed there does not spoil a backup that is put back.
+        let is_back = || {
+            (&list.root, list.snapshot) == (&arrival.root, record.restore_point())
+                && !self.layout.as_ref().is_some_and(Layout::is_in_use)
+                && !self.archive.as_ref().is_some_and(Archive::is_being_renewed)
+        };
+        if !((record.is_suspended && is_of_record) || is_back())
             || arrival.is_outdated().context("cannot read the undo journal")?
         {
             bail!(Refusal::not_intact(

@@ -66,8 +66,6 @@ pub(super) fn take_in(
         .or(state.layout.as_ref().map(|it| &it.0))
         .cloned()
         .unwrap_or_default();
-    let lead = |names: OldNames| names.lead(&job, starts_step);
-    let mut lease = None;
     while let Some((record, arrival)) = (!run.fresh).then(|| state.find_arrival(&root)).transpose()?.flatten()
     {
         super::configure::check_names(run)?;
@@ -94,7 +92,7 @@ pub(super) fn take_in(
                 if !arrival.is_checked() {
                     checks::check_files(&arrival, run.resume)?;
                 }
-                lease = Some(lead(names)?);
+                names.reserve()?;
                 state.adopt(record, arrival, moves)?;
             }
             Ok(_) => {}
@@ -111,7 +109,12 @@ pub(super) fn take_in(
     let first = state.record();
     let moves = first.as_ref().filter(|it| !it.is_over() && !run.fresh).and_then(|it| it.moves.as_ref());
     let moves = moves.filter(|it| require_directory(&root, it.present().directory.as_ref()).is_ok());
-    let lease = lease.map_or_else(|| lead(OldNames::find(moves, &root, may_share)?), Ok)?;
+    let names = OldNames::find(moves, &root, may_share)?;
+    names.reserve()?;
+    if starts_step {
+        return Ok(None);
+    }
+    let lease = names.lead(&job)?;
     Ok((!lease.is_empty()).then(|| Stay { lease, state, first, may_be_late: !run.cluster.join.is_empty() }))
 }
 

@@ -98,12 +98,8 @@ impl OldNames {
         self.ends.iter().any(|(end, _)| end.with_added_extension("switch").exists())
     }
 
-    /// `job` is where the command's job is kept. A command that only `starts_step` leaves most of the work to its tasks.
-    pub(super) fn lead(self, job: &Path, starts_step: bool) -> anyhow::Result<Lease> {
-        let of_root = format!("{:016x}.", hash_path(&self.root));
-        let of_job = format!("{of_root}{:016x}.", hash_path(job));
-        let own = format!("{of_job}{:016x}", RandomState::new().hash_one(()));
-        let mut lease = Lease { root: self.root.clone(), doors: Vec::new(), of_root, of_job, own };
+    /// Takes the names, which lead nowhere yet.
+    pub(super) fn reserve(&self) -> anyhow::Result<()> {
         for (end, _) in &self.ends {
             reserve(end).map_err(|why| {
                 let end = end.display();
@@ -113,8 +109,17 @@ impl OldNames {
                 )
             })?;
         }
-        let ends =
-            |is_shared| self.ends.iter().filter(move |it| it.1 == is_shared && !starts_step).map(|it| &it.0);
+        let note = Note::of(&self.root);
+        note.write(&self.paths).with_context(|| format!("cannot write {}", note.path.display()))
+    }
+
+    /// `job` is where the command's job is kept.
+    pub(super) fn lead(self, job: &Path) -> anyhow::Result<Lease> {
+        let of_root = format!("{:016x}.", hash_path(&self.root));
+        let of_job = format!("{of_root}{:016x}.", hash_path(job));
+        let own = format!("{of_job}{:016x}", RandomState::new().hash_one(()));
+        let mut lease = Lease { root: self.root.clone(), doors: Vec::new(), of_root, of_job, own };
+        let ends = |is_shared| self.ends.iter().filter(move |it| it.1 == is_shared).map(|it| &it.0);
         for end in ends(false) {
             if !lease
                 .take(door_of(end))
@@ -136,8 +141,6 @@ impl OldNames {
             })
             .context("cannot make a mount namespace for this copy")?;
         }
-        let note = Note::of(&self.root);
-        note.write(&self.paths).with_context(|| format!("cannot write {}", note.path.display()))?;
         Ok(lease)
     }
 }
