@@ -72,9 +72,9 @@ pub(super) fn take_in(
         let moves = add_home(&record, &arrival)?;
         let names = OldNames::find(Some(&moves), &root, may_share);
         // Nothing says how many copies there are, unless the user does.
-        let is_only = arrival.is_renamed()
-            || arrival.list.root == root
-            || (run.resume && names.as_ref().is_ok_and(|it| !it.are_shared()));
+        let is_heir =
+            arrival.list.root == root || (run.resume && names.as_ref().is_ok_and(|it| !it.are_shared()));
+        let is_only = arrival.is_renamed() || (is_heir && arrival.find_original().is_none());
         // Not even the lock is to be taken in the original's.
         if !arrival.is_checked() {
             state.check_is_own(&record, &arrival, is_only)?;
