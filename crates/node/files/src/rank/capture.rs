@@ -17,6 +17,8 @@ use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
 use rustix::fd::{AsFd, AsRawFd};
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -28,13 +30,12 @@ const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
 pub struct Hold {
     _standstill: Standstill,
     pub(super) borrowed: Borrowed,
-    has_lone_thread: bool,
 }
 
 pub fn hold() -> Result<Hold, Busy> {
     let _shield = CriticalSection::raise();
     Standstill::reach(STANDSTILL_PATIENCE_NS)
-        .map(|_standstill| Hold { _standstill, borrowed: Borrowed::default(), has_lone_thread: false })
+        .map(|_standstill| Hold { _standstill, borrowed: Borrowed::default() })
         .ok_or(Busy::Operation)
 }
 
@@ -56,15 +57,27 @@ fn refresh_aliases() -> io::Result<()> {
     let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
     let mut present =
         links.chain([".".into()]).filter_map(open).filter(|fd| !super::gone::is_gone(fd.as_fd()));
-    present.try_for_each(|fd| aliases::refresh(&Inode::new(fd)?))
+    let mut asked = BTreeSet::new();
+    present.try_for_each(|fd| {
+        let inode = Inode::new(fd)?;
+        aliases::ask_about_way(&inode, &mut asked).and_then(|()| aliases::refresh(&inode))
+    })
+}
+
+/// A restore holds the same descriptors as the cut, and a few more for a moment. It is bound by the machine's limit,
+/// which is never below the numbers that we use.
+fn check_spare_descriptors() -> io::Result<()> {
+    const SPARE: usize = 16;
+    if getrlimit(Resource::Nofile).current.is_some_and(|limit| limit <= 1024) {
+        return Ok(());
+    }
+    // Not a copy of the journal's descriptor, since closing that would drop our locks on it.
+    let spare: Result<Vec<_>, _> =
+        (0..SPARE).map(|_| rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())).collect();
+    spare.map(drop).map_err(|_| io::Error::other("a restore would run out of descriptors; raise `ulimit -n`"))
 }
 
 impl Hold {
-    /// The rank is frozen, and its program has one thread and one process.
-    pub fn note_lone_thread(&mut self) {
-        self.has_lone_thread = true;
-    }
-
     /// Cuts, with all other threads frozen. Returns the mappings that the image must leave out.
     /// After an error, nothing has been cut.
     pub fn capture(&mut self, epoch: Epoch) -> Result<Vec<Range<usize>>, CaptureError> {
@@ -73,6 +86,7 @@ impl Hold {
             return Err(Busy::Append.into());
         }
         let borrowed = std::mem::take(&mut self.borrowed);
+        check_spare_descriptors()?;
         super::children::handle_cut();
         let numbers = borrowed.descriptors.iter().map(AsRawFd::as_raw_fd).collect();
         let mut captured = survey::take(Share::Objects { borrowed: &numbers })?;
@@ -101,7 +115,7 @@ impl Hold {
         unseen::handle_cut();
         page().has_had_child.fetch_or(!borrowed.descriptors.is_empty(), SeqCst);
         super::former_temporary::handle_cut();
-        super::input_replay::handle_cut(self.has_lone_thread);
+        super::input_replay::handle_cut();
         page().previous_epoch.store(page().epoch.swap(epoch.0, SeqCst), SeqCst);
         Ok(leave_out)
     }
