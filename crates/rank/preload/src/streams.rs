@@ -61,13 +61,3 @@ impl Streams {
 fn is_pipe(fd: BorrowedFd) -> bool {
     rustix::fs::fstat(fd).is_ok_and(|stat| stat.st_mode & libc::S_IFMT == libc::S_IFIFO)
 }
-
-pub(crate) fn buffer_by_line() {
-    unsafe extern "C" {
-        static stdout: *mut libc::FILE;
-    }
-    if is_pipe(rustix::stdio::stdout()) {
-        // SAFETY: the C library has set up `stdout` before any constructor runs.
-        unsafe { libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0) };
-    }
-}
