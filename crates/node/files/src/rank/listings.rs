@@ -69,23 +69,25 @@ pub(super) fn read(arguments: Arguments) -> isize {
         let Some((start, listing)) = listing.and_then(|it| Some((it.find(offset)?, it))) else {
             return Ok(call());
         };
-        let batch = listing.starts_from(start).take_while(|at| listing.end_of(*at) - start <= capacity);
-        let last = batch.last();
-        let next = last.map_or(offset, |it| listing.offset_after(it));
-        match rustix::fs::seek(borrow(fd), SeekFrom::Start(next)) {
-            // A deleted directory has lost its offsets, and the kernel ends its listing.
-            Err(_) if rustix::fs::fstat(borrow(fd))?.st_nlink == 0 => return Ok(call()),
-            moved => moved?,
-        };
-        let Some(last) = last else {
-            return Ok(if start == listing.entries.len() { 0 } else { -libc::EINVAL as isize });
-        };
-        listing.last = last;
-        let batch = &listing.entries[start..listing.end_of(last)];
         // SAFETY: the program passes a buffer of that capacity.
-        unsafe { buffer.copy_from_nonoverlapping(batch.as_ptr(), batch.len()) };
-        Ok(batch.len() as isize)
+        Ok(unsafe { listing.hand_out((start, offset), arguments) }?.unwrap_or_else(call))
     })
+}
+
+/// Likewise for a directory of `/proc`, behind a shield. The program sees what `show` makes of the kernel's entries.
+pub(super) fn read_processes(arguments: Arguments, show: impl Fn(&[u8]) -> Vec<u8>) -> Option<isize> {
+    let fd = arguments[0] as RawFd;
+    let offset = rustix::fs::tell(borrow(fd)).ok()?;
+    let begun = LISTINGS.lock().0.get(&fd).filter(|_| offset != 0).and_then(|it| it.find(offset));
+    if begun.is_none() {
+        let entries = match read_to_end(fd) {
+            Ok(entries) => show(&entries),
+            Err(error) => return Some(error),
+        };
+        LISTINGS.lock().0.insert(fd, Listing { directory: None, entries, last: 0 });
+    }
+    // SAFETY: the program passes a buffer of that capacity.
+    unsafe { LISTINGS.lock().0.get_mut(&fd)?.hand_out((begun.unwrap_or(0), offset), arguments) }.ok()?
 }
 
 /// The kernel's next entries, without cutline's own files. The offset in each entry still leads to the next one shown.
@@ -170,6 +172,32 @@ impl Listings {
 }
 
 impl Listing {
+    /// Answers `getdents64` with the entries from `start` on, for a descriptor at `offset`. `None` leaves it to the kernel.
+    ///
+    /// # Safety
+    /// The buffer must have that capacity.
+    unsafe fn hand_out(
+        &mut self,
+        (start, offset): (usize, u64),
+        [fd, buffer, capacity, ..]: Arguments,
+    ) -> io::Result<Option<isize>> {
+        let (fd, capacity) = (borrow(fd as RawFd), capacity as u32 as usize);
+        let last = self.starts_from(start).take_while(|at| self.end_of(*at) - start <= capacity).last();
+        match rustix::fs::seek(fd, SeekFrom::Start(last.map_or(offset, |it| self.offset_after(it)))) {
+            // A deleted directory has lost its offsets, and the kernel ends its listing.
+            Err(_) if rustix::fs::fstat(fd)?.st_nlink == 0 => return Ok(None),
+            moved => moved?,
+        };
+        let Some(last) = last else {
+            return Ok(Some(if start == self.entries.len() { 0 } else { -libc::EINVAL as isize }));
+        };
+        self.last = last;
+        let batch = &self.entries[start..self.end_of(last)];
+        // SAFETY: the caller's promise.
+        unsafe { (buffer as *mut u8).copy_from_nonoverlapping(batch.as_ptr(), batch.len()) };
+        Ok(Some(batch.len() as isize))
+    }
+
     /// Where the entries go on for a descriptor that stands at `offset`.
     fn find(&self, offset: u64) -> Option<usize> {
         let mut candidates = self.starts_from(self.last).chain(self.starts_from(0));

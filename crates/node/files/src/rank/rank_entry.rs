@@ -4,9 +4,9 @@
 //! `ps -p` and `psutil` list `/proc`, and then believe the ids in each process's `stat` and `status`. The link
 //! `/proc/self` is left alone, for whoever needs the kernel's id.
 
-use super::kernel::{Arguments, borrow, raw};
+use super::kernel::{Arguments, borrow};
 use super::process::{hooks, page};
-use super::{heirs, known};
+use super::{heirs, inputs, known, listings};
 use cutline_guest::CriticalSection;
 use cutline_guest::identity::has_aliases;
 use cutline_guest::stack::with_room;
@@ -47,30 +47,41 @@ fn name_in_proc(fd: RawFd) -> Option<std::path::PathBuf> {
     kernel_name(borrow(fd)).ok().filter(|name| name.starts_with("/proc"))
 }
 
-/// `getdents64`. `None` unless this directory lists processes, or threads that have to be renamed.
-pub(super) fn list(mut arguments: Arguments) -> Option<isize> {
-    let (fd, capacity) = (arguments[0] as RawFd, arguments[2] as u32 as usize);
-    let _shield = CriticalSection::raise();
-    let rename = match with_room(|| name_in_proc(fd)).filter(|_| capacity >= size_of::<libc::dirent64>())? {
-        name if name.as_os_str() == "/proc" => listed,
-        name if name.ends_with("task") && has_aliases() => |word: &[u8]| Some(known(word)),
-        _ => return None,
-    };
-    // Another id makes an entry of 24 bytes one of 32, at the most.
-    arguments[2] = capacity / 4 * 3;
-    let buffer = arguments[1] as *mut u8;
-    loop {
-        let result = raw(libc::SYS_getdents64, arguments);
-        let Ok(len @ 1..) = usize::try_from(result) else { return Some(result) };
-        // SAFETY: the kernel has just filled that much.
-        let entries = with_room(|| renamed(unsafe { std::slice::from_raw_parts(buffer, len) }, rename));
-        // No entries would stand for the end.
-        if !entries.is_empty() {
-            // SAFETY: the program's buffer has room for the growth.
-            unsafe { buffer.copy_from_nonoverlapping(entries.as_ptr(), entries.len()) };
-            return Some(entries.len() as isize);
-        }
+/// The parts of a path below `/proc`, if it leads there from the directory `from`, and how many of them are that directory's.
+pub(super) fn below_proc(from: RawFd, path: &str) -> Option<(Vec<String>, usize)> {
+    let start = if path.starts_with('/') { Vec::new() } else { inputs::absolute(from, b"")? };
+    split_below_proc(str::from_utf8(&start).ok()?, path)
+}
+
+/// No link is among the parts of `start`.
+fn split_below_proc(start: &str, path: &str) -> Option<(Vec<String>, usize)> {
+    let is_step = |part: &&str| !["", "."].contains(part);
+    let mut parts = Vec::from_iter(start.split('/').filter(is_step));
+    let mut steps = path.split('/').filter(is_step).peekable();
+    while steps.next_if_eq(&"..").is_some() {
+        parts.pop();
     }
+    let inherited = parts.len().saturating_sub(1);
+    // A last slash has a link followed.
+    parts.extend(steps.chain(path.rsplit('/').next().filter(|last| !is_step(last))));
+    let below = parts.strip_prefix(&["proc"]).filter(|it| !it.is_empty())?;
+    Some((below.iter().copied().map(String::from).collect(), inherited))
+}
+
+/// `getdents64`. `None` unless this directory lists processes, or threads that have to be renamed.
+///
+/// A place in such a listing is one of the kernel's ids, which a restore changes. So it is read whole, as others are.
+pub(super) fn list(arguments: Arguments) -> Option<isize> {
+    let fd = arguments[0] as RawFd;
+    let _shield = CriticalSection::raise();
+    with_room(|| {
+        let rename = match name_in_proc(fd)? {
+            name if name.as_os_str() == "/proc" => listed,
+            name if name.ends_with("task") && has_aliases() => |word: &[u8]| Some(known(word)),
+            _ => return None,
+        };
+        listings::read_processes(arguments, |entries| renamed(entries, rename))
+    })
 }
 
 fn renamed(mut entries: &[u8], rename: impl Fn(&[u8]) -> Option<Vec<u8>>) -> Vec<u8> {
@@ -187,6 +198,25 @@ fn translate_status(text: &[u8]) -> Vec<u8> {
         LABELS.into_iter().find_map(id).unwrap_or_else(|| line.to_vec())
     };
     text.split_inclusive(|&byte| byte == b'\n').flat_map(translate).collect()
+}
+
+#[test]
+fn a_path_leads_into_proc_however_it_is_spelled() {
+    for (start, path, below) in [
+        ("", "/proc/7/stat", Some(("7/stat", 0))),
+        ("", "//proc/./7//cwd/", Some(("7/cwd/", 0))),
+        ("/", "proc/7", Some(("7", 0))),
+        ("/proc/", "./7/stat", Some(("7/stat", 0))),
+        ("/proc/7/", "task/8", Some(("7/task/8", 1))),
+        ("/proc/7/", "../8", Some(("8", 0))),
+        ("/home/", "../../proc/7", Some(("7", 0))),
+        ("/home/", "proc/7", None),
+        ("/proc/", "../7", None),
+        ("", "/proc", None),
+    ] {
+        let found = split_below_proc(start, path).map(|(parts, inherited)| (parts.join("/"), inherited));
+        assert_eq!(found, below.map(|(parts, inherited)| (parts.into(), inherited)), "{path} from {start}");
+    }
 }
 
 #[test]
