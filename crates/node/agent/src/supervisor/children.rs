@@ -106,7 +106,8 @@ fn inspect(pid: u32, ranks: &[RankProcess]) -> Option<Child> {
         pid,
         start_ticks: stat.starttime,
         command: command.chars().take(COMMAND_CHARS_MAX).collect(),
-        can_print: open.any(|file| rank.inodes.outputs.contains(&file)),
+        can_print: stat.comm.as_bytes() != cutline_files::HEIR_NAME.to_bytes()
+            && open.any(|file| rank.inodes.outputs.contains(&file)),
     })
 }
 

@@ -42,6 +42,10 @@ fn forget(pid: i32) -> bool {
 pub(super) fn wait(number: c_long, given: Arguments) -> isize {
     let is_old = number == libc::SYS_wait4;
     let (status_at, usage_at) = if is_old { (1, 3) } else { (2, 4) };
+    let is_for_any = given[0] as c_int == if is_old { -1 } else { libc::P_ALL as c_int };
+    if is_for_any && super::heirs::is_only_child() {
+        return -libc::ECHILD as isize;
+    }
     // The status is needed even if the program has no use for it. Either kind fits.
     let (mut words, mut usage) = ([0 as c_int; 32], [0_u8; size_of::<libc::rusage>()]);
     let (ids, result) = loop {

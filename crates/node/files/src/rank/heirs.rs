@@ -11,6 +11,7 @@ use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, Stat};
 use std::ffi::CStr;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 
 /// An heir's name and whole command line.
 pub const HEIR_NAME: &CStr = c"cutline-heir";
@@ -32,6 +33,20 @@ pub(super) fn is_hidden(pid: i32) -> bool {
             || is_named(c"cutline-writer")
             || (is_bare_clone && !page().tree.ever_enrolled.contains(pid))
     })
+}
+
+/// Whether this process has adopted its rank's heir, and has no child besides that the program could wait for.
+pub(super) fn is_only_child() -> bool {
+    let _shield = CriticalSection::raise();
+    let children = || {
+        let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+        String::from_iter(threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok()))
+    };
+    rustix::process::child_subreaper().is_ok_and(|it| it.is_some())
+        && with_room(|| {
+            let children = Vec::from_iter(children().split_whitespace().filter_map(|it| it.parse().ok()));
+            children.contains(&page().tree.leader.load(SeqCst)) && children.into_iter().all(is_hidden)
+        })
 }
 
 /// Those of all ranks on this machine.
