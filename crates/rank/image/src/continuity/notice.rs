@@ -209,10 +209,15 @@ fn group_of(process: Option<Pid>) -> io::Result<u32> {
 
 /// Call it before this process sends `signal`. It may have been reaped by the time that the signal is looked at.
 pub(super) fn note_sender(signal: i32) {
+    note_sender_in(JOURNAL_FD, signal);
+}
+
+/// Likewise on the `page` of another tree, for which the signal is meant.
+pub(super) fn note_sender_in(page: i32, signal: i32) {
     let flag = flag_of(rustix::process::getpid());
     if SIGNALS.contains(&signal) {
-        // SAFETY: the program is kept from closing it.
-        let page = unsafe { rustix::fd::BorrowedFd::borrow_raw(JOURNAL_FD) };
+        // SAFETY: the program is kept from closing its own, and the caller holds any other.
+        let page = unsafe { rustix::fd::BorrowedFd::borrow_raw(page) };
         // It fails only for a process that has no part in the job.
         let _ = cutline_guest::private::write_at(page, &[1], flag as u64);
     }
