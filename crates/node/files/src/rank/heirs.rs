@@ -10,10 +10,10 @@ use cutline_guest::stack::with_room;
 use rustix::fd::RawFd;
 use rustix::fs::{AtFlags, Stat};
 use std::ffi::CStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 
-/// An heir's name and whole command line.
+/// An heir's name and whole command line. A rank that has finished takes the name too.
 pub const HEIR_NAME: &CStr = c"cutline-heir";
 
 /// Whether the process that the kernel calls `pid` is to be kept from the program: it is an heir or a clone that writes
@@ -35,6 +35,15 @@ pub(super) fn is_hidden(pid: i32) -> bool {
     })
 }
 
+/// Whether the process that the kernel calls `pid` has [`HEIR_NAME`]. This comes behind a shield.
+pub fn is_heir(pid: i32) -> bool {
+    with_room(|| has_heirs_name(format!("/proc/{pid}").as_ref()))
+}
+
+fn has_heirs_name(process: &Path) -> bool {
+    std::fs::read(process.join("comm")).is_ok_and(|name| name.trim_ascii_end() == HEIR_NAME.to_bytes())
+}
+
 /// Whether this process has adopted its rank's heir, and has no child besides that the program could wait for.
 pub(super) fn is_only_child() -> bool {
     let _shield = CriticalSection::raise();
@@ -51,10 +60,8 @@ pub(super) fn is_only_child() -> bool {
 
 /// Those of all ranks on this machine.
 fn heirs() -> impl Iterator<Item = PathBuf> {
-    let is_heir = |process: &PathBuf| {
-        std::fs::read(process.join("comm")).is_ok_and(|name| name.trim_ascii_end() == HEIR_NAME.to_bytes())
-    };
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().map(|it| it.path()).filter(is_heir)
+    let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    processes.map(|it| it.path()).filter(|it| has_heirs_name(it))
 }
 
 /// After a call on `path` has failed with `ETXTBSY`.

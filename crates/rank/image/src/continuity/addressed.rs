@@ -6,6 +6,7 @@
 
 #![allow(clippy::missing_safety_doc, reason = "the module says it once")]
 
+use super::group_signal::Share;
 use super::ids::{getpid, gettid, look_up};
 use super::other_trees::between_cuts;
 use cutline_guest::detour::{Arguments, c_result, syscall};
@@ -16,17 +17,26 @@ use std::sync::OnceLock;
 /// `IOPRIO_WHO_PROCESS`
 const IO_PRIORITY_OF_THREAD: u32 = 1;
 
-static ON_KILL: OnceLock<fn(pid_t)> = OnceLock::new();
+/// All are called behind a shield, perhaps in a signal handler. The ids are the kernel's.
+pub struct Hooks {
+    /// The program is about to send `SIGKILL`. The target is as the kernel's `kill` takes it.
+    pub killing: fn(pid_t),
+    /// The process that the agent has started for this rank.
+    pub root: fn() -> pid_t,
+    /// Whether a process has exited as far as the program can tell, and only stays to be saved.
+    pub only_lingers: fn(pid_t) -> bool,
+}
 
-/// `hook` is called behind a shield before the program sends `SIGKILL`, with the target as the kernel's `kill` takes it.
-pub fn on_kill(hook: fn(pid_t)) {
-    ON_KILL.get_or_init(|| hook);
+static HOOKS: OnceLock<Hooks> = OnceLock::new();
+
+pub fn install(hooks: Hooks) {
+    HOOKS.get_or_init(|| hooks);
 }
 
 pub(super) fn note_signal(target: pid_t, signal: i32) {
-    if let Some(hook) = ON_KILL.get().filter(|_| signal == libc::SIGKILL) {
+    if let Some(hooks) = HOOKS.get().filter(|_| signal == libc::SIGKILL) {
         let _shield = CriticalSection::raise();
-        hook(target);
+        (hooks.killing)(target);
     }
 }
 
@@ -95,12 +105,17 @@ fn sole_target([known, ..]: Arguments) -> Option<pid_t> {
 
 unsafe fn kill(number: c_long, arguments: Arguments) -> isize {
     let (_shield, known, signal) = (CriticalSection::raise(), arguments[0] as pid_t, arguments[1] as u32);
+    let (target, hooks) = (real_target(known), HOOKS.get());
+    if target > 0 && hooks.is_some_and(|hooks| (hooks.only_lingers)(target)) {
+        return -libc::ESRCH as isize;
+    }
     super::notice::note_sender(signal as i32);
-    note_signal(real_target(known), signal as i32);
-    let is_for_a_group = (known == 0 || known < -1) && (1..=64).contains(&signal);
-    if is_for_a_group
-        && super::group_signal::signal_share(identity::real_pid(known.wrapping_neg()), signal as usize)
-    {
+    let root = hooks.map(|hooks| (hooks.root)());
+    let is_for_a_group = (target == 0 || target < -1) && signal <= 64;
+    let share = is_for_a_group.then(|| Share::of(target.wrapping_neg(), root)).flatten();
+    note_signal(share.as_ref().map_or(target, |it| -it.group), signal as i32);
+    if let Some(share) = share {
+        share.signal(signal as usize);
         return 0;
     }
     // SAFETY: the caller's arguments.

@@ -1,4 +1,4 @@
-//! `kill(0, ...)`, as in `trap 'kill 0'`. Under `mpirun` each rank leads a process group. Here the group is the node's,
+//! `kill 0` and `kill -- -$$`. Under `mpirun` each rank leads a process group. Here the group is the node's,
 //! so the signal goes to those members only that belong to this rank: the ones that have its socket to the agent.
 //!
 //! Programs do this in signal handlers, so nothing here allocates.
@@ -12,32 +12,43 @@ use std::ffi::CStr;
 use std::io::Write;
 use std::mem::MaybeUninit;
 
-/// Signals the rank's share of `group`. False, with nothing done, unless that is the node's. Zero is the caller's group.
-pub(super) fn signal_share(group: pid_t, signal: usize) -> bool {
-    // SAFETY: the number is only asked about.
-    let Ok(socket) = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(AGENT_FD) }) else { return false };
-    let is_kin = |pid| inode_of_socket(pid) == Some(socket.st_ino);
-    let (me, own_group) = (rustix::process::getpid().as_raw_pid(), group_of(0));
-    // SAFETY: the call only reads a number. The agent has made the rank the socket's owner.
-    let rank = unsafe { kernel::call(libc::SYS_fcntl, [AGENT_FD as usize, libc::F_GETOWN as usize]) };
-    let Some(group) = (if group == 0 { own_group } else { Some(group) }) else { return false };
-    let is_the_ranks = rank.is_ok_and(|rank| group_of(rank as pid_t) == Some(group));
-    if !(is_the_ranks || own_group == Some(group)) || is_kin(group) {
-        return false;
+/// The members of the node's group that belong to this rank.
+pub(super) struct Share {
+    pub(super) group: pid_t,
+    socket: u64,
+}
+
+impl Share {
+    /// `None` unless `named` stands for the node's group. Zero is the caller's, and the id of the rank's `root` is the rank's.
+    pub(super) fn of(named: pid_t, root: Option<pid_t>) -> Option<Self> {
+        // SAFETY: the number is only asked about.
+        let socket = rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(AGENT_FD) }).ok()?.st_ino;
+        let group = if named == 0 || Some(named) == root { group_of(named)? } else { named };
+        // SAFETY: the call only reads a number. The agent has made the rank's leader the socket's owner.
+        let leader = unsafe { kernel::call(libc::SYS_fcntl, [AGENT_FD as usize, libc::F_GETOWN as usize]) };
+        let ours = [Some(0), root, leader.ok().map(|it| it as pid_t)];
+        let has_ours = ours.into_iter().flatten().any(|pid| group_of(pid) == Some(group));
+        (has_ours && inode_of_socket(group) != Some(socket)).then_some(Self { group, socket })
     }
-    // SAFETY: the call touches no memory.
-    let send = |pid: pid_t| _ = unsafe { kernel::call(libc::SYS_kill, [pid as usize, signal]) };
-    if let Ok(all) = kernel::open(c"/proc") {
-        let mut buffer = [MaybeUninit::uninit(); 512];
-        let mut entries = RawDir::new(&all, &mut buffer);
-        while let Some(Ok(entry)) = entries.next() {
-            let pid = entry.file_name().to_str().ok().and_then(|name| name.parse().ok());
-            pid.filter(|&pid| pid != me && group_of(pid) == Some(group) && is_kin(pid)).map(send);
+
+    pub(super) fn signal(&self, signal: usize) {
+        let me = rustix::process::getpid().as_raw_pid();
+        let is_in_group = |pid| group_of(pid) == Some(self.group);
+        let is_other_member =
+            |&pid: &pid_t| pid != me && is_in_group(pid) && inode_of_socket(pid) == Some(self.socket);
+        // SAFETY: the call touches no memory.
+        let send = |pid: pid_t| _ = unsafe { kernel::call(libc::SYS_kill, [pid as usize, signal]) };
+        if let Ok(all) = kernel::open(c"/proc") {
+            let mut buffer = [MaybeUninit::uninit(); 512];
+            let mut entries = RawDir::new(&all, &mut buffer);
+            while let Some(Ok(entry)) = entries.next() {
+                let pid = entry.file_name().to_str().ok().and_then(|name| name.parse().ok());
+                pid.filter(is_other_member).map(send);
+            }
         }
+        // Last, since it may be the end of this process.
+        is_in_group(me).then(|| send(me));
     }
-    // Last, since it may be the end of this process.
-    (own_group == Some(group)).then(|| send(me));
-    true
 }
 
 fn group_of(pid: pid_t) -> Option<pid_t> {

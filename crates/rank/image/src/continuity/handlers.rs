@@ -187,11 +187,27 @@ fn interrupt_call(handler: usize, context: &mut ucontext_t) {
 
 /// Stands in for the default action, which is to die.
 extern "C" fn on_unhandled(signal: i32, info: &mut siginfo_t, context: &mut ucontext_t) {
-    if !notice::is_for_the_job(info) && !faults::is_ours(signal, info, context) {
+    if notice::is_for_the_job(info) || faults::is_ours(signal, info, context) {
+        return;
+    }
+    if deaths::way_to_leave_heir(signal).is_none() {
         deaths::note_dying();
         let _ = Action::default().set(signal);
         pending::queue_for_this_thread(info);
+    } else if CriticalSection::is_raised() && CriticalSection::defers_parking() {
+        this_thread().deferred.fetch_or(bit(signal), SeqCst);
+        defer(signal, info, context, on_unhandled);
+    } else {
+        signal_stack::go_on_in_programs_place(false, leave_heir, info, context);
     }
+}
+
+/// The thread does not come back, so it can be parked whatever has been interrupted.
+extern "C" fn leave_heir(signal: i32, _: &mut siginfo_t, context: &mut ucontext_t) {
+    signal_stack::run_handler(context, |_| {
+        kernel::change_signal_mask(libc::SIG_UNBLOCK, bit(PARK_SIGNAL) | faults::kept_open());
+        deaths::way_to_leave_heir(signal).map_or_else(|| deaths::die_of(signal), |leave| leave(signal));
+    });
 }
 
 /// A fault would only happen again, and `abort` does not come back. A `SIGABRT` from a timer or another process can wait.

@@ -42,6 +42,14 @@ pub(super) fn note_kill(target: i32) {
         let all = enrolled().into_iter().chain([super::own_pid()]);
         all.filter(|&pid| target == -1 || group_of(pid) == group).for_each(|pid| killed.insert(pid));
     }
+    // Another rank's process, or the leader of a group there. Its own tree looks for the mark.
+    let first = target.wrapping_abs();
+    if first > 1 && !is_enrolled(first) {
+        cutline_files::with_tree_of(first, |tree| {
+            let group = (target < 0).then(|| tree.unaccounted.iter().filter(|&pid| group_of(pid) == first));
+            group.into_iter().flatten().chain([first]).for_each(|pid| tree.killed.insert(pid));
+        });
+    }
 }
 
 pub(super) fn enrol() {
