@@ -15,4 +15,5 @@ mod shared_offsets;
 mod streams;
 mod system_calls;
 mod trees;
+mod wrapper_habits;
 mod writers;

@@ -16,7 +16,7 @@ echo "$1" >>"stages.$R"
 "#;
 
 /// In `script`, `$M` runs the model, which goes on until the cue `model/hurry`, and `$R` is the rank.
-fn wrapped(shell: &str, script: &str) -> Workload {
+pub(super) fn wrapped(shell: &str, script: &str) -> Workload {
     let start = format!(
         r#"export R=$OMPI_COMM_WORLD_RANK M="env ${{TEST_CUES:+TEST_CUES=$TEST_CUES/model}} {}"; exec {shell} wrapper"#,
         program("streams/parent").display()
@@ -24,7 +24,7 @@ fn wrapped(shell: &str, script: &str) -> Workload {
     Workload::new(2, "sh").arg("-c").arg(&start).input("wrapper", format!("{script}\n")).input("stage", STAGE)
 }
 
-fn lose_ranks(job: &mut Job, losses: usize) {
+pub(super) fn lose_ranks(job: &mut Job, losses: usize) {
     for loss in 0..losses {
         let saved = job.fresh_commit();
         job.kill_rank(loss % 2);

@@ -1,0 +1,132 @@
+//! What wrappers and scripts commonly do with processes gives the result of a plain run.
+
+use super::trees::{lose_ranks, wrapped};
+use cutline_tests::{Job, Workload, program};
+
+/// The model of [`wrapped`] does not wait for its cue.
+fn start_with_a_quick_model(workload: &Workload) -> Job {
+    let sandbox = workload.sandbox();
+    sandbox.write("cues/model/hurry", "");
+    workload.protected().start_in(sandbox)
+}
+
+/// B3301, B3132 and B3146.
+#[test]
+fn a_restored_wrapper_finds_its_child_in_every_way_and_ends_it_through_its_group() {
+    const SCRIPT: &str = r#"exec 3>&1 >found.$R; ulimit -n 512
+        sleep 1000 & child=$!
+        until [ "$(cat /proc/$child/comm)" = sleep ]; do :; done
+        sh stage restored >&3
+        kill -0 $child && echo kill
+        pidof sleep | grep -qw $child && echo pidof
+        pgrep -x sleep | grep -qx $child && echo pgrep
+        ps -o comm= -p $child
+        (cd /proc; cat $child/comm ./$child/task/$child/comm ../proc//$child/comm)
+        $M >/dev/null
+        trap '' TERM; kill -s 0 -- -$$ && echo group
+        kill -s TERM -- -$$ || kill -9 $child; wait $child; echo $?"#;
+    let check = |shell| {
+        let mut job = start_with_a_quick_model(&wrapped(shell, SCRIPT));
+        job.prints("at restored");
+        lose_ranks(&mut job, 1);
+        job.ends_as_a_plain_run();
+        let all = "kill\npidof\npgrep\nsleep\nsleep\nsleep\nsleep\ngroup\n143\n";
+        assert_eq!(job.sandbox.read("work/found.1"), all);
+    };
+    std::thread::scope(|scope| ["sh", "bash"].into_iter().for_each(|it| _ = scope.spawn(move || check(it))));
+}
+
+/// B3307. The restore comes just after the process has read its own entry, and gives it another place in the kernel's order.
+#[test]
+fn a_listing_of_proc_that_a_restore_interrupts_has_each_process_once() {
+    const LISTER: &str = "import ctypes as c, os\n\
+        fd, entry, own = os.open('/proc', 0), c.create_string_buffer(48), 0\n\
+        while (size := c.CDLL(None).syscall(217, fd, entry, 40)) > 0:\n \
+            if entry[19:].split(b'\\0')[0] == b'%d' % os.getpid(): own += 1; os.system('sh stage listing')\n\
+        print(own, size, file=open('own.' + os.environ['R'], 'w'))";
+    let workload = wrapped("sh", "python3 lister.py; $M >/dev/null");
+    let mut job = start_with_a_quick_model(&workload.input("lister.py", LISTER));
+    job.prints("at listing");
+    lose_ranks(&mut job, 1);
+    job.finish().exits_with(0);
+    assert_eq!(job.sandbox.read("work/own.0"), "1 0\n");
+}
+
+/// B3424.
+#[test]
+fn python_prints_by_line_to_the_jobs_output_and_by_block_to_a_file() {
+    const DRIVER: &str = "import os\nprint('python'); os.system('echo child')";
+    let script =
+        "python3 driver.py >file; python3 driver.py | cat >piped; python3 driver.py; exec python3 driver.py";
+    let workload = Workload::new(1, "sh").arg("-c").arg(script).input("driver.py", DRIVER);
+    let mut job = workload.protected().start();
+    assert_eq!(job.wait().exits_with(0).stdout, "python\nchild\n".repeat(2));
+    assert_eq!(["work/file", "work/piped"].map(|it| job.sandbox.read(it)), ["child\npython\n"; 2]);
+}
+
+/// B3134.
+#[test]
+fn a_driver_that_adopts_orphans_runs_out_of_children() {
+    const DRIVER: &str = "import ctypes, os, sys\n\
+        ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.spawnvp(os.P_NOWAIT, sys.argv[1], sys.argv[1:]); assert os.wait()[1] == 0\n\
+        for wait in os.wait, lambda: os.waitid(os.P_ALL, 0, os.WEXITED):\n \
+            try: sys.exit(wait())\n \
+            except ChildProcessError: pass";
+    start_with_a_quick_model(&wrapped("sh", "python3 driver.py $M").input("driver.py", DRIVER))
+        .ends_as_a_plain_run();
+}
+
+/// B3133. Rank 0's model meets SIGPIPE, and rank 1's SIGTERM.
+#[test]
+fn a_model_that_is_done_with_mpi_may_be_ended_by_its_wrappers_signal() {
+    const DRIVER: &str = "import os, subprocess, sys\n\
+        model = subprocess.Popen(sys.argv[1], stdout=subprocess.PIPE); model.stdout.readline()\n\
+        model.terminate() if os.environ['R'] == '1' else model.stdout.close()\n\
+        print(model.wait())";
+    let model = program("process/prints_after_finalize");
+    let script = format!("python3 driver.py {} >signal.$R; sh stage after", model.display());
+    let mut job = wrapped("sh", &script).input("driver.py", DRIVER).protected().start();
+    job.prints("at after");
+    lose_ranks(&mut job, 1);
+    job.ends_as_a_plain_run();
+    assert_eq!(["work/signal.0", "work/signal.1"].map(|it| job.sandbox.read(it)), ["-13\n", "-15\n"]);
+}
+
+/// B3143 and B3302. The script ends the rank's monitor, and then waits for the rank, which leads itself or has had a model.
+#[test]
+fn a_script_may_kill_a_ranks_child_and_sees_the_rank_end() {
+    const SCRIPT: &str =
+        "trap '' TERM; until [ -s ids ]; do sleep .05; done; read rank monitor <ids; kill -9 $monitor
+        wait_for_rank() { while kill -0 $rank 2>/dev/null || ps -p $rank >/dev/null; do sleep .05; done; }
+        wait_for_rank; echo gone; until [ -e $TEST_CUES/end ]; do sleep .05; done; wait_for_rank; cat status";
+    let check = |model: String| {
+        let wrapper =
+            format!("sleep 1000 & echo $$ $! >ids; wait $! 2>/dev/null; echo $? >status; {model}; exit 0");
+        let workload = Workload::new(1, "sh").arg("-c").arg(&wrapper).input("script", SCRIPT);
+        let mut job = workload.protected().beside("sh script").start();
+        job.cue("hurry");
+        job.prints("gone");
+        assert!(job.all("restore_started").is_empty());
+        lose_ranks(&mut job, 1);
+        job.cue("end");
+        assert_eq!(job.wait().exits_with(0).stdout, "gone\n137\n");
+    };
+    let models = ["true".into(), format!("{} >/dev/null", program("streams/parent").display())];
+    std::thread::scope(|scope| models.into_iter().for_each(|it| _ = scope.spawn(move || check(it))));
+}
+
+/// B3144. The program lets its child run only between its own steps, so many cuts meet a SIGSTOP.
+#[test]
+fn a_child_that_is_stopped_during_a_cut_costs_only_that_snapshot() {
+    const PACER: &str = "import os, signal, subprocess, time\n\
+        child = subprocess.Popen(['sleep', '1000']); print('up')\n\
+        while not os.path.exists(os.environ['TEST_CUES'] + '/hurry'):\n \
+            child.send_signal(signal.SIGSTOP); time.sleep(.001); child.send_signal(signal.SIGCONT); time.sleep(.003)\n\
+        child.kill()";
+    let workload = Workload::new(1, "python3").arg("pacer.py").input("pacer.py", PACER);
+    let mut job = workload.protected().interval("100ms").start();
+    job.prints("up");
+    (0..60).for_each(|_| _ = job.next("snapshot_started"));
+    job.finish().exits_with(0);
+    assert!(job.all("restore_started").is_empty());
+}
