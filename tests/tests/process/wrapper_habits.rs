@@ -1,7 +1,8 @@
 //! What wrappers and scripts commonly do with processes gives the result of a plain run.
 
 use super::trees::{lose_ranks, wrapped};
-use cutline_tests::{Job, Workload, program};
+use cutline_tests::{Job, Sandbox, Workload, as_root, program};
+use std::os::unix::process::CommandExt;
 
 /// The model of [`wrapped`] does not wait for its cue.
 fn start_with_a_quick_model(workload: &Workload) -> Job {
@@ -129,4 +130,35 @@ fn a_child_that_is_stopped_during_a_cut_costs_only_that_snapshot() {
     (0..60).for_each(|_| _ = job.next("snapshot_started"));
     job.finish().exits_with(0);
     assert!(job.all("restore_started").is_empty());
+}
+
+/// B3510. The run is resumed twice, and a stranger has got the id of a helper that had ended before the first snapshot.
+#[test]
+fn the_id_of_a_process_that_had_ended_before_a_restore_reaches_no_stranger() {
+    const WRAPPER: &str = "true & helper=$!; wait; echo $helper >../cues/helper
+        until [ -e ../cues/end ]; do touch ../cues/running; sleep .05; done
+        kill $helper 2>/dev/null && echo signalled; ps -p $helper >/dev/null && echo listed; test -e /proc/$helper && echo found
+        echo done";
+    const MACHINE: &str = r#"run() { "$1" run --dir ../state --exclude ../cues -n 1 sh wrapper; }
+        for life in 1 2; do
+            rm -f ../cues/running; run "$1" & until [ -e ../cues/running ]; do sleep .05; done
+            "$1" suspend --dir ../state >&2; wait
+        done
+        echo $(($(cat ../cues/helper) - 1)) >/proc/sys/kernel/ns_last_pid; sleep 1000 &
+        echo 5000 >/proc/sys/kernel/ns_last_pid; [ $! = $(cat ../cues/helper) ] || exit 9
+        touch ../cues/end; run "$1"; kill -9 $!; wait $!; echo $?"#;
+    let sandbox = Sandbox::default();
+    let contained = || {
+        let mut unshare = sandbox.command("unshare");
+        unshare.uid(0).gid(0).args("--pid --fork --kill-child --mount-proc".split(' '));
+        unshare
+    };
+    // A machine that is a container itself may not allow another.
+    if as_root() && contained().arg("true").status().is_ok_and(|it| it.success()) {
+        sandbox.make_folder("cues");
+        sandbox.write("work/wrapper", WRAPPER);
+        let mut machine = contained();
+        machine.args(["sh", "-c", MACHINE, "sh"]).arg(sandbox.cutline().get_program());
+        assert_eq!(sandbox.run(&mut machine).exits_with(0).stdout, "done\n137\n");
+    }
 }

@@ -38,7 +38,7 @@ impl Ids {
         Self(TABLE.load(SeqCst))
     }
 
-    fn pairs(self) -> impl Iterator<Item = Pair> {
+    pub fn pairs(self) -> impl Iterator<Item = Pair> {
         // SAFETY: a table stays, and nothing after its end is read.
         (0..).map(move |index| unsafe { *self.0.add(index) }).take_while(|pair| *pair != END)
     }

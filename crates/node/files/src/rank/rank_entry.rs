@@ -39,7 +39,8 @@ fn known(word: &[u8]) -> Vec<u8> {
 
 /// Likewise for a list of processes. `None` for one that is left out of it.
 fn listed(word: &[u8]) -> Option<Vec<u8>> {
-    (!number(word).is_some_and(heirs::is_hidden)).then(|| known(word))
+    let shown = (!number(word).is_some_and(heirs::is_hidden)).then(|| known(word));
+    shown.filter(|id| !number(id).is_some_and(super::is_departed))
 }
 
 /// The name of what `fd` has open, if that is in `/proc`. Asking for the kind of file system could wait for a server.

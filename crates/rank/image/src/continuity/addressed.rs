@@ -17,7 +17,7 @@ use std::sync::OnceLock;
 /// `IOPRIO_WHO_PROCESS`
 const IO_PRIORITY_OF_THREAD: u32 = 1;
 
-/// All are called behind a shield, perhaps in a signal handler. The ids are the kernel's.
+/// All are called behind a shield, perhaps in a signal handler. All but the last deal in the kernel's ids.
 pub struct Hooks {
     /// The program is about to send `SIGKILL`. The target is as the kernel's `kill` takes it.
     pub killing: fn(pid_t),
@@ -25,6 +25,8 @@ pub struct Hooks {
     pub root: fn() -> pid_t,
     /// Whether a process has exited as far as the program can tell, and only stays to be saved.
     pub only_lingers: fn(pid_t) -> bool,
+    /// Whether an id of the program's is that of a process which had ended before a restore.
+    pub is_departed: fn(pid_t) -> bool,
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
@@ -38,6 +40,10 @@ pub(super) fn note_signal(target: pid_t, signal: i32) {
         let _shield = CriticalSection::raise();
         (hooks.killing)(target);
     }
+}
+
+fn is_departed(known: pid_t) -> bool {
+    !matches!(known, -1 | 0) && HOOKS.get().is_some_and(|hooks| (hooks.is_departed)(known.wrapping_abs()))
 }
 
 /// A negative id names a group by its leader.
@@ -71,6 +77,9 @@ pub unsafe fn about_thread(number: c_long, mut arguments: Arguments) -> isize {
 /// one of them by now.
 pub unsafe fn about_process(number: c_long, mut arguments: Arguments) -> isize {
     let (_shield, known) = (CriticalSection::raise(), arguments[0] as pid_t);
+    if is_departed(known) {
+        return -libc::ESRCH as isize;
+    }
     arguments[0] = real_target(known) as usize;
     match number {
         libc::SYS_rt_sigqueueinfo => note_signal(arguments[0] as pid_t, arguments[1] as i32),
@@ -106,7 +115,7 @@ fn sole_target([known, ..]: Arguments) -> Option<pid_t> {
 unsafe fn kill(number: c_long, arguments: Arguments) -> isize {
     let (_shield, known, signal) = (CriticalSection::raise(), arguments[0] as pid_t, arguments[1] as u32);
     let (target, hooks) = (real_target(known), HOOKS.get());
-    if target > 0 && hooks.is_some_and(|hooks| (hooks.only_lingers)(target)) {
+    if target > 0 && (is_departed(known) || hooks.is_some_and(|hooks| (hooks.only_lingers)(target))) {
         return -libc::ESRCH as isize;
     }
     super::notice::note_sender(signal as i32);
