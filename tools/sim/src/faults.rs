@@ -127,6 +127,18 @@ impl Group {
         self.hardware[machine.0].is_disk_full = is_full;
     }
 
+    /// After the cut, until it is called with `None`.
+    pub fn spoil_pieces(&mut self, machine: Machine, fault: Option<cutline_protocol::SaveFault>) {
+        note!(self, "FAULT   the pieces of {machine} fail with {fault:?}");
+        self.hardware[machine.0].save_fault = fault;
+    }
+
+    /// As above, on all machines, so that the job may stop.
+    pub fn spoil_all_pieces(&mut self, fault: Option<cutline_protocol::SaveFault>) {
+        self.oracle.was_spoilt = true;
+        self.machines().for_each(|machine| self.spoil_pieces(machine, fault));
+    }
+
     pub fn slow_disk(&mut self, machine: Machine, delay: Duration) {
         note!(self, "FAULT   {machine} takes {delay:?} longer to store a piece");
         self.hardware[machine.0].disk_delay = delay;
@@ -206,6 +218,20 @@ impl Group {
         if let Some(pid) = self.hardware[machine.0].running {
             self.end_a_rank(pid, |rank| RunFailure::NodeFailed(format!("rank {rank} met an I/O error")));
         }
+    }
+
+    /// The fabric brings this machine nothing from the host of the block.
+    pub fn miss_messages(&mut self, machine: Machine, from: Block) {
+        self.oracle.has_lost_fabric = true;
+        let sender = self.shape.ranks_of(from).next().expect("a block has ranks");
+        if let Some(pid) = self.hardware[machine.0].running {
+            self.end_a_rank(pid, |_| RunFailure::Unheard(sender, "the fabric has failed".into()));
+        }
+    }
+
+    /// Its own disk has no room for the files of any block that is loaded there from now on.
+    pub fn fill_own_disk(&mut self, machine: Machine) {
+        self.hardware[machine.0].is_own_disk_full = true;
     }
 
     pub fn exit_a_rank(&mut self, machine: Machine, code: i32) {

@@ -6,7 +6,8 @@
 use crate::attributes::Attributes;
 use crate::bytes;
 use crate::disk::{entries, read_or_zeros};
-use crate::identity::{FileId, Inode, magic_link};
+use crate::fresh::ask_about;
+use crate::identity::{FileId, Inode, Status, magic_link};
 use crate::journal::Journal;
 use crate::notes::Note;
 use crate::parallel::lock;
@@ -197,7 +198,7 @@ impl View {
         }
         let Some(directory) = &self.directories[above] else { return Ok(None) };
         let remote = directory.now.as_ref().filter(|it| it.file_system.is_remote());
-        let is_remote = remote.map(Inode::status).transpose()?.is_some();
+        let is_remote = remote.inspect(|it| ask_about(it.file_system, &it.fd, name.as_ref())).is_some();
         let now =
             directory.now.as_ref().map(|it| Inode::open_in(&it.fd, name.as_ref())).transpose()?.flatten();
         let name = Name { directory: directory.id, name: name.into() };
@@ -273,6 +274,13 @@ impl View {
             }
         }
         Ok(is_directory && !deleted.contains(&id))
+    }
+
+    /// [`Contents::shown`] for a file that the job has not changed since the cut. This reads no records.
+    pub fn shown_now(&self, file: &Inode, now: Status) -> (u64, u64, Option<u64>) {
+        let numbers = self.numbers.get_or_init(|| self.journal.number_table().unwrap_or_default());
+        let born_ns = numbers.birth((now.inode().1, now.born_ns()));
+        (self.journal.shown_changed_ns(file, now), numbers.shown(file.id, now.inode()), born_ns)
     }
 
     fn describe(&self, Node { id, now }: Node) -> io::Result<Contents> {

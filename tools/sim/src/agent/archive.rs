@@ -17,6 +17,12 @@ pub(crate) struct Archive {
     pub(crate) note: Option<Arc<Record>>,
     pub(super) pieces: BTreeMap<PieceName, Rc<Content>>,
     hidden_from: Vec<Machine>,
+    /// Their mounts hang, since then, or are read-only. These two only with `--store archive`.
+    pub(super) hung_on: BTreeMap<Machine, std::time::Duration>,
+    pub(super) read_only_on: Vec<Machine>,
+    /// The newest commit that has been marked among the job's files.
+    pub(crate) marked: Epoch,
+    are_marks_refused: bool,
     /// These two only with `--store archive`.
     pub(super) hung_since: Option<std::time::Duration>,
     pub(super) room: super::Room,
@@ -31,6 +37,24 @@ impl Group {
     /// The machine can no longer write pieces there.
     pub fn unmount_archive(&mut self, machine: Machine) {
         self.archive.hidden_from.push(machine);
+    }
+
+    pub fn refuse_marks(&mut self, are_refused: bool) {
+        self.archive.are_marks_refused = are_refused;
+    }
+
+    pub(crate) fn write_mark(&mut self, pid: Pid, snapshot: Epoch) {
+        let writing = self.some_ms(1..300);
+        self.later_with(super::Needs::SharedFiles, pid, writing, move |group| {
+            let mark = if group.archive.are_marks_refused {
+                group.later(pid, secs(2), move |group| group.write_mark(pid, snapshot));
+                Err(full_disk())
+            } else {
+                group.archive.marked = group.archive.marked.max(snapshot);
+                Ok(snapshot)
+            };
+            group.drive(pid, |node, now| node.handle_mark(now, mark));
+        });
     }
 
     /// Ends the allocation without warning, and runs the command on new machines with a new ledger.
@@ -88,9 +112,13 @@ impl Group {
             return Err(ArchiveFault { lost, ..ArchiveFault::other("files are missing".into()) });
         }
         let noted = self.archive.note.as_ref().and_then(|note| note.archive.clone()).unwrap_or_default();
-        for &(name, _) in pieces.iter().filter(|(name, _)| !recorded.holds(name.snapshot)) {
-            let content =
-                self.read_piece(pid, name).ok_or(ArchiveFault::other("the piece cannot be read".into()))?;
+        for &(name, _) in pieces {
+            let content = match self.archive.pieces.get(&name).filter(|_| recorded.holds(name.snapshot)) {
+                Some(content) => content.clone(),
+                None => self
+                    .read_piece(pid, name)
+                    .ok_or(ArchiveFault::other("the piece cannot be read".into()))?,
+            };
             let is_obsolete = |other: &PieceName| other.block == name.block && other.snapshot < name.snapshot;
             let is_offered = |snapshot| noted.holds(snapshot) || recorded.holds(snapshot);
             self.archive.pieces.retain(|other, _| is_offered(other.snapshot) || !is_obsolete(other));
@@ -128,6 +156,10 @@ impl Group {
             );
         }
     }
+}
+
+pub(super) fn full_disk() -> ArchiveFault {
+    ArchiveFault { is_full: true, ..ArchiveFault::other("the disk is full".into()) }
 }
 
 fn archived_in(note: &Record) -> Epoch {

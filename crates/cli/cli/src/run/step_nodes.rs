@@ -90,12 +90,25 @@ impl Usable {
 
     /// The same job as on all the `allocated` nodes, or the reason why it cannot run. Spares make up for the first losses.
     pub(super) fn fit(&self, run: &Run, allocated: u32) -> Result<Run, String> {
+        // Programs in a container cannot be checked from here.
+        let count_blocks = |working| Some(super::configure::check_ranks(run, Some(working)).ok()?.1.blocks);
+        self.fit_blocks(run, allocated, count_blocks)
+    }
+
+    /// A node that gets none of the job's blocks is a spare too.
+    fn fit_blocks(
+        &self,
+        run: &Run,
+        allocated: u32,
+        count_blocks: impl FnOnce(u32) -> Option<u32>,
+    ) -> Result<Run, String> {
         let (spares, lost) = (run.spares.unwrap_or(0), allocated.saturating_sub(self.count));
-        if lost > spares && (!run.pack || run.placing.implies_count()) {
+        let working = allocated - spares;
+        let needed = (lost > spares).then(|| count_blocks(working)).flatten().unwrap_or(working);
+        if self.count < needed && (!run.pack || run.placing.implies_count()) {
             return Err(format!(
-                "{lost} of the allocation's {allocated} nodes are lost, and the job needs {}; run the same command in \
-                 a new allocation",
-                allocated - spares
+                "{lost} of the allocation's {allocated} nodes are lost, and the job needs {needed}; run the same command in \
+                 a new allocation"
             ));
         }
         let run = Run::from_words(&run.words);
@@ -106,4 +119,14 @@ impl Usable {
             None => run,
         })
     }
+}
+
+#[test]
+fn a_node_without_ranks_makes_up_for_a_loss() {
+    let fits = |line: &str, blocks, count| {
+        let run = Run::from_words(&Vec::from_iter(line.split(' ').map(Into::into)));
+        Usable::all(count).fit_blocks(&run, 4, |_| blocks).is_ok()
+    };
+    assert!(fits("-n 3 model", Some(3), 3) && !fits("-n 3 model", Some(3), 2));
+    assert!(fits("--spares 1 -n 6 model", None, 3) && !fits("-n 6 model", None, 3));
 }

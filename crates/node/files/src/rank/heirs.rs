@@ -48,8 +48,9 @@ fn has_heirs_name(process: &Path) -> bool {
 pub(super) fn is_only_child() -> bool {
     let _shield = CriticalSection::raise();
     let children = || {
-        let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        String::from_iter(threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok()))
+        String::from_iter(
+            entries("/proc/self/task").filter_map(|it| std::fs::read_to_string(it.join("children")).ok()),
+        )
     };
     rustix::process::child_subreaper().is_ok_and(|it| it.is_some())
         && with_room(|| {
@@ -59,9 +60,12 @@ pub(super) fn is_only_child() -> bool {
 }
 
 /// Those of all ranks on this machine.
-fn heirs() -> impl Iterator<Item = PathBuf> {
-    let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-    processes.map(|it| it.path()).filter(|it| has_heirs_name(it))
+pub(super) fn heirs() -> impl Iterator<Item = PathBuf> {
+    entries("/proc").filter(|it| has_heirs_name(it))
+}
+
+fn entries(directory: &str) -> impl Iterator<Item = PathBuf> {
+    cutline_undo::disk::entries(directory.as_ref()).into_iter().flatten().map(|it| it.path)
 }
 
 /// After a call on `path` has failed with `ETXTBSY`.

@@ -7,6 +7,8 @@ use super::kernel::borrow;
 use super::known::domain_of;
 use super::process::settings;
 use crate::places::Domain;
+use cutline_undo::disk::is_python_cache;
+use cutline_undo::fresh;
 use cutline_undo::identity::{Inode, Status, kernel_name, moved};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Access, AtFlags, Mode, OFlags};
@@ -41,6 +43,25 @@ pub(super) fn is_programs_error(errno: Errno) -> bool {
         .contains(&errno)
 }
 
+/// The inner error is the program's.
+///
+/// A client may have a directory in its cache that another machine has removed and made anew. The kernel would look the
+/// path up again when the server refuses the call, but cannot do that for a call that is made through a descriptor.
+fn open_directory(from: BorrowedFd, path: &Path) -> io::Result<Result<Inode, Errno>> {
+    let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let open = || match rustix::fs::openat(from, path, flags, Mode::empty()) {
+        Err(errno) if is_programs_error(errno) => Ok(Err(errno)),
+        opened => Inode::new(opened?).map(Ok),
+    };
+    match open()? {
+        Ok(found) if found.file_system.may_keep_old_names() && fresh::is_deleted(found.fd.as_fd()) => {
+            fresh::steps(path).for_each(|it| fresh::forget_name(from, it));
+            open()
+        }
+        found => Ok(found),
+    }
+}
+
 impl Place {
     pub(super) fn find(from: RawFd, path: &Path) -> io::Result<Found> {
         let bytes = path.as_os_str().as_bytes();
@@ -51,14 +72,15 @@ impl Place {
         if ["", ".", ".."].map(OsStr::new).contains(&name) {
             return Ok(Found::Unchangeable);
         }
-        let (above, flags) = (
-            if start == 0 { ".".as_ref() } else { above },
-            OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC,
-        );
-        let directory = match rustix::fs::openat(borrow(from), above, flags, Mode::empty()) {
-            Err(errno) if is_programs_error(errno) => return Ok(Found::Error(errno)),
-            opened => Inode::new(opened?)?,
-        };
+        let directory =
+            match open_directory(borrow(from), if start == 0 { ".".as_ref() } else { above.as_ref() })? {
+                Ok(directory) => directory,
+                Err(errno) => return Ok(Found::Error(errno)),
+            };
+        // Any other client has just checked the directory's names, when it was asked about the directory.
+        if directory.file_system.is_remote() && !directory.file_system.kind().has_fresh_status {
+            fresh::forget_name(&directory.fd, name.as_ref());
+        }
         let path = kernel_name(directory.fd.as_fd())?.join(name);
         let layout = &settings().layout;
         // Below a deleted directory, wherever a restore has put it, the kernel gives the error of a plain run.
@@ -79,6 +101,17 @@ impl Place {
         })))
     }
 
+    /// For a removal. Python makes its caches again by itself, but a program that removes one expects to find it. On a
+    /// machine's own disk a cache is lost with the machine in any case.
+    pub(super) fn with_pythons_cache(self) -> Self {
+        let (layout, medium) = (&settings().layout, self.directory.file_system.medium());
+        let is_cache = is_python_cache(&self.path)
+            && !layout.excludes_by_option(&self.path)
+            && layout.owner(&self.path).is_none();
+        let cache = is_cache.then(|| layout.domain(&self.path, medium)).filter(|it| *it != Domain::Local);
+        Self { domain: self.domain.or(cache), ..self }
+    }
+
     /// The journal that a change of this name needs. None also if the change is going to be refused.
     pub(super) fn changeable_domain(&self) -> io::Result<Option<Domain>> {
         let access = Access::WRITE_OK | Access::EXEC_OK;
@@ -93,7 +126,10 @@ impl Place {
         let look = || Inode::open_in(&self.directory.fd, &self.name);
         match look()? {
             found if found.is_some() == expects_one || !self.directory.file_system.is_remote() => Ok(found),
-            _ => self.directory.status().and_then(|_| look()),
+            _ => {
+                fresh::ask_about(self.directory.file_system, &self.directory.fd, &self.name);
+                look()
+            }
         }
     }
 

@@ -216,7 +216,7 @@ pub(super) fn note_sender(signal: i32) {
 pub(super) fn note_sender_in(page: i32, signal: i32) {
     let flag = flag_of(rustix::process::getpid());
     if SIGNALS.contains(&signal) {
-        // SAFETY: the program is kept from closing its own, and the caller holds any other.
+        // SAFETY: it stays open during this call.
         let page = unsafe { rustix::fd::BorrowedFd::borrow_raw(page) };
         // It fails only for a process that has no part in the job.
         let _ = cutline_guest::private::write_at(page, &[1], flag as u64);
