@@ -47,7 +47,7 @@ pub(super) fn between_cuts(
         let _ = nanosleep(&NAP);
         naps += 1;
     };
-    let open = |path: String| rustix::fs::open(path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()).ok();
+    let open = |path: String| rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok();
     if let Some(page) = notice::SIGNALS.contains(&signal).then(their_page).flatten().and_then(open) {
         notice::note_sender_in(page.as_raw_fd(), signal);
     }
