@@ -59,6 +59,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [system-calls](system-calls.md) | One table for every system call, how calls reach it, and which ones real programs make |
 | [process-state](process-state.md) | Restoring what a process has set, and refusing the rest early |
 | [other-processors](other-processors.md) | Restoring on another processor |
+| [what-a-restore-needs](what-a-restore-needs.md) | A restore needs nothing that the running job did not hold |
 
 ## Files and output
 
@@ -79,6 +80,9 @@ when it was written, at the commits that it names, and a design that lost can be
 | [printing-once](printing-once.md) | Printing each line once |
 | [comparing-output](comparing-output.md) | Comparing redone output by its content; committed output; children at the end |
 | [listings-in-the-journal](listings-in-the-journal.md) | Listings that grew with the square of the job |
+| [the-jobs-own-log](the-jobs-own-log.md) | What a job is shown when it reads the file that it prints to |
+| [what-cutline-holds-on-a-server](what-cutline-holds-on-a-server.md) | Caches, links and locks of cutline's own on a file server |
+| [deferred-commands](deferred-commands.md) | Keeping a deferred command from running beside its repetition |
 
 ## Proofs in the place of guesses
 
@@ -128,6 +132,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [store-in-the-archive](store-in-the-archive.md) | Nodes without disks: commits in the archive alone |
 | [archive-history](archive-history.md) | Older snapshots in the archive, and what they mean for settled output |
 | [login-node](login-node.md) | Reaching a job from another machine, with a derived key |
+| [jobs-that-are-never-saved](jobs-that-are-never-saved.md) | Watching the outcome of snapshots, and a coordinator that resigns |
 
 ## Starting and stopping
 
@@ -141,6 +146,7 @@ when it was written, at the commits that it names, and a design that lost can be
 | [binding](binding.md) | Which cores a rank gets, and why not from hwloc |
 | [starting-by-ssh](starting-by-ssh.md) | One command for many hosts |
 | [notice-to-every-process](notice-to-every-process.md) | A last snapshot when a batch system signals everything at once |
+| [old-names](old-names.md) | How a moved run's old name leads to it |
 
 ## Other users, and errors
 
@@ -641,7 +647,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1482](bugs/bug-1482-payu-after-a-requeue.md) | With the payu recipe, a requeue stopped the run, and the next one too | fixed |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | An array's tasks on one node share a directory | open |
 | [B1486](bugs/bug-1486-job-script-cannot-go-back.md) | job.sbatch refused `--from N`, and a longer chain | fixed |
-| [B1487](bugs/bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | partly fixed |
+| [B1487](bugs/bug-1487-announced-commit-is-dropped-under-slurm.md) | Under Slurm, a commit that is announced just before all nodes die is dropped | fixed |
 | [B1490](bugs/bug-1490-drain-returns-before-the-vote-is-gone.md) | `drain` returns while the drained machine still votes | fixed |
 | [B1491](bugs/bug-1491-node-that-fails-to-start.md) | An I/O error while local nodes start leaves the command waiting | fixed |
 | [B1492](bugs/bug-1492-passing-read-error-ends-the-run.md) | Read errors of a few seconds in a restore end the run with 65 | fixed |
@@ -716,7 +722,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B1740](bugs/bug-1740-flag-slips-past-the-replay.md) | A flag that comes during a redone look is not hidden | fixed |
 | [B1741](bugs/bug-1741-look-during-a-removal-has-no-note.md) | A look that races with a script's `rm` gets no note | fixed |
 | [B1742](bugs/bug-1742-polled-removal-is-noted-as-vain.md) | A removal or a rename that took a script's flag is noted as having found nothing | fixed |
-| [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | partly fixed |
+| [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | On NFS, an open file that another client had replaced stopped all commits | mostly fixed |
 | [B1744](bugs/bug-1744-cut-inside-a-read-of-a-feed.md) | A cut inside a read of a feed makes the next loss stop the run | fixed |
 | [B1745](bugs/bug-1745-log-that-grew-while-it-was-read.md) | An input that grows during a repeated open makes the next loss stop the run | fixed |
 | [B1746](bugs/bug-1746-cached-look-is-redone-otherwise.md) | A `stat` that a network client has answered from its cache is redone with another answer | fixed |
@@ -766,7 +772,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2015](bugs/bug-2015-settled-hangs-with-the-archive.md) | `files --settled` waits without a word while the archive hangs | open |
 | [B2016](bugs/bug-2016-no-list-after-a-run-by-ssh.md) | After a run by ssh, `files --settled` has no list | open |
 | [B2020](bugs/bug-2020-first-node-is-shut-down.md) | Under `job.sbatch`, shutting the first node down ends the batch job | fixed |
-| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | partly fixed |
+| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | The undo journal grows with each name that a job uses | open |
 | [B2748](bugs/bug-2748-ranks-grow-in-the-soak.md) | A rank's memory grows in the soak | fixed |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | A sanitized program whose leak check is off is refused | open |
 | [B2050](bugs/bug-2050-snapshots-fail-on-slow-nfs.md) | On slow NFS, snapshots after a restore fail again and again | fixed |
@@ -815,7 +821,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2562](bugs/bug-2562-output-is-printed-again-after-a-power-cut.md) | After a power cut, all earlier output is printed again into a file that still has it | open |
 | [B2563](bugs/bug-2563-block-cannot-be-loaded-on-moosefs.md) | On MooseFS, a new job could not load a block at first | open |
 | [B2783](bugs/bug-2783-ended-block-forgets-its-files.md) | A block that ended soon after a restore hid a script's taking of its files | fixed |
-| [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | open |
+| [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | A file that is open under its other hard link spoils snapshots after a restore | fixed |
 | [B2564](bugs/bug-2564-xios-is-slower-on-moosefs.md) | On MooseFS, XIOS's shared file took longer than in a plain run | open |
 | [B2565](bugs/bug-2565-children-slow-snapshots-on-a-busy-disk.md) | On a busy disk, short-lived children make each snapshot slower | open |
 | [B2566](bugs/bug-2566-stop-lacks-the-ranks-reason.md) | A stop at a second answer can lack the rank's reason | fixed |
@@ -828,4 +834,147 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2745](bugs/bug-2745-own-new-file-is-replayed.md) | After a power cut, the job's own new file is replayed as an input | fixed |
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
 | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
-| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | open |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | mostly fixed |
+| [B3020, B3021, B3167](bugs/bug-3020-deferred-command-of-a-copy.md) | A copy's deferred command works in the wrong directory | fixed |
+| [B3022, B3164](bugs/bug-3022-name-that-is-not-utf8.md) | A move is refused too late, or for its own log | fixed |
+| [B3023](bugs/bug-3023-inserted-exec-changes-the-line.md) | The `exec` that cutline inserted changed the meaning of a line of `--beside` | fixed |
+| [B3025, B3300, B3304, B3308](bugs/bug-3025-ways-back-to-the-original.md) | Old paths that were not translated | fixed |
+| [B3100](bugs/bug-3100-resume-without-the-archive.md) | One resume without `--archive` strands the run | fixed |
+| [B3101](bugs/bug-3101-script-is-ended-before-the-children.md) | A script of `--beside` had its SIGTERM before the ranks' children had ended | fixed |
+| [B3102, B3191](bugs/bug-3102-commands-files-die-with-their-node.md) | What a deferred command had made on an own disk died with its node | fixed |
+| [B3104](bugs/bug-3104-two-reboots-halt-a-job-without-disks.md) | Two reboots halt a job without disks | fixed |
+| [B3105](bugs/bug-3105-archive-inherits-damage.md) | With `--store archive`, commits inherit rot | fixed |
+| [B3106](bugs/bug-3106-command-runs-beside-its-repetition.md) | A machine that was cut off ran a command beside its repetition | fixed |
+| [B3107](bugs/bug-3107-coordinator-without-its-archive.md) | A coordinator whose archive hangs keeps its office | fixed |
+| [B3108](bugs/bug-3108-node-that-cannot-write-the-archive.md) | A node that cannot write the archive is never replaced | fixed |
+| [B3109](bugs/bug-3109-abort-with-0-skips-the-last-pass.md) | `MPI_Abort` with 0 skipped the last pass and the deferred commands | fixed |
+| [B3110](bugs/bug-3110-child-keeps-our-descriptor.md) | A forked child kept a descriptor of the checkpointer's | fixed |
+| [B3111](bugs/bug-3111-verify-during-a-restore.md) | `verify` calls a sound archive lost during a restore | fixed |
+| [B3112](bugs/bug-3112-thawed-machine-starts-an-old-command.md) | A thawed machine started an old deferred command | fixed |
+| [B3130](bugs/bug-3130-library-from-the-future.md) | A library that was replaced after the cut was saved with its new bytes | fixed |
+| [B3131, B3137](bugs/bug-3131-ids-of-other-ranks.md) | A restored rank knew only its own process ids | fixed |
+| [B3132](bugs/bug-3132-wrapper-cannot-signal-its-own-group.md) | A wrapper could not signal its own group | fixed |
+| [B3133](bugs/bug-3133-finalized-model-meets-sigpipe.md) | A finalized model that met SIGPIPE failed the job | fixed |
+| [B3134](bugs/bug-3134-driver-waits-for-the-heir.md) | A driver that adopted orphans waited for the heir | fixed |
+| [B3135, B3026](bugs/bug-3135-image-dies-with-its-process.md) | A member's image died with the member, or with one of its threads | fixed |
+| [B3138](bugs/bug-3138-mapping-in-pieces.md) | `mremap` failed for mappings that cutline had left in pieces | fixed |
+| [B3139, B3471](bugs/bug-3139-limit-on-file-size.md) | The program's `ulimit -f` ended it for cutline's own writes | B3139 is fixed, and B3471 is refused |
+| [B3143](bugs/bug-3143-kill-by-another-rank.md) | One rank's kill of another's child passed for a failure | fixed |
+| [B3144](bugs/bug-3144-child-stopped-during-a-cut.md) | A child that was stopped during a cut hung its rank | fixed |
+| [B3145](bugs/bug-3145-writer-keeps-a-lock.md) | An image's writer kept a lock that the model had dropped | fixed |
+| [B3146](bugs/bug-3146-job-waits-for-its-own-heir.md) | The job waited for its own heir | fixed |
+| [B3147, B3323](bugs/bug-3147-restore-needs-twice-the-descriptors.md) | A restore needed two descriptors for each end of a pipe | fixed |
+| [B3148, B3324, B3470](bugs/bug-3148-groups-that-no-restore-could-make.md) | The cut accepted sessions and groups that no restore could make | fixed |
+| [B3160](bugs/bug-3160-folders-on-hosts.md) | A run by ssh in one copy erases another's snapshots | fixed |
+| [B3161, B3178](bugs/bug-3161-run-put-back.md) | A run that is unpacked at its old path is lost, or doubles lines | fixed |
+| [B3162, B3163](bugs/bug-3162-commands-in-a-copy.md) | `files --settled` and `verify` look at the original | fixed |
+| [B3165](bugs/bug-3165-plan-writes-into-the-real-directory.md) | `plan` overwrites the real results | fixed |
+| [B3166](bugs/bug-3166-job-sees-its-store.md) | With `--store archive`, the job sees and can change its store | fixed |
+| [B3168, B3174](bugs/bug-3168-hard-linked-state.md) | A copy uses the original's ledger or archive | fixed |
+| [B3169](bugs/bug-3169-library-at-the-old-path.md) | A moved run loads another user's library | fixed |
+| [B3170](bugs/bug-3170-move-overwrites-a-delivery.md) | A move overwrites a script's deliveries | fixed |
+| [B3171](bugs/bug-3171-from-after-an-unfinished-rollback.md) | `--from` is refused after an unfinished rollback | fixed |
+| [B3172](bugs/bug-3172-purged-runtime-stays-away.md) | With `--store archive`, a purged runtime is never stored again | fixed |
+| [B3173](bugs/bug-3173-link-at-the-default-archive.md) | Another user's link makes `--fresh` discard a different job | fixed |
+| [B3175](bugs/bug-3175-output-on-another-disk.md) | A renamed run with output on another disk resumes nowhere | fixed |
+| [B3176](bugs/bug-3176-attributes-of-lost-work.md) | A move keeps the lost work's extended attributes | fixed |
+| [B3179](bugs/bug-3179-plan-runs-a-colleagues-script.md) | `plan --dir` runs another user's script | fixed |
+| [B3180, B3303](bugs/bug-3180-links-of-a-copy.md) | A move rewrites links that are not the job's | fixed |
+| [B3190](bugs/bug-3190-script-reads-the-lost-works-output.md) | On one machine, a script reads the lost work's output | fixed |
+| [B3192, B3103](bugs/bug-3192-removed-file-comes-back.md) | A file that a command or a script had taken came back on an own disk | fixed |
+| [B3193](bugs/bug-3193-gzip-meets-the-journals-link.md) | A deferred `gzip` met the journal's hard link | fixed |
+| [B3194](bugs/bug-3194-last-calls-stop-a-restored-job.md) | The last calls stopped a job that had once been restored | fixed |
+| [B3195](bugs/bug-3195-removed-input-with-two-names.md) | A removed input with two names stopped the spare | fixed |
+| [B3196](bugs/bug-3196-mv-with-backup-stops-a-job.md) | On MooseFS, `mv -b` made the next loss stop | fixed |
+| [B3197](bugs/bug-3197-reading-the-log-stops-the-run.md) | A script that reads the log stops the run | fixed |
+| [B3198](bugs/bug-3198-call-from-a-directory-that-goes.md) | A call from a directory that the script then removed never ran | fixed |
+| [B3199](bugs/bug-3199-job-renames-its-working-directory.md) | A job that renamed its own working directory lost its journal | fixed |
+| [B3200](bugs/bug-3200-linked-symbolic-links-part.md) | Two names of a symbolic link parted on a spare | fixed |
+| [B3201](bugs/bug-3201-rank-comes-back-in-the-wrong-directory.md) | On MooseFS, a rank came back in the wrong directory | fixed |
+| [B3202](bugs/bug-3202-renamed-directory-makes-the-commit-useless.md) | On MooseFS, a commit could not be restored after a rank's directory had been renamed | fixed |
+| [B3203](bugs/bug-3203-old-path-passes-for-taken.md) | On MooseFS, the old path of an open file passed for one that another program had taken | fixed |
+| [B3204](bugs/bug-3204-second-loss-blames-an-edit.md) | On MooseFS, a second loss during redone work blamed an edit | fixed |
+| [B3205](bugs/bug-3205-failed-rmdir-stops-the-rollback.md) | On MooseFS, `rmdir out || mv out out.1` stopped the next rollback | fixed |
+| [B3206](bugs/bug-3206-older-restart-file-looks-the-newest.md) | On MooseFS, a rollback left the older restart file looking the newest | fixed |
+| [B3207](bugs/bug-3207-directory-removed-after-commit.md) | A command's removal of a listed directory stopped the next restore | fixed |
+| [B3220](bugs/bug-3220-forked-processes-do-not-fit.md) | Forked children made a commit that no restore fitted into memory | fixed by refusing |
+| [B3221](bugs/bug-3221-rollback-needs-memory-for-every-write.md) | A rollback needs 500 bytes for each lost write | fixed for writes that follow one another |
+| [B3222](bugs/bug-3222-readers-pile-up.md) | Mapped inputs used up the descriptors | fixed |
+| [B3225](bugs/bug-3225-long-host-range.md) | A long range of hosts takes all memory | fixed |
+| [B3226](bugs/bug-3226-largest-piece-is-copied-to-all.md) | The largest piece is copied to every node | fixed |
+| [B3229, B3306](bugs/bug-3229-holes-in-shared-memory.md) | A snapshot filled the holes of shared anonymous memory | fixed |
+| [B3250](bugs/bug-3250-rebooted-node-fails-a-finished-job.md) | A job that finishes with 0 returns 65 after a node has rebooted | fixed |
+| [B3251](bugs/bug-3251-batch-resume-empties-the-log.md) | After a resume under Slurm, `> model.out` lacks all earlier lines | fixed |
+| [B3252](bugs/bug-3252-suspension-drives-the-nodes-out.md) | After `scontrol suspend`, healthy nodes leave | fixed |
+| [B3253](bugs/bug-3253-implied-spare-is-not-counted.md) | Spares that a layout leaves over are not counted | fixed |
+| [B3254](bugs/bug-3254-models-signal-kills-the-scripts.md) | Slurm's signal for the model killed the scripts and the deferred commands | fixed |
+| [B3255](bugs/bug-3255-submitted-job-loses-its-tmpdir.md) | A job that a deferred command had submitted lost its `$TMPDIR` | fixed |
+| [B3256](bugs/bug-3256-short-outage-diverts-the-log.md) | A short outage of the first node cuts `> model.out` short | fixed |
+| [B3257](bugs/bug-3257-own-log-stops-the-job.md) | cutline takes its own log for an outsider's delivery | fixed |
+| [B3258](bugs/bug-3258-script-runs-ahead-of-the-model.md) | A script that follows the log destroys unfinished files | fixed |
+| [B3301](bugs/bug-3301-pidof-misses-a-restored-model.md) | `pidof` did not find a restored model | fixed |
+| [B3302](bugs/bug-3302-script-waits-for-a-finished-model.md) | A script waited for ever for a model that had ended | fixed |
+| [B3307](bugs/bug-3307-ps-misses-the-model-across-a-restore.md) | A `ps` that a cut had interrupted missed the model | fixed |
+| [B3309](bugs/bug-3309-tar-after-a-move.md) | `tar` fails after a mere rename | fixed |
+| [B3320, B3321](bugs/bug-3320-restore-takes-the-programs-numbers.md) | A restore took descriptor numbers that were the program's | fixed |
+| [B3322, B3325](bugs/bug-3322-limits-come-too-early.md) | A restore imposed the program's limits before it had done its work | fixed |
+| [B3326](bugs/bug-3326-failures-after-the-cut-never-stop.md) | Snapshots that fail after the cut never stop the job | fixed |
+| [B3340](bugs/bug-3340-rank-reads-a-replaced-file.md) | On NFS, a rank used a file that another machine had replaced or removed | fixed |
+| [B3341](bugs/bug-3341-heir-keeps-the-run-directory.md) | On NFS, a wrapper could not remove the directory from which it had run the model | fixed |
+| [B3342](bugs/bug-3342-replaced-file-that-all-read-ends-commits.md) | On NFS, nothing committed after the job had replaced a file that two machines were reading | fixed |
+| [B3343](bugs/bug-3343-redone-work-misses-a-new-name.md) | On NFS, redone work did not see a name that another machine had just made | fixed |
+| [B3344](bugs/bug-3344-dead-nodes-placeholders-stay.md) | On NFS, the deleted open files of a dead node stayed for ever | fixed |
+| [B3345](bugs/bug-3345-dead-nodes-read-lock-fails-netcdf.md) | On NFS 3, a dead node's read lock made the job's next `nc_create` fail | fixed |
+| [B3346](bugs/bug-3346-remade-directory-refuses-files.md) | On NFS 3, a directory that another machine had made anew refused new files | fixed |
+| [B3347](bugs/bug-3347-full-server-stops-the-run.md) | An NFS server that was full for a moment stopped the run | fixed |
+| [B3348](bugs/bug-3348-hashed-input-keeps-its-directory.md) | On NFS, a large input that had been read and deleted kept its directory | fixed |
+| [B3360](bugs/bug-3360-silent-resume-from-an-older-commit.md) | job.sbatch silently resumes from an older commit | fixed |
+| [B3361](bugs/bug-3361-deferred-output-dies-in-a-power-cut.md) | Where `syncfs` does nothing, a power cut empties a deferred command's output | partly fixed |
+| [B3362](bugs/bug-3362-copied-output-dies-in-a-power-cut.md) | Where `syncfs` does nothing, a power cut empties a copied run's output | fixed |
+| [B3365](bugs/bug-3365-power-cut-after-a-commit-on-fuse.md) | On FUSE, a power cut just after a commit loses the run | fixed |
+| [B3367](bugs/bug-3367-seals-are-off-without-attributes.md) | Without `user.` attributes, seals are silently off | fixed |
+| [B3177, B3366, B3368](bugs/bug-3368-copies-in-one-dir.md) | Copies take each other's state in one `--dir` | fixed |
+| [B3369](bugs/bug-3369-signal-stops-a-job-with-a-full-archive.md) | A signal stops a job whose archive is full | fixed |
+| [B3372, B3375](bugs/bug-3372-suspension-repeats-a-long-command.md) | A suspension waited too briefly or too long for a deferred command | fixed |
+| [B3373](bugs/bug-3373-members-share-tmpdir.md) | Two members share a scratch file | fixed |
+| [B3400](bugs/bug-3400-dead-fabric-is-restored-for-ever.md) | A dead fabric is restored for ever | fixed |
+| [B3401](bugs/bug-3401-senders-fabric-is-blamed-on-receivers.md) | A sender's broken fabric is blamed on the receivers | fixed |
+| [B3402](bugs/bug-3402-restore-waits-on-a-full-spare.md) | A restore waits on a spare whose own disk is full | fixed |
+| [B3403](bugs/bug-3403-pack-ignores-the-memory-limit.md) | `--pack` ignores the job's memory limit | fixed |
+| [B3420](bugs/bug-3420-scripts-signal-is-left-out.md) | A script's SIGUSR1 to a rank was left out of the snapshot | fixed |
+| [B3421](bugs/bug-3421-signal-crosses-the-cut.md) | A signal from a script to a rank crossed the cut | fixed |
+| [B3422](bugs/bug-3422-another-jobs-pin.md) | Two jobs that map one input stop each other | open |
+| [B3423](bugs/bug-3423-two-jobs-share-a-lock-probe.md) | Jobs that read one input through Open MPI's MPI-IO stop each other at a loss | fixed |
+| [B3424](bugs/bug-3424-python-is-made-unbuffered.md) | Python was made unbuffered wherever its output went | fixed |
+| [B3425](bugs/bug-3425-removed-python-cache.md) | A rollback does not bring back a `__pycache__` that the job has removed | fixed |
+| [B3426](bugs/bug-3426-new-link-to-a-library.md) | A hard link to a library stops a healthy job that was once restored | fixed |
+| [B3440](bugs/bug-3440-going-back-replays-an-abandoned-file.md) | After going back, redone work reads a file that only the abandoned work had made | fixed |
+| [B3441](bugs/bug-3441-from-archive-shows-a-flag-early.md) | After `--from archive`, a rank sees another's flag before it is made | fixed |
+| [B3442](bugs/bug-3442-refused-from-loses-the-newest-commit.md) | A refused `--from N` on other nodes loses the newest commit | fixed |
+| [B3443](bugs/bug-3443-confirm-spans-two-segments.md) | `confirm` vouches for the next segment's unsaved work | fixed |
+| [B3444](bugs/bug-3444-commands-answer-for-a-job-that-was-given-up.md) | Commands answer for a job that `--fresh` has given up | fixed |
+| [B3445](bugs/bug-3445-runtime-among-scratch-files.md) | After an upgrade, the kept runtime lies among the job's scratch files | open |
+| [B3446](bugs/bug-3446-prune-frees-nothing-in-the-archive.md) | `prune` frees nothing in the archive | fixed |
+| [B3447](bugs/bug-3447-running-job-passes-for-finished.md) | With a full archive, a running job passes for finished | fixed |
+| [B3448](bugs/bug-3448-new-job-with-the-old-build.md) | After a refusal and an upgrade, the next job runs with the old build | open |
+| [B3449](bugs/bug-3449-settle-after-at-a-resume.md) | `--settle-after` that is added at a resume is ignored at first | fixed |
+| [B3450](bugs/bug-3450-settled-file-stops-the-retry.md) | Taking a settled file stops `--retry` and `--from` | open |
+| [B3451](bugs/bug-3451-suspend-returns-0-without-the-note.md) | `suspend` returns 0 for a snapshot that the archive does not offer | fixed |
+| [B3452](bugs/bug-3452-remade-directory-hides-a-file.md) | After a loss, a rank does not see a file that it has just moved into place | fixed |
+| [B3460](bugs/bug-3460-redone-work-uses-a-renamed-directory.md) | On NFS, redone work could write into a directory that another machine had renamed | fixed |
+| [B3461](bugs/bug-3461-replaced-program-keeps-its-directory.md) | On NFS, a file that was replaced while cutline held it kept its directory | fixed |
+| [B3462](bugs/bug-3462-hard-links-part-in-a-rollback.md) | On a file server, a rollback parted the two names of an open output | fixed |
+| [B3472](bugs/bug-3472-borrowed-numbers.md) | A high descriptor under a low limit kept a rank with children from being saved | fixed |
+| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot takes the square of the number of open outputs | open |
+| [B3474](bugs/bug-3474-restorer-under-a-lower-limit.md) | The restorer ran under the command's soft limit on addresses | fixed |
+| [B3480](bugs/bug-3480-command-takes-a-file-on-a-spare.md) | A deferred command that took a file on a spare stopped the run | fixed |
+| [B3510](bugs/bug-3510-old-id-reaches-a-stranger.md) | The id of a process that had ended could reach a stranger after a restore | fixed |
+| [B3520](bugs/bug-3520-printing-from-the-log-never-ends.md) | A job that prints what it reads from its own log never ends | fixed |
+| [B3521](bugs/bug-3521-follower-starves.md) | A follower of the log starves while a snapshot waits for it | fixed |
+| [B3522](bugs/bug-3522-each-log-shows-all-lines.md) | After a resume, each command's log shows all of the job's lines | fixed |
+| [B3523](bugs/bug-3523-own-writes-to-the-log.md) | The job does not read back what it has itself written to its log | fixed |
+| [B3524](bugs/bug-3524-fortran-reads-the-lost-log.md) | A plain Fortran `open` reads the lost work's log | open |
+| [B3525](bugs/bug-3525-completion-repeats-a-line.md) | Completing a batch job's file repeats a line | fixed |
+| [B3526](bugs/bug-3526-open-log-loses-the-run.md) | A snapshot at which the job has its log open cannot be restored | fixed |
+| [B3527](bugs/bug-3527-settled-files-stop-a-restore.md) | Taking only settled files stops a later restore | open |
+| [B3528](bugs/bug-3528-settled-files-count-as-taken.md) | After a restore, all of one block's settled files count as taken too early | probably fixed |

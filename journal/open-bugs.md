@@ -51,7 +51,7 @@ It goes strictly by what the bug's page shows:
 | [B972](bugs/bug-972-node-dies-while-it-removes-the-journal.md) | not reached | Partly fixed. Its page has the rest. |
 | [B980](bugs/bug-980-listing-of-tmp-stops-the-run.md) | not reached | Partly fixed. Its page has the rest. |
 | [B982](bugs/bug-982-open-input-grows.md) | **tried and failed** | Two stops were built, and both hit sound jobs. Only a private copy of each mapped input would tell. |
-| [B984](bugs/bug-984-tidying-harms-the-journal.md) | not reached | `find -type l -delete`, and links that are stored bare on a full disk or for a very long text. |
+| [B984](bugs/bug-984-tidying-harms-the-journal.md) | not reached | A job that is running or was killed. Only a suspension keeps a copy of the links. |
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
@@ -71,7 +71,6 @@ It goes strictly by what the bug's page shows:
 | [B1450](bugs/bug-1450-cut-overruns-a-nearly-full-stack.md) | **tried and failed** | Moving every call to another stack kills a collector that scans from a handler. What a call takes of the stack was not reduced. |
 | [B1473](bugs/bug-1473-lock-wait-never-gets-edeadlk.md) | not reached | No fix has been built. |
 | [B1485](bugs/bug-1485-array-tasks-share-a-directory.md) | **tried and failed** | As for B1130. |
-| [B1487](bugs/bug-1487-announced-commit-is-dropped-under-slurm.md) | not reached | A commit is announced without its mark if that fails or takes over 4 s. |
 | [B1511](bugs/bug-1511-one-node-and-several.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1610](bugs/bug-1610-look-shows-the-next-opens-version.md) | not reached | A replacement after the rollback, on a file server or beyond 128 inputs. Argued only: a hard link would break `gzip`. |
 | [B1611](bugs/bug-1611-edit-within-a-second.md) | not reached | A large file that also grows, an edit during a cut, and clocks that lag by over five minutes or differ between editors. Argued only. |
@@ -81,7 +80,7 @@ It goes strictly by what the bug's page shows:
 | [B1668](bugs/bug-1668-commit-in-redone-work-ends-the-watch.md) | not reached | On a file server, another client's edit of mapped bytes, and an append after a log's first race. [Two histories](seals.md#two-histories) has the argument. |
 | [B1669](bugs/bug-1669-power-cut-hides-a-scripts-change.md) | not reached | [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A sync for each receipt would take a small write from 19 µs to 638 µs. |
 | [B1733](bugs/bug-1733-another-order-passes-for-a-farm.md) | not reached | No fix has been built. |
-| [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | **tried and failed** | Files that are only read are fixed. The first fix gave wrong results on NFS 4 with others, and was taken out. |
+| [B1743](bugs/bug-1743-stale-open-file-stops-all-commits.md) | not reached | A file that the holder has made since the last snapshot, or that an outsider has removed. |
 | [B1789](bugs/bug-1789-verify-passes-what-no-resume-accepts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B1953](bugs/bug-1953-touch-of-a-mapped-file.md) | not reached | Argued only: a `touch -m` raises the same events as a write. |
 | [B1990](bugs/bug-1990-refused-from-gives-up-commits.md) | not reached | As for B1104. Newer commits cannot be restored once the rollback has begun. |
@@ -89,12 +88,12 @@ It goes strictly by what the bug's page shows:
 | [B2013](bugs/bug-2013-stand-in-is-missing-on-ssh-hosts.md) | not reached | Partly fixed. Nothing was built for the rest. |
 | [B2015](bugs/bug-2015-settled-hangs-with-the-archive.md) | **tried and failed** | A line of progress came after the call that hangs, and was taken out. |
 | [B2016](bugs/bug-2016-no-list-after-a-run-by-ssh.md) | not reached | No fix has been built. |
-| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | not reached | Fixed for a rank with one thread that passes the lost work. For the others, no way to forget was found that is provably safe. |
+| [B2031](bugs/bug-2031-journal-grows-with-each-name.md) | **tried and failed** | Forgetting the lost work could turn a stop into a wrong result, and was taken back. |
 | [B2040](bugs/bug-2040-leak-check-that-is-off-is-refused.md) | not reached | No fix has been built. |
 | [B2060](bugs/bug-2060-fresh-stops-another-member.md) | not reached | Argued only: a signature with `--env` would trade this stop for a wrong result. |
 | B2830 | not reached | Each taking during a rollback counts as a failed restore, and sixteen of those stop the run. The same script did not stop 6651ccef. It has no case in `tests/known-issues`. |
-| B2831 | not reached | `tests/generated/product.py --server --every log read edit before` shows it in four cases of four. 6651ccef has it too. |
-| B2832 | not reached | `tests/generated/product.py --server --every chmod stat mode after,committed` shows it in eight cases of eight. 6651ccef has it too. |
+| B2831 | not reached | Its case is in `tests/known-issues/open`. |
+| B2832 | not reached | Likewise. |
 | [B2207](what-a-file-system-promises.md) | not reached | A lagging GPFS that only the program names gets a warning. Nothing has run on GPFS. |
 | [B2460](bugs/bug-2460-own-reads-leave-stale-pages.md) | not reproduced | Cutline's own reads are mended. Twelve protected runs of XIOS and two of a small program on NFS were right, which proves no cure. |
 | [B2520](bugs/bug-2520-rebooted-node-ends-the-step.md) | not reached | Steps that a script starts itself, and standard input that cannot be read again. |
@@ -108,10 +107,14 @@ It goes strictly by what the bug's page shows:
 | [B2567](bugs/bug-2567-old-lists-of-outputs-are-missed.md) | not reached | Found by reading. No fix has been built. |
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. `pause_ms_max` now counts the holds. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
-| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Hashing every file would take longer than a suspension has. |
+| [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Unread inputs without a checksum. |
 | [B2781](copies-delay-messages.md) | **tried and failed** | Slower copies removed most long waits, but tripled L and gained no clear goodput. It has no test. |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | not reached | A copy beside the log that is set aside would keep the lines. It is not built. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
-| [B2833](bugs/bug-2833-other-hard-link-spoils-snapshots.md) | **tried and failed** | Accepting the other name gave a wrong result beside a script, and was taken back. |
 | [B2790](bugs/bug-2790-own-change-passes-for-an-answer.md) | not reached | Two narrow races were found by reading, and no run has shown them. |
 | [B2746](bugs/bug-2746-a-rollback-fails-with-einval.md) | not reached | Seen once. Reading the rollback's syncs did not find the cause. The error now names the file. |
+| B3171, B3195, B3221, B3340, B3344, B3345, B3361, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
+| B3199, B3220, B3471, B2303 | not reached | The job is refused with its commit usable. Going on was not attempted. |
+| B3000, B3140, B3141, B3142, B3230, B3305, B3370, B3374, B3422, B3445, B3448, B3450, B3524 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
+| B3136, B3223, B3224, B3227, B3228, B3231, B3280, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |
+| B3001, B3002, B3024, B3363, B3364, B3473 | not reached | No fix has been built, and the project has no case for them yet. |

@@ -5,7 +5,7 @@ Each drives the command that CUTLINE names, and ends with BROKEN (the bug is the
 scenario did not come about). HELD fails the run for a case that is marked `!`, since that depends on no race. Otherwise
 HELD and VOID fail it only with --strict. It always fails if a case is missing, or its bug is neither a known issue nor a limit.
 A case that is marked `=` is the regression test of a bug that is fixed, and fails the run unless it holds.
-Those in `quiet/` judge by the clock, and are run by hand on a machine that does nothing else.
+Those in `quiet/` judge by the clock or need much memory, and are run by hand on a machine that does nothing else.
 """
 import os, re, subprocess, sys, tempfile
 from concurrent.futures import ThreadPoolExecutor
