@@ -8,4 +8,4 @@
 
 **Fix.** The first that still exists has the view, and the later ones seem empty, as in a run that has never stopped. Giving each its own stretch was rejected, since a restored script knows only the first name.
 
-**Test.** `fixed/b3522_each_segments_log_shows_all_lines.py`.
+**Test.** `fixed/b3522_each_segments_log_shows_all_lines.py`. It expects the sum of a run that has never stopped. The first form expected that of the real logs, which can repeat a line.

@@ -31,5 +31,5 @@ job.wait() == 75 or void(job.said())
 job = start(options, MODEL, job.cwd, job.home, log="run.1.log" if CONTROL else "run.2.log", mode="ab")
 code = job.wait(60)
 said = f"exit code {code}, total {text(job, 'total')!r}; the real logs: {text(job, 'run.1.log')!r} and {text(job, 'run.2.log')!r}"
-wanted = sum(int(it) for it in (text(job, "run.1.log") + text(job, "run.2.log")).split()[1::2])
+wanted = 1 + 2
 (held if code == 0 and text(job, "total") == f"{wanted}\n" else broken)(said)
