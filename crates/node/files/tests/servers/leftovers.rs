@@ -128,8 +128,11 @@ fn a_directory_whose_removal_has_failed_is_moved_back() {
 /// B3199.
 #[test]
 fn a_job_may_not_rename_a_directory_above_its_journal() {
-    let stage = Stage::with_inputs(0);
-    let node = stage.node_within_x();
-    assert!(!node.start(1, Epoch(0))[0].survives(&format!("rename {0} {0}.done", stage.path("x").display())));
-    assert!(stage.path("x").exists());
+    let top = tempfile::tempdir_in("/dev/shm").unwrap();
+    let above = top.path().join("run");
+    fs::create_dir(&above).unwrap();
+    let stage = Stage::with_journal_in(top.path(), &above, 0);
+    let node = stage.sharing_node();
+    assert!(!node.start(1, Epoch(0))[0].survives(&format!("rename {0} {0}.done", above.display())));
+    assert!(above.exists());
 }
