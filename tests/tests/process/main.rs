@@ -16,4 +16,5 @@ mod shared_offsets;
 mod streams;
 mod system_calls;
 mod trees;
+mod wrapper_habits;
 mod writers;
