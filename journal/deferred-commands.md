@@ -47,8 +47,8 @@ way. A job with neither scripts nor calls has nothing more to do then, and ends 
 ## The signal and the shell
 
 The library handles SIGTERM in every process, so `/proc` does not tell whether the shell has a `trap`. Its death does. The parent signals the shell, and if that dies
-of it, adopts its children and signals them. One look at the line is left: after a loop, whose last command is `done`, the children are spared.
-A loop in a sourced file without a `trap` is not seen, and the program that it is running gets the signal.
+of it, adopts its children and signals them. The line is still read, but only to choose who gets the signal: what a loop is running is spared,
+and waited for. The first rule, which looked for a final `done`, cut a `tar` short in most other lines with a loop (B3560).
 
 Slurm's signals for the model are ignored, and not filtered by their sender, since a deferred command has no library. A script under Slurm
 therefore cannot `trap` SIGUSR2 or SIGALRM in the shell.

@@ -341,6 +341,27 @@ fn sigterm_cuts_a_command_short_sooner_than_sigusr1() {
     job.wait().exits_with(75).says("is cut short after SIGTERM");
 }
 
+/// B3481.
+#[test]
+fn a_command_may_remove_a_directory_that_the_job_had_open_at_the_cut_or_was_in() {
+    let model = r#"c="$PWD/../bin/cutline after-commit --"; mkdir jan; : >jan/data; $c rm -r jan; cd jan
+        exec perl -e '$| = 1; opendir(D, "."); print "in\n"; select(undef, undef, undef, .02) until -e "$ENV{TEST_CUES}/hurry";
+            readdir(D); chdir(".."); open(F, ">done")'"#;
+    let mut job =
+        Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS).interval("1h").start();
+    job.prints("in");
+    job.snapshot_now();
+    job.wait_until("the command", |job| !job.sandbox.path("work/jan").exists());
+    for _ in 0..2 {
+        job.kill_rank(0);
+        job.next("restore_finished");
+        job.snapshot_now();
+    }
+    job.finish().exits_with(0);
+    assert!(job.sandbox.path("work/done").exists());
+    assert_eq!(std::fs::read_dir(job.sandbox.path("work")).unwrap().count(), 1);
+}
+
 /// B3207.
 #[test]
 fn a_directory_that_a_command_has_sent_off_does_not_stop_redone_work() {

@@ -176,25 +176,30 @@ fn it_goes_on_in_the_next_allocation_of_slurm() {
     assert_each_is_packed_once(&sandbox);
 }
 
-/// B3023. Each packer makes its last pass, whatever else its line has.
+/// B3023 and B3560. Each packer makes its last pass, whatever else its line has, and what a loop is running is waited for.
 #[test]
 fn the_line_is_the_shells_and_the_signal_reaches_what_that_has_started() {
     let packer = "trap 'told=yes' TERM; echo waits $1; until [ $told ]; do sleep .05; done; sleep .2; echo $1 >packed.$1";
-    let model = model().input("packer", packer).input("library", "trap 'echo trap >packed.0' EXIT");
+    let slow = "echo waits 4; until [ -e packed.3 ]; do sleep .05; done; sleep 1; echo 4 >packed.4";
+    let model = model()
+        .input("packer", packer)
+        .input("slow", slow)
+        .input("library", "trap 'echo trap >packed.0' EXIT");
     let lines = [
         ". ./library; false; sh -c 'exit $0' $? || sh -c :",
         "cd . && sh packer 1",
         "sh packer 2 | cat",
         "sh packer 3 & wait",
+        "while :; do sh slow; done; echo never",
     ];
     let mut job = lines.iter().fold(model.protected(), |plan, line| plan.beside(line)).start();
-    (1..=3).for_each(|number| job.prints(&format!("waits {number}")));
+    (1..=4).for_each(|number| job.prints(&format!("waits {number}")));
     job.fresh_commit();
     job.kill_rank(1);
     job.next("restore_finished");
     assert!(!job.finish().exits_with(0).stderr.contains("--beside"));
-    let packed = String::from_iter((0..=3).map(|number| job.sandbox.read(format!("work/packed.{number}"))));
-    assert_eq!(packed, "trap\n1\n2\n3\n");
+    let packed = String::from_iter((0..=4).map(|number| job.sandbox.read(format!("work/packed.{number}"))));
+    assert_eq!(packed, "trap\n1\n2\n3\n4\n");
 }
 
 /// B3101. One child takes its time, and the other waits for its rank to go.
@@ -253,7 +258,7 @@ fn under_slurm_it_has_neither_the_steps_signals_nor_its_variables() {
         "echo $SLURM_NTASKS_PER_NODE$SLURM_STEP_ID$CUTLINE_SCRIPT_SLURM_JOB_ID. >../begun; {wait}; echo ended >../ended"
     );
     let packer = format!("cutline after-commit -- sh command; {wait}; echo $SLURM_STEP_ID. >packed");
-    let ranks = "trap 'touch $TEST_CUES/caught' USR2; until [ -s packed ]; do sleep .05; done 2>&-";
+    let ranks = "trap 'touch $TEST_CUES/caught' USR2; : >$TEST_CUES/ready.$PMI_RANK; until [ -s packed ]; do sleep .05; done 2>&-";
     let sandbox = model().input("command", command).input("packer", packer).input("ranks", ranks).sandbox();
     let slurm = Slurm::start(&sandbox);
     let cues = sandbox.path("cues").display().to_string();
@@ -262,7 +267,8 @@ fn under_slurm_it_has_neither_the_steps_signals_nor_its_variables() {
     sandbox.write("job.sh", format!("#!/bin/sh\nexport TEST_CUES={cues}\n{run}; echo $? >../code\n"));
     let submit = "sbatch --parsable --nodes=2 --output=../stdout --error=../stderr ../job.sh";
     let job = slurm.run(submit).exits_with(0).stdout;
-    patiently("the command", || sandbox.path("begun").exists().then_some(()));
+    let is_ready = || ["begun", "cues/ready.0", "cues/ready.1"].iter().all(|it| sandbox.path(it).exists());
+    patiently("the command and the traps", || is_ready().then_some(()));
     slurm.run(&format!("scancel --signal=USR2 {job}")).exits_with(0);
     patiently("the signal", || sandbox.path("cues/caught").exists().then_some(()));
     sandbox.write("cues/hurry", "");

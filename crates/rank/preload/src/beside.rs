@@ -14,6 +14,7 @@ use cutline_channel::wiring::{Notice, segment_bytes};
 use cutline_guest::private::Fd;
 use cutline_guest::{CriticalSection, detour, identity, unsavable};
 use cutline_mpi::World;
+use cutline_protocol::beside::is_to_be_signalled;
 use cutline_protocol::rank::FromRank;
 use cutline_protocol::{Epoch, JobId, Rank};
 use rustix::event::{EventfdFlags, eventfd};
@@ -80,26 +81,44 @@ fn wait_for(child: i32) -> i32 {
     status
 }
 
-/// The shell has died of a SIGTERM that was meant for what it was running. Returns the worst status among that.
+/// The shell has died of a SIGTERM that may have been meant for what it was running. Returns the worst status among that.
 fn end_adopted() -> Option<i32> {
-    let adopted = {
-        let _shield = CriticalSection::raise();
-        let _ = rustix::process::set_child_subreaper(None);
-        let input = |process: &str| std::fs::read_link(format!("/proc/{process}/fd/0")).ok();
-        // The later commands of a pipeline end when their input does.
-        let is_fed = |pid: &i32| {
-            input(&pid.to_string())
-                .is_some_and(|it| it.to_string_lossy().starts_with("pipe:") && Some(it) != input("self"))
-        };
-        let children = children();
-        children.iter().filter(|pid| !is_fed(pid)).for_each(|pid| terminate(*pid));
-        Vec::from_iter(children.into_iter().map(identity::known_pid_of))
-    };
+    let (mut others, mut statuses) = (Vec::new(), Vec::new());
+    // The children of a subshell come to us in their turn.
+    while let subshells @ [_, ..] = &*signal_adopted(&mut others) {
+        statuses.extend(subshells.iter().map(|pid| wait_for(*pid)));
+    }
+    statuses.extend(others.iter().map(|pid| wait_for(*pid)));
     let is_failure = |status: i32| describe_failure(status, true).is_some();
-    adopted
-        .iter()
-        .map(|pid| wait_for(*pid))
-        .reduce(|worst, status| if is_failure(worst) { worst } else { status })
+    statuses.into_iter().reduce(|worst, status| if is_failure(worst) { worst } else { status })
+}
+
+/// Deals with the children that are not among `others` yet. Returns the subshells that it has signalled, and adds the rest.
+fn signal_adopted(others: &mut Vec<i32>) -> Vec<i32> {
+    let _shield = CriticalSection::raise();
+    let input = |process: &str| std::fs::read_link(format!("/proc/{process}/fd/0")).ok();
+    let (ours, mut subshells) = (words_of("self"), Vec::new());
+    let line = ours.split('\0').nth(2).unwrap_or_default();
+    for pid in children() {
+        let (known, process) = (identity::known_pid_of(pid), pid.to_string());
+        if others.contains(&known) {
+            continue;
+        }
+        // The later commands of a pipeline end when their input does.
+        let is_fed = input(&process)
+            .is_some_and(|it| it.to_string_lossy().starts_with("pipe:") && Some(it) != input("self"));
+        let words = words_of(&process);
+        let is_subshell = !is_fed && words == ours;
+        if is_subshell || (!is_fed && is_to_be_signalled(line, &Vec::from_iter(words.split_terminator('\0'))))
+        {
+            terminate(pid);
+        }
+        if is_subshell { &mut subshells } else { &mut *others }.push(known);
+    }
+    if subshells.is_empty() {
+        let _ = rustix::process::set_child_subreaper(None);
+    }
+    subshells
 }
 
 /// By their real ids, and without the clones that write images, which send no signal when they end.
@@ -124,15 +143,9 @@ fn terminate(real_pid: i32) {
     unsafe { detour::syscall(libc::SYS_kill, [real_pid as usize, libc::SIGTERM as usize]) };
 }
 
-/// Whether the command's first process is still the shell, and only stands between us and what its line has started.
-/// A loop is the script itself, and the `tar` that it happens to be running must not be cut short.
-fn is_mere_shell(real_pid: i32) -> bool {
-    let words =
-        |process: &str| std::fs::read_to_string(format!("/proc/{process}/cmdline")).unwrap_or_default();
-    let ours = words("self");
-    let last_command = ours.trim_end_matches([' ', ';', '\n', '\0']).rsplit([';', '\n', '\0']).next();
-    words(&real_pid.to_string()) == ours
-        && last_command.and_then(|it| it.split_whitespace().next()) != Some("done")
+fn words_of(process: &str) -> String {
+    String::from_utf8_lossy(&std::fs::read(format!("/proc/{process}/cmdline")).unwrap_or_default())
+        .into_owned()
 }
 
 fn describe_failure(status: i32, was_told_to_end: bool) -> Option<String> {
@@ -181,7 +194,8 @@ pub(crate) fn tell_to_end() -> bool {
     let first = FIRST.load(SeqCst);
     if first != 0 && !WAS_TOLD_TO_END.swap(true, SeqCst) {
         let first = identity::real_pid(first);
-        if is_mere_shell(first) {
+        // It is still the shell, and has not made way for a program.
+        if words_of(&first.to_string()) == words_of("self") {
             ADOPTS
                 .store(rustix::process::set_child_subreaper(Some(rustix::process::getpid())).is_ok(), SeqCst);
         }
