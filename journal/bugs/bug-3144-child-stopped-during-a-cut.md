@@ -6,4 +6,4 @@ Independent testing of process trees, by a model, found this. A model that paced
 
 **Fix.** The cut is given up, with the child's name, when a member is found stopped at two looks in a row. That costs a pause of 0.2 s and one snapshot.
 
-**Test.** `a_child_that_is_stopped_during_a_cut_costs_only_that_snapshot` in `tests/tests/process/wrapper_habits.rs`. It is a race, which sixty cuts give many chances.
+**Test.** `a_child_that_is_stopped_during_a_cut_costs_only_that_snapshot` in `tests/tests/process/wrapper_habits.rs`. It stops a child from outside until a cut has met that. A program that stops its own child met the race too seldom for a test.

@@ -2,7 +2,9 @@
 
 use super::trees::{lose_ranks, wrapped};
 use cutline_tests::{Job, Sandbox, Workload, as_root, program};
+use rustix::process::{Pid, Signal, kill_process};
 use std::os::unix::process::CommandExt;
+use std::time::Duration;
 
 /// The model of [`wrapped`] does not wait for its cue.
 fn start_with_a_quick_model(workload: &Workload) -> Job {
@@ -40,11 +42,12 @@ fn a_restored_wrapper_finds_its_child_in_every_way_and_ends_it_through_its_group
 /// B3307. The restore comes just after the process has read its own entry, and gives it another place in the kernel's order.
 #[test]
 fn a_listing_of_proc_that_a_restore_interrupts_has_each_process_once() {
-    const LISTER: &str = "import ctypes as c, os\n\
-        fd, entry, own = os.open('/proc', 0), c.create_string_buffer(48), 0\n\
-        while (size := c.CDLL(None).syscall(217, fd, entry, 40)) > 0:\n \
-            if entry[19:].split(b'\\0')[0] == b'%d' % os.getpid(): own += 1; os.system('sh stage listing')\n\
-        print(own, size, file=open('own.' + os.environ['R'], 'w'))";
+    const LISTER: &str = "import ctypes as c, os, subprocess as s\n\
+        later = [s.Popen(['sleep', '1000']) for _ in range(12)]\n\
+        fd, entries, own = os.open('/proc', 0), c.create_string_buffer(280), 0\n\
+        while (size := c.CDLL(None).syscall(217, fd, entries, 280)) > 0:\n \
+            if b'\\4%d\\0' % os.getpid() in entries[:size]: own += 1; os.system('sh stage listing')\n\
+        print(own, size, file=open('own.' + os.environ['R'], 'w')); [it.kill() for it in later]";
     let workload = wrapped("sh", "python3 lister.py; $M >/dev/null");
     let mut job = start_with_a_quick_model(&workload.input("lister.py", LISTER));
     job.prints("at listing");
@@ -116,18 +119,25 @@ fn a_script_may_kill_a_ranks_child_and_sees_the_rank_end() {
     std::thread::scope(|scope| models.into_iter().for_each(|it| _ = scope.spawn(move || check(it))));
 }
 
-/// B3144. The program lets its child run only between its own steps, so many cuts meet a SIGSTOP.
+/// B3144. Whoever has stopped the child may be the frozen program, so the leader must not wait. A cut that has been
+/// delayed follows soon after SIGCONT, and the next SIGSTOP comes at many distances from that.
 #[test]
 fn a_child_that_is_stopped_during_a_cut_costs_only_that_snapshot() {
-    const PACER: &str = "import os, signal, subprocess, time\n\
-        child = subprocess.Popen(['sleep', '1000']); print('up')\n\
-        while not os.path.exists(os.environ['TEST_CUES'] + '/hurry'):\n \
-            child.send_signal(signal.SIGSTOP); time.sleep(.001); child.send_signal(signal.SIGCONT); time.sleep(.003)\n\
-        child.kill()";
-    let workload = Workload::new(1, "python3").arg("pacer.py").input("pacer.py", PACER);
-    let mut job = workload.protected().interval("100ms").start();
+    let script = "for n in 1 2 3 4; do sleep 1000 & all=\"$all $!\"; done; echo $! >child; echo up
+        until [ -e $TEST_CUES/hurry ]; do sleep 1; done; kill $all";
+    let mut job = Workload::new(1, "sh").arg("-c").arg(script).protected().interval("100ms").start();
     job.prints("up");
-    (0..60).for_each(|_| _ = job.next("snapshot_started"));
+    let child = Pid::from_raw(job.sandbox.read("work/child").trim().parse().unwrap()).unwrap();
+    let mut runs_ms = (1..60).step_by(3).cycle();
+    job.wait_until("a cut that meets a stop", |job| {
+        for (signal, ms) in [(Signal::CONT, runs_ms.next().unwrap()), (Signal::STOP, 400)] {
+            kill_process(child, signal).unwrap();
+            std::thread::sleep(Duration::from_millis(ms));
+        }
+        job.all("snapshot_aborted").iter().any(|it| it.text("reason").contains("stopped during the cut"))
+    });
+    kill_process(child, Signal::CONT).unwrap();
+    job.fresh_commit();
     job.finish().exits_with(0);
     assert!(job.all("restore_started").is_empty());
 }
