@@ -12,21 +12,25 @@ pub fn with_tree_of(pid: i32, work: impl FnOnce(&TreeState)) {
     let agent_of = |tree: &TreeState| {
         field::<i32>(&std::fs::read(format!("/proc/{}/stat", tree.root.load(SeqCst))).ok()?, 4)
     };
-    let map = || {
-        let [ours, theirs] =
-            ["thread-self", &pid.to_string()].map(|it| format!("/proc/{it}/fd/{JOURNAL_FD}"));
-        (std::fs::read_link(ours).ok()? == std::fs::read_link(&theirs).ok()?).then_some(())?;
-        let file = rustix::fs::open(theirs, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let map = |path: &str| {
+        let file = rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
         // Another release's may be shorter.
         (rustix::fs::fstat(&file).ok()?.st_size as usize >= size_of::<Page>())
             .then(|| Page::map(file).ok())?
     };
     cutline_guest::stack::with_room(|| {
-        if let Some(mapping) = map()
-            && let theirs = &Page::within(&mapping).tree
-            && agent_of(theirs).is_some_and(|agent| Some(agent) == agent_of(&page().tree))
-        {
-            work(theirs);
+        let [ours, theirs] =
+            ["thread-self", &pid.to_string()].map(|it| format!("/proc/{it}/fd/{JOURNAL_FD}"));
+        if std::fs::read_link(&ours).ok()? != std::fs::read_link(&theirs).ok()? {
+            return None;
         }
+        // Closing another descriptor of our own page would drop the lock by which this process is enrolled.
+        if rustix::fs::stat(&ours).ok()?.st_ino == rustix::fs::stat(&theirs).ok()?.st_ino {
+            work(&page().tree);
+            return None;
+        }
+        let mapping = map(&theirs)?;
+        let tree = &Page::within(&mapping).tree;
+        (agent_of(tree)? == agent_of(&page().tree)?).then(|| work(tree))
     });
 }
