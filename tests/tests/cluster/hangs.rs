@@ -189,8 +189,8 @@ fn a_suspension_ends_the_command_even_if_it_ends_the_nodes_first() {
     let status = |job: &Job| fs::read_to_string(format!("/proc/{}/status", job.agent_of("n2"))).unwrap();
     job.wait_until("the last node to stop", |job| status(job).contains("(stopped)"));
     job.signal_command(Signal::TERM);
-    let is_pending = |line: &str| line.starts_with("ShdPnd:") && line.ends_with("200");
-    job.wait_until("SIGUSR1 to be passed on", |job| status(job).lines().any(is_pending));
+    let is_pending = |line: &str| line.starts_with("ShdPnd:") && line.ends_with("4000");
+    job.wait_until("SIGTERM to be passed on", |job| status(job).lines().any(is_pending));
     // As when it comes before they can handle it.
     nodes.iter().for_each(|node| job.kill_node(node));
     job.wait().exits_with(75);

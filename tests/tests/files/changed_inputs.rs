@@ -229,10 +229,11 @@ fn a_copy_of_a_runs_directory_is_not_resumed_into_the_original() {
     let script = r#"run() { (cd $1; shift; exec "$0" run "$@" -n 1 bash model.sh); }
         run run1 & until [ -s run1/log ]; do sleep 0.05; done
         (cd run1; "$0" suspend); wait; touch hurry; cp -a run1 run2
-        run run2; echo $?; cat run2/log run1/log; run run2 --fresh; run run1; cat run1/log"#;
+        run run2; echo $?; mv run1 run1.0
+        run run2; echo $?; cat run2/log run1.0/log; run run2 --fresh; rm run1; mv run1.0 run1; run run1; cat run1/log"#;
     let mut command = sandbox.command("bash");
     let outcome = sandbox.run(command.args(["-c", script]).arg(sandbox.cutline().get_program()));
-    let (of_copy, of_original) = ("0\nbegun\nended\n", "begun\nbegun\nended\n");
+    let (of_copy, of_original) = ("2\n0\nbegun\nended\n", "begun\nbegun\nended\n");
     assert!(outcome.says("work/run1 goes on in").stdout.ends_with(&[of_copy, of_original].concat()));
 }
 

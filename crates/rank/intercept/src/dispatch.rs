@@ -74,6 +74,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             left_out::check(number, &arguments, row, result);
             free_numbers::note_result(number, &arguments, result);
         }
+        if number == libc::SYS_setrlimit || (number == libc::SYS_prlimit64 && arguments[2] != 0) {
+            (hooks().limit_changed)();
+        }
         cutline_image::note_mapping(number, &arguments, result);
         Outcome::Done(result)
     }

@@ -26,7 +26,7 @@ struct Experience {
     has_data_changed: bool,
     changed_libraries: BTreeSet<Vec<u8>>,
     library_changes: u32,
-    /// There are hundreds, perhaps on a slow file server, so each is looked at once. None if its name led elsewhere.
+    /// There are hundreds, perhaps on a slow file server, so each is looked at once before a cut. None if its name led elsewhere.
     libraries: BTreeMap<Key, Option<Stat>>,
 }
 
@@ -159,8 +159,9 @@ impl Sources {
     }
 }
 
-/// Spares the pause its looks at libraries.
+/// Spares the pause its looks at libraries. What has happened to one before this is no change after the cut.
 pub(super) fn look_ahead() {
+    with_experience(|it| it.libraries.clear());
     let maps = kernel::read(c"/proc/thread-self/maps").unwrap_or_default();
     maps::regions(&maps)
         .filter(|it| it.is_code() && may_change(it))
