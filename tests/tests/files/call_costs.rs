@@ -12,9 +12,9 @@ const BOUNDS: [(&str, i32, usize); 5] = [
     ("mkdir", 105, 38),
 ];
 
-/// A debug build checks each descriptor before it closes that.
+/// A debug build checks each descriptor before it closes that. The look at the next mark's descriptor belongs to the mark.
 fn is_counted(call: &str) -> bool {
-    !call.contains("F_GETFD")
+    !call.contains("F_GETFD") && !call.starts_with(&format!("statx({},", i32::MAX))
 }
 
 fn makes_inode(call: &str) -> bool {

@@ -209,9 +209,14 @@ fn view_at_path(number: c_long, [from, path, ..]: Arguments, buffer: usize) -> O
         (std::ffi::CStr::from_ptr(path as *const c_char), found)
     };
     let output = &settings().output;
+    // A process that is known to read such files may do so through a link.
+    let may_lead_to_ranks_file = || {
+        [b"stdout", b"stderr"].iter().any(|it| path.to_bytes().ends_with(*it))
+            || page().has_views.load(SeqCst)
+            || output.has_any
+    };
     let is_likely = output.files.iter().any(|it| virtual_stat::shown(it.inode).1 == inode)
-        || (output.rank_files.is_some()
-            && [b"stdout", b"stderr"].iter().any(|it| path.to_bytes().ends_with(*it)));
+        || (output.rank_files.is_some() && may_lead_to_ranks_file());
     let open =
         || rustix::fs::openat(borrow(from as RawFd), path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
     let file = (is_likely && mode & S_IFMT == S_IFREG).then(|| with_room(open).ok())??;
