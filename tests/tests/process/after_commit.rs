@@ -345,7 +345,7 @@ fn sigterm_cuts_a_command_short_sooner_than_sigusr1() {
 #[test]
 fn a_command_may_remove_a_directory_that_the_job_had_open_at_the_cut_or_was_in() {
     let model = r#"c="$PWD/../bin/cutline after-commit --"; mkdir jan; : >jan/data; $c rm -r jan; cd jan
-        exec perl -e '$| = 1; opendir(D, "."); print "in\n"; select(undef, undef, undef, .02) until -e "$ENV{TEST_CUES}/hurry";
+        exec perl -e '$| = 1; opendir(D, "."); @all = readdir(D); print "in\n"; select(undef, undef, undef, .02) until -e "$ENV{TEST_CUES}/hurry";
             readdir(D); chdir(".."); open(F, ">done")'"#;
     let mut job =
         Workload::new(1, "sh").arg("-c").arg(model).protected().options(OPTIONS).interval("1h").start();

@@ -176,7 +176,7 @@ fn it_goes_on_in_the_next_allocation_of_slurm() {
     assert_each_is_packed_once(&sandbox);
 }
 
-/// B3023 and B3560. Each packer makes its last pass, whatever else its line has, and what a loop is running is waited for.
+/// B3023, B3560 and B3562. Each packer makes its last pass, whatever else its line has, and what a loop is running is waited for.
 #[test]
 fn the_line_is_the_shells_and_the_signal_reaches_what_that_has_started() {
     let packer = "trap 'told=yes' TERM; echo waits $1; until [ $told ]; do sleep .05; done; sleep .2; echo $1 >packed.$1";
@@ -190,6 +190,8 @@ fn the_line_is_the_shells_and_the_signal_reaches_what_that_has_started() {
         "cd . && sh packer 1",
         "sh packer 2 | cat",
         "sh packer 3 & wait",
+        "sh -c 'sleep 999; :' 2>&- | cat",
+        "echo y | sleep 999",
         "while :; do sh slow; done; echo never",
     ];
     let mut job = lines.iter().fold(model.protected(), |plan, line| plan.beside(line)).start();
@@ -258,7 +260,7 @@ fn under_slurm_it_has_neither_the_steps_signals_nor_its_variables() {
         "echo $SLURM_NTASKS_PER_NODE$SLURM_STEP_ID$CUTLINE_SCRIPT_SLURM_JOB_ID. >../begun; {wait}; echo ended >../ended"
     );
     let packer = format!("cutline after-commit -- sh command; {wait}; echo $SLURM_STEP_ID. >packed");
-    let ranks = "trap 'touch $TEST_CUES/caught' USR2; : >$TEST_CUES/ready.$PMI_RANK; until [ -s packed ]; do sleep .05; done 2>&-";
+    let ranks = "trap 'touch $TEST_CUES/caught' USR2; : >$TEST_CUES/ready.$PMI_RANK; until [ -s packed ]; do sleep .05; done 2>&-; exit 0";
     let sandbox = model().input("command", command).input("packer", packer).input("ranks", ranks).sandbox();
     let slurm = Slurm::start(&sandbox);
     let cues = sandbox.path("cues").display().to_string();

@@ -22,6 +22,7 @@ use rustix::fd::AsFd;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use std::io;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
 
@@ -88,7 +89,9 @@ fn end_adopted() -> Option<i32> {
     while let subshells @ [_, ..] = &*signal_adopted(&mut others) {
         statuses.extend(subshells.iter().map(|pid| wait_for(*pid)));
     }
-    statuses.extend(others.iter().map(|pid| wait_for(*pid)));
+    // The heads of pipelines come first. What such a program has left running may feed the rest for ever.
+    others.sort_by_cached_key(|pid| is_fed(*pid));
+    statuses.extend(others.iter().filter(|pid| !is_fed(**pid)).map(|pid| wait_for(*pid)));
     let is_failure = |status: i32| describe_failure(status, true).is_some();
     statuses.into_iter().reduce(|worst, status| if is_failure(worst) { worst } else { status })
 }
@@ -96,17 +99,16 @@ fn end_adopted() -> Option<i32> {
 /// Deals with the children that are not among `others` yet. Returns the subshells that it has signalled, and adds the rest.
 fn signal_adopted(others: &mut Vec<i32>) -> Vec<i32> {
     let _shield = CriticalSection::raise();
-    let input = |process: &str| std::fs::read_link(format!("/proc/{process}/fd/0")).ok();
     let (ours, mut subshells) = (words_of("self"), Vec::new());
     let line = ours.split('\0').nth(2).unwrap_or_default();
-    for pid in children() {
+    // All are looked at before any is signalled, which would end its feeding.
+    for (pid, is_fed) in
+        Vec::from_iter(children().into_iter().map(|pid| (pid, is_fed(identity::known_pid_of(pid)))))
+    {
         let (known, process) = (identity::known_pid_of(pid), pid.to_string());
         if others.contains(&known) {
             continue;
         }
-        // The later commands of a pipeline end when their input does.
-        let is_fed = input(&process)
-            .is_some_and(|it| it.to_string_lossy().starts_with("pipe:") && Some(it) != input("self"));
         let words = words_of(&process);
         let is_subshell = !is_fed && words == ours;
         if is_subshell || (!is_fed && is_to_be_signalled(line, &Vec::from_iter(words.split_terminator('\0'))))
@@ -119,6 +121,20 @@ fn signal_adopted(others: &mut Vec<i32>) -> Vec<i32> {
         let _ = rustix::process::set_child_subreaper(None);
     }
     subshells
+}
+
+/// Whether a process reads a pipe to which another may still write, and so is to end when that does.
+fn is_fed(known_pid: i32) -> bool {
+    let _shield = CriticalSection::raise();
+    let input = |process: &str| std::fs::read_link(format!("/proc/{process}/fd/0")).ok();
+    let entries = |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
+    let pipe = input(&identity::real_pid(known_pid).to_string());
+    let may_write = |link: PathBuf| link.symlink_metadata().is_ok_and(|it| !it.permissions().readonly());
+    pipe.as_ref().is_some_and(|it| it.to_string_lossy().starts_with("pipe:"))
+        && pipe != input("self")
+        && entries("/proc".into())
+            .flat_map(|it| entries(it.join("fd")))
+            .any(|it| it.read_link().ok() == pipe && may_write(it))
 }
 
 /// By their real ids, and without the clones that write images, which send no signal when they end.

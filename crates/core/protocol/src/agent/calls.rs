@@ -33,7 +33,10 @@ impl Agent {
     pub(super) fn give_up_turn(&mut self, work: &mut impl FnMut(Task)) {
         match self.turn.take().and(self.facts.call) {
             Some((_, CallState::Running)) => work(Task::EndCall),
-            Some((id, CallState::Unsaved(_))) => self.handle_call_state(id, CallState::Interrupted),
+            Some((id, CallState::Unsaved(_))) => {
+                self.handle_call_state(id, CallState::Interrupted);
+                work(Task::EndCall)
+            }
             _ => {}
         }
     }

@@ -7,6 +7,7 @@
 use super::dead_mans_switch::DeadMansSwitch;
 use crate::clock;
 use cutline_protocol::Time;
+use cutline_protocol::after_commit::CallId;
 use cutline_protocol::time::TICK;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use std::io;
@@ -22,6 +23,8 @@ pub(crate) struct Leash(Mutex<State>);
 struct State {
     lease_end: Time,
     is_taken_away: bool,
+    /// The call, once its command has ended and has changed files that travel.
+    finished: Option<CallId>,
     /// How many [`Hold`]s there are.
     holds: u32,
     running: Option<Running>,
@@ -44,7 +47,18 @@ impl Leash {
     }
 
     pub(super) fn give_call(&self) {
-        self.state().is_taken_away = false;
+        let mut state = self.state();
+        (state.is_taken_away, state.finished) = (false, None);
+    }
+
+    pub(super) fn note_finished(&self, id: CallId) {
+        self.state().finished = Some(id);
+    }
+
+    /// A piece whose files are saved from now on has that call's work, and so must lack the call.
+    pub(crate) fn finished(&self) -> Option<CallId> {
+        let state = self.state();
+        state.finished.filter(|_| !state.is_taken_away)
     }
 
     pub(crate) fn take_call_away(&self) {

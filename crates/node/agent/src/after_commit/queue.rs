@@ -40,10 +40,16 @@ impl CallQueue {
         self.0.lock().unwrap().calls.get(&id).cloned()
     }
 
-    /// Call it once all the block's processes have said that they have cut for `snapshot`.
-    pub(crate) fn save(&self, snapshot: Epoch) -> Vec<u8> {
+    /// Call it once all the block's processes have said that they have cut for `snapshot`. Its files have the work of `finished`.
+    pub(crate) fn save(&self, snapshot: Epoch, finished: Option<CallId>) -> Vec<u8> {
         let state = self.0.lock().unwrap();
-        let held = Vec::from_iter(state.calls.iter().take_while(|(id, _)| id.after < snapshot));
+        let held = Vec::from_iter(
+            state
+                .calls
+                .iter()
+                .take_while(|(id, _)| id.after < snapshot)
+                .filter(|(id, _)| Some(**id) != finished),
+        );
         postcard::to_stdvec(&held).expect("calls are plain data")
     }
 
@@ -82,8 +88,17 @@ mod tests {
         add(&queue, (3, 10, 0), 1);
         add(&queue, (4, 20, 0), 3);
         add(&queue, (3, 30, 1), 2);
-        restored.load(&queue.save(Epoch(4))[..]).unwrap();
+        restored.load(&queue.save(Epoch(4), None)[..]).unwrap();
         assert_eq!((drain(&restored), drain(&queue)), (vec![1, 2], vec![1, 2, 3]));
+    }
+
+    /// B3561.
+    #[test]
+    fn it_lacks_a_call_whose_work_it_has() {
+        let (queue, restored) = (CallQueue::default(), CallQueue::default());
+        (1..=2).for_each(|name| add(&queue, (3, name.into(), 0), name));
+        restored.load(&queue.save(Epoch(4), queue.first())[..]).unwrap();
+        assert_eq!(drain(&restored), [2]);
     }
 
     #[test]
