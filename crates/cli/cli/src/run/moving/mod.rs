@@ -70,7 +70,8 @@ pub(super) fn take_in(
     {
         super::configure::check_names(run)?;
         let moves = add_home(&record, &arrival)?;
-        let names = OldNames::find(Some(&moves), &root, may_share);
+        let names =
+            OldNames::find(Some(&moves), &root, may_share).and_then(|it| it.inherit(&arrival, may_share));
         // Nothing says how many copies there are, unless the user does.
         let is_heir =
             arrival.list.root == root || (run.resume && names.as_ref().is_ok_and(|it| !it.are_shared()));

@@ -28,11 +28,15 @@ impl Note {
 
     /// One about an earlier directory of the same name does not count.
     pub(super) fn read(&self) -> io::Result<BTreeSet<String>> {
+        self.read_about(self.identity().ok())
+    }
+
+    pub(super) fn read_about(&self, directory: Option<FileId>) -> io::Result<BTreeSet<String>> {
         let is_own = cutline_private::is_own_directory(parent(&self.path));
         let bytes = is_own.then(|| unless_absent(cutline_private::read_file(&self.path))).transpose()?;
         let Some(bytes) = bytes.flatten() else { return Ok(BTreeSet::new()) };
         let (id, paths): (FileId, _) = serde_json::from_slice(&bytes)?;
-        Ok(if id == self.identity()? { paths } else { BTreeSet::new() })
+        Ok(if Some(id) == directory { paths } else { BTreeSet::new() })
     }
 
     /// Whole and durably. Other nodes may be writing the same.

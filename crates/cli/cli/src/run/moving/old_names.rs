@@ -12,6 +12,7 @@ use super::note::Note;
 use crate::refusal::Refusal;
 use crate::run::start::identity::require_directory;
 use anyhow::{Context, bail};
+use cutline_files::Arrival;
 use cutline_private::Missing;
 use cutline_protocol::moves::Moves;
 use cutline_undo::disk::{parent, unless_absent};
@@ -55,6 +56,17 @@ impl OldNames {
             });
         }
         Ok(names)
+    }
+
+    /// Adds the names that the earlier jobs of the directory had, before it was moved.
+    pub(super) fn inherit(mut self, arrival: &Arrival, may_share: bool) -> anyhow::Result<Self> {
+        for path in Note::of(&arrival.list.root).read_about(arrival.list.root_identity())? {
+            // A name that has been given to something else since is no reason to refuse this job.
+            if self.add(path.as_ref(), may_share).is_ok() {
+                self.paths.insert(path);
+            }
+        }
+        Ok(self)
     }
 
     fn add(&mut self, path: &Path, may_share: bool) -> anyhow::Result<()> {
@@ -266,14 +278,16 @@ fn reserve(end: &Path) -> io::Result<()> {
     }
 }
 
-/// Where the kernel would end up, even if nothing is there. Only links of this user's and of root's are followed.
+/// Where the kernel would end up, even if nothing is there. No link is followed that a stranger may have made.
 fn end_of(path: &Path, root: &Path) -> io::Result<PathBuf> {
     let mut path = path.to_path_buf();
     for _ in 0..cutline_undo::reads::LINKS_MAX {
         refresh(&path);
         let link = Vec::from_iter(path.ancestors()).into_iter().rev().find(|it| it.is_symlink());
-        if let Some(link) = link {
-            cutline_private::check_owner(link.symlink_metadata()?.uid(), link)?;
+        match link {
+            Some(link) if link == path => cutline_private::check_owner(link.symlink_metadata()?.uid(), link)?,
+            Some(above) => check_not_seized(above)?,
+            None => {}
         }
         let Some(link) = link.filter(|it| *it != path || !is_reserved(it)) else {
             let above = parent(&path).canonicalize().unwrap_or_else(|_| parent(&path).into());

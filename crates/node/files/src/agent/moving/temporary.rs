@@ -26,14 +26,16 @@ impl Arrival {
 impl Places {
     /// For a resume. If another copy has the job's `$TMPDIR`, the job takes this command's. Returns the directory if that is no cure.
     pub fn claim_temporary(&self) -> io::Result<Option<PathBuf>> {
-        let Some(job) = self.moved_job() else { return Ok(None) };
+        let job = self.moved_job().unwrap_or(self.job);
         let layout = Layout::find(self);
         let (Some(journal), Some(temporary)) = (layout.journal(Domain::Shared), &layout.real_temporary)
         else {
             return Ok(None);
         };
         let Some(path) = temporary.path.as_deref().filter(|it| it.is_dir()) else { return Ok(None) };
-        if claim(&claim_in(path, job), &journal.directory)? {
+        // A job that has not been moved only respects the claims of its copies.
+        let is_alone = self.moved_job().is_none() && !claim_in(path, job).exists();
+        if is_alone || claim(&claim_in(path, job), &journal.directory)? {
             return Ok(None);
         }
         temporary.after_move(&self.working_folder, Path::to_owned, false).note(&journal, self.job)?;
@@ -44,7 +46,7 @@ impl Places {
 
     /// Removes the claim of a copy that is over.
     pub fn tidy_claim(&self) {
-        let link = self.moved_job().zip(self.temporary.as_ref()).map(|(job, it)| claim_in(it, job));
+        let link = self.temporary.as_ref().map(|it| claim_in(it, self.moved_job().unwrap_or(self.job)));
         // One that stays keeps nobody out.
         let _ = link.filter(|it| is_lapsed(it)).map(std::fs::remove_file);
     }

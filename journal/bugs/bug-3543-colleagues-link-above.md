@@ -1,0 +1,9 @@
+# B3543: A run below a colleague's link cannot be renamed (fixed)
+
+**Found by** independent testing of the [new rules for moves](../old-names.md).
+
+**Cause.** Every link in the old path had to be the user's.
+
+**Fix.** One above the name is refused only where anybody could have made it.
+
+**Test.** The tester's script, which is not part of the project.
