@@ -978,3 +978,19 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3526](bugs/bug-3526-open-log-loses-the-run.md) | A snapshot at which the job has its log open cannot be restored | fixed |
 | [B3527](bugs/bug-3527-settled-files-stop-a-restore.md) | Taking only settled files stops a later restore | open |
 | [B3528](bugs/bug-3528-settled-files-count-as-taken.md) | After a restore, all of one block's settled files count as taken too early | probably fixed |
+| [B3481](bugs/bug-3481-open-directory-is-removed-by-a-command.md) | A commit could not be restored once a command had removed a directory that was open at the cut | fixed |
+| [B3540](bugs/bug-3540-resume-takes-the-archive.md) | With `--resume`, a copy empties its original's archive | fixed |
+| [B3541](bugs/bug-3541-link-that-the-job-never-knew.md) | Pointing a link elsewhere stops a moved run | fixed |
+| [B3542](bugs/bug-3542-original-ignores-a-claim.md) | The original shares a member's scratch file | fixed |
+| [B3543](bugs/bug-3543-colleagues-link-above.md) | A run below a colleague's link cannot be renamed | fixed |
+| [B3544](bugs/bug-3544-plan-is-another-mount.md) | Under `plan`, the working directory is another mount | open |
+| [B3545](bugs/bug-3545-find-sees-nothing-after-a-move.md) | After a move, `find $PWD` and `tar $PWD` see nothing | fixed |
+| [B3546](bugs/bug-3546-next-job-writes-into-the-original.md) | A member's next job writes into the original | open |
+| [B3547](bugs/bug-3547-second-move-forgets-a-name.md) | Moving a later job drops the names of the earlier one | fixed |
+| [B3548](bugs/bug-3548-relative-link-by-the-old-name.md) | A copy's relative link is dead, or leads to the original | open |
+| [B3549](bugs/bug-3549-chain-of-links.md) | A chain of two links has a whole copy refused | fixed |
+| [B3560](bugs/bug-3560-loops-tar-is-cut-short.md) | A `tar` in a loop on the line of `--beside` was killed at the job's end | fixed |
+| [B3561](bugs/bug-3561-saved-command-runs-again.md) | A command whose work was committed ran again on a spare | fixed |
+| [B3562](bugs/bug-3562-job-never-ends-for-a-fed-script.md) | The job never ended if a command of `--beside` read a pipe | fixed |
+| [B3563](bugs/bug-3563-touch-aborts-snapshots.md) | One `touch` of the program aborts a row of snapshots | fixed |
+| [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | open |

@@ -54,6 +54,12 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
                 _ => {}
             }
         }
+        let sets_limit =
+            number == libc::SYS_setrlimit || (number == libc::SYS_prlimit64 && arguments[2] != 0);
+        if sets_limit {
+            // The new limit may leave no room for our first stack.
+            cutline_guest::stack::with_room(|| ());
+        }
         let arguments = generated_code::restrict(number, arguments, is_ours);
         let result = match row.action {
             Action::Kernel | Action::ByCommand(_) => syscall(number, arguments),
@@ -74,7 +80,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Outcome {
             left_out::check(number, &arguments, row, result);
             free_numbers::note_result(number, &arguments, result);
         }
-        if number == libc::SYS_setrlimit || (number == libc::SYS_prlimit64 && arguments[2] != 0) {
+        if sets_limit {
             (hooks().limit_changed)();
         }
         cutline_image::note_mapping(number, &arguments, result);
