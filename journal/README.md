@@ -994,3 +994,4 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3562](bugs/bug-3562-job-never-ends-for-a-fed-script.md) | The job never ended if a command of `--beside` read a pipe | fixed |
 | [B3563](bugs/bug-3563-touch-aborts-snapshots.md) | One `touch` of the program aborts a row of snapshots | fixed |
 | [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | open |
+| [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |

@@ -4,7 +4,7 @@ import shlex
 import subprocess
 import sys
 
-from rig import CUTLINE, MPIRUN, Job, build, fresh, void
+from rig import CUTLINE, MPIRUN, Job, broken, build, fresh, held, void  # noqa: F401
 
 IS_CONTROL = "control" in sys.argv[1:]
 os.environ["HOME"] = str(fresh())
