@@ -206,8 +206,8 @@ fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_
         let workload = Workload::new(1, program("files/replaces_restart")).arg(how);
         let sandbox = workload.sandbox();
         let work = sandbox.path("work");
-        let size = if how == "parts" { c"size=190m" } else { c"size=199m" };
-        rustix::mount::mount("tmpfs", &work, "tmpfs", rustix::mount::MountFlags::empty(), size).unwrap();
+        let flags = rustix::mount::MountFlags::empty();
+        rustix::mount::mount("tmpfs", &work, "tmpfs", flags, c"size=400m").unwrap();
         std::os::unix::fs::symlink(sandbox.make_folder("work/state"), sandbox.path("state")).unwrap();
         if how == "parts" {
             (0..100).for_each(|it| sandbox.write(format!("work/part{it}"), "x".repeat(1 << 20)));
@@ -216,6 +216,11 @@ fn a_rank_is_saved_before_it_writes_a_restart_file_that_will_not_fit_beside_the_
         }
         let mut job = workload.protected().interval("1h").options("--allow-memory-store").start_in(sandbox);
         job.prints("ready");
+        // The stored runtime grows with the code. What it leaves holds two copies of a snapshot, and half a restart file.
+        job.wait_until("the runtime", |job| job.sandbox.path("state/cutline-runtime/runtime.json").exists());
+        let disk = rustix::fs::statvfs(&work).unwrap();
+        let size_bytes = (disk.f_blocks - disk.f_bfree) * disk.f_frsize + (50 << 20);
+        rustix::mount::mount_remount(&work, flags, format!("size={size_bytes}")).unwrap();
         job.cue("go");
         job.wait_until("a commit or a full disk", |job| {
             !job.all("snapshot_committed").is_empty() || job.stderr().contains("waits for room")
