@@ -1,6 +1,6 @@
-# On separate machines, the second copy delays the ranks' messages (B2781, open)
+# On separate machines, the second copy delays the ranks' messages (B2781)
 
-**Where this stands.** A sender that slows its copies down was built and measured, and is [set aside](#why-it-was-set-aside). It removed nineteen in twenty of the ranks' waits of over 200 ms.
+**Where this stands.** [A window](the-copys-window.md) has since cured it. Before that, a sender that slows its copies down was built and measured, and is [set aside](#why-it-was-set-aside). It removed nineteen in twenty of the ranks' waits of over 200 ms.
 But it tripled L, gained no clear goodput, and still missed the bar of 100 ms. Its code is in a10a413a, and reverting 4d936199 brings it back.
 
 ## The cause

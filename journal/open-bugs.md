@@ -108,7 +108,6 @@ It goes strictly by what the bug's page shows:
 | [B2568](bugs/bug-2568-held-ranks-hardly-advance.md) | not reached | It is the price of the cap on the ring. `pause_ms_max` now counts the holds. |
 | [B2569](bugs/bug-2569-restore-waits-on-moosefs.md) | not reached | Only the like wait at a cut has been removed. |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | not reached | Unread inputs without a checksum. |
-| [B2781](copies-delay-messages.md) | **tried and failed** | Slower copies removed most long waits, but tripled L and gained no clear goodput. It has no test. |
 | [B2810](bugs/bug-2810-late-lines-reach-the-set-aside-log.md) | not reached | A copy beside the log that is set aside would keep the lines. It is not built. |
 | [B2780](bugs/bug-2780-a-large-restart-takes-three-elections.md) | not reached | The logs that would show the cause were not collected. |
 | [B2790](bugs/bug-2790-own-change-passes-for-an-answer.md) | not reached | Two narrow races were found by reading, and no run has shown them. |
