@@ -8,7 +8,7 @@
 use crate::this_rank;
 use crate::vain_polls::{self, CallName};
 use cutline_channel::Patience;
-use cutline_guest::per_thread;
+use cutline_guest::{gaps, per_thread};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -40,7 +40,9 @@ pub(crate) fn blocking<T>(name: CallName, call: impl FnOnce() -> T) -> T {
     thread.call.set(outer.or(Some(name)));
     count_polls(|_| 0);
     vain_polls::reset();
+    outer.is_none().then(|| gaps::note_call(true));
     let result = call();
+    outer.is_none().then(|| gaps::note_call(false));
     vain_polls::reset();
     thread.call.set(outer);
     result
