@@ -7,6 +7,8 @@
 //! - The time that it has run in user mode. Pauses, page faults and waiting for a core take from that. Slower memory
 //!   does not, nor does spinning for a peer.
 //!
+//! A sign that shows much the same losses between snapshots says nothing. If both do, the block is not timed.
+//!
 //! The undisturbed pace comes from the second halves of the rests between snapshots. What is lost in a first half
 //! belongs to the snapshot before, whose commit has been announced by then. So it is added to the next.
 
@@ -31,6 +33,8 @@ const AFTERMATH_MIN: Duration = Duration::from_secs(5);
 const BUSY_SHARE_MIN: f64 = 0.2;
 /// Messages are believed if the loss that they show is so many times their unevenness.
 const LOSS_OVER_NOISE_MIN: f64 = 4.0;
+/// A sign says nothing if the program alone can make it err by more than both these shares: of the loss, and of the time.
+const ERROR_SHARES_MAX: (f64, f64) = (0.5, 0.125);
 
 pub(super) struct Gauge {
     ranks: u32,
@@ -43,6 +47,8 @@ pub(super) struct Gauge {
     /// The last snapshot's last reported reading, and when the search for its aftermath ends.
     aftermath: Option<(Reading, Instant)>,
     quiet: VecDeque<Span>,
+    /// How much of that has come from one rest: the last that has had enough spans.
+    quiet_stretch_seconds: f64,
     /// The first snapshot may change the pace for good, by packing memory into huge pages.
     is_quiet_outdated: bool,
     has_saved: bool,
@@ -75,6 +81,7 @@ impl Gauge {
             saved_at: None,
             aftermath: None,
             quiet: VecDeque::new(),
+            quiet_stretch_seconds: f64::MAX,
             is_quiet_outdated: false,
             has_saved: false,
             written_bytes: (written_bytes().unwrap_or(0), 0),
@@ -100,8 +107,9 @@ impl Gauge {
         let middle = rest[0].at + (now.at - rest[0].at) / 2;
         let (settling, settled) = rest.split_at(rest.partition_point(|reading| reading.at < middle));
         let quiet = Vec::from_iter(settled.array_windows().map(|[from, to]| to.since(*from)));
-        if quiet.len() >= QUIET_SPANS_MIN && std::mem::take(&mut self.is_quiet_outdated) {
-            self.quiet.clear();
+        if quiet.len() >= QUIET_SPANS_MIN {
+            self.quiet_stretch_seconds = Span::sum(&quiet).seconds;
+            std::mem::take(&mut self.is_quiet_outdated).then(|| self.quiet.clear());
         }
         self.quiet.extend(quiet);
         while self.quiet.len() > QUIET_KEPT.0 && Span::sum(self.quiet.range(1..)).seconds > QUIET_KEPT.1 {
@@ -154,7 +162,10 @@ impl Gauge {
         let judge = |progress: fn(&Span) -> f64| {
             let loss = |span: &Span| span.seconds - progress(span) * quiet.seconds / progress(&quiet);
             let squares: f64 = self.quiet.iter().map(|span| loss(span).powi(2)).sum();
-            (self.quiet.len() >= QUIET_SPANS_MIN && progress(&quiet) > 0.0)
+            let error = self.own_error(disturbed.seconds, loss);
+            let error_max =
+                (ERROR_SHARES_MAX.0 * loss(&disturbed)).max(ERROR_SHARES_MAX.1 * disturbed.seconds);
+            (self.quiet.len() >= QUIET_SPANS_MIN && progress(&quiet) > 0.0 && error <= error_max)
                 .then(|| (loss(&disturbed), (squares / self.quiet.len() as f64).sqrt()))
         };
         let is_busy = quiet.user_seconds >= BUSY_SHARE_MIN * quiet.seconds * f64::from(self.ranks);
@@ -166,6 +177,21 @@ impl Gauge {
             }
             (by_messages, by_time) => by_time.or(by_messages).map(|(loss, _)| loss),
         }
+    }
+
+    /// What the program alone can make `loss` show in so many `seconds`.
+    fn own_error(&self, seconds: f64, loss: impl Fn(&Span) -> f64) -> f64 {
+        let worse = |worst: f64, span: Span| worst.max(loss(&span).abs());
+        let runs_from = |first: usize| {
+            self.quiet.range(first..).scan(Span::default(), move |run, span| {
+                (run.seconds < seconds).then(|| Span::sum([run, span])).inspect(|longer| *run = *longer)
+            })
+        };
+        let in_a_run = (0..self.quiet.len()).flat_map(runs_from).fold(0.0, worse);
+        // Each rest may have caught one burst too many, which makes the pace itself wrong.
+        let in_the_pace = self.quiet.iter().copied().fold(0.0, worse) / self.quiet_stretch_seconds;
+        // A cost is taken from two stretches: the snapshot, and the last one's aftermath.
+        2.0 * (in_a_run * (seconds / Span::sum(&self.quiet).seconds).max(1.0)).max(in_the_pace * seconds)
     }
 }
 
@@ -259,6 +285,38 @@ mod tests {
             let mut run = Run::new(burst);
             run.pass(10, 1.0, 1.0);
             assert_eq!(run.snapshot(share), Some(2.0), "bursts of {burst}");
+        }
+    }
+
+    /// B3280. The snapshots cost nothing. The rank sleeps until a peer has done a step, or works in a part of each step.
+    #[test]
+    fn the_programs_own_waits_are_no_cost() {
+        let programs = [2, 4, 7, 11].into_iter().flat_map(|step| [0, step / 2].map(|work| (step, work)));
+        let schedules = [(5, 0), (5, 3), (30, 1), (9, 20), (300, 5), (500, 1)];
+        for ((step, work), (rest, length)) in programs.flat_map(|it| schedules.map(|other| (it, other))) {
+            let (mut run, mut age) = (Run::new(f64::from(step) * 1000.0), 0);
+            let mut pass = |run: &mut Run, seconds: u32| {
+                for _ in 0..seconds {
+                    run.pass(1, 1.0, f64::from(u8::from(age % step < work)));
+                    age += 1;
+                }
+            };
+            for number in 0..12 {
+                pass(&mut run, rest);
+                run.gauge.handle_prepare(run.now);
+                pass(&mut run, length);
+                let cost = run.gauge.handle_saved(run.now).lost_seconds().unwrap_or(0.0);
+                run.gauge.handle_close(run.now);
+                // Until the rests have shown a whole step, its parts cannot be told from an even pace.
+                let is_known = number * rest / 2 >= step * 2;
+                // Steps of two seconds can hide in the long spans of a long rest.
+                let allowed = (f64::from(length + length.max(5)) / 8.0).max(2.0);
+                assert!(
+                    !is_known || cost <= allowed,
+                    "{cost} s in {number} of {:?}",
+                    (step, work, rest, length)
+                );
+            }
         }
     }
 
