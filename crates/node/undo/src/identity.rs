@@ -309,6 +309,10 @@ impl Status {
         Ok(Self(rustix::fs::statx(directory, path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?))
     }
 
+    pub fn as_statx(&self) -> &Statx {
+        &self.0
+    }
+
     pub fn kind(&self) -> FileType {
         FileType::from_raw_mode(self.mode())
     }
@@ -406,7 +410,7 @@ impl From<StatxTimestamp> for Time {
 }
 
 /// An open file of any type, with its identity.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Inode<F = OwnedFd> {
     pub fd: F,
     pub id: FileId,
@@ -444,6 +448,20 @@ impl<F: AsFd> Inode<F> {
     pub fn new(fd: F) -> io::Result<Self> {
         let glance = Status::glance(&fd)?;
         let file_system = FileSystem::of(fd.as_fd(), glance)?;
+        Self::on(file_system, fd, glance)
+    }
+
+    /// For many files in a row: takes a `status` of `fd` that is at hand, and asks nothing about a mount that `other` is on too.
+    pub fn beside(other: Option<&Inode<impl AsFd>>, fd: F, status: Status) -> io::Result<Self> {
+        let has_mount = status.0.stx_mask & StatxFlags::MNT_ID.bits() != 0;
+        let file_system = match other.filter(|it| has_mount && it.glance.mount_key() == status.mount_key()) {
+            Some(other) => other.file_system,
+            None => FileSystem::of(fd.as_fd(), status)?,
+        };
+        Self::on(file_system, fd, status)
+    }
+
+    fn on(file_system: FileSystem, fd: F, glance: Status) -> io::Result<Self> {
         // Network clients may not all know the time of birth, and an overlay changes it when it copies a file up.
         let has_birth = !file_system.is_remote() && file_system.magic != OVERLAY;
         let born_ns = if has_birth { nanoseconds(glance.0.stx_btime) } else { 0 };

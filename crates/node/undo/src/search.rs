@@ -15,7 +15,11 @@ const ENTRIES_MAX: usize = 20_000;
 
 /// The kernel's name for the file, if that leads to it.
 pub fn known_name(file: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
-    let mut name = kernel_name(file.fd.as_fd())?;
+    known_name_from(file, kernel_name(file.fd.as_fd())?)
+}
+
+/// Likewise, given what the kernel has just called it.
+pub fn known_name_from(file: &Inode<impl AsFd>, mut name: PathBuf) -> io::Result<Option<PathBuf>> {
     loop {
         crate::fresh::ask_about(file.file_system, rustix::fs::CWD, &name);
         if leads_to(&name, file.glance)? {

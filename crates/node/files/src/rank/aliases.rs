@@ -23,13 +23,15 @@ pub(super) fn forget_confirmed() {
     CONFIRMED.lock().clear();
 }
 
-/// None if it has lost every name that this process knows.
-pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
-    let known = (inode.id, kernel_name(inode.fd.as_fd())?);
+/// None if it has lost every name that this process knows. `known` is the kernel's.
+pub(super) fn name_of(inode: &Inode<impl AsFd>, known: &Path) -> io::Result<Option<PathBuf>> {
+    let known = (inode.id, known.to_owned());
     if let Some(name) = CONFIRMED.lock().get(&known) {
         return Ok(Some(name.clone()));
     }
-    if let Some(name) = search::known_name(inode)?.filter(|name| settings().layout.owner(name).is_none()) {
+    if let Some(name) =
+        search::known_name_from(inode, known.1)?.filter(|name| settings().layout.owner(name).is_none())
+    {
         return Ok(Some(name));
     }
     let Some(alias) = ALIASES.lock().get(&inode.id).cloned() else { return Ok(None) };
@@ -38,11 +40,14 @@ pub(super) fn name_of(inode: &Inode<impl AsFd>) -> io::Result<Option<PathBuf>> {
 
 /// Searches for a name of an open file, if it has one that this process does not know.
 pub(super) fn refresh(inode: &Inode<impl AsFd>) -> io::Result<()> {
-    let Some(subject) = known::classify(inode)? else { return Ok(()) };
-    if settings().layout.is_restored_nameless(&kernel_name(inode.fd.as_fd())?) {
+    let known = kernel_name(inode.fd.as_fd())?;
+    let Some(subject) = known::classify_named(inode, || Ok(&known))? else { return Ok(()) };
+    if settings().layout.is_restored_nameless(&known) {
         return Ok(());
     }
-    let Some(name) = name_of(inode)?.map_or_else(|| search_name(inode, subject), |it| Ok(Some(it)))? else {
+    let Some(name) =
+        name_of(inode, &known)?.map_or_else(|| search_name(inode, subject), |it| Ok(Some(it)))?
+    else {
         return Ok(());
     };
     // A file that is being made again is guarded under one name alone, so a restore must not open it by another.

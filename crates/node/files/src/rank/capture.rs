@@ -98,7 +98,6 @@ impl Hold {
             .filter(|it| it.is_mapped)
             .map(|it| (it.file, it.path.clone().into()))
             .collect();
-        captured.rights = super::exchanged::note_rights(&captured);
         super::open_files::announce(&captured, borrowed.open, epoch)?;
         let files =
             captured.orphans.iter().map(|(file, (domain, fd))| (*domain, *file, fd.as_raw_fd())).collect();

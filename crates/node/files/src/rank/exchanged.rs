@@ -3,17 +3,13 @@
 //! A file's identity does not outlast a rollback or a move to another machine. But the saved path is the kernel's own,
 //! and had no link in it, and the file's owner is the same as before or this user.
 
-use super::captured::{Captured, Object};
-use super::kernel::borrow;
 use super::process::settings;
-use super::readers::kept;
 use cutline_private::{Anchor, Links, check_owner, check_way};
 use cutline_undo::attributes::Rights;
 use cutline_undo::identity::{FileId, Status};
 use rustix::fd::{AsFd, OwnedFd, RawFd};
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 
@@ -23,15 +19,6 @@ pub(super) enum Handle {
     Descriptor(RawFd),
     Mapping(FileId),
     WorkingDirectory,
-}
-
-/// At the cut, by what this machine has cached.
-pub(super) fn note_rights(captured: &Captured) -> BTreeMap<Handle, Rights> {
-    let files = captured.descriptors.iter().filter(|it| matches!(it.object, Object::File { .. }));
-    let files = files.map(|it| (Handle::Descriptor(it.number), borrow(it.number)));
-    let mapped = captured.views.iter().filter_map(|(it, _)| Some((Handle::Mapping(it.file), kept(it.file)?)));
-    let all = files.chain(mapped).chain([(Handle::WorkingDirectory, CWD)]);
-    all.filter_map(|(handle, fd)| Some((handle, Rights::of(Status::glance(fd).ok()?)))).collect()
 }
 
 /// Passes on what opening `path` has given, unless that was not the rank's file. Nothing has been written yet.

@@ -172,7 +172,10 @@ pub(super) fn is_system_file(path: &[u8]) -> bool {
 
 fn version_with(file: impl AsFd, flags: AtFlags) -> Option<FileVersion> {
     let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-    let status = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, wanted).ok()?;
+    version_in(&rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, wanted).ok()?)
+}
+
+pub(super) fn version_in(status: &rustix::fs::Statx) -> Option<FileVersion> {
     let nanoseconds =
         |time: StatxTimestamp| time.tv_sec.wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into());
     let born =

@@ -105,11 +105,19 @@ pub(super) fn has_contents(status: Status) -> bool {
 }
 
 pub(super) fn classify(inode: &Inode<impl AsFd>) -> io::Result<Option<Subject>> {
+    classify_named(inode, || kernel_name(inode.fd.as_fd()))
+}
+
+/// `name` gives the kernel's.
+pub(super) fn classify_named<P: AsRef<Path>>(
+    inode: &Inode<impl AsFd>,
+    name: impl FnOnce() -> io::Result<P>,
+) -> io::Result<Option<Subject>> {
     let medium = inode.file_system.medium();
     if !has_contents(inode.glance) || medium == Medium::Synthetic {
         return Ok(None);
     }
-    let domain = match domain_of(&kernel_name(inode.fd.as_fd())?, medium) {
+    let domain = match domain_of(name()?.as_ref(), medium) {
         // Without a name it cannot be opened again, so it has to be saved wherever it lies.
         None if search::known_name(inode)?.is_none() => Some(Domain::Local),
         domain => domain,

@@ -9,7 +9,7 @@ use super::captured::{self, CAPTURED, CaptureError, Captured, Whereabouts};
 use super::kernel::borrow;
 use super::process::{hooks, page};
 use super::readers::{self, Reason};
-use super::{aliases, exchanged, inputs, known, locks, mapped_reads, open_files, snapshot, survey};
+use super::{aliases, inputs, known, locks, mapped_reads, open_files, snapshot, survey};
 use crate::page::OpenFile;
 use crate::places::Domain;
 use cutline_descriptors::{Share, Unsupported, note_socket_pairs, socket_pairs};
@@ -87,7 +87,6 @@ impl Hold {
                 }
             }
         }
-        captured.rights = exchanged::note_rights(&captured);
         // The leader finds the same files without a name, and saves them.
         (captured.orphans, captured.drafts) = Default::default();
         let named = captured.files.iter().filter(|it| it.nameless.is_none());

@@ -4,14 +4,11 @@
 //! call such a file settled.
 
 use super::captured::{Captured, Object, Whereabouts};
-use super::inputs::{cached_version_of, is_system_file};
-use super::kernel::borrow;
+use super::exchanged::Handle;
+use super::inputs::is_system_file;
 use super::process::{journal_fd, settings};
-use super::readers;
 use crate::page::{Note, OpenFile, OpenFor};
 use cutline_protocol::Epoch;
-use cutline_undo::identity::identify;
-use rustix::fd::BorrowedFd;
 use rustix::fs::OFlags;
 use rustix::mm::ProtFlags;
 use std::collections::BTreeSet;
@@ -23,15 +20,15 @@ pub(super) fn announce(captured: &Captured, others: Vec<OpenFile>, epoch: Epoch)
     Note::OpenFiles.write(journal_fd(), &(epoch, [list(captured), others].concat()))
 }
 
-/// This is part of the pause, so it asks no file server.
+/// This is part of the pause, so it makes no call.
 pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
-    let describe = |fd: BorrowedFd, whereabouts: &Whereabouts, purpose| match whereabouts {
+    let describe = |handle: Handle, whereabouts: &Whereabouts, purpose| match whereabouts {
         Whereabouts::Named(path)
             if !is_system_file(path.as_os_str().as_bytes())
                 && !settings().layout.excludes(path)
                 && !super::own_output::is_view(path) =>
         {
-            let (version, file) = (cached_version_of(fd)?, identify(fd).ok()?);
+            let &(file, version) = captured.versions.get(&handle)?;
             Some(OpenFile { path: path.clone().into(), file, version, purpose, is_mapped: false })
         }
         _ => None,
@@ -44,7 +41,7 @@ pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
             true => OpenFor::Other,
             false => OpenFor::Reading,
         };
-        describe(borrow(descriptor.number), whereabouts, purpose)
+        describe(Handle::Descriptor(descriptor.number), whereabouts, purpose)
     });
     let code = captured.views.iter().map(|it| &it.0).filter(|it| it.access.contains(ProtFlags::EXEC));
     let code = BTreeSet::from_iter(code.map(|it| it.file));
@@ -54,7 +51,7 @@ pub(super) fn list(captured: &Captured) -> Vec<OpenFile> {
             true => OpenFor::Reading,
             false => OpenFor::PrivateMapping,
         };
-        let file = describe(readers::kept(view.file)?, whereabouts, purpose)?;
+        let file = describe(Handle::Mapping(view.file), whereabouts, purpose)?;
         Some(OpenFile { is_mapped: !code.contains(&view.file), ..file })
     });
     opened.chain(mapped).collect()

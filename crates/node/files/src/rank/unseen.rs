@@ -10,7 +10,6 @@ use super::recorders::RECORDERS;
 use cutline_undo::identity::Status;
 use rustix::fd::{AsRawFd, BorrowedFd};
 use rustix::fs::OFlags;
-use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 static HAS_SOUGHT: AtomicBool = AtomicBool::new(false);
@@ -24,7 +23,12 @@ pub(super) fn handle_cut() {
     page().has_had_child.store(false, SeqCst);
 }
 
-pub(super) fn was_written(fd: BorrowedFd, flags: OFlags, subject: Subject, offset: u64) -> io::Result<bool> {
+pub(super) fn was_written(
+    fd: BorrowedFd,
+    (status, flags): (Status, OFlags),
+    subject: Subject,
+    offset: u64,
+) -> bool {
     let is_accounted_for = HAS_SOUGHT.load(SeqCst)
         || page().has_had_child.load(SeqCst)
         || RECORDERS
@@ -32,12 +36,12 @@ pub(super) fn was_written(fd: BorrowedFd, flags: OFlags, subject: Subject, offse
             .get(&subject.domain)
             .is_some_and(|it| it.has_written(subject.file, page().epoch()));
     if !flags.contains(OFlags::WRONLY) || subject.is_remote || is_accounted_for {
-        return Ok(false);
+        return false;
     }
-    let (status, captured) = (Status::of(fd)?, CAPTURED.lock());
-    let earlier = captured.iter().flat_map(|it| &it.descriptors).find(|it| it.number == fd.as_raw_fd());
+    let captured = CAPTURED.lock();
+    let earlier = captured.as_ref().and_then(|it| it.descriptor(fd.as_raw_fd()));
     let has_moved = earlier.is_some_and(|it| {
         matches!(it.object, Object::File { offset: then, shown, .. } if then < offset && shown == status.inode())
     });
-    Ok(has_moved && offset == status.size_bytes())
+    has_moved && offset == status.size_bytes()
 }
