@@ -23,9 +23,10 @@ use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_na
 use cutline_undo::reads::{Change, Own, Read, Version, is_code};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Spares most calls the lock.
@@ -201,6 +202,8 @@ pub(in super::super) fn check_unmapped(file: FileId) {
 /// the watch on those ends here.
 pub(in super::super) fn check_all() -> io::Result<()> {
     let mut unseen = BTreeSet::from_iter(WATCH.lock().files.keys().copied());
+    // The notes are read once for all files. One that the job first writes meanwhile has its record in the next epoch.
+    let mut notes = BTreeMap::new();
     // Our own descriptors lead to the mapped files.
     for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
         // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
@@ -210,7 +213,7 @@ pub(in super::super) fn check_all() -> io::Result<()> {
         let file = Status::glance(&fd)?.is_regular().then(|| Inode::new(fd)).transpose()?;
         if let Some(file) = file.filter(|it| unseen.remove(&it.id)) {
             match journal_of(&file)? {
-                Some(journal) if !is_being_written(&journal, file.id)? => {
+                Some(journal) if !is_written_by(&mut notes, &journal, file.id)? => {
                     if may_read_unseen() || readers::is_kept(file.id, Reason::Mapped) {
                         check(file.id, file.fd.as_fd(), Status::of)?;
                     } else if !WATCH.lock().edited.contains(&file.id) {
@@ -235,8 +238,21 @@ pub(super) fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>>
 
 /// A rename makes a record too, so the notes decide. Those of another client of a file server may not have arrived.
 pub(super) fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
-    Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
-        && (journal.is_remote()? || Own::so_far(journal, settings().incarnation)?.has_written(file)))
+    is_written_by(&mut BTreeMap::new(), journal, file)
+}
+
+/// Likewise. `notes` keeps those that have been read, by their journals.
+fn is_written_by(notes: &mut BTreeMap<PathBuf, Own>, journal: &Journal, file: FileId) -> io::Result<bool> {
+    if journal.recorded_from(Epoch(0), &[file].into())?.is_empty() {
+        return Ok(false);
+    }
+    Ok(journal.is_remote()?
+        || match notes.entry(journal.directory.clone()) {
+            Entry::Occupied(known) => known.get().has_written(file),
+            Entry::Vacant(place) => {
+                place.insert(Own::so_far(journal, settings().incarnation)?).has_written(file)
+            }
+        })
 }
 
 fn check<'a>(
