@@ -15,16 +15,21 @@ use cutline_descriptors::Share;
 use cutline_guest::{CriticalSection, private};
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
-use rustix::fd::{AsFd, AsRawFd};
+use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 const STANDSTILL_PATIENCE_NS: u64 = 200_000_000;
+/// That takes a few milliseconds on a local disk, and tens on a file server.
+const FILES_SEARCHED_AGAIN_MAX: usize = 100;
+
+/// By the last [`find_names`].
+static SEARCHED_FILES: AtomicUsize = AtomicUsize::new(0);
 
 /// While this exists, no thread is in a file operation.
 pub struct Hold {
@@ -39,20 +44,36 @@ pub fn hold() -> Result<Hold, Busy> {
         .ok_or(Busy::Operation)
 }
 
-/// Comes just before the pause, while the program still runs, because it may have to wait for a file server.
+/// Comes before the pause, while the program still runs, because it may have to wait for a file server.
 pub fn find_names() {
     let _shield = CriticalSection::raise();
+    let programs =
+        open_descriptors().unwrap_or_default().into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
+    let programs = Vec::from_iter(programs);
+    SEARCHED_FILES.store(programs.len() + MAPPED.lock().len(), SeqCst);
     aliases::forget_confirmed();
-    super::gone::look();
+    super::gone::look(&programs);
     super::virtual_stat::check_directories();
     // A name that is not found now is missed at the seal, which gives the snapshot up.
-    let _ = refresh_aliases();
+    let _ = refresh_aliases(programs);
 }
 
-fn refresh_aliases() -> io::Result<()> {
-    let programs = open_descriptors()?.into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
+/// Comes just before the pause, when peers may be waiting for this rank already. So a long search is not made again, unless
+/// the last snapshot has failed, perhaps for what had changed since the search.
+pub fn find_names_again() {
+    let _shield = CriticalSection::raise();
+    let is_long = SEARCHED_FILES.load(SeqCst) > FILES_SEARCHED_AGAIN_MAX;
+    if is_long && super::snapshot::was_last_sealed() {
+        super::virtual_stat::check_directories()
+    } else {
+        find_names()
+    }
+}
+
+fn refresh_aliases(programs: Vec<BorrowedFd>) -> io::Result<()> {
     let mapped = views::list(&mut MAPPED.lock())?.into_iter().map(|(_, fd)| fd);
-    let links = programs.chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
+    let links =
+        programs.into_iter().chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
     // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
     let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
     let mut present =

@@ -8,12 +8,12 @@
 //! it, so no copy can stand for it. No snapshot is taken until it is closed.
 
 use super::aliases::ALIASES;
-use super::kernel::{Arguments, borrow, open_descriptors};
+use super::kernel::{Arguments, borrow};
 use super::process::settings;
 use super::readers;
 use super::views::MAPPED;
 use crate::places::Domain;
-use cutline_guest::{CriticalSection, private};
+use cutline_guest::CriticalSection;
 use cutline_undo::identity::{Inode, Status, kernel_name, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags};
@@ -32,13 +32,11 @@ static HAS_STAND_INS: AtomicBool = AtomicBool::new(false);
 /// Spares their pauses a question to the server.
 static HAS_MET_ONE: AtomicBool = AtomicBool::new(false);
 
-/// Comes just before the pause. A file that goes later costs this snapshot, and is found before the next.
-pub(super) fn look() {
-    let programs =
-        open_descriptors().unwrap_or_default().into_iter().filter(|fd| !private::is_ours(fd.as_raw_fd()));
-    let mapped = MAPPED.lock();
-    let mut all = programs.chain(mapped.keys().filter_map(|it| readers::kept(*it))).chain([CWD]);
-    HAS_MET_ONE.store(all.any(ask_server), SeqCst);
+/// Comes before the pause. A file that goes later costs this snapshot, and is found before the next.
+pub(super) fn look(programs: &[BorrowedFd]) {
+    let is_any_mapped = || MAPPED.lock().keys().filter_map(|it| readers::kept(*it)).any(ask_server);
+    let mut open = programs.iter().copied().chain([CWD]);
+    HAS_MET_ONE.store(open.any(ask_server) || is_any_mapped(), SeqCst);
 }
 
 /// Comes after [`look`]. `fd` may be `CWD`.
