@@ -7,20 +7,30 @@
 use crate::syscall::bare;
 use rustix::fd::{OwnedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
+use std::cell::Cell;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Most of our descriptors are gone by then.
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// Long enough for several looks.
 const REST_MIN: Duration = Duration::from_millis(1);
 
-#[derive(Clone, Copy)]
+/// The checkpointer works for this long between two rests that it takes for somebody who waits.
+const WORK_MIN: Duration = Duration::from_millis(4);
+
+#[derive(Clone, Copy, PartialEq)]
 pub enum OurThread {
     Checkpointer,
     StandIn,
 }
 
+// SAFETY: false is zero, and no reference leaves the function that took it.
+crate::per_thread!(unsafe fn is_checkpointer() -> &Cell<bool> = "cutline_is_checkpointer");
+
+/// When the checkpointer may next [give way](give_way). Only it uses this.
+static REST_DUE: Mutex<Option<Instant>> = Mutex::new(None);
 /// By [`OurThread`]. Odd while it works.
 static TURNS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; _];
 /// These count the calls of [`borrowing_numbers`].
@@ -41,15 +51,45 @@ impl OurThread {
             // A forked child has its parent's list, and has not kept it up.
             GIVEN.iter().filter(|it| it.load(SeqCst)).for_each(|it| it.store(false, SeqCst));
         }
+        is_checkpointer().set(self == Self::Checkpointer);
         TURNS[self as usize].fetch_or(1, SeqCst);
         await_forks();
     }
 
     /// All that it still has open is [private](crate::private), until it works again.
     pub fn rest(self) {
-        TURNS[self as usize].update(SeqCst, SeqCst, |turn| turn.next_multiple_of(2));
+        self.end_turn();
         IS_REST_WANTED.swap(false, SeqCst).then(|| sleep(REST_MIN));
     }
+
+    fn end_turn(self) {
+        TURNS[self as usize].update(SeqCst, SeqCst, |turn| turn.next_multiple_of(2));
+    }
+}
+
+/// Comes between the steps of a long task, so that a `fork` need not wait for its end. The caller has only private descriptors
+/// open once it has `let_go`. This does nothing except in the checkpointer.
+pub fn give_way(let_go: impl FnOnce()) {
+    if is_checkpointer().get()
+        && IS_REST_WANTED.load(SeqCst)
+        && let Ok(mut due) = REST_DUE.try_lock()
+        && due.is_none_or(|it| it <= Instant::now())
+    {
+        let_go();
+        OurThread::Checkpointer.rest();
+        OurThread::Checkpointer.work();
+        *due = Some(Instant::now() + WORK_MIN);
+    }
+}
+
+/// Likewise for the whole of a `wait`, which opens nothing.
+pub fn resting<T>(wait: impl FnOnce() -> T) -> T {
+    give_way(|| ());
+    let is_ours = is_checkpointer().get();
+    is_ours.then(|| OurThread::Checkpointer.end_turn());
+    let result = wait();
+    is_ours.then(|| OurThread::Checkpointer.work());
+    result
 }
 
 /// Opens a file of `/proc` or `/sys` for reading.
@@ -97,6 +137,8 @@ fn sleep(time: Duration) {
 }
 
 pub(crate) fn begin_new_life() {
+    // It was by another clock.
+    REST_DUE.try_lock().into_iter().for_each(|mut due| *due = None);
     PROCESS.update(SeqCst, SeqCst, |pid| if pid == 0 { 0 } else { own_pid() });
 }
 
@@ -168,6 +210,25 @@ mod tests {
         OurThread::Checkpointer.rest();
         assert_eq!(borrowing_numbers(|| fork_at_rest(|| 7)), None);
         assert_eq!(fork_at_rest(|| 7), Some(7));
+    }
+
+    #[test]
+    fn a_fork_waits_neither_for_the_end_of_a_long_task_nor_for_a_sync() {
+        let _turn = TURN.lock();
+        OurThread::Checkpointer.work();
+        let forking = std::thread::spawn(|| {
+            // This is not the thread that works.
+            assert_eq!(resting(|| fork_at_rest(|| 7)), None);
+            while fork_at_rest(|| 7).is_none() {
+                await_rest();
+            }
+        });
+        while !forking.is_finished() {
+            give_way(|| assert!(!is_all_at_rest()));
+        }
+        forking.join().unwrap();
+        assert_eq!([resting(|| fork_at_rest(|| 7)), fork_at_rest(|| 7)], [Some(7), None]);
+        OurThread::Checkpointer.rest();
     }
 
     #[test]

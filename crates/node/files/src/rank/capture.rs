@@ -12,7 +12,7 @@ use super::views::{self, MAPPED};
 use super::{aliases, known, mapped_reads, mappings, survey, unseen};
 use crate::page::{Note, Orphans};
 use cutline_descriptors::Share;
-use cutline_guest::{CriticalSection, private};
+use cutline_guest::{CriticalSection, fd_owner, private};
 use cutline_protocol::Epoch;
 use cutline_undo::identity::{Inode, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -76,6 +76,7 @@ fn refresh_aliases(programs: Vec<BorrowedFd>) -> io::Result<()> {
         programs.into_iter().chain(mapped).filter(|fd| known::may_be_file(fd.as_raw_fd())).map(magic_link);
     // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
     let open = |link: PathBuf| rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+    let links = links.inspect(|_| fd_owner::give_way(|| ()));
     let mut present =
         links.chain([".".into()]).filter_map(open).filter(|fd| !super::gone::is_gone(fd.as_fd()));
     let mut asked = BTreeSet::new();

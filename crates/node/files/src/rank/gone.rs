@@ -13,7 +13,7 @@ use super::process::settings;
 use super::readers;
 use super::views::MAPPED;
 use crate::places::Domain;
-use cutline_guest::CriticalSection;
+use cutline_guest::{CriticalSection, fd_owner};
 use cutline_undo::identity::{Inode, Status, kernel_name, magic_link};
 use rustix::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Mode, OFlags, SeekFrom, StatxFlags};
@@ -35,7 +35,7 @@ static HAS_MET_ONE: AtomicBool = AtomicBool::new(false);
 /// Comes before the pause. A file that goes later costs this snapshot, and is found before the next.
 pub(super) fn look(programs: &[BorrowedFd]) {
     let is_any_mapped = || MAPPED.lock().keys().filter_map(|it| readers::kept(*it)).any(ask_server);
-    let mut open = programs.iter().copied().chain([CWD]);
+    let mut open = programs.iter().copied().chain([CWD]).inspect(|_| fd_owner::give_way(|| ()));
     HAS_MET_ONE.store(open.any(ask_server) || is_any_mapped(), SeqCst);
 }
 

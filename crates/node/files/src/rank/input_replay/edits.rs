@@ -15,8 +15,8 @@ use super::super::views::MAPPED;
 use super::owners::is_only_named;
 use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
 use crate::agent::{has_handled, is_any_output};
-use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
+use cutline_guest::{CriticalSection, fd_owner};
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
@@ -206,6 +206,7 @@ pub(in super::super) fn check_all() -> io::Result<()> {
     let mut notes = BTreeMap::new();
     // Our own descriptors lead to the mapped files.
     for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
+        fd_owner::give_way(|| ());
         // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
         let Ok(fd) = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
             continue;
