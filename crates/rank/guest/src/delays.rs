@@ -10,6 +10,8 @@ const GAP_NS_MIN: u64 = 10_000_000;
 /// Odd while a snapshot is open. No delay counts across a change, so none counts across a restore.
 static ROUND: AtomicU64 = AtomicU64::new(0);
 static WORST_NS: AtomicU64 = AtomicU64::new(0);
+/// The length of all cuts so far.
+static CUTS_NS: AtomicU64 = AtomicU64::new(0);
 
 struct Account {
     round: AtomicU64,
@@ -30,6 +32,11 @@ pub fn begin() {
 pub fn end() -> u64 {
     ROUND.store(ROUND.load(Relaxed).next_multiple_of(2), Relaxed);
     WORST_NS.swap(0, Relaxed) / 1000
+}
+
+/// Comes at the end of a cut, so that a thread which has waited for it does not count it again.
+pub fn leave_out(cut: std::time::Duration) {
+    CUTS_NS.fetch_add(cut.as_nanos() as u64, Relaxed);
 }
 
 /// Runs `work` that the program has to wait for.
@@ -68,7 +75,7 @@ fn unexcused_ns() -> u64 {
     // SAFETY: the kernel fills in a `timespec`.
     unsafe { bare(libc::SYS_clock_gettime, [clock as usize, &raw mut time as usize]) };
     (time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
-        .saturating_sub(account().excused_ns.load(Relaxed))
+        .saturating_sub(account().excused_ns.load(Relaxed) + CUTS_NS.load(Relaxed))
 }
 
 #[cfg(test)]
@@ -77,7 +84,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     #[test]
-    fn delays_add_up_once_each_and_without_the_programs_own_calls() {
+    fn delays_add_up_once_each_and_without_the_programs_own_calls_or_the_cut() {
         let nap = || std::thread::sleep(Duration::from_millis(20));
         count(nap);
         begin();
@@ -86,8 +93,8 @@ mod tests {
         begin();
         let began = Instant::now();
         count(nap);
-        count(|| (count(nap), excuse(nap), nap()));
+        count(|| (count(nap), excuse(nap), nap(), nap(), leave_out(Duration::from_millis(20))));
         let (counted_us, all_us) = (end(), began.elapsed().as_micros() as u64);
-        assert!((59_000..all_us - 19_000).contains(&counted_us), "{counted_us} of {all_us}");
+        assert!((59_000..all_us - 39_000).contains(&counted_us), "{counted_us} of {all_us}");
     }
 }
