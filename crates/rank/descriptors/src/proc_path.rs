@@ -5,6 +5,11 @@ use std::path::{Path, PathBuf};
 
 /// The path by which a restored process opens the file again that the kernel now calls `name`.
 pub fn path_after_restore(name: PathBuf) -> Result<PathBuf, Unsupported> {
+    // Nearly all are neither, and this is part of the pause.
+    let bytes = name.as_os_str().as_encoded_bytes();
+    if bytes.starts_with(b"/") && !bytes.starts_with(b"/proc") && !bytes.starts_with(b"/sys") {
+        return Ok(name);
+    }
     let own = format!("/proc/{}", rustix::process::getpid().as_raw_pid());
     let is_of_a_process =
         |rest: &Path| rest.to_string_lossy().starts_with(|first: char| first.is_ascii_digit());

@@ -154,9 +154,37 @@ pub(super) fn outside(mut range: Range<usize>, holes: &[Range<usize>]) -> impl I
     })
 }
 
+/// Makes [`outside`] quick for many ranges and many holes.
+pub(super) struct Holes(Vec<Range<usize>>);
+
+impl Holes {
+    pub(super) fn new(holes: &[Range<usize>]) -> Self {
+        let mut holes = holes.to_vec();
+        holes.sort_unstable_by_key(|it| it.start);
+        holes.dedup_by(|next, last| (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some());
+        Self(holes)
+    }
+
+    pub(super) fn outside(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        let later = &self.0[self.0.partition_point(|it| it.end <= range.start)..];
+        outside(range.clone(), &later[..later.partition_point(|it| it.start < range.end)])
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sorted_holes_leave_the_same_parts() {
+        let ranges = Vec::from_iter((0..6).flat_map(|start| (start..6).map(move |end| start..end)));
+        let choose = |number: usize, place: u32| ranges[number / ranges.len().pow(place) % ranges.len()].clone();
+        for number in 0..ranges.len().pow(4) {
+            let (holes, range) = ([0, 1, 2].map(|place| choose(number, place)), choose(number, 3));
+            let parts = Holes::new(&holes).outside(range.clone()).flatten().collect::<Vec<_>>();
+            assert!(outside(range.clone(), &holes).flatten().eq(parts), "{range:?} without {holes:?}");
+        }
+    }
 
     #[test]
     fn holes_may_overlap_and_come_in_any_order() {
