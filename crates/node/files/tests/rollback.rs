@@ -11,6 +11,7 @@ mod power_cuts;
 mod receipts;
 mod scripts;
 mod servers;
+mod snapshot_costs;
 mod stage;
 mod taken;
 

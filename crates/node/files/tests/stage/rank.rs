@@ -122,6 +122,18 @@ impl Rank {
         })
     }
 
+    /// How many system calls its main thread makes for `order`.
+    pub(crate) fn count_calls(&mut self, order: &str) -> u32 {
+        let mut stops = 0;
+        self.stop_when(order, false, |_| {
+            stops += 1;
+            false
+        });
+        self.release();
+        assert_eq!(self.answer(), "ok");
+        stops / 2
+    }
+
     /// If there is a `register`, only a call that has 1 in it counts.
     fn stop_with(&mut self, order: &str, (call, register): (libc::c_long, Option<i32>), makes_it: bool) {
         let is_it = |read: &dyn Fn(i32) -> i64| {
@@ -235,6 +247,10 @@ fn obey(order: &str, open: &mut Vec<File>) -> String {
     match order.split(' ').collect::<Vec<_>>()[..] {
         ["prepare", epoch] => cutline_files::prepare(Epoch(number(epoch))),
         ["cut", epoch] => cut(number(epoch)),
+        ["search"] => cutline_files::find_names(),
+        ["search", "again"] => cutline_files::find_names_again(),
+        ["pause", epoch] => drop(hold().unwrap().capture(Epoch(number(epoch))).unwrap()),
+        ["sealed", epoch] => cutline_files::note_sealed(Epoch(number(epoch))),
         ["close", epoch] => {
             return cutline_files::close(Epoch(number(epoch)))
                 .map_or_else(|it| it.to_string(), |()| "ok".into());

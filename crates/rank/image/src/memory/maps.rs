@@ -161,7 +161,9 @@ impl Holes {
     pub(super) fn new(holes: &[Range<usize>]) -> Self {
         let mut holes = holes.to_vec();
         holes.sort_unstable_by_key(|it| it.start);
-        holes.dedup_by(|next, last| (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some());
+        holes.dedup_by(|next, last| {
+            (next.start <= last.end).then(|| last.end = last.end.max(next.end)).is_some()
+        });
         Self(holes)
     }
 
@@ -178,7 +180,8 @@ mod tests {
     #[test]
     fn sorted_holes_leave_the_same_parts() {
         let ranges = Vec::from_iter((0..6).flat_map(|start| (start..6).map(move |end| start..end)));
-        let choose = |number: usize, place: u32| ranges[number / ranges.len().pow(place) % ranges.len()].clone();
+        let choose =
+            |number: usize, place: u32| ranges[number / ranges.len().pow(place) % ranges.len()].clone();
         for number in 0..ranges.len().pow(4) {
             let (holes, range) = ([0, 1, 2].map(|place| choose(number, place)), choose(number, 3));
             let parts = Holes::new(&holes).outside(range.clone()).flatten().collect::<Vec<_>>();
