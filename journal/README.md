@@ -51,6 +51,8 @@ when it was written, at the commits that it names, and a design that lost can be
 | [forking](forking.md) | What a forked child inherits |
 | [process-trees](process-trees.md) | Saving a rank with its wrapper and children |
 | [pause-and-huge-pages](pause-and-huge-pages.md) | Keeping the pause short for large ranks |
+| [honest-meters](honest-meters.md) | Telling what a snapshot costs from the waits that the program has anyway |
+| [work-in-the-pause](work-in-the-pause.md) | What a rank with many files, libraries or children does while it stands still |
 | [polls-and-the-pause](polls-and-the-pause.md) | Keeping a rank that polls a file from waiting for the disk |
 | [racing-the-program](racing-the-program.md) | Five ways to write memory out while the program changes it |
 | [memory-guard](memory-guard.md) | Never running out of memory for a snapshot |
@@ -835,6 +837,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B2749](bugs/bug-2749-a-slow-receiver-grows-on-a-busy-machine.md) | On a busy machine, a slow receiver holds more of a flood than it needs to | fixed |
 | [B2790 to B2792](bugs/bug-2790-own-change-passes-for-an-answer.md) | Ranks that race for the same names are taken for a script | fixed |
 | [B2720](bugs/bug-2720-what-a-copy-does-not-show.md) | In a copied run, inode numbers change, and some damage goes unseen | mostly fixed |
+| [B3002](bugs/bug-3002-pause-leaves-out-late-messages.md) | `pause_ms_max` left out the time for which messages were late | fixed |
 | [B3020, B3021, B3167](bugs/bug-3020-deferred-command-of-a-copy.md) | A copy's deferred command works in the wrong directory | fixed |
 | [B3022, B3164](bugs/bug-3022-name-that-is-not-utf8.md) | A move is refused too late, or for its own log | fixed |
 | [B3023](bugs/bug-3023-inserted-exec-changes-the-line.md) | The `exec` that cutline inserted changed the meaning of a line of `--beside` | fixed |
@@ -934,6 +937,8 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3365](bugs/bug-3365-power-cut-after-a-commit-on-fuse.md) | On FUSE, a power cut just after a commit loses the run | fixed |
 | [B3367](bugs/bug-3367-seals-are-off-without-attributes.md) | Without `user.` attributes, seals are silently off | fixed |
 | [B3177, B3366, B3368](bugs/bug-3368-copies-in-one-dir.md) | Copies take each other's state in one `--dir` | fixed |
+| [B3231](bugs/bug-3231-pause-grows-with-open-files.md) | The pause grows with the number of open files | partly fixed |
+| [B3280](bugs/bug-3280-cost-counts-own-waits.md) | `cost_ms` counted the program's own waits | fixed |
 | [B3369](bugs/bug-3369-signal-stops-a-job-with-a-full-archive.md) | A signal stops a job whose archive is full | fixed |
 | [B3372, B3375](bugs/bug-3372-suspension-repeats-a-long-command.md) | A suspension waited too briefly or too long for a deferred command | fixed |
 | [B3373](bugs/bug-3373-members-share-tmpdir.md) | Two members share a scratch file | fixed |
@@ -965,7 +970,7 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3461](bugs/bug-3461-replaced-program-keeps-its-directory.md) | On NFS, a file that was replaced while cutline held it kept its directory | fixed |
 | [B3462](bugs/bug-3462-hard-links-part-in-a-rollback.md) | On a file server, a rollback parted the two names of an open output | fixed |
 | [B3472](bugs/bug-3472-borrowed-numbers.md) | A high descriptor under a low limit kept a rank with children from being saved | fixed |
-| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot takes the square of the number of open outputs | open |
+| [B3473](bugs/bug-3473-first-snapshot-after-a-restore.md) | After a restore, the first snapshot took the square of the number of open outputs | fixed |
 | [B3474](bugs/bug-3474-restorer-under-a-lower-limit.md) | The restorer ran under the command's soft limit on addresses | fixed |
 | [B3480](bugs/bug-3480-command-takes-a-file-on-a-spare.md) | A deferred command that took a file on a spare stopped the run | fixed |
 | [B3510](bugs/bug-3510-old-id-reaches-a-stranger.md) | The id of a process that had ended could reach a stranger after a restore | fixed |
@@ -995,3 +1000,5 @@ A figure on a bug's page is of the code as it was when that bug was found or fix
 | [B3563](bugs/bug-3563-touch-aborts-snapshots.md) | One `touch` of the program aborts a row of snapshots | fixed |
 | [B3564](bugs/bug-3564-spare-gets-a-stale-input.md) | On own disks, an input that is updated during a deferred command comes back on a spare | open |
 | [B3570](bugs/bug-3570-two-tests-failed-once-under-load.md) | Two tests have each failed once on an overloaded machine | open |
+| [B3620](bugs/bug-3620-fork-waits-for-the-seal.md) | A `fork` waited for all of the checkpointer's work on files | fixed |
+| [B3621](bugs/bug-3621-cut-is-counted-twice.md) | `pause_ms_max` counted a cut twice for a thread in a file call | fixed |

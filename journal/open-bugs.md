@@ -55,6 +55,7 @@ It goes strictly by what the bug's page shows:
 | [B985](bugs/bug-985-returning-machine-is-left-out.md) | not reached | Seen once, and not traced. |
 | [B990](bugs/bug-990-exchanged-directory-is-listed.md) | not reached | Most of the rest has no record to go by. Keeping one would cost a round trip in each call, and was not built. |
 | [B996](bugs/bug-995-killed-member.md) | not reached | Marking a process as soon as it asks for such a signal was rejected, since a kill for want of memory would pass too. |
+| [B3231](bugs/bug-3231-pause-grows-with-open-files.md) | not reached | Partly fixed. Each file still takes seven calls in the pause. |
 | [B1010](polls-and-the-pause.md) | not reached | Partly fixed. Rare polls, listings and a steering file that exists are left. |
 | [B1030](bugs/bug-1030-correction-in-place.md) | **tried and failed** | The time of change in the seal was built and taken out. [Two histories](seals.md#two-histories) shows what no rollback can tell apart. A local witness on a file server, and NFS's old checksums, narrow the rest; neither has run on NFS. |
 | [B1104](bugs/bug-1104-going-back-to-a-deleted-input.md) | not reached | A moved block's copy of an open input is compared only by the restore if it has no hash, or if the host cannot get its piece before. |
@@ -116,5 +117,5 @@ It goes strictly by what the bug's page shows:
 | B3171, B3195, B3221, B3340, B3344, B3345, B3361, B3373, B3375, B3510 | not reached | Partly fixed. Their pages have the rest, which has no case of its own. |
 | B3199, B3220, B3471, B2303 | not reached | The job is refused with its commit usable. Going on was not attempted. |
 | B3000, B3140, B3141, B3142, B3230, B3305, B3370, B3374, B3422, B3445, B3448, B3450, B3524, B3544, B3546, B3548, B3564 | not reached | No fix has been built. Their cases are in `tests/known-issues/open`. |
-| B3136, B3223, B3224, B3227, B3228, B3231, B3280, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |
-| B3001, B3002, B3024, B3363, B3364, B3473 | not reached | No fix has been built, and the project has no case for them yet. |
+| B3136, B3223, B3224, B3227, B3228, B3527 | not reached | No fix has been built. Their cases are in `tests/known-issues/quiet`. |
+| B3001, B3024, B3363, B3364 | not reached | No fix has been built, and the project has no case for them yet. |

@@ -9,6 +9,6 @@
 **Fix.** A `fork` is made only while our threads rest, and they wait for it. The forking thread waits with no lock and no shield, so a cut can come meanwhile. The marks
 are gone.
 
-**Left.** A `fork` can wait for as long as one round of the checkpointer takes, which during a snapshot may include a sync.
+**Cost.** A `fork` then waited for a whole round of the checkpointer, until [B3620](bug-3620-fork-waits-for-the-seal.md).
 
 **Test.** `no_child_is_forked_while_one_of_our_threads_works`.
