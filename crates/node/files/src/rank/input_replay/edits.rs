@@ -15,17 +15,18 @@ use super::super::views::MAPPED;
 use super::owners::is_only_named;
 use super::{HASHED_BYTES_MAX, Stamp, is_input, stamp, stop};
 use crate::agent::{has_handled, is_any_output};
-use cutline_guest::CriticalSection;
 use cutline_guest::stack::with_room;
+use cutline_guest::{CriticalSection, fd_owner};
 use cutline_protocol::Epoch;
 use cutline_undo::Journal;
 use cutline_undo::identity::{FileId, Inode, RawPath, Status, identify, kernel_name, magic_link};
 use cutline_undo::reads::{Change, Own, Read, Version, is_code};
 use rustix::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{Mode, OFlags};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// Spares most calls the lock.
@@ -201,8 +202,11 @@ pub(in super::super) fn check_unmapped(file: FileId) {
 /// the watch on those ends here.
 pub(in super::super) fn check_all() -> io::Result<()> {
     let mut unseen = BTreeSet::from_iter(WATCH.lock().files.keys().copied());
+    // The notes are read once for all files. One that the job first writes meanwhile has its record in the next epoch.
+    let mut notes = BTreeMap::new();
     // Our own descriptors lead to the mapped files.
     for fd in if unseen.is_empty() { Vec::new() } else { open_descriptors()? } {
+        fd_owner::give_way(|| ());
         // The program may close its descriptor at any moment. Closing this kind leaves its locks alone.
         let Ok(fd) = rustix::fs::open(magic_link(fd), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) else {
             continue;
@@ -210,7 +214,7 @@ pub(in super::super) fn check_all() -> io::Result<()> {
         let file = Status::glance(&fd)?.is_regular().then(|| Inode::new(fd)).transpose()?;
         if let Some(file) = file.filter(|it| unseen.remove(&it.id)) {
             match journal_of(&file)? {
-                Some(journal) if !is_being_written(&journal, file.id)? => {
+                Some(journal) if !is_written_by(&mut notes, &journal, file.id)? => {
                     if may_read_unseen() || readers::is_kept(file.id, Reason::Mapped) {
                         check(file.id, file.fd.as_fd(), Status::of)?;
                     } else if !WATCH.lock().edited.contains(&file.id) {
@@ -235,8 +239,21 @@ pub(super) fn journal_of(file: &Inode<impl AsFd>) -> io::Result<Option<Journal>>
 
 /// A rename makes a record too, so the notes decide. Those of another client of a file server may not have arrived.
 pub(super) fn is_being_written(journal: &Journal, file: FileId) -> io::Result<bool> {
-    Ok(!journal.recorded_from(Epoch(0), &[file].into())?.is_empty()
-        && (journal.is_remote()? || Own::so_far(journal, settings().incarnation)?.has_written(file)))
+    is_written_by(&mut BTreeMap::new(), journal, file)
+}
+
+/// Likewise. `notes` keeps those that have been read, by their journals.
+fn is_written_by(notes: &mut BTreeMap<PathBuf, Own>, journal: &Journal, file: FileId) -> io::Result<bool> {
+    if journal.recorded_from(Epoch(0), &[file].into())?.is_empty() {
+        return Ok(false);
+    }
+    Ok(journal.is_remote()?
+        || match notes.entry(journal.directory.clone()) {
+            Entry::Occupied(known) => known.get().has_written(file),
+            Entry::Vacant(place) => {
+                place.insert(Own::so_far(journal, settings().incarnation)?).has_written(file)
+            }
+        })
 }
 
 fn check<'a>(
