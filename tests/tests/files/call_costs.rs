@@ -19,7 +19,7 @@ fn is_counted(call: &str) -> bool {
 
 fn makes_inode(call: &str) -> bool {
     // A new witness is given a length.
-    call.starts_with("symlink") || call.starts_with("ftruncate")
+    call.starts_with("symlink") || call.starts_with("ftruncate") || call.contains("O_TMPFILE")
 }
 
 #[test]

@@ -105,9 +105,10 @@ fn a_rank_at_each_link() {
     sweep(Victim::Rank, "link,linkat");
 }
 
+/// Each record and each new sheet gets its text in this way, before it has a name.
 #[test]
-fn a_rank_at_each_symlink() {
-    sweep(Victim::Rank, "symlink,symlinkat");
+fn a_rank_at_each_new_record() {
+    sweep(Victim::Rank, "fsetxattr,symlink,symlinkat");
 }
 
 /// These change the sheets of names.

@@ -118,8 +118,8 @@ fn a_record_that_the_job_has_not_written_stops_the_rollback() {
     job.wait().exits_with(65).says("damaged or forged");
 }
 
-/// The record of where the working directory is: its path, its length, and a copy of it called `name`. It may be a symbolic
-/// link, or a file with the record in an attribute.
+/// The record of where the working directory is: its path, its length, and a copy of it called `name`. The record is in
+/// the file's bytes, or in an attribute.
 fn location_record(job: &Job, name: &str) -> (PathBuf, usize, PathBuf) {
     let find = "find $PWD/.cutline-* -path '*/epoch.0.1/*.location'";
     let found = job.sandbox.run(job.sandbox.command("sh").args(["-ec", find])).exits_with(0).stdout;
@@ -127,13 +127,8 @@ fn location_record(job: &Job, name: &str) -> (PathBuf, usize, PathBuf) {
     let copy = job.sandbox.path(name);
     job.sandbox.run(job.sandbox.command("cp").args(["-a", path]).arg(&copy)).exits_with(0);
     let attribute = format!("user.{}", path.rsplit('/').next().unwrap());
-    // A step of a link's target spells one bit if it is empty, and otherwise two.
-    let spelt = |it: PathBuf| {
-        let steps = it.to_str().unwrap()[1..].strip_suffix("proc/self/auxv").unwrap().split_terminator('/');
-        steps.map(|it| 1 + usize::from(!it.is_empty())).sum::<usize>() / 8
-    };
-    let len = fs::read_link(&copy)
-        .map_or_else(|_| rustix::fs::getxattr(&copy, attribute, &mut [0; 4096]).unwrap(), spelt);
+    let len = rustix::fs::getxattr(&copy, attribute, &mut [0; 4096])
+        .unwrap_or_else(|_| fs::read(&copy).unwrap().len());
     (path.into(), len, copy)
 }
 
@@ -162,7 +157,8 @@ fn a_job_whose_undo_records_have_been_purged_stops() {
     let mut job = habit(2, "append").protected().interval("off").options("--archive ../archive").start();
     job.prints("step 3 ");
     job.kill_everything();
-    job.sandbox.run(job.sandbox.command("sh").args(["-ec", "find .cutline-* -type l -delete"])).exits_with(0);
+    let purge = "find .cutline-*/epoch.*/?? -type f ! -name '*.pin' -delete";
+    job.sandbox.run(job.sandbox.command("sh").args(["-ec", purge])).exits_with(0);
     job.run_again();
     job.wait().exits_with(65).says("deleted, wholly or in part");
 }

@@ -1,7 +1,17 @@
-//! The symbolic links in which a journal keeps its records and marks.
+//! The *links* in which a journal keeps its records and marks: names that come with a short text, at one instant.
 //!
-//! People remove links that lead nowhere (`find -xtype l -delete`), so these lead somewhere. In the root directory, `/`,
-//! `./` and `../` all stay there, and a text is spelt in those three steps. See journal/bugs/bug-984-tidying-harms-the-journal.md.
+//! People remove symbolic links (`find -type l -delete`), so a link is a small [`file`]. It is a symbolic link only where no such file
+//! can be made, in the journals of earlier releases, and beside a file if it is a [`lasting`] one.
+//!
+//! People also remove links that lead nowhere (`find -xtype l -delete`), so the symbolic ones lead somewhere. In the root directory, `/`,
+//! `./` and `../` all stay there, and a text is spelt in those three steps. See journal/links-that-are-files.md.
+
+mod file;
+mod lasting;
+
+pub(crate) use file::is_draft;
+pub use lasting::bring_back_if_tidied;
+pub(crate) use lasting::{SPARE, bring_back, make_lasting, spare_of};
 
 use crate::disk::{parent, unless_absent};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -37,28 +47,33 @@ pub fn make(text: impl AsRef<OsStr>, path: impl AsRef<Path>) -> rustix::io::Resu
 
 pub fn make_at(text: impl AsRef<OsStr>, at: BorrowedFd, path: impl AsRef<Path>) -> rustix::io::Result<()> {
     let (text, path) = (text.as_ref(), path.as_ref());
+    if file::make(text.as_bytes(), at, path)? { Ok(()) } else { make_symbolic(text, at, path) }
+}
+
+/// Whether there is a link at `path`, of either form.
+pub fn exists(path: &Path) -> bool {
+    crate::identity::Status::at(path).is_ok()
+}
+
+pub(crate) fn make_symbolic(text: &OsStr, at: BorrowedFd, path: &Path) -> rustix::io::Result<()> {
     match symlinkat(spell(text.as_bytes()), at, path) {
         // The bare text may still fit. It leads nowhere, so from now on the witness must not either.
         Err(error @ (Errno::NOSPC | Errno::DQUOT | Errno::NAMETOOLONG)) if !text.is_empty() => {
-            let is_relative = path.is_relative() && rustix::fd::AsRawFd::as_raw_fd(&at) >= 0;
-            let whole = if is_relative { crate::identity::magic_link(at).join(path) } else { path.into() };
-            expose_witness(parent(&whole)).map_err(|it| Errno::from_io_error(&it).unwrap_or(error))?;
+            expose_witness(parent(&file::whole(at, path)))
+                .map_err(|it| Errno::from_io_error(&it).unwrap_or(error))?;
             symlinkat(text, at, path)
         }
         result => result,
     }
 }
 
-/// Like [`make`], in a directory whose readers pass over [second names](is_second_name).
-pub(crate) fn make_long(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
-    match symlinkat(spell(text.as_bytes()), CWD, path) {
-        Err(Errno::NOSPC | Errno::DQUOT | Errno::NAMETOOLONG) => make_short(text, path),
-        result => result,
-    }
+/// Like [`make`], in a directory whose readers pass over [second names](is_second_name). Up to 43 bytes then need no free block.
+pub(crate) fn make_short(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
+    if file::make(text.as_bytes(), CWD, path)? { Ok(()) } else { make_with_second_name(text, path) }
 }
 
-/// Likewise, but the link leads to a mark beside it whose name is the text. Up to 43 bytes then take no block.
-pub(crate) fn make_short(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
+/// A symbolic link that leads to a mark beside it, whose name is the text.
+fn make_with_second_name(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
     let name = |part| format!("{SECOND}{}", BASE64_URL_SAFE_NO_PAD.encode(part));
     let target = PathBuf::from_iter(text.as_bytes().chunks(NAMED_BYTES_MAX).map(name));
     let make_both = || {
@@ -81,7 +96,7 @@ pub(crate) fn make_short(text: &OsStr, path: &Path) -> rustix::io::Result<()> {
             if !std::fs::read_link(path).is_ok_and(|it| it == target) {
                 remove_second_name(path, &target);
             }
-            make(text, path)
+            make_symbolic(text, CWD, path)
         }
     }
 }
@@ -147,7 +162,10 @@ pub fn read(path: impl AsRef<Path>) -> io::Result<PathBuf> {
 
 pub fn read_at(at: BorrowedFd, path: &Path) -> io::Result<PathBuf> {
     // With less room, a long target is asked for several times.
-    let target = readlinkat(at, path, Vec::with_capacity(libc::PATH_MAX as usize))?.into_bytes();
+    let target = match readlinkat(at, path, Vec::with_capacity(libc::PATH_MAX as usize)) {
+        Err(Errno::INVAL) => return Ok(OsString::from_vec(file::read(at, path)?).into()),
+        target => target?.into_bytes(),
+    };
     Ok(OsString::from_vec(unspell(&target).or_else(|| unname(&target)).unwrap_or(target)).into())
 }
 
@@ -192,8 +210,12 @@ mod tests {
         let texts = (0..=255).map(|it| vec![it, it]).chain([vec![], b"/a/../b".to_vec()]);
         for (at, text) in texts.enumerate() {
             let (path, text) = (top.path().join(at.to_string()), OsString::from_vec(text));
-            make(&text, &path).unwrap();
-            assert!(path.exists() && read(&path).unwrap().into_os_string() == text, "{text:?}");
+            let symbolic = path.with_extension("symbolic");
+            make(&text, &path).and_then(|()| make_symbolic(&text, CWD, &symbolic)).unwrap();
+            assert!(!path.is_symlink());
+            for path in [path, symbolic] {
+                assert!(path.exists() && read(&path).unwrap().into_os_string() == text, "{text:?}");
+            }
         }
         assert!(spell(&[255; TEXT_BYTES_MAX]).len() <= 4095);
     }
@@ -202,10 +224,9 @@ mod tests {
     fn a_text_that_cannot_be_spelt_leads_to_a_second_name_which_goes_with_it() {
         let top = tempfile::tempdir().unwrap();
         let (witness, link) = (top.path().join(WITNESS), top.path().join("link"));
-        make("17", &witness).unwrap();
+        make_symbolic("17".as_ref(), CWD, &witness).unwrap();
         for (text, is_short) in [("/".repeat(43), true), ("x/".repeat(300), false)] {
-            if is_short { make_short(text.as_ref(), &link) } else { make_long(text.as_ref(), &link) }
-                .unwrap();
+            make_with_second_name(text.as_ref(), &link).unwrap();
             assert!(link.exists() && witness.exists() && read(&link).unwrap().as_os_str() == &*text);
             assert_eq!(std::fs::read_link(&link).unwrap().as_os_str().len() < 60, is_short);
             supersede(&link, || std::fs::remove_file(&link)).unwrap();
@@ -218,9 +239,9 @@ mod tests {
         let top = tempfile::tempdir().unwrap();
         let (witness, long) = (top.path().join(WITNESS), top.path().join("epoch/long"));
         std::fs::create_dir(parent(&long)).unwrap();
-        make("17", &witness).unwrap();
+        make_symbolic("17".as_ref(), CWD, &witness).unwrap();
         assert!(witness.exists());
-        make("x/".repeat(450), &long).unwrap();
+        make_symbolic("x/".repeat(450).as_ref(), CWD, &long).unwrap();
         assert!(!long.exists() && !witness.exists());
         assert_eq!((read(&witness).unwrap(), read(&long).unwrap()), ("17".into(), "x/".repeat(450).into()));
     }

@@ -51,7 +51,7 @@ pub(crate) fn note_creation(journal: BorrowedFd, path: &Path) -> io::Result<()> 
         "disk" => it.is_directory() && has_only_notes,
         name => is_ours("", name),
     });
-    is_first(crate::link::make(
+    is_first(crate::link::make_lasting(
         if is_empty { empty_then(path) } else { "created".into() },
         top.join("created"),
     ))
@@ -70,8 +70,12 @@ fn is_ours(part: &str, name: &str) -> bool {
         ("", ["job-is-alive" | "coordinator-is-alive" | "given-up-by-fresh" | "replaced-by-fresh"]) => true,
         ("", ["newest-commit"] | ["newest-commit", "new"]) => true,
         ("", ["running" | "serves", one, other]) if is_hash(one) && is_hash(other) => true,
-        ("", ["floor" | "incarnation" | "links", number]) => is_number(number),
-        ("", ["epoch" | "links" | "marker" | "noted" | "receipts" | "spent" | "undone", one, other])
+        _ if crate::link::is_draft(name.as_bytes()) => true,
+        ("", _) if let Some(link) = name.strip_prefix(crate::link::SPARE) => {
+            ["created", "damaged"].contains(&link) || is_ours(part, link)
+        }
+        ("", ["floor" | "incarnation", number]) => is_number(number),
+        ("", ["epoch" | "marker" | "noted" | "receipts" | "spent" | "undone", one, other])
         | ("lost", [one, other]) => is_number(one) && is_number(other),
         ("disk", ["new-names"] | ["new-names", "id"]) => true,
         ("times", ["lock" | "numbers"] | ["numbers", "draft"]) => true,
@@ -120,7 +124,7 @@ fn clear(directory: &Path, part: &str, proved: &mut Option<FileId>) -> io::Resul
         return Ok(false);
     }
     *proved = is_whole.then_some(opened.id);
-    let mut all = entries(&opened.magic_link())?;
+    let mut all = crate::disk::entries_with_drafts(&opened.magic_link())?;
     // Last, for the sake of a removal that is interrupted.
     all.sort_by_key(|it| it.path == mark);
     for entry in all {

@@ -230,9 +230,9 @@ mod tests {
         std::mem::forget(take_turn_without_locks(top.path(), 7).unwrap());
         let began = std::time::Instant::now();
         let turn = take_turn_without_locks(top.path(), 7).unwrap();
-        assert!(began.elapsed().as_secs() >= 1 && name.is_symlink());
+        assert!(began.elapsed().as_secs() >= 1 && crate::link::exists(&name));
         drop(turn);
-        assert!(!name.is_symlink());
+        assert!(!crate::link::exists(&name));
     }
 
     /// A directory in the link's place stands for a full disk.

@@ -54,7 +54,8 @@ impl Journal {
         // A rollback that has gone back to the floor or beyond has voided all that earlier ones did from there on.
         let undone = self.numbered("undone")?;
         let covering = undone.iter().rposition(|([_, from], _)| *from <= floor.0).unwrap_or(0);
-        spent.extend(undone.into_iter().take(covering).map(|(_, path)| (path, None)));
+        let covered = undone.into_iter().take(covering).flat_map(|(_, it)| [crate::link::spare_of(&it), it]);
+        spent.extend(covered.map(|path| (path, None)));
         let remove = |(path, aside): &(PathBuf, Option<PathBuf>)| match aside {
             Some(aside) if rename(path, aside).is_ok() => Ok(()),
             _ => remove_tree(path),

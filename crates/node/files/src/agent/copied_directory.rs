@@ -38,7 +38,7 @@ pub(super) fn note_origins(places: &Places, layout: &Layout) {
     for journal in journals(places, layout) {
         let (link, mut text) = (link_in(&journal), OsString::from(PREFIX));
         text.push(parent(&journal.directory));
-        if !link.is_symlink() {
+        if !cutline_undo::link::exists(&link) {
             let _ = cutline_private::directory(parent(&link), cutline_private::Missing::Create)
                 .and_then(|_| Ok(cutline_undo::link::make(text, &link)?))
                 .and_then(|()| sync_path(parent(&link)));

@@ -60,7 +60,8 @@ impl EarlierJob {
             return Ok(true);
         }
         // An empty mark, or a link, is what `--fresh` makes of a signature that it could compare.
-        if !own_status(&self.mark)?.is_some_and(|it| it.is_file() && it.len() > 0) {
+        let is_list = |it: fs::Metadata| it.is_file() && cutline_undo::link::read(&self.mark).is_err();
+        if !own_status(&self.mark)?.is_some_and(is_list) {
             return Ok(false);
         }
         Ok(!String::from_utf8_lossy(&fs::read(&self.mark)?).lines().any(|it| it == command_hash))
@@ -98,11 +99,12 @@ impl EarlierJob {
         };
         let mut earlier = Vec::new();
         for path in found {
-            let Some(status) = own_status(&path)? else { continue };
+            let Some(_) = own_status(&path)? else { continue };
             // A link that has gone meanwhile is no signature either.
-            let is_current = status.is_symlink()
-                && unless_absent(cutline_undo::link::read(&path))?
-                    .is_none_or(|it| it == Path::new(SIGNATURE_FORMAT));
+            let is_current = match unless_absent(cutline_undo::link::read(&path)) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => false,
+                text => text?.is_none_or(|it| it == Path::new(SIGNATURE_FORMAT)),
+            };
             earlier.extend((!is_current).then_some(path));
         }
         Ok(earlier)

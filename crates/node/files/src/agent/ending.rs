@@ -154,17 +154,6 @@ impl FileManager {
         self.layout.journals().try_for_each(|(_, journal)| journal.rest())
     }
 
-    /// Comes after all else that this node writes to the journals. The last node to leave each one copies its links.
-    pub fn pack_links(&self, incarnation: Incarnation, hosted: &[Block]) -> io::Result<()> {
-        let pack = |(domain, journal): (crate::places::Domain, cutline_undo::Journal)| {
-            let is_last = journal.directory.exists()
-                && (domain == crate::places::Domain::Local
-                    || Disk::of(&journal).note_left(incarnation, hosted)?);
-            if is_last { journal.pack_links() } else { Ok(()) }
-        };
-        self.layout.journals().filter(|_| !hosted.is_empty()).map(pack).fold(Ok(()), Result::and)
-    }
-
     /// When it has stopped for a suspension, so that the resume does not warn as after a failure.
     pub fn note_suspended(&self, hosted: &[Block]) -> io::Result<()> {
         let is_ours = |domain| hosted.iter().any(|block| super::watch_poller::is_patrolled(domain, *block));

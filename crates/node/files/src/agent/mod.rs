@@ -90,5 +90,5 @@ pub use own_numbers::ShownDirectories;
 pub use queries::ChangedPaths;
 pub use stale_journal::find_stale_shared_journal;
 pub use threads::{leave_for_want_of_threads, start_thread};
-pub use tidying::unpack_links_in;
+pub use tidying::bring_back_links_in;
 pub use unfinished::{Objection, Unfinished};

@@ -1,7 +1,7 @@
 //! Notices that a command like `find . -type l -delete` has removed a journal's symbolic links (B984).
 //!
-//! Its records are such links, so no rollback can reach the last commit any more. The next commit needs none of them,
-//! and so the node asks for one at once. The links of a job that has stopped come back from their copy.
+//! The few that last are made again from their spares. On a full disk, or in the journal of an earlier release, records are such
+//! links too. The next commit needs none of those, and so the node asks for one at once.
 
 use super::file_manager::FileManager;
 use super::roster::Roster;
@@ -17,7 +17,11 @@ use std::time::Duration;
 pub(super) fn look_at(journal: &Journal, roster: &Weak<Mutex<Roster>>) -> Option<()> {
     let incarnation = roster.upgrade()?.lock().ok()?.incarnation;
     let lacks_links = || {
-        journal.created_ns().is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
+        journal
+            .directory
+            .join("created")
+            .symlink_metadata()
+            .is_err_and(|it| it.kind() == io::ErrorKind::NotFound)
             && journal.has_begun(incarnation).is_ok_and(|it| it)
     };
     lacks_links().then(|| std::thread::sleep(Duration::from_secs(1)))?;
@@ -27,7 +31,7 @@ pub(super) fn look_at(journal: &Journal, roster: &Weak<Mutex<Roster>>) -> Option
 }
 
 /// Comes before a command looks at the journals in its working directory.
-pub fn unpack_links_in(directory: &Path) -> io::Result<()> {
+pub fn bring_back_links_in(directory: &Path) -> io::Result<()> {
     let Ok(entries) = cutline_undo::disk::entries(directory) else { return Ok(()) };
     let mut journals = entries.iter().filter(|it| {
         it.path
@@ -35,7 +39,7 @@ pub fn unpack_links_in(directory: &Path) -> io::Result<()> {
             .is_some_and(|name| name.as_encoded_bytes().starts_with(crate::places::HIDDEN_PREFIX.as_bytes()))
             && it.is_directory()
     });
-    journals.try_for_each(|it| cutline_undo::link_pack::unpack_links(&it.path).map(drop))
+    journals.try_for_each(|it| cutline_undo::link::bring_back_if_tidied(&it.path))
 }
 
 impl FileManager {
@@ -46,8 +50,8 @@ impl FileManager {
         let journal = roster.tidied.take()?;
         let epoch = roster.ranks.values().map(|it| Page::within(&it.page).epoch()).max()?;
         let warning = format!(
-            "another program has deleted the symbolic links in {}, so the job cannot survive a loss until its next \
-             snapshot; keep `find` out of that directory",
+            "another program has deleted the symbolic links in {}, and cutline has made again those that it \
+             could; keep `find` out of that directory",
             journal.display()
         );
         Some((warning, Some(epoch).filter(|it| *it > Epoch(0) || !self.is_unprotected)))

@@ -49,7 +49,8 @@ impl Unfinished {
     /// signs before its last look, so at least one sees the other.
     pub fn find(places: &Places) -> Option<Self> {
         let (found, command_marker) = (Self::look(places), CommandMarker::of(places));
-        let unsigned = |journal: &Journal| !command_marker.on(&journal.directory).is_symlink();
+        let unsigned =
+            |journal: &Journal| !cutline_undo::link::exists(&command_marker.on(&journal.directory));
         let journal = Layout::find(places).journal(Domain::Shared).filter(unsigned);
         let Some(journal) = journal.filter(|_| matches!(found, None | Some(Self::Neighbour(_)))) else {
             return found;
@@ -285,7 +286,7 @@ impl CommandMarker {
         let mark = self.on(&journal.directory);
         // A journal that is held goes by its descriptor.
         let path = journal.directory.canonicalize().unwrap_or_default();
-        if !mark.is_symlink() {
+        if !cutline_undo::link::exists(&mark) {
             // A node that has only just started hears of the last commit too, before anybody has looked for the mark.
             let was_running = self.signed.lock().unwrap().contains(&path);
             if !was_running && is_there(&journal.directory.join(REPLACED))? {

@@ -120,7 +120,10 @@ fn swap(fd: BorrowedFd, kept_bytes: u64) -> Result<isize, Stall> {
         let is_alone = || {
             let is_there = place.occupant(true)?.is_some_and(|it| it.id == old.id);
             io::Result::Ok(
-                is_there && journal.count_names(&old)?.1 == 1 && !held.is_symlink() && lease.is_whole(),
+                is_there
+                    && journal.count_names(&old)?.1 == 1
+                    && !cutline_undo::link::exists(&held)
+                    && lease.is_whole(),
             )
         };
         let Some(Ok(successor)) = is_alone()?.then(|| make_successor(&blank, fd, kept_bytes)) else {

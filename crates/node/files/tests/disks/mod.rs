@@ -218,8 +218,10 @@ fn a_disk_whose_journal_lacks_its_last_records_is_still_cleared_of_old_results_a
     let backed_up = stage.own_journal_paths();
     ranks[0].ask("append later values");
     drop(ranks);
-    let is_record =
-        |it: &std::path::PathBuf| it.is_symlink() || (it.is_file() && it.iter().any(|it| it == "sheets"));
+    let is_record = |it: &std::path::PathBuf| {
+        cutline_files::link::read(it).is_ok_and(|it| !it.as_os_str().is_empty())
+            || (it.is_file() && it.iter().any(|it| it == "sheets"))
+    };
     let later = stage.own_journal_paths().into_iter().filter(|it| is_record(it) && !backed_up.contains(it));
     later.chain([stage.path("later")]).for_each(|path| fs::remove_file(path).unwrap());
 

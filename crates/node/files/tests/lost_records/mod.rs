@@ -86,13 +86,37 @@ fn whatever_was_done_a_rollback_without_one_record_stops_or_is_right() {
     assert!(missed > all / 2, "only {missed} of {all} records were missed");
 }
 
+/// B984. The ranks go on afterwards, and change again what they and the other have changed before.
 #[test]
-fn a_rollback_stops_if_every_symbolic_link_of_the_journal_is_gone() {
+fn a_rollback_is_right_although_every_symbolic_link_of_the_journal_has_been_deleted() {
+    for seed in 0..5 {
+        let stage = Stage::with_inputs(seed);
+        let (inputs, mut node) = (stage.tree(), stage.sharing_node());
+        let tidy = || {
+            let links =
+                stage.journal_paths().into_iter().filter(|it| it.is_symlink() && !it.ends_with("disk"));
+            // A pin of one of the job's own symbolic links is such a link too.
+            links.for_each(|link| fs::remove_file(link).unwrap());
+        };
+        for round in 0..2 {
+            let mut ranks = node.start(2, Epoch(0));
+            stage::churn(&mut ranks, seed + round);
+            tidy();
+            stage::churn(&mut ranks, seed + round + 100);
+            drop(ranks);
+            tidy();
+            node.rewind(Epoch(0)).unwrap();
+            assert_eq!(stage.tree(), inputs, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_rollback_stops_if_every_record_of_the_journal_is_gone() {
     let stage = Stage::with_inputs(0);
     let mut node = stage.sharing_node();
     stage::churn(&mut node.start(2, Epoch(0)), 0);
-    let links = stage.journal_paths().into_iter().filter(|path| path.is_symlink() && !path.ends_with("disk"));
-    links.for_each(|link| fs::remove_file(link).unwrap());
+    records(&stage).into_iter().for_each(|record| fs::remove_file(record).unwrap());
     let before = stage.tree();
     assert!(matches!(node.rewind(Epoch(0)), Err(RollbackError::Lost(_))));
     assert_eq!(stage.tree(), before);

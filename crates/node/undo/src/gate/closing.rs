@@ -4,7 +4,7 @@
 
 use super::machine::{Caller, Machine, Role, Thread};
 use super::ticket::{Kind, Ticket};
-use super::{CLOSING, Closed, Gate, KEEPER, LINK, LOCK_HOLDERS, control_lock, open};
+use super::{CLOSING, Closed, Gate, KEEPER, LOCK_HOLDERS, control_lock, is_gate, open};
 use crate::disk::{entries, unless_absent};
 use crate::identity::{Status, magic_link};
 use crate::journal::Journal;
@@ -145,7 +145,6 @@ impl Journal {
             self.numbered("incarnation")?.iter().filter(|([it, _], _)| *it < incarnation.0)
         {
             let listing = unless_gone(Status::fresh(directory).and_then(|_| entries(directory)))?;
-            let is_gate = |name: &str| name.strip_prefix(LINK).is_some_and(|rest| rest.starts_with('.'));
             for entry in listing.iter().flatten().filter(|it| is_gate(it.name())) {
                 let gate = unless_gone(Anchor::private(&entry.path).and_then(|it| open(&it)))?;
                 match gate.map(|gate| visit(Incarnation(*number), &entry.path, gate)) {

@@ -5,7 +5,7 @@
 //! marks to go (see `closing`). There are two kinds of mark:
 //!
 //! - A read lock on one byte of the directory, which only this kernel sees. The byte says which thread holds it.
-//! - A [`Ticket`], which is a symbolic link in the directory, for a file server. Its clients send a request again for
+//! - A [`Ticket`], which is a name in the directory, for a file server. Its clients send a request again for
 //!   as long as it has no answer, even after the caller's death, and only the server can order that with a rollback.
 //!
 //! A gate that has gone with its journal is closed too, so nothing is changed after the job's end either.
@@ -31,7 +31,7 @@ pub use ticket::{Change, Ticket};
 
 /// The link that leads to the gate, whose own name goes on with a dot and a random number.
 const LINK: &str = "gate";
-/// A link in the gate, since tidying takes empty directories away.
+/// A mark in the gate, since tidying takes empty directories away.
 const KEEPER: &str = "in-use";
 /// Marks a gate that is being closed. It cannot be removed yet, since a later attempt has to find its locks.
 const CLOSING: Mode = Mode::SVTX;
@@ -133,8 +133,21 @@ fn control_lock(
 impl Journal {
     /// The error has [`Closed`] behind it if there is none.
     pub fn gate(&self, incarnation: Incarnation) -> io::Result<Gate> {
-        let link = Anchor::private(&self.gate_link(incarnation)).map_err(Closed::if_gone)?;
-        open(&link).map_err(Closed::if_gone)
+        self.through_gate_link(incarnation, |link| open(&Anchor::private(link)?))
+    }
+
+    /// Somebody may have deleted that link.
+    fn through_gate_link<T>(
+        &self,
+        incarnation: Incarnation,
+        open: impl Fn(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let link = self.gate_link(incarnation);
+        let by_spare = |error| match crate::link::read(crate::link::spare_of(&link)) {
+            Ok(name) => open(&link.with_file_name(name)),
+            Err(_) => Err(error),
+        };
+        open(&link).or_else(by_spare).map_err(Closed::if_gone)
     }
 
     pub(crate) fn gate_link(&self, incarnation: Incarnation) -> PathBuf {
@@ -152,14 +165,14 @@ impl Journal {
         let directory = link.with_file_name(&name);
         make_directory(&directory)?;
         unless_absent(
-            Anchor::private(&directory.join(KEEPER))
-                .and_then(|it| is_first(rustix::fs::symlink("../../job-is-alive", &*it))),
+            Anchor::private(&directory.join(KEEPER)).and_then(|it| is_first(crate::link::mark(&*it))),
         )?;
-        if self.is_past(incarnation)? || !is_first(rustix::fs::symlink(&name, &*Anchor::private(&link)?))? {
-            // A client that has had to repeat its request may find its own link.
-            if std::fs::read_link(&link).ok().is_none_or(|it| it != *name) {
-                crate::journal::remove_tree(&directory)?;
-            }
+        if !self.is_past(incarnation)? {
+            is_first(crate::link::make_lasting(&name, &*Anchor::private(&link)?))?;
+        }
+        // Only the link tells who was first. A client that has had to repeat its request may find its own.
+        if std::fs::read_link(&link).ok().is_none_or(|it| it != *name) {
+            crate::journal::remove_tree(&directory)?;
         }
         Ok(())
     }
@@ -170,6 +183,10 @@ impl Journal {
         unless_absent(Status::fresh(&self.entrance().join(".")))?;
         Ok(self.numbered("incarnation")?.iter().any(|([number, _], _)| *number > incarnation.0))
     }
+}
+
+pub(crate) fn is_gate(name: &str) -> bool {
+    name.strip_prefix(LINK).is_some_and(|rest| rest.starts_with('.'))
 }
 
 fn open(path: &Path) -> io::Result<Gate> {

@@ -1,4 +1,4 @@
-//! Tickets: the symbolic links by which a file server knows that one of its clients is in the middle of a change.
+//! Tickets: the names by which a file server knows that one of its clients is in the middle of a change.
 //!
 //! The server removes a directory only if it is empty, and adds nothing to one that it has removed. So either the
 //! ticket comes first and the rollback waits for it, or the rollback does and the change is never asked for.
@@ -9,8 +9,9 @@ use crate::identity::Inode;
 use crate::journal::Journal;
 use cutline_protocol::Incarnation;
 use rustix::fd::AsFd;
-use rustix::fs::AtFlags;
+use rustix::fs::{AtFlags, FileType, Mode, mknodat};
 use rustix::io::{Errno, retry_on_intr};
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::{fmt, io};
@@ -88,13 +89,15 @@ impl<F: AsFd> Gate<F> {
         let nonce = crate::records::random()? as u32;
         let ticket = Ticket { kind, role, thread, started, nonce, machine: machine.clone() };
         let target = &target[target.len().saturating_sub(TARGET_BYTES_MAX)..];
-        match retry_on_intr(|| {
-            crate::link::make_at(
-                std::ffi::OsStr::from_bytes(target),
-                std::os::fd::AsFd::as_fd(&self.fd),
-                ticket.to_string(),
-            )
-        }) {
+        let name = ticket.to_string();
+        let symbolic =
+            || crate::link::make_symbolic(OsStr::from_bytes(target), self.fd.as_fd(), name.as_ref());
+        // A named pipe takes one request too, and `find -type l -delete` leaves it.
+        let pipe = || match mknodat(&self.fd, &name, FileType::Fifo, Mode::empty(), 0) {
+            Err(Errno::PERM | Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => symbolic(),
+            made => made,
+        };
+        match retry_on_intr(|| if kind.is_awaited() { pipe() } else { symbolic() }) {
             // A request that had to be repeated finds its own work done.
             Ok(()) | Err(Errno::EXIST) => Ok(ticket),
             Err(errno) => Err(Closed::if_gone(errno)),
@@ -130,8 +133,8 @@ impl Journal {
     ) -> io::Result<T> {
         let Some(machine) = machine else { return work() };
         // With `O_PATH`, so that closing it leaves the process's locks alone.
-        let opened = Inode::open(&self.gate_link(incarnation).join(".")).map_err(Closed::if_gone)?;
-        let Inode { fd, file_system, .. } = opened.ok_or_else(|| io::Error::other(Closed))?;
+        let open = |link: &Path| Ok(Inode::open(&link.join("."))?.ok_or(io::ErrorKind::NotFound)?);
+        let Inode { fd, file_system, .. } = self.through_gate_link(incarnation, open)?;
         let gate = Gate { fd, file_system };
         // The agent does not count these calls.
         let change = if matches!(change, Change::Destructive) { Change::Unvouched } else { change };

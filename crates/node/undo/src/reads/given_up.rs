@@ -20,7 +20,7 @@ const ASKED: &str = "asked";
 
 impl Records {
     pub(super) fn has_mark(&self, mark: &str) -> bool {
-        self.directory.join(mark).is_symlink()
+        crate::link::exists(&self.directory.join(mark))
     }
 
     /// Durably, unless a commit has just removed the directory.

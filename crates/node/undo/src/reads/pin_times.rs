@@ -25,7 +25,7 @@ impl Journal {
     pub fn announce_input_pin(&self, file: &Inode<impl AsFd>) -> io::Result<()> {
         let status = file.status()?;
         let mark = self.pinned_mark(file, status)?;
-        if mark.is_symlink() {
+        if crate::link::exists(&mark) {
             return Ok(());
         }
         make_directory(parent(&mark))?;

@@ -135,7 +135,7 @@ impl Ownership {
         for file in
             past.originals.keys().filter(|it| this.power_cut_ns.is_some() && !past.extents.contains_key(it))
         {
-            let has = |key: Key| past.epochs.iter().any(|records| records.path(&key).is_symlink());
+            let has = |key: Key| past.epochs.iter().any(|records| crate::link::exists(&records.path(&key)));
             let is_named = || past.all_names().any(|(_, entry)| entry == Entry::File(*file));
             if has(Write::none_yet_key(*file)) && !has(Key::of_file(*file, Write::KIND)) && !is_named() {
                 this.durably_unwritten.insert(*file);

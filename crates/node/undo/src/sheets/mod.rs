@@ -11,7 +11,7 @@
 //! ```
 //!
 //! A name that has a sheet has no other records of these [`KINDS`]. One for whose sheet there is no room has links, as on a file
-//! server. An empty attribute says so, or a symbolic link in the pad's place.
+//! server. An empty attribute says so, or a mark in the pad's place.
 
 mod name_records;
 #[cfg(test)]
