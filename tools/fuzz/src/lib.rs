@@ -14,6 +14,8 @@ mod engine;
 mod engine;
 mod memory;
 
+pub use memory::peak_bytes;
+
 use cutline_protocol::envelope::{Format, HEADER_BYTES};
 use std::fs;
 use std::path::Path;

@@ -12,7 +12,7 @@ thread_local! {
 }
 
 /// The most that `work` held at any time.
-pub(crate) fn peak_bytes(work: impl FnOnce()) -> usize {
+pub fn peak_bytes(work: impl FnOnce()) -> usize {
     ACCOUNT.set((0, 0));
     work();
     ACCOUNT.get().1

@@ -2,13 +2,18 @@
 //!
 //! A rollback must not need memory that the running job did not, and the job may have made any number of writes.
 
-use rustix::fd::OwnedFd;
 use rustix::fs::{FallocateFlags, Mode, OFlags};
-use rustix::mm::{MapFlags, MremapFlags, ProtFlags};
+use rustix::mm::{MapFlags, ProtFlags};
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+/// For all such vectors together, since each of many files has one.
 const HEAP_BYTES_MAX: usize = 16 << 20;
+/// A smaller vector is not worth a mapping, of which a process may have only some tens of thousands.
+const FILE_BYTES_MIN: usize = 64 << 10;
+
+static HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// For values that need no dropping. Without room for the file, they stay in memory.
 pub(crate) enum Spill<T> {
@@ -17,7 +22,6 @@ pub(crate) enum Spill<T> {
 }
 
 pub(crate) struct Mapped<T> {
-    file: OwnedFd,
     start: NonNull<T>,
     len: usize,
     capacity: usize,
@@ -37,19 +41,12 @@ impl<T> Default for Spill<T> {
 
 impl<T: Clone> Spill<T> {
     pub(crate) fn push(&mut self, value: T) {
-        if let Self::Heap(values) = self
-            && values.len() == values.capacity()
-            && size_of_val(&values[..]) >= HEAP_BYTES_MAX
-            && let Ok(mut mapped) = Mapped::with_capacity(2 * values.len())
-        {
-            values.iter().cloned().for_each(|it| mapped.push(it));
-            *self = Self::File(mapped);
-        }
-        if let Self::File(mapped) = self
-            && mapped.len == mapped.capacity
-            && mapped.grow().is_err()
-        {
-            *self = Self::Heap(self.to_vec());
+        let capacity = match self {
+            Self::Heap(values) => values.capacity(),
+            Self::File(mapped) => mapped.capacity,
+        };
+        if self.len() == capacity {
+            *self = self.with_room_for(4.max(2 * capacity));
         }
         match self {
             Self::Heap(values) => values.push(value),
@@ -57,10 +54,33 @@ impl<T: Clone> Spill<T> {
         }
     }
 
+    fn with_room_for(&self, capacity: usize) -> Self {
+        let bytes = capacity * size_of::<T>();
+        if bytes >= FILE_BYTES_MIN
+            && HEAP_BYTES.load(Relaxed) + bytes > HEAP_BYTES_MAX
+            && let Ok(mut mapped) = Mapped::with_capacity(capacity)
+        {
+            self.iter().cloned().for_each(|it| mapped.push(it));
+            return Self::File(mapped);
+        }
+        let mut values = Vec::with_capacity(capacity);
+        values.extend_from_slice(self);
+        HEAP_BYTES.fetch_add(values.capacity() * size_of::<T>(), Relaxed);
+        Self::Heap(values)
+    }
+
     pub(crate) fn truncate(&mut self, len: usize) {
         match self {
             Self::Heap(values) => values.truncate(len),
             Self::File(mapped) => mapped.len = mapped.len.min(len),
+        }
+    }
+}
+
+impl<T> Drop for Spill<T> {
+    fn drop(&mut self) {
+        if let Self::Heap(values) = self {
+            HEAP_BYTES.fetch_sub(values.capacity() * size_of::<T>(), Relaxed);
         }
     }
 }
@@ -77,19 +97,7 @@ impl<T> Mapped<T> {
         // SAFETY: the kernel picks an address that nothing else uses.
         let start =
             unsafe { rustix::mm::mmap(std::ptr::null_mut(), bytes, both, MapFlags::SHARED, &file, 0) }?;
-        Ok(Self { file, start: NonNull::new(start.cast()).expect("it is never zero"), len: 0, capacity })
-    }
-
-    fn grow(&mut self) -> rustix::io::Result<()> {
-        let bytes = self.capacity * size_of::<T>();
-        rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, 2 * bytes as u64)?;
-        // SAFETY: this is our own mapping, and nothing borrows from it.
-        let start = unsafe {
-            rustix::mm::mremap(self.start.as_ptr().cast(), bytes, 2 * bytes, MremapFlags::MAYMOVE)
-        }?;
-        (self.start, self.capacity) =
-            (NonNull::new(start.cast()).expect("it is never zero"), 2 * self.capacity);
-        Ok(())
+        Ok(Self { start: NonNull::new(start.cast()).expect("it is never zero"), len: 0, capacity })
     }
 
     fn push(&mut self, value: T) {
@@ -136,4 +144,16 @@ fn values_outlast_the_move_to_a_file_and_its_growth() {
     all.truncate(count - 1);
     all.sort_unstable();
     assert!(matches!(all, Spill::File(_)) && all.iter().copied().eq((1..count).map(|it| [it; 128])));
+}
+
+#[test]
+fn many_vectors_together_keep_little_on_the_heap() {
+    let fill = |_| {
+        let mut one = Spill::default();
+        (0..1024).for_each(|it| one.push([it; 128]));
+        one
+    };
+    let all: Vec<Spill<[u64; 128]>> = (0..3 * (HEAP_BYTES_MAX >> 20)).map(fill).collect();
+    let on_heap = all.iter().filter(|it| matches!(it, Spill::Heap(_))).map(|it| size_of_val(&it[..]));
+    assert!(on_heap.sum::<usize>() <= HEAP_BYTES_MAX);
 }

@@ -213,3 +213,13 @@ fn writes_that_have_returned_take_no_memory_of_their_own_and_one_that_has_failed
             && account.made.values().map(RangeMap::len).sum::<usize>() == 2
     );
 }
+
+impl Account {
+    /// For a new file in which the job has written a 1 at each even offset.
+    pub(crate) fn of_scattered_writes(count: u64) -> Self {
+        let mut model = Model { bytes: vec![0; 2 * count as usize], ..Model::new() };
+        (0..count as usize).for_each(|it| model.write(1, 2 * it, &[1]));
+        model.account.sort();
+        model.account
+    }
+}

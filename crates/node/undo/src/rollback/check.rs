@@ -115,8 +115,7 @@ impl Subject<'_> {
             return Ok(false);
         };
         // The job saves bytes before it writes over them, unless somebody has cut them off. Its own would then stay.
-        let mut unsaved = lost
-            .written(!(ownership.is_log(id) || ownership.has_lost_power() || inode.file_system.is_remote()));
+        let mut unsaved = crate::bytes::ranges(0..self.plan.original().attributes.size_bytes);
         self.names
             .past
             .extents
@@ -124,7 +123,9 @@ impl Subject<'_> {
             .into_iter()
             .flatten()
             .for_each(|(_, it)| unsaved.remove(it.range.clone()));
-        if unsaved.first().is_some_and(|it| it.start < self.plan.original().attributes.size_bytes) {
+        let counts_appends =
+            !(ownership.is_log(id) || ownership.has_lost_power() || inode.file_system.is_remote());
+        if lost.written(counts_appends).any(|it| unsaved.overlaps(it)) {
             return Ok(true);
         }
         match disk::open_unseen(&inode.magic_link()) {

@@ -408,15 +408,20 @@ pub(super) fn keep_from_hidden(
 /// The parts of `destroyed` that are not proved to be the job's, are not what they were at the cut, and are not all zeros.
 fn unproved(
     account: &Account,
-    mut destroyed: RangeSet<u64>,
+    destroyed: RangeSet<u64>,
     mut now: Bytes,
     mut at_cut: Bytes,
 ) -> io::Result<RangeSet<u64>> {
     /// Comparing so many bytes at once is as quick as comparing one.
     const CHUNK_BYTES: usize = 64;
-    account.proved(&destroyed, &mut now, &mut at_cut)?.into_iter().for_each(|it| destroyed.remove(it));
-    let mut parts = RangeSet::new();
-    for share in destroyed.iter().flat_map(shares) {
+    let (mut parts, mut cells, mut left) = (RangeSet::new(), destroyed.iter().flat_map(shares), Vec::new());
+    loop {
+        let Some(share) = left.pop() else {
+            // One cell at a time, since all that is proved would take memory for each write that does not touch another.
+            let Some(cell) = cells.next() else { return Ok(parts) };
+            left.extend(account.proved(&ranges(cell.clone()), &mut now, &mut at_cut)?.gaps(&cell));
+            continue;
+        };
         let is_added = share.end > at_cut.size_bytes;
         let (present, old) = (now.cell(share.start)?.bytes(&share), at_cut.cell(share.start)?.bytes(&share));
         let differs = |at: &usize| present[*at] != old[*at];
@@ -434,7 +439,6 @@ fn unproved(
             });
         }
     }
-    Ok(parts)
 }
 
 fn joined(parts: &RangeSet<u64>) -> Vec<Range<u64>> {
@@ -446,4 +450,34 @@ fn joined(parts: &RangeSet<u64>) -> Vec<Range<u64>> {
         }
     }
     joined
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::receipts::Rule;
+
+    /// B3221. These are the steps of a rollback that go through all of a file's receipts.
+    #[test]
+    fn writes_that_do_not_touch_each_other_are_judged_without_memory_for_each() {
+        const WRITES: u64 = 200_000;
+        let account = Account::of_scattered_writes(WRITES);
+        let (all, zeros) = (ranges(0..2 * WRITES), || Bytes::new(0, |_, _| Ok(())));
+        // Every other byte is the job's, and the last is somebody else's.
+        let now = || {
+            Bytes::new(2 * WRITES, |offset, buffer| {
+                (offset..)
+                    .zip(buffer)
+                    .for_each(|(at, it)| *it = u8::from(at % 2 == 0 || at == 2 * WRITES - 1));
+                Ok(())
+            })
+        };
+        let last = ranges(2 * WRITES - 1..2 * WRITES);
+        let taken_bytes = cutline_fuzz::peak_bytes(|| {
+            assert_eq!(unproved(&account, all.clone(), now(), zeros()).unwrap(), last);
+            assert_eq!(account.unwritten_news(all.clone(), (&mut now(), &mut zeros())).unwrap(), last);
+            assert!(account.is_contradicted(Rule::OnlyTheJobs(&all), &mut now()).unwrap());
+        });
+        assert!(taken_bytes < 2 << 20, "{taken_bytes} bytes");
+    }
 }

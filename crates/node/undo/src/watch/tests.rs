@@ -158,17 +158,17 @@ fn no_link_of_the_watch_leads_nowhere() {
 }
 
 #[test]
-fn an_open_and_a_close_write_no_link_that_takes_a_block() {
+fn an_open_and_a_close_write_no_link_that_needs_a_free_block() {
     let scene = Scene::after_a_loss();
     scene.write("1");
     let links = || {
         let targets = entries(&scene.journal.watch_directory()).unwrap().into_iter();
-        BTreeSet::from_iter(targets.filter_map(|it| fs::read_link(it.path).ok()))
+        BTreeSet::from_iter(targets.filter_map(|it| crate::link::read(it.path).ok()))
     };
     let (before, file) = (links(), Inode::open(&scene.path("hist")).unwrap().unwrap());
     scene.watch(2).begin_writing(&file, LEASE).unwrap();
     scene.write("12");
-    assert_eq!(Vec::from_iter(links().difference(&before).map(|it| it.as_os_str().len() < 60)), [true]);
+    assert_eq!(Vec::from_iter(links().difference(&before).map(|it| it.as_os_str().len() <= 43)), [true]);
 }
 
 /// Has a script overwrite the file at a chosen one of the recorder's questions.
