@@ -33,6 +33,7 @@ on_both_versions!(
     a_client_reboots_and_takes_over_from_the_next_that_is_lost,
     two_clients_write_their_rows_of_one_netcdf_4_file,
     ranks_replace_and_remove_what_the_other_uses_and_holds,
+    a_program_does_not_load_a_library_that_another_client_has_removed,
     writes_that_a_full_server_refuses_late_are_made_again,
 );
 
@@ -180,6 +181,15 @@ fn ranks_replace_and_remove_what_the_other_uses_and_holds(version: NfsVersion) {
     cluster.kill(victim);
     cluster.is_restored();
     cluster.finish_without(&[victim]);
+    cluster.assert_as_plain();
+}
+
+/// B3340.
+fn a_program_does_not_load_a_library_that_another_client_has_removed(version: NfsVersion) {
+    let workload = Workload::new(2, program("files/replaced_library")).arg("2");
+    let mut cluster = NfsCluster::running(&workload.input("lib/libtinfo.so.6", "no library"), version);
+    assert_ne!(cluster.client_of(0), cluster.client_of(1));
+    cluster.finish_without(&[]);
     cluster.assert_as_plain();
 }
 

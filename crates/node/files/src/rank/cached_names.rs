@@ -58,18 +58,31 @@ pub(super) fn before_call<'a>(number: c_long, arguments: Arguments, path: fn(usi
 
 /// Comes before a program is started.
 pub(super) fn before_starting(from: RawFd, path: &CStr) {
-    check(from, path, Use { follows: true, opens: true });
+    const LOADED: Use = Use { follows: true, opens: true };
+    check(from, path, LOADED);
+    with_server(|server| {
+        let libraries = recorders::journal(Domain::Shared).and_then(|it| it.replaced_libraries());
+        for library in libraries.iter().flatten() {
+            server.walk(rustix::fs::CWD, library, LOADED, &mut (0..LINKS_MAX));
+        }
+    });
 }
 
 fn check(from: RawFd, path: &CStr, last: Use) {
-    if matches!(known_server(), Some(None)) || inputs::is_system_file(path.to_bytes()) {
+    if !inputs::is_system_file(path.to_bytes()) {
+        with_server(|server| _ = server.walk(borrow(from), as_path(path), last, &mut (0..LINKS_MAX)));
+    }
+}
+
+fn with_server(work: impl FnOnce(Server)) {
+    if matches!(known_server(), Some(None)) {
         return;
     }
     let _shield = CriticalSection::raise();
     stack::with_room(|| {
         // A journal that cannot be reached fails the job's next change.
         if let Some(server) = known_server().or_else(|| find_server().ok()).flatten() {
-            server.walk(borrow(from), as_path(path), last, &mut (0..LINKS_MAX));
+            work(server);
         }
     });
 }
