@@ -145,11 +145,24 @@ fn a_child_that_is_stopped_during_a_cut_costs_only_that_snapshot() {
 /// B3510. The run is resumed twice, and a stranger has got the id of a helper that had ended before the first snapshot.
 #[test]
 fn the_id_of_a_process_that_had_ended_before_a_restore_reaches_no_stranger() {
-    const WRAPPER: &str = "true & helper=$!; wait; echo $helper >../cues/helper
+    ended_process_is_not_found("-n 1 sh wrapper", "true & wait; echo $! >../cues/helper");
+}
+
+/// B3510. That rank is still there, since it waits for the same cue.
+#[test]
+fn nor_does_that_of_another_ranks_process() {
+    let other = "true & wait; echo $! >../cues/helper; until [ -e ../cues/done ]; do sleep .05; done; exit";
+    let first = format!("[ $# = 0 ] || {{ {other}; }}; until [ -s ../cues/helper ]; do sleep .05; done");
+    ended_process_is_not_found("--local-nodes 1 -n 1 sh wrapper : -n 1 sh wrapper other", &first);
+}
+
+/// The wrapper's `first` line has such a process write its id into a file.
+fn ended_process_is_not_found(job: &str, first: &str) {
+    const WRAPPER: &str = "read helper <../cues/helper
         until [ -e ../cues/end ]; do touch ../cues/running; sleep .05; done
         kill $helper 2>/dev/null && echo signalled; ps -p $helper >/dev/null && echo listed; test -e /proc/$helper && echo found
-        echo done";
-    const MACHINE: &str = r#"run() { "$1" run --dir ../state --exclude ../cues -n 1 sh wrapper; }
+        echo done; touch ../cues/done";
+    const MACHINE: &str = r#"run() { "$1" run --dir ../state --exclude ../cues $JOB; }
         for life in 1 2; do
             rm -f ../cues/running; run "$1" & until [ -e ../cues/running ]; do sleep .05; done
             "$1" suspend --dir ../state >&2; wait
@@ -166,9 +179,9 @@ fn the_id_of_a_process_that_had_ended_before_a_restore_reaches_no_stranger() {
     // A machine that is a container itself may not allow another.
     if as_root() && contained().arg("true").status().is_ok_and(|it| it.success()) {
         sandbox.make_folder("cues");
-        sandbox.write("work/wrapper", WRAPPER);
+        sandbox.write("work/wrapper", format!("{first}\n{WRAPPER}"));
         let mut machine = contained();
-        machine.args(["sh", "-c", MACHINE, "sh"]).arg(sandbox.cutline().get_program());
+        machine.env("JOB", job).args(["sh", "-c", MACHINE, "sh"]).arg(sandbox.cutline().get_program());
         assert_eq!(sandbox.run(&mut machine).exits_with(0).stdout, "done\n137\n");
     }
 }

@@ -1,10 +1,10 @@
-//! The ids of a rank's processes that had ended before a restore.
+//! The ids of a block's processes that had ended before a restore.
 //!
 //! A script may still hold one, as for a last `kill $helper`. In a plain run that finds nobody, since the kernel is slow to
 //! use an id again. But another machine, or one that has rebooted, may have given it to anybody.
 
-use super::neighbours::with_tree_of;
-use super::process::page;
+use super::neighbours::{with_each_tree, with_tree_of};
+use super::process::{page, settings};
 use cutline_guest::identity::{Ids, known_pid_of, real_pid};
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -33,7 +33,7 @@ impl Departed {
     pub fn put_back(&self, restored: &[i32]) {
         let tree = &page().tree;
         if !self.words.is_empty() {
-            self.words.iter().for_each(|&(index, word)| tree.departed.0[index].store(word, SeqCst));
+            self.words.iter().for_each(|&(index, word)| _ = tree.departed.0[index].fetch_or(word, SeqCst));
             self.renamed.iter().for_each(|&id| tree.departed.insert(id));
             restored.iter().for_each(|&pid| _ = tree.departed.remove(known_pid_of(pid)));
             tree.has_departed.store(true, SeqCst);
@@ -41,9 +41,30 @@ impl Departed {
     }
 }
 
+/// A script may have read the id of another rank's process from a file. All have been restored by the time that it runs.
+fn add_neighbours() {
+    let tree = &page().tree;
+    with_each_tree(|other| {
+        if other.has_departed.load(SeqCst) {
+            let words = other.departed.0.iter().map(|it| it.load(SeqCst)).zip(&tree.departed.0);
+            words.filter(|(word, _)| *word != 0).for_each(|(word, own)| _ = own.fetch_or(word, SeqCst));
+            tree.has_departed.store(true, SeqCst);
+        }
+    });
+    tree.has_neighbours_departed.store(true, SeqCst);
+}
+
 /// Whether the program must find no process under this id, whichever has it now. This comes behind a shield.
 pub fn is_departed(known: i32) -> bool {
     let tree = &page().tree;
+    // Most calls are about the rank's own processes.
+    if settings().incarnation.0 > 1
+        && !tree.has_neighbours_departed.load(SeqCst)
+        && real_pid(known) == known
+        && !tree.ever_enrolled.contains(known)
+    {
+        add_neighbours();
+    }
     let is_born_again = || {
         let mut is_the_jobs = tree.ever_enrolled.contains(known);
         (!is_the_jobs).then(|| with_tree_of(known, |_| is_the_jobs = true));

@@ -7,11 +7,25 @@ use cutline_guest::JOURNAL_FD;
 use rustix::fs::{Mode, OFlags};
 use std::sync::atomic::Ordering::SeqCst;
 
+fn agent_of(tree: &TreeState) -> Option<i32> {
+    field(&std::fs::read(format!("/proc/{}/stat", tree.root.load(SeqCst))).ok()?, 4)
+}
+
+/// Calls `work` for each tree of our agent's that has a process left. This comes behind a shield.
+pub(super) fn with_each_tree(work: impl Fn(&TreeState)) {
+    cutline_guest::stack::with_room(|| {
+        let threads =
+            cutline_undo::disk::entries(format!("/proc/{}/task", agent_of(&page().tree)?).as_ref()).ok()?;
+        for children in threads.iter().filter_map(|it| std::fs::read_to_string(it.path.join("children")).ok())
+        {
+            children.split(' ').filter_map(|it| it.parse().ok()).for_each(|pid| with_tree_of(pid, &work));
+        }
+        Some(())
+    });
+}
+
 /// Calls `work` if the process that the kernel calls `pid` belongs to a tree of our agent's. This comes behind a shield.
 pub fn with_tree_of(pid: i32, work: impl FnOnce(&TreeState)) {
-    let agent_of = |tree: &TreeState| {
-        field::<i32>(&std::fs::read(format!("/proc/{}/stat", tree.root.load(SeqCst))).ok()?, 4)
-    };
     let map = |path: &str| {
         let file = rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?;
         // Another release's may be shorter.
