@@ -5,14 +5,14 @@
 //! no sign of life for a while, so a slow disk is waited for however long it takes.
 
 use cutline_files::WholeDisks;
-use cutline_private::kinds::Kind;
+use cutline_private::kinds::{Home, Kind};
 use procfs::process::{MountInfo, Process};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
 use std::fs::File;
 use std::io;
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
@@ -28,9 +28,10 @@ static STUCK: Mutex<Vec<(String, Pid)>> = Mutex::new(Vec::new());
 /// For a command that `began` then. Returns the places that could not be synced, each with the reason. A mount that still hangs
 /// is named only once.
 ///
-/// Some servers ignore the sync of a whole file system. On those, each file that has changed in the `directories` is synced.
+/// Some servers ignore the sync of a whole file system. On those, each file that has changed in the `directories` is synced, and
+/// each that has changed at or next to one of the `named` paths.
 pub(super) fn sync_all(
-    directories: &[&Path],
+    (directories, named): (&[&Path], &BTreeSet<PathBuf>),
     began: SystemTime,
     patience: Duration,
 ) -> Vec<(PathBuf, String)> {
@@ -48,7 +49,29 @@ pub(super) fn sync_all(
             troubles.push((top.into(), format!("cannot be synced ({error})")));
         }
     }
+    // Also those that begin in one of the `directories`, since a link may lead out of it.
+    let mut places = BTreeSet::new();
+    for path in named {
+        // The shell may have made the name, as from `$month.tar`, or the command may have taken it away.
+        let is_up = !troubles.iter().any(|it| path.starts_with(&it.0));
+        let Some(place) = path.ancestors().filter(|_| is_up).find(|it| it.is_dir()) else { continue };
+        if !directories.contains(&place)
+            && places.insert(place)
+            && File::open(place)
+                .is_ok_and(|it| Kind::behind(it).is_ok_and(|it| !it.syncs_whole && it.home != Home::Kernel))
+            && let Err(error) = WholeDisks::default().sync_near(place, began)
+        {
+            troubles.push((place.into(), format!("cannot be synced ({error})")));
+        }
+    }
     troubles
+}
+
+/// Whatever may be a path in the words of a command that runs in `directory`, also inside a line for a shell.
+pub(super) fn paths_in(words: &[Vec<u8>], directory: &Path) -> BTreeSet<PathBuf> {
+    let parts =
+        words.iter().flat_map(|word| word.split(|it| b" \t\n'\"=<>|;&()".contains(it)).chain([&word[..]]));
+    parts.filter(|it| !it.is_empty()).map(|it| directory.join(OsStr::from_bytes(it))).collect()
 }
 
 /// Whether nobody should wait for this child of the agent.
